@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// shared holds the flags that every command takes.
+var shared struct {
+	repo, key, state string
+	json             bool
+	timeout          units.Duration
+}
+
+func addSharedFlags(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.StringVar(&shared.repo, "repo", "", "the repository's public repo.toml `file` (or $SLIPWAY_REPO)")
+	flags.StringVar(&shared.key, "key", "", "a credential `file` (or $SLIPWAY_KEY)")
+	flags.StringVar(&shared.state, "state", "", "the `folder` for this client's memory (or $SLIPWAY_STATE; default: the XDG state folder)")
+	flags.BoolVar(&shared.json, "json", false, "print results as JSON")
+	shared.timeout = units.Duration(30 * time.Second)
+	flags.Var(&shared.timeout, "timeout", "how long to keep trying with no progress")
+}
+
+func repoPath() (string, error) { return required(shared.repo, "--repo", "SLIPWAY_REPO") }
+
+func keyPath() (string, error) { return required(shared.key, "--key", "SLIPWAY_KEY") }
+
+// stateDir is empty when the user chose none.
+func stateDir() string { return cmp.Or(shared.state, os.Getenv("SLIPWAY_STATE")) }
+
+func timeout() time.Duration { return time.Duration(shared.timeout) }
+
+func required(value, flag, variable string) (string, error) {
+	if value = cmp.Or(value, os.Getenv(variable)); value == "" {
+		return "", fail.As(fail.ErrUsage, "give %s FILE or set %s", flag, variable)
+	}
+	return value, nil
+}
+
+// printResult writes one line: value as JSON under --json, and text otherwise.
+func printResult(cmd *cobra.Command, value any, text string) error {
+	if shared.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
+	return err
+}
+
+// newLogger returns a server's log, which goes to standard error.
+func newLogger() *slog.Logger {
+	if shared.json {
+		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, nil))
+}

@@ -1,0 +1,86 @@
+// Command slipway publishes a file tree to mirrors in whole versions, runs the
+// servers that carry it, and reads it back.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+const overview = `Slipway publishes one large file tree to many mirrors, in whole versions.
+Try it with "slipway up".
+
+Exit codes: 0 done, 1 other failure, 2 usage, 3 conflict, 4 no such path or
+version, 5 version expired, 6 no server can give it now, 7 failed verification,
+8 a publish whose outcome is unknown (running it again is safe).`
+
+// commands holds a constructor for each command; each command's file adds its own.
+var commands []func() *cobra.Command
+
+func register(command func() *cobra.Command) { commands = append(commands, command) }
+
+func main() { os.Exit(run(os.Args[1:])) }
+
+func run(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	understood := false
+	root := &cobra.Command{
+		Use:           "slipway",
+		Long:          overview,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			understood = err == nil
+			return err
+		},
+	}
+	addSharedFlags(root)
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	root.SetArgs(args)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "slipway:", err)
+	if !understood {
+		fmt.Fprintf(os.Stderr, "Run \"%s --help\" for usage.\n", cmd.CommandPath())
+		err = fail.ErrUsage
+	}
+	return exitCode(err)
+}
+
+// exitCode picks the most telling kind when an error has several.
+func exitCode(err error) int {
+	for _, kind := range []struct {
+		err  error
+		code int
+	}{
+		{fail.ErrUnknownOutcome, 8},
+		{fail.ErrUsage, 2},
+		{fail.ErrConflict, 3},
+		{fail.ErrExpired, 5},
+		{fail.ErrCorrupt, 7},
+		{fail.ErrUnavailable, 6},
+		{fail.ErrNotFound, 4},
+	} {
+		if errors.Is(err, kind.err) {
+			return kind.code
+		}
+	}
+	return 1
+}
