@@ -1,0 +1,292 @@
+package manifest
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// ApplyOptions says how [Tree.Apply] judges and records changes.
+type ApplyOptions struct {
+	// Stamp goes on every entry that changes.
+	Stamp int64
+	// Base, if set, is the tree that supplies each change's Old. A path has then
+	// changed since if its stamp has, even to the same content.
+	Base *object.ID
+	// Overwrite wins every conflict.
+	Overwrite bool
+	// Put takes each new node after its children. Nil is for a dry run.
+	Put func(object.Object) error
+	// Admit, if set, sees and may refuse each change that takes effect, with Old
+	// as what it really replaces. Parents made on the way are not shown.
+	Admit func(Change) error
+}
+
+// Result is the tree after a set of changes, and how many entries they touched.
+type Result struct {
+	Root                    Entry
+	Added, Changed, Deleted uint64
+}
+
+// Apply merges changes, which must be in strict tree order, into the tree. It
+// streams: memory follows the tree's depth, and work follows the change.
+//
+// A path that already holds New is left alone. One that holds neither Old nor
+// New is a conflict. Missing parents are made. A directory goes only if the
+// changes that follow empty it, or if Old.Tree names exactly what it holds.
+func (t Tree) Apply(ctx context.Context, changes iter.Seq2[Change, error], options ApplyOptions) (Result, error) {
+	next, stop := iter.Pull2(changes)
+	defer stop()
+	a := applier{ApplyOptions: options, nodes: t.Nodes, pull: next}
+	if err := a.advance(ctx); err != nil {
+		return Result{}, err
+	}
+	root, err := a.rewriteDir(ctx, "", Entry{Kind: Dir, Tree: t.Root}, a.Overwrite)
+	if err != nil {
+		return Result{}, err
+	}
+	if a.conflicts.Total > 0 {
+		return Result{}, &a.conflicts
+	}
+	a.result.Root = root
+	return a.result, nil
+}
+
+type applier struct {
+	ApplyOptions
+	nodes     Loader
+	pull      func() (Change, error, bool)
+	pending   Change // its Path is empty after the last one
+	result    Result
+	conflicts ConflictError
+}
+
+// advance reads and checks the next change.
+func (a *applier) advance(ctx context.Context) error {
+	c, err, ok := a.pull()
+	if !ok || err != nil {
+		a.pending = Change{}
+		return err
+	}
+	if err := CheckPath(c.Path); err != nil {
+		return err
+	}
+	if ComparePaths(a.pending.Path, c.Path) >= 0 {
+		return fmt.Errorf("the change to %q is repeated or out of order", c.Path)
+	}
+	if err := c.New.checkContent(); err != nil {
+		return fmt.Errorf("%q: %w", c.Path, err)
+	}
+	if a.Base != nil {
+		c.Old, err = Tree{a.nodes, *a.Base}.find(ctx, c.Path)
+	}
+	a.pending = c
+	return err
+}
+
+// pendingIn returns the name in dir at or beneath which the next change falls,
+// or "" if it falls outside dir.
+func (a *applier) pendingIn(dir string) string {
+	if !Within(a.pending.Path, dir) {
+		return ""
+	}
+	name, _, _ := strings.Cut(strings.TrimPrefix(a.pending.Path[len(dir):], "/"), "/")
+	return name
+}
+
+func (a *applier) put(node object.Object) error {
+	if a.Put == nil || a.conflicts.Total > 0 {
+		return nil
+	}
+	return a.Put(node)
+}
+
+// rewriteDir applies the pending changes beneath path to dir.
+func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, force bool) (Entry, error) {
+	if path != "" && a.pendingIn(path) == "" {
+		return dir, nil
+	}
+	r := rewriter{applier: a, dir: path, force: force, out: builder{put: a.put}}
+	if err := r.node(ctx, dir.Tree, anyHeight, ""); err != nil {
+		return Entry{}, err
+	}
+	top, err := r.out.finish()
+	if top.ID != dir.Tree {
+		dir.Stamp = a.Stamp
+	}
+	dir.Tree, dir.Size, dir.Count = top.ID, top.Size, top.Count
+	return dir, err
+}
+
+// rewriter merges changes into one directory's nodes.
+type rewriter struct {
+	*applier
+	dir   string
+	force bool // no conflicts in here
+	out   builder
+}
+
+// pendingBefore returns the next changed name if it sorts before end, where an
+// empty end is the end of the directory.
+func (r *rewriter) pendingBefore(end string) (name string, ok bool) {
+	name = r.pendingIn(r.dir)
+	return name, name != "" && (end == "" || name < end)
+}
+
+// node copies a node, which covers the names before end, with its changes.
+func (r *rewriter) node(ctx context.Context, id object.ID, height int, end string) (err error) {
+	n := &Node{}
+	if !id.IsZero() {
+		if n, err = load(ctx, r.nodes, id, false, height); err != nil {
+			return err
+		}
+	}
+	if n.Height == 0 {
+		return r.leaf(ctx, n.Entries, end)
+	}
+	for i, link := range n.Links {
+		linkEnd := end
+		if i+1 < len(n.Links) {
+			linkEnd = n.Links[i+1].First
+		}
+		// A directory's last node may hold a single link, which must not become
+		// the top; so it is copied item by item if nothing precedes it.
+		_, changed := r.pendingBefore(linkEnd)
+		if !changed && r.out.closedBelow(n.Height) && (linkEnd != "" || anyOpen(r.out.levels)) {
+			r.out.addLink(n.Height, link)
+		} else if err := r.node(ctx, link.ID, n.Height-1, linkEnd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error {
+	for r.out.err == nil {
+		name, changed := r.pendingBefore(end)
+		for len(entries) > 0 && (!changed || entries[0].Name < name) {
+			r.out.addEntry(&entries[0])
+			entries = entries[1:]
+		}
+		if !changed {
+			break
+		}
+		var held Entry
+		if len(entries) > 0 && entries[0].Name == name {
+			held, entries = entries[0], entries[1:]
+		}
+		e, err := r.rewriteEntry(ctx, Join(r.dir, name), held, r.force)
+		if err != nil {
+			return err
+		}
+		if e.Name = name; e.Kind != Absent {
+			r.out.addEntry(&e)
+		}
+	}
+	return r.out.err
+}
+
+// rewriteEntry applies the pending changes at and beneath path, which now holds
+// held, and returns what it holds afterwards.
+func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, force bool) (Entry, error) {
+	var c Change
+	named := a.pending.Path == path // or else it is only a parent of changes
+	if named {
+		c = a.pending
+		if err := a.advance(ctx); err != nil {
+			return Entry{}, err
+		}
+	}
+
+	removesDir := named && held.Kind == Dir && c.New.Kind != Dir
+	cleared := removesDir && (force || c.Old.Kind == Dir && c.Old.Tree == held.Tree)
+	dir := Entry{Kind: Dir, Stamp: a.Stamp}
+	if held.Kind == Dir && !cleared {
+		dir = held
+	}
+	dir, err := a.rewriteDir(ctx, path, dir, force || cleared)
+	if err != nil {
+		return Entry{}, err
+	}
+
+	after := c.New
+	after.Stamp, after.Count = a.Stamp, 0
+	switch occupied := dir.Count > 0; {
+	case occupied && removesDir && !cleared:
+		a.conflicts.add(path)
+		return held, nil
+	case occupied && (after.Kind == File || after.Kind == Symlink):
+		return Entry{}, fmt.Errorf("%q is given both as a %s and as a directory", path, after.Kind)
+	case occupied || after.Kind == Dir || !named && held.Kind == Dir:
+		after = dir
+	case !named:
+		return held, nil
+	case after.Kind != File:
+		after.Size = 0
+	}
+
+	switch {
+	case cleared:
+		a.result.Deleted += held.Count
+	case held.Kind == Dir && after.Kind == Dir:
+		return after, nil
+	case held.Same(after):
+		return held, nil
+	case !force && !a.stillHolds(held, c.Old):
+		a.conflicts.add(path)
+		return held, nil
+	}
+	a.result.count(held, after)
+	if a.Admit != nil && (named || held.Kind != Absent) {
+		err = a.Admit(Change{path, held, after})
+	}
+	return after, err
+}
+
+func (a *applier) stillHolds(held, expected Entry) bool {
+	return held.Same(expected) && (a.Base == nil || held.Stamp == expected.Stamp)
+}
+
+func (r *Result) count(before, after Entry) {
+	switch {
+	case before.Kind == Absent:
+		r.Added++
+	case after.Kind == Absent:
+		r.Deleted++
+	default:
+		r.Changed++
+	}
+}
+
+// maxConflictPaths is how many conflicts are named.
+const maxConflictPaths = 100
+
+// ConflictError lists paths that someone else has changed.
+type ConflictError struct {
+	Paths []string // the first 100
+	Total int
+}
+
+func (e *ConflictError) add(path string) {
+	if e.Total++; len(e.Paths) < maxConflictPaths {
+		e.Paths = append(e.Paths, path)
+	}
+}
+
+func (e *ConflictError) Error() string {
+	var text strings.Builder
+	text.WriteString("conflict: nothing was published, because these paths no longer hold what the change expects:")
+	for _, path := range e.Paths {
+		fmt.Fprintf(&text, "\n  %q", path)
+	}
+	if more := e.Total - len(e.Paths); more > 0 {
+		fmt.Fprintf(&text, "\n  and %d more", more)
+	}
+	return text.String()
+}
+
+func (e *ConflictError) Unwrap() error { return fail.ErrConflict }

@@ -1,0 +1,118 @@
+package manifest
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// BuildFile cuts a file into objects, passes each to put after the ones it
+// points to, and returns the file's entry.
+func BuildFile(r io.Reader, put func(object.Object) error) (Entry, error) {
+	file := Entry{Kind: File, Sum: emptySum}
+	list := builder{chunkList: true, put: put}
+	whole := sha256.New()
+	var first []byte // joins whole only if a second chunk comes: most files are hashed once
+	chunks := 0
+	err := object.Split(r, func(data []byte) error {
+		if file.Size += uint64(len(data)); file.Size > MaxFileSize {
+			return errors.New("the file is over the limit of 1 TiB")
+		}
+		chunk := object.New(bytes.Clone(data))
+		if chunks++; chunks == 1 {
+			first, file.Sum = chunk.Plain, chunk.ID
+		} else {
+			whole.Write(first)
+			whole.Write(data)
+			first = nil
+		}
+		if err := put(chunk); err != nil {
+			return err
+		}
+		list.addLink(0, Link{ID: chunk.ID, Size: uint64(len(data))})
+		return list.err
+	})
+	if err != nil || chunks <= 1 {
+		return file, err
+	}
+	top, err := list.finish()
+	file.Sum, file.Tree = object.ID(whole.Sum(nil)), top.ID
+	return file, err
+}
+
+// Chunk is an object and the part of a file that it holds.
+type Chunk struct {
+	ID           object.ID
+	Offset, Size uint64
+}
+
+// Chunks yields a file's chunks in order, from the one that holds offset.
+func Chunks(ctx context.Context, nodes Loader, file Entry, offset uint64) iter.Seq2[Chunk, error] {
+	return sequence(func(emit func(Chunk) error) error {
+		var descend func(span Chunk, height int) error
+		descend = func(span Chunk, height int) error {
+			n, err := load(ctx, nodes, span.ID, true, height)
+			if err != nil {
+				return err
+			}
+			if err := n.checkSpan(span, file.Size); err != nil {
+				return err
+			}
+			start := span.Offset
+			for _, link := range n.Links {
+				part := Chunk{link.ID, start, link.Size}
+				switch start += link.Size; {
+				case start <= offset:
+				case n.Height > 0:
+					err = descend(part, n.Height-1)
+				default:
+					err = emit(part)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		switch {
+		case file.Kind != File || offset >= file.Size:
+			return nil
+		case file.Tree.IsZero():
+			return emit(Chunk{ID: file.Sum, Size: file.Size})
+		}
+		return descend(Chunk{ID: file.Tree, Size: file.Size}, anyHeight)
+	})
+}
+
+// checkSpan checks that a chunk list's node covers exactly its part of the
+// file, and not in crumbs.
+func (n *Node) checkSpan(span Chunk, fileSize uint64) error {
+	end := span.Offset
+	for _, link := range n.Links {
+		if end += link.Size; link.Size < object.MinChunk && end != fileSize {
+			return fail.As(fail.ErrCorrupt, "malformed manifest: chunk list %s has an undersized chunk", span.ID)
+		}
+	}
+	if end-span.Offset != span.Size {
+		return fail.As(fail.ErrCorrupt, "malformed manifest: chunk list %s covers %d bytes, not %d", span.ID, end-span.Offset, span.Size)
+	}
+	return nil
+}
+
+// ReadChunk returns a chunk's verified bytes.
+func ReadChunk(ctx context.Context, objects object.Getter, c Chunk) ([]byte, error) {
+	o, err := objects.Get(ctx, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(o.Size) != c.Size {
+		return nil, fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, o.Size, c.Size)
+	}
+	return o.Plain, nil
+}

@@ -1,0 +1,194 @@
+package manifest
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// maxSymlinks is how many symlinks one path may lead through, as on Linux.
+const maxSymlinks = 40
+
+// Tree reads one file tree. The path "" is its root directory.
+type Tree struct {
+	Nodes Loader
+	Root  object.ID // zero for the empty tree
+}
+
+// NoPathError is a path that verified manifests prove absent. It is a
+// [fail.ErrNotFound] that, unlike an object missing from a store, is an answer.
+type NoPathError struct{ Path, Reason string }
+
+func (e *NoPathError) Error() string { return strconv.Quote(e.Path) + ": " + e.Reason }
+func (e *NoPathError) Unwrap() error { return fail.ErrNotFound }
+
+const noSuchPath = "no such file or directory"
+
+// Lookup returns the entry at path, following no symlink. The root's entry has
+// only its Kind and Tree.
+func (t Tree) Lookup(ctx context.Context, path string) (Entry, error) {
+	e, err := t.find(ctx, path)
+	if err == nil && e.Kind == Absent {
+		err = &NoPathError{path, noSuchPath}
+	}
+	return e, err
+}
+
+// find is Lookup with an Absent entry in place of the error.
+func (t Tree) find(ctx context.Context, path string) (e Entry, err error) {
+	e = Entry{Kind: Dir, Tree: t.Root}
+	if path == "" {
+		return e, nil
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		if e, err = t.Child(ctx, e, name); err != nil {
+			break
+		}
+	}
+	return e, err
+}
+
+// Child returns the entry called name in dir, or an Absent one.
+func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) {
+	for id, height := dir.subtree(), anyHeight; !id.IsZero(); {
+		n, err := load(ctx, t.Nodes, id, false, height)
+		if err != nil {
+			return Entry{}, err
+		}
+		if n.Height > 0 {
+			id, height = n.Links[n.linkFor(name)].ID, n.Height-1
+			continue
+		}
+		if i, ok := sort.Find(len(n.Entries), func(i int) int { return strings.Compare(name, n.Entries[i].Name) }); ok {
+			return n.Entries[i], nil
+		}
+		break
+	}
+	return Entry{}, nil
+}
+
+// linkFor returns the index of the link under which name belongs.
+func (n *Node) linkFor(name string) int {
+	return max(0, sort.Search(len(n.Links), func(i int) bool { return n.Links[i].First > name })-1)
+}
+
+// Resolve follows path as a file system would, symlinks included, and returns
+// the entry and its real path. Whatever leads outside the tree does not exist.
+func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
+	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
+	links := 0
+	for rest, more := path, true; more; {
+		var name string
+		name, rest, more = strings.Cut(rest, "/")
+		here := trail[len(trail)-1]
+		switch {
+		case here.Kind != Dir:
+			return "", Entry{}, &NoPathError{path, "not a directory"}
+		case name == "" || name == ".":
+			continue
+		case name == ".." && len(trail) == 1:
+			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
+		case name == "..":
+			trail = trail[:len(trail)-1]
+			continue
+		}
+		e, err := t.Child(ctx, here, name)
+		switch {
+		case err != nil:
+			return "", Entry{}, err
+		case e.Kind == Absent:
+			return "", Entry{}, &NoPathError{path, noSuchPath}
+		case e.Kind != Symlink:
+			trail = append(trail, e)
+		case e.Target[0] == '/':
+			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
+		case links == maxSymlinks:
+			return "", Entry{}, &NoPathError{path, "too many levels of symbolic links"}
+		case more:
+			links, rest = links+1, e.Target+"/"+rest
+		default:
+			links, rest, more = links+1, e.Target, true
+		}
+	}
+	names := make([]string, 0, 8)
+	for _, e := range trail[1:] {
+		names = append(names, e.Name)
+	}
+	return strings.Join(names, "/"), trail[len(trail)-1], nil
+}
+
+// List yields the entries of dir whose names sort after the given one.
+func (t Tree) List(ctx context.Context, dir Entry, after string) iter.Seq2[Entry, error] {
+	return sequence(func(emit func(Entry) error) error {
+		return t.list(ctx, dir.subtree(), anyHeight, after, emit)
+	})
+}
+
+func (t Tree) list(ctx context.Context, id object.ID, height int, after string, emit func(Entry) error) error {
+	if id.IsZero() {
+		return nil
+	}
+	n, err := load(ctx, t.Nodes, id, false, height)
+	if err != nil {
+		return err
+	}
+	for _, link := range n.Links[n.linkFor(after):] {
+		if err := t.list(ctx, link.ID, n.Height-1, after, emit); err != nil {
+			return err
+		}
+	}
+	for _, e := range n.Entries {
+		if e.Name > after {
+			if err := emit(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Walk yields everything beneath path, in tree order.
+func (t Tree) Walk(ctx context.Context, path string) iter.Seq2[Item, error] {
+	return sequence(func(emit func(Item) error) error {
+		dir, err := t.Lookup(ctx, path)
+		if err != nil {
+			return err
+		}
+		return t.walk(ctx, Item{path, dir}, emit)
+	})
+}
+
+func (t Tree) walk(ctx context.Context, dir Item, emit func(Item) error) error {
+	return t.list(ctx, dir.subtree(), anyHeight, "", func(e Entry) error {
+		item := Item{Join(dir.Path, e.Name), e}
+		if err := emit(item); err != nil || e.Kind != Dir {
+			return err
+		}
+		return t.walk(ctx, item, emit)
+	})
+}
+
+var errStopped = errors.New("the consumer stopped")
+
+// sequence turns a recursive producer into an iterator that ends with the
+// producer's error, if any.
+func sequence[T any](produce func(emit func(T) error) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		err := produce(func(value T) error {
+			if !yield(value, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}

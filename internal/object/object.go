@@ -1,0 +1,88 @@
+package object
+
+import (
+	"context"
+	"sync"
+
+	"github.com/klauspost/compress"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// MaxSize is the most plain bytes that an object may hold.
+const MaxSize = 512 << 10
+
+// Object is a record whose bytes are known to match its ID. Only [New],
+// [Object.Compress] and [Record.Verify] make one. Its slices are shared and
+// must not be changed.
+type Object struct {
+	Record
+	Plain []byte
+}
+
+// Getter returns verified objects.
+type Getter interface {
+	Get(ctx context.Context, id ID) (Object, error)
+}
+
+// New names plain, which it keeps without copying.
+func New(plain []byte) Object {
+	return Object{Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, plain}
+}
+
+// Compress returns the object under the zstd codec if that saves at least a
+// sixteenth, and unchanged otherwise.
+func (o Object) Compress() Object {
+	const smallest, sample = 128, 4 << 10
+	if o.Codec != Raw || o.Size < smallest {
+		return o
+	}
+	// Most bytes in a package tree are compressed already. A sample shows that
+	// for a fraction of the cost of trying.
+	if middle := o.Size / 2; o.Size > 2*sample && compress.Estimate(o.Plain[middle:middle+sample]) < 0.1 {
+		return o
+	}
+	if data := encoder().EncodeAll(o.Plain, make([]byte, 0, o.Size)); len(data) <= o.Size-o.Size/16 {
+		o.Codec, o.Data = Zstd, data
+	}
+	return o
+}
+
+// Verify decodes the record, in no more memory than its stated size, and checks
+// the result against its ID.
+func (r Record) Verify() (Object, error) {
+	if err := r.checkHeader(len(r.Data)); err != nil {
+		return Object{}, err
+	}
+	plain := r.Data
+	switch r.Codec {
+	case Missing:
+		return Object{}, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
+	case Zstd:
+		var err error
+		if plain, err = decoder().DecodeAll(r.Data, make([]byte, 0, r.Size)); err != nil {
+			return Object{}, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
+		}
+	}
+	if len(plain) != r.Size || Sum(plain) != r.ID {
+		return Object{}, fail.As(fail.ErrCorrupt, "object %s does not match its hash", r.ID)
+	}
+	return Object{r, plain}, nil
+}
+
+var encoder = sync.OnceValue(func() *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
+})
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
+})
+
+// must is for constructors that fail only on bad constants.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
