@@ -1,0 +1,72 @@
+// Package config reads the files that people write and edit: strictly, with
+// each mistake named by its line, and whichever way their editor saved them.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// MaxSize is the largest config or key file that is read.
+const MaxSize = 1 << 20
+
+// Text undoes a byte order mark, and the UTF-16 that one announces. Input
+// without a mark passes unchanged, valid UTF-8 or not.
+func Text(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+}
+
+// ReadFile returns the [Text] of a file of at most [MaxSize] bytes. A file that
+// can't be read is a [fail.ErrUsage].
+func ReadFile(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "%w", err)
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(Text(f), MaxSize+1))
+	switch {
+	case err != nil:
+		return nil, fail.As(fail.ErrUsage, "%w", err)
+	case len(text) > MaxSize:
+		return nil, fail.As(fail.ErrUsage, "%s is over 1 MiB, too large for a config or key file", path)
+	case bytes.IndexByte(text, 0) >= 0:
+		return nil, fail.As(fail.ErrUsage, "%s holds NUL bytes: save it as UTF-8 text", path)
+	}
+	return text, nil
+}
+
+// Decode fills v from a TOML file. A setting that v lacks is a mistake, and
+// every mistake is a [fail.ErrUsage]. Messages never quote the file's lines,
+// which may hold secrets.
+func Decode(path string, v any) error {
+	text, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) // inside multi-line strings too
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fail.As(fail.ErrUsage, "%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))
+	}
+	if mistake, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := mistake.Position()
+		return fail.As(fail.ErrUsage, "%s:%d: %s", path, line, strings.TrimPrefix(mistake.Error(), "toml: "))
+	}
+	if err != nil {
+		return fail.As(fail.ErrUsage, "%s: %w", path, err)
+	}
+	return nil
+}

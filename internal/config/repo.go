@@ -1,0 +1,116 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const repoFormat = 1
+
+// Repo is the content of repo.toml, the public file that says where a
+// repository's origin is and what to trust.
+type Repo struct {
+	Name      string   `toml:"name"`
+	Origins   []string `toml:"origins" comment:"Public reads are on each HOST:PORT; publishers and admins use PORT+1."`
+	RootKey   string   `toml:"root_key" comment:"The public half of the offline key, from which all trust in content follows."`
+	KeyList   string   `toml:"key_list,multiline" comment:"The first list of online keys. Later ones are fetched."`
+	Authority string   `toml:"authority,multiline" comment:"The certificate that origin nodes' and users' credentials are issued under."`
+}
+
+type repoFile struct {
+	Format int `toml:"format"`
+	Repo
+}
+
+// LoadRepo reads and checks a repo.toml.
+func LoadRepo(path string) (Repo, error) {
+	var file repoFile
+	err := Decode(path, &file)
+	if file.Format > repoFormat { // explains any unknown setting
+		return Repo{}, fail.As(fail.ErrUsage, "%s has format %d; this program reads format %d", path, file.Format, repoFormat)
+	}
+	if err != nil {
+		return Repo{}, err
+	}
+	if file.Format != repoFormat {
+		return Repo{}, fail.As(fail.ErrUsage, `%s is not a repo.toml: it lacks the line "format = %d"`, path, repoFormat)
+	}
+	if err := file.Validate(); err != nil {
+		return Repo{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.Repo, nil
+}
+
+// Save writes the repo.toml durably.
+func (r Repo) Save(path string) error {
+	text, err := toml.Marshal(repoFile{repoFormat, r})
+	if err = errors.Join(err, r.Validate()); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o644)
+}
+
+// Validate checks the addresses, and that the root key signed the key list.
+func (r Repo) Validate() error {
+	if r.Name == "" || len(r.Origins) == 0 || r.RootKey == "" || r.KeyList == "" {
+		return fail.As(fail.ErrUsage, "name, origins, root_key and key_list must all be set")
+	}
+	for _, origin := range r.Origins {
+		if err := CheckAddr(origin); err != nil {
+			return fmt.Errorf("origins: %w", err)
+		}
+	}
+	_, err := r.Chain()
+	return err
+}
+
+// Chain returns the repository's chain of keys, as far as the first list.
+func (r Repo) Chain() (*trust.Chain, error) {
+	chain, err := trust.NewChain(r.Name, r.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Extend([]byte(r.KeyList))
+}
+
+// OriginURLs returns the base URL of each origin node's public reader.
+func (r Repo) OriginURLs() []string {
+	urls := make([]string, len(r.Origins))
+	for i, origin := range r.Origins {
+		urls[i] = "http://" + origin
+	}
+	return urls
+}
+
+// CheckAddr reports whether hostport can be an origin node's address.
+func CheckAddr(hostport string) error {
+	host, port, err := net.SplitHostPort(hostport)
+	if err != nil || host == "" || trust.CheckURL("http://"+hostport) != nil {
+		return fail.As(fail.ErrUsage, "%q is not an address like HOST:PORT", hostport)
+	}
+	if n, err := strconv.Atoi(port); err != nil || n < 1 || n >= math.MaxUint16 {
+		return fail.As(fail.ErrUsage, "%q needs a port from 1 to 65534: a node uses the next one too", hostport)
+	}
+	return nil
+}
+
+// ControlAddr returns the address of a node's TLS port, the one after its
+// public port. An address with no numeric port comes back as it is, for the
+// dialler or listener to refuse.
+func ControlAddr(hostport string) string {
+	host, port, _ := net.SplitHostPort(hostport)
+	n, err := strconv.Atoi(port)
+	if err != nil {
+		return hostport
+	}
+	return net.JoinHostPort(host, strconv.Itoa(n+1))
+}

@@ -1,0 +1,138 @@
+// Package credential says who is at each end of a connection to the origin.
+//
+// A credential is an Ed25519 key and an X.509 certificate that gives its role
+// and name. The admin's credential is the certificate authority and issues all
+// the others directly. No check depends on a clock or a host name. A
+// certificate proves identity only: whether that identity is still granted, and
+// to which paths, is in the origin's replicated state.
+package credential
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// Role is what a credential is for.
+type Role string
+
+// The roles.
+const (
+	Admin     Role = "admin"
+	Origin    Role = "origin"
+	Publisher Role = "publisher"
+	Mirror    Role = "mirror"
+)
+
+// MaxName is the longest name, in bytes.
+const MaxName = 64
+
+// format stands in each certificate as its organization.
+const format = "slipway credential v1"
+
+// Identity is what a certificate says about its holder.
+type Identity struct {
+	Role Role
+	Name string
+	Key  string // the public key, in hex; a name that is granted again gets a new one
+}
+
+// Credential is an identity with the secret that proves it.
+type Credential struct {
+	Identity
+	certificate *x509.Certificate
+	secret      ed25519.PrivateKey
+}
+
+// String keeps the secret out of logs.
+func (c *Credential) String() string { return fmt.Sprintf("%s %q", c.Role, c.Name) }
+
+// NewAuthority makes a repository's admin credential.
+func NewAuthority() (*Credential, error) { return issue(nil, Admin, string(Admin)) }
+
+// Issue makes a credential with a new key. Only the admin's credential can.
+func (c *Credential) Issue(role Role, name string) (*Credential, error) {
+	if c.Role != Admin {
+		return nil, fail.As(fail.ErrUsage, "the key of %s can't issue credentials: use admin.key", c)
+	}
+	if role == Admin {
+		return nil, errors.New("a repository has one admin credential")
+	}
+	if err := CheckName(name); err != nil {
+		return nil, err
+	}
+	return issue(c, role, name)
+}
+
+// CheckName reports whether a credential may bear this name.
+func CheckName(name string) error {
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) || name != strings.TrimSpace(name) ||
+		strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return fail.As(fail.ErrUsage, "%.80q is not a name: use 1 to %d bytes of printable text", name, MaxName)
+	}
+	return nil
+}
+
+// issue makes a credential under authority, or a new authority if that is nil.
+func issue(authority *Credential, role Role, name string) (*Credential, error) {
+	public, secret, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{Organization: []string{format}, OrganizationalUnit: []string{string(role)}, CommonName: name},
+		NotBefore:             time.Unix(0, 0),
+		NotAfter:              time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never"
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		BasicConstraintsValid: true,
+	}
+	if authority == nil {
+		template.IsCA, template.MaxPathLenZero = true, true
+		template.KeyUsage |= x509.KeyUsageCertSign
+		authority = &Credential{certificate: template, secret: secret}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, public, authority.secret)
+	if err != nil {
+		return nil, err
+	}
+	return assemble(der, secret)
+}
+
+func assemble(der []byte, secret ed25519.PrivateKey) (*Credential, error) {
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := identify(certificate)
+	if err != nil {
+		return nil, err
+	}
+	if !secret.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return nil, errors.New("the key doesn't belong to the certificate")
+	}
+	return &Credential{identity, certificate, secret}, nil
+}
+
+func identify(certificate *x509.Certificate) (Identity, error) {
+	subject := certificate.Subject
+	public, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok || !slices.Equal(subject.Organization, []string{format}) || len(subject.OrganizationalUnit) != 1 {
+		return Identity{}, fmt.Errorf("the certificate is not a %s", format)
+	}
+	role := Role(subject.OrganizationalUnit[0])
+	if !slices.Contains([]Role{Admin, Origin, Publisher, Mirror}, role) {
+		return Identity{}, fmt.Errorf("unknown role %.32q", role)
+	}
+	return Identity{role, subject.CommonName, hex.EncodeToString(public)}, nil
+}

@@ -1,0 +1,73 @@
+package credential
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	certificateBlock = "CERTIFICATE"
+	secretBlock      = "PRIVATE KEY"
+	secretMode       = 0o600
+)
+
+// CertificatePEM returns the public half. The admin's is the authority that
+// repo.toml names.
+func (c *Credential) CertificatePEM() string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: c.certificate.Raw}))
+}
+
+// Encode returns the certificate and the secret key as PEM.
+func (c *Credential) Encode() string {
+	der, _ := x509.MarshalPKCS8PrivateKey(c.secret) // fails only for unknown types of key
+	return c.CertificatePEM() + string(pem.EncodeToMemory(&pem.Block{Type: secretBlock, Bytes: der}))
+}
+
+// Parse reads what [Credential.Encode] wrote.
+func Parse(text string) (*Credential, error) {
+	certificate, rest := pem.Decode([]byte(text))
+	key, _ := pem.Decode(rest)
+	if key == nil || certificate.Type != certificateBlock || key.Type != secretBlock {
+		return nil, errors.New("not a credential: expected a certificate and its private key")
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(key.Bytes)
+	secret, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, errors.New("the private key is damaged, or not an Ed25519 key")
+	}
+	return assemble(certificate.Bytes, secret)
+}
+
+// Save writes the credential durably, for its owner's eyes only.
+func (c *Credential) Save(path string) error {
+	return durable.WriteFile(path, []byte(c.Encode()), secretMode)
+}
+
+// Load reads a file that [Credential.Save] wrote.
+func Load(path string) (*Credential, error) { return load(path, Parse) }
+
+// SaveSigner writes a secret from [trust.GenerateKey], such as root.key.
+func SaveSigner(path, secret string) error {
+	return durable.WriteFile(path, []byte(secret+"\n"), secretMode)
+}
+
+// LoadSigner reads a file that [SaveSigner] wrote.
+func LoadSigner(path string) (trust.Signer, error) { return load(path, trust.NewSigner) }
+
+func load[T any](path string, parse func(string) (T, error)) (key T, err error) {
+	text, err := config.ReadFile(path)
+	if err != nil {
+		return key, err
+	}
+	if key, err = parse(string(text)); err != nil {
+		err = fail.As(fail.ErrUsage, "%s: %w", path, err)
+	}
+	return key, err
+}

@@ -1,0 +1,74 @@
+package credential
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// ErrStranger is a certificate that the repository's admin did not issue.
+var ErrStranger = errors.New("not issued for this repository")
+
+// ServerTLS returns the settings of an origin node's TLS port, which admits
+// every holder of a credential under the authority, given as PEM.
+func (c *Credential) ServerTLS(authority string) (*tls.Config, error) {
+	return c.tlsConfig(authority, func(Identity) error { return nil })
+}
+
+// ClientTLS returns the settings for reaching an origin node. The server must
+// hold an Origin credential under the authority; its host name doesn't matter.
+func (c *Credential) ClientTLS(authority string) (*tls.Config, error) {
+	return c.tlsConfig(authority, func(server Identity) error {
+		if server.Role != Origin {
+			return fmt.Errorf("the server is %s %q, not an origin node", server.Role, server.Name)
+		}
+		return nil
+	})
+}
+
+func (c *Credential) tlsConfig(authority string, admit func(Identity) error) (*tls.Config, error) {
+	block, _ := pem.Decode([]byte(authority))
+	if block == nil {
+		return nil, fail.As(fail.ErrUsage, "the repository's authority is not a PEM certificate")
+	}
+	issuer, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "the repository's authority: %w", err)
+	}
+	if c.certificate.CheckSignatureFrom(issuer) != nil {
+		return nil, fmt.Errorf("the key of %s was %w", c, ErrStranger)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.secret, Leaf: c.certificate}},
+		// The stock checks go by clock and host name. VerifyConnection replaces
+		// them at both ends, and runs on resumed connections too.
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 || state.PeerCertificates[0].CheckSignatureFrom(issuer) != nil {
+				return fmt.Errorf("the other end's certificate was %w", ErrStranger)
+			}
+			peer, err := identify(state.PeerCertificates[0])
+			if err != nil {
+				return err
+			}
+			return admit(peer)
+		},
+	}, nil
+}
+
+// Peer returns who is at the other end of a connection that was made with
+// [Credential.ServerTLS] or [Credential.ClientTLS]. It is zero, with no role,
+// if the other end showed no credential.
+func Peer(state tls.ConnectionState) Identity {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{}
+	}
+	peer, _ := identify(state.PeerCertificates[0])
+	return peer
+}
