@@ -1,0 +1,95 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+var (
+	errIdle     = errors.New("stopped sending")
+	errOutrun   = errors.New("another source was faster")
+	errCutShort = errors.New("ended its answer early")
+)
+
+// attempt is one request to one source.
+type attempt struct {
+	meter
+	member  *member
+	started time.Time
+	cancel  context.CancelCauseFunc
+
+	delivered  atomic.Int64 // objects that it was first to bring
+	unanswered atomic.Int64
+
+	// Set by the request's goroutine, and read once it has ended.
+	refused   map[object.ID]error
+	err       error // the source's failure
+	callerErr error // from the job's callback
+
+	// Kept by the job's loop.
+	seen      reading   // at the start of the window
+	lastMoved time.Time // to within a window
+	beaten    bool
+}
+
+// start asks m for ids.
+func (j *job) start(ctx context.Context, m *member, ids []object.ID) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	now := time.Now()
+	a := &attempt{meter: meter{pool: j.pool}, member: m, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
+	a.unanswered.Store(int64(len(ids)))
+	j.running = append(j.running, a)
+	j.openWindow()
+	go func() {
+		a.err = a.request(a.attach(ctx, j.wait > 0), j, ids)
+		if a.err != nil && ctx.Err() != nil && !errors.Is(a.err, fail.ErrCorrupt) {
+			a.err = context.Cause(ctx)
+		}
+		cancel(nil)
+		j.ended <- a
+	}()
+}
+
+func (a *attempt) request(ctx context.Context, j *job, ids []object.ID) error {
+	asked := make(map[object.ID]bool, len(ids))
+	for _, id := range ids {
+		asked[id] = true
+	}
+	err := a.member.Objects(ctx, ids, j.wait, func(r object.Record) error {
+		if !asked[r.ID] {
+			return fail.As(fail.ErrCorrupt, "sent object %s unasked", r.ID)
+		}
+		delete(asked, r.ID)
+		a.unanswered.Add(-1)
+		if !a.byByte.Load() {
+			a.add(len(r.ID) + len(r.Data))
+		}
+		return a.hold(func() error { return a.receive(j, r) })
+	})
+	if err == nil && len(asked) > 0 {
+		return errCutShort
+	}
+	return err
+}
+
+func (a *attempt) receive(j *job, r object.Record) error {
+	if r.Codec == object.Missing {
+		a.refused[r.ID] = errLacks
+		return nil
+	}
+	o, err := r.Verify()
+	if err != nil {
+		a.refused[r.ID] = err
+		return err
+	}
+	if j.claim(o.ID) {
+		a.delivered.Add(1)
+		a.callerErr = j.each(o)
+	}
+	return a.callerErr
+}

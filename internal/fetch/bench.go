@@ -1,0 +1,80 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+const (
+	// A source is benched for shortBench, and twice as long at each repeat.
+	shortBench = 2 * time.Second
+	longBench  = 2 * time.Minute
+)
+
+// member is a source in its place in the pool.
+type member struct {
+	Source
+	lastResort bool
+	*standing
+}
+
+// standing is what the pool remembers of a source, under Pool.mu.
+type standing struct {
+	benchedUntil time.Time
+	lastBench    time.Duration // zero again once the source has done well
+}
+
+// ranked returns the members, with the benched ones last.
+func (p *Pool) ranked() []*member {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	var playing, benched []*member
+	for _, m := range p.members {
+		if now.Before(m.benchedUntil) {
+			benched = append(benched, m)
+		} else {
+			playing = append(playing, m)
+		}
+	}
+	return append(playing, benched...)
+}
+
+// Bench sends a source to the back of the list for a while, as the pool does
+// when one fails it. It is for failures that the pool doesn't see.
+func (p *Pool) Bench(source Source, cause error) {
+	members := p.ranked()
+	if i := slices.IndexFunc(members, func(m *member) bool { return m.String() == source.String() }); i >= 0 {
+		p.bench(members[i], cause)
+	}
+}
+
+func (p *Pool) bench(m *member, cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	lied := errors.Is(cause, fail.ErrCorrupt)
+	switch {
+	case lied && m.lastBench < longBench:
+		m.lastBench = longBench
+		p.log.Warn("a source sent wrong data", "source", m.String(), "error", cause)
+	case now.Before(m.benchedUntil):
+		return // one outage fails many requests
+	default:
+		m.lastBench = min(max(2*m.lastBench, shortBench), longBench)
+		p.log.Debug("benched a source", "source", m.String(), "for", m.lastBench, "error", cause)
+	}
+	m.benchedUntil = now.Add(m.lastBench)
+}
+
+// commend notes that a source answered a request in full.
+func (p *Pool) commend(m *member) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Now().After(m.benchedUntil) {
+		m.lastBench = 0
+	}
+}

@@ -1,0 +1,113 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// minSample is the shortest time over which a rate is believed: less shows
+// only how fast a socket's buffer empties.
+const minSample = 50 * time.Millisecond
+
+var errSlow = errors.New("lost a race")
+
+// window is the stretch of time over which a job's attempts are compared. A
+// new one opens at each review and whenever an attempt starts.
+type window struct {
+	opened    time.Time
+	poolMoved uint64
+}
+
+// reading is a meter's state at one moment.
+type reading struct {
+	moved uint64
+	held  time.Duration
+}
+
+func (j *job) openWindow() {
+	j.window = window{time.Now(), j.pool.moved.Load()}
+	for _, a := range j.running {
+		now := reading{a.moved.Load(), a.timeHeld()}
+		if now != a.seen {
+			a.seen, a.lastMoved = now, j.window.opened
+		}
+	}
+}
+
+// gain is the bytes that a has moved in the current window.
+func (a *attempt) gain() uint64 { return a.moved.Load() - a.seen.moved }
+
+// heldUp reports whether this process, and not the source, set a's pace for a
+// fair part of the window.
+func (j *job) heldUp(a *attempt) bool {
+	return a.timeHeld()-a.seen.held > time.Since(j.window.opened)/clearMargin
+}
+
+// review cancels attempts that have stopped, and adds a rival if the link has
+// room to spare. It returns when to look again.
+func (j *job) review(ctx context.Context) time.Duration {
+	patience, length := j.pool.patience(), time.Since(j.window.opened)
+	if length < patience {
+		return patience - length
+	}
+	j.judgeRace()
+	total := float64(j.pool.moved.Load()-j.window.poolMoved) / length.Seconds()
+	heldUp := slices.ContainsFunc(j.running, j.heldUp)
+	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
+	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
+	j.openWindow()
+	for _, a := range j.running {
+		if time.Since(a.lastMoved) > j.pool.idleTimeout+j.wait {
+			a.cancel(errIdle)
+		}
+	}
+
+	rival, ids := j.nextSource()
+	age := time.Since(j.running[0].started)
+	race := false
+	j.pool.withLink(func(l *link) {
+		l.sawRate(total)
+		// Two trickles prove nothing while a source remains untried.
+		if drawn && (rival == nil || total > trickleRate) {
+			l.sawDraw(total)
+		}
+		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
+	})
+	// Sources that are waiting for the objects themselves get the time promised
+	// to them before a last resort is troubled.
+	if race && (!rival.lastResort || age >= j.wait) {
+		if moving && len(j.running)%2 == 1 {
+			slices.Reverse(ids) // the two meet in the middle, so a false alarm wastes next to nothing
+		}
+		j.start(ctx, rival, ids)
+	}
+	return patience
+}
+
+// replace follows the end of one attempt among several. Those left were
+// already too slow to go unraced, so they are not given fresh patience. It
+// returns when to review.
+func (j *job) replace(ctx context.Context) time.Duration {
+	if !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 && !a.beaten }) {
+		if m, ids := j.nextSource(); m != nil && (!m.lastResort || time.Since(j.running[0].started) >= j.wait) {
+			j.start(ctx, m, ids)
+		}
+	}
+	return 0
+}
+
+// judgeRace benches each source that a later one has plainly outrun with
+// verified objects. The loser runs on, since it may hold what the winner lacks.
+func (j *job) judgeRace() {
+	for i, a := range j.running {
+		outruns := func(rival *attempt) bool {
+			return rival.delivered.Load() > 0 && rival.gain() > clearMargin*a.gain()
+		}
+		if !a.beaten && !j.heldUp(a) && slices.ContainsFunc(j.running[i+1:], outruns) {
+			a.beaten = true
+			j.pool.bench(a.member, errSlow)
+		}
+	}
+}
