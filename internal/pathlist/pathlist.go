@@ -1,0 +1,109 @@
+// Package pathlist reads the paths that users give, one by one or as a list.
+// Every path it returns is clean, relative and within the format's limits;
+// the root is "".
+package pathlist
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// Clean drops "./" and doubled or trailing slashes. It refuses a path that is
+// absolute or holds "..", whose meaning would depend on symlinks.
+func Clean(p string) (string, error) {
+	if path.IsAbs(p) {
+		return "", fmt.Errorf("%q leaves the tree: give it relative to the tree's root", p)
+	}
+	if strings.Contains(p, "..") && slices.Contains(strings.Split(p, "/"), "..") {
+		return "", fmt.Errorf(`%q leaves the tree: it holds ".."`, p)
+	}
+	if p = path.Clean(p); p == "." {
+		return "", nil
+	}
+	return p, manifest.CheckPath(p)
+}
+
+// Read yields the paths listed in the named file, or in stdin for "-".
+func Read(name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
+	if name == "-" {
+		return parse(stdin, "standard input", nul)
+	}
+	return func(yield func(string, error) bool) {
+		file, err := os.Open(name)
+		if err != nil {
+			yield("", err)
+			return
+		}
+		defer file.Close()
+		parse(file, name, nul)(yield)
+	}
+}
+
+// parse takes a NUL-separated list byte for byte. A list of lines may have a
+// byte order mark, any kind of line end and blank lines.
+func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		unit, split := "entry", splitNUL
+		if !nul {
+			r, unit, split = config.Text(r), "line", splitLines
+		}
+		scanner := bufio.NewScanner(r)
+		scanner.Split(split)
+		n := 1
+		refuse := func(err error) { yield("", fail.As(fail.ErrUsage, "%s, %s %d: %w", name, unit, n, err)) }
+		for ; scanner.Scan(); n++ {
+			if text := scanner.Text(); text == "" || !nul && strings.Trim(text, " \t") == "" {
+				continue
+			} else if p, err := Clean(text); err != nil {
+				refuse(err)
+				return
+			} else if !yield(p, nil) {
+				return
+			}
+		}
+		if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+			refuse(errors.New("too long for a path"))
+		} else if err != nil {
+			refuse(err)
+		}
+	}
+}
+
+func splitNUL(data []byte, atEOF bool) (int, []byte, error) {
+	switch end := bytes.IndexByte(data, 0); {
+	case end >= 0:
+		return end + 1, data[:end], nil
+	case !atEOF || len(data) == 0:
+		return 0, nil, nil
+	case bytes.ContainsRune(data, '\n'):
+		return 0, nil, errors.New("has line ends and no closing NUL: leave out -0 for a list of lines")
+	}
+	return len(data), data, nil
+}
+
+func splitLines(data []byte, atEOF bool) (int, []byte, error) {
+	switch end := bytes.IndexAny(data, "\r\n\x00"); {
+	case end < 0 && atEOF && len(data) > 0:
+		return len(data), data, nil
+	case end < 0, data[end] == '\r' && end == len(data)-1 && !atEOF:
+		return 0, nil, nil
+	case data[end] == 0:
+		return 0, nil, errors.New("holds a NUL byte: give -0 for a NUL-separated list, or save it as UTF-8")
+	case bytes.HasPrefix(data[end:], []byte("\r\n")):
+		return end + 2, data[:end], nil
+	default:
+		return end + 1, data[:end], nil
+	}
+}

@@ -1,0 +1,108 @@
+// Package spill sorts any number of key-value pairs in bounded memory.
+//
+// Pairs collect in a buffer; a full buffer is sorted and written out as a run,
+// and reading merges the runs. Runs are unlinked files, so that a killed
+// process leaves nothing behind, and a small sort never touches the disk.
+package spill
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+)
+
+// runSize makes 20 million pairs of 200 bytes into 120 runs.
+const runSize = 32 << 20
+
+// A Sorter takes pairs from any number of goroutines, then gives them back by
+// key, bytewise. Pairs with equal keys keep the order of their adding.
+type Sorter struct {
+	dir     string
+	runSize int
+
+	adding sync.Mutex // guards buffer
+	buffer buffer
+
+	writing sync.Mutex // guards runs; taken under adding, so runs keep their order
+	runs    []*os.File
+}
+
+// New returns a Sorter that keeps its runs in dir.
+func New(dir string) *Sorter { return &Sorter{dir: dir, runSize: runSize} }
+
+// Add copies a pair in.
+func (s *Sorter) Add(key, value []byte) error {
+	s.adding.Lock()
+	s.buffer.add(key, value)
+	if len(s.buffer.data) < s.runSize {
+		s.adding.Unlock()
+		return nil
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	full := s.buffer
+	s.buffer = buffer{data: make([]byte, 0, cap(full.data)), starts: make([]uint32, 0, cap(full.starts))}
+	s.adding.Unlock()
+
+	run, err := os.CreateTemp(s.dir, "sort-*")
+	if err != nil {
+		return err
+	}
+	s.runs = append(s.runs, run)
+	return errors.Join(os.Remove(run.Name()), full.writeTo(run))
+}
+
+// Close frees the runs.
+func (s *Sorter) Close() {
+	for _, run := range s.runs {
+		run.Close()
+	}
+	s.runs, s.buffer = nil, buffer{}
+}
+
+// A pair is stored as two 32-bit lengths, the key and the value.
+const headerSize = 8
+
+func lengths(header []byte) (key, value uint32) {
+	return binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+}
+
+type buffer struct {
+	data   []byte
+	starts []uint32 // of the pairs in data
+}
+
+func (b *buffer) add(key, value []byte) {
+	b.starts = append(b.starts, uint32(len(b.data)))
+	b.data = binary.LittleEndian.AppendUint32(b.data, uint32(len(key)))
+	b.data = binary.LittleEndian.AppendUint32(b.data, uint32(len(value)))
+	b.data = append(append(b.data, key...), value...)
+}
+
+func (b *buffer) pair(start uint32) Pair {
+	k, v := lengths(b.data[start:])
+	body := b.data[start+headerSize:]
+	return Pair{Key: body[:k], Value: body[k : k+v]}
+}
+
+func (b *buffer) sort() {
+	slices.SortFunc(b.starts, func(x, y uint32) int {
+		return cmp.Or(bytes.Compare(b.pair(x).Key, b.pair(y).Key), cmp.Compare(x, y))
+	})
+}
+
+func (b *buffer) writeTo(run io.Writer) error {
+	b.sort()
+	w := bufio.NewWriterSize(run, 256<<10)
+	for _, start := range b.starts {
+		k, v := lengths(b.data[start:])
+		_, _ = w.Write(b.data[start : start+headerSize+k+v]) // Flush reports the error
+	}
+	return w.Flush()
+}
