@@ -1,0 +1,243 @@
+// Package bulletin holds the signed documents that a server passes on: the key
+// chain, the newest known root, the heartbeat and the mirror list.
+//
+// Everything on a Board has been verified against its chain, and is replaced
+// only by something newer. Posting a root touches no disk, so that it crosses
+// a relay at once; only key lists are durable on return, and Run saves the rest.
+package bulletin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Store is the part of a *store.Store that a Board needs.
+type Store interface {
+	Meta(key string) ([]byte, error)
+	SetMeta(key string, value []byte) error
+	Newest() (trust.SignedRoot, bool)
+	Acquire(version uint64) (trust.SignedRoot, func(), error)
+	Nodes() manifest.Loader
+	Record(id object.ID, buf []byte) (object.Record, error)
+}
+
+// State is an unchanging view of a Board. Absent documents are zero.
+type State struct {
+	Chain *trust.Chain
+	// Newest is the newest known root. The server may not hold it yet.
+	Newest trust.SignedRoot
+	// Whole is the newest version that the server holds whole.
+	Whole uint64
+	// BehindSince is when the server learned of the oldest version above Whole.
+	BehindSince   time.Time
+	Heartbeat     trust.Heartbeat
+	HeartbeatNote []byte
+	Mirrors       trust.MirrorList
+	MirrorsNote   []byte
+	// Changed is closed when the Board has a later State.
+	Changed <-chan struct{}
+}
+
+// Board is a server's signed documents. Its methods are safe for concurrent use.
+type Board struct {
+	store  Store
+	state  atomic.Pointer[State]
+	deltas deltas
+
+	mu      sync.Mutex // serializes changes to state
+	changed chan struct{}
+	recent  []sighting // the last few roots posted, oldest first
+}
+
+// sighting is a root that the server may announce without ever holding it.
+type sighting struct {
+	version uint64
+	tree    object.ID
+	at      time.Time
+}
+
+const maxSightings = 256
+
+// State returns the Board's current contents. It doesn't block.
+func (b *Board) State() *State { return b.state.Load() }
+
+// Chain returns the verified key lists.
+func (b *Board) Chain() *trust.Chain { return b.State().Chain }
+
+// Wait returns the first State that satisfies done, or the last one and the
+// context's error.
+func (b *Board) Wait(ctx context.Context, done func(*State) bool) (*State, error) {
+	for {
+		s := b.State()
+		if done(s) {
+			return s, nil
+		}
+		select {
+		case <-s.Changed:
+		case <-ctx.Done():
+			return s, ctx.Err()
+		}
+	}
+}
+
+// update publishes a copy of the State if edit says that it changed it.
+func (b *Board) update(edit func(*State) bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next := *b.State()
+	if !edit(&next) {
+		return false
+	}
+	previous := b.changed
+	b.changed = make(chan struct{})
+	next.Changed = b.changed
+	b.state.Store(&next)
+	close(previous)
+	return true
+}
+
+// PostKeyList adds the next key list to the chain, durably. One that the chain
+// already has is ignored.
+func (b *Board) PostKeyList(note []byte) (err error) {
+	b.update(func(s *State) bool {
+		for seq := s.Chain.Seq(); seq > 0; seq-- {
+			if string(s.Chain.Note(seq)) == string(note) {
+				return false
+			}
+		}
+		var chain *trust.Chain
+		if chain, err = s.Chain.Extend(note); err != nil {
+			return false
+		}
+		if err = b.store.SetMeta(keyListKey(chain.Seq()), note); err != nil {
+			return false
+		}
+		s.Chain = chain
+		// What a retired key signed would only be refused by those we gave it to.
+		if _, err := chain.OpenHeartbeat(s.HeartbeatNote); err != nil {
+			s.Heartbeat, s.HeartbeatNote = trust.Heartbeat{}, nil
+		}
+		if _, err := chain.OpenMirrors(s.MirrorsNote); err != nil {
+			s.MirrorsNote = nil
+		}
+		return true
+	})
+	return err
+}
+
+// FetchKeyLists extends the chain as far as list seq. fetch is typically a
+// wire.Client's KeyList.
+func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(context.Context, uint64) ([]byte, error)) error {
+	for next := b.Chain().Seq() + 1; next <= seq; next++ {
+		note, err := fetch(ctx, next)
+		if err == nil {
+			err = b.PostKeyList(note)
+		}
+		if err != nil {
+			return fmt.Errorf("key list %d: %w", next, err)
+		}
+		if b.Chain().Seq() < next {
+			return fmt.Errorf("key list %d: got an earlier one", next)
+		}
+	}
+	return nil
+}
+
+// PostRoot verifies a root and, if it is the newest so far, wakes the watchers.
+//
+// A relay passes the nodes that it was sent with the root, and the version
+// that they are new since; they go as they are to watchers at that version.
+// For other watchers, or with no nodes, the Board works them out from the
+// store, so the caller should also put there what it was sent.
+func (b *Board) PostRoot(note []byte, since uint64, nodes []object.Record) (trust.SignedRoot, error) {
+	root, err := b.Chain().OpenRoot(note)
+	if err != nil {
+		return trust.SignedRoot{}, err
+	}
+	if len(nodes) > 0 && root.Version >= b.State().Newest.Version {
+		b.deltas.offer(span{since, root.Version}, nodes)
+	}
+	b.update(func(s *State) bool { return b.sight(s, root) })
+	return root, nil
+}
+
+// PostWhole says that the store now holds root whole, and posts it if new. The
+// root is taken on trust, as the store took it.
+func (b *Board) PostWhole(root trust.SignedRoot) {
+	b.update(func(s *State) bool {
+		if root.Version <= s.Whole {
+			return false
+		}
+		b.sight(s, root)
+		s.Whole, s.BehindSince = root.Version, time.Time{}
+		for _, seen := range b.recent {
+			if seen.version > s.Whole {
+				s.BehindSince = seen.at
+				break
+			}
+		}
+		return true
+	})
+}
+
+// sight makes root the newest in s, if it is.
+func (b *Board) sight(s *State, root trust.SignedRoot) bool {
+	if root.Version <= s.Newest.Version {
+		return false
+	}
+	now := time.Now()
+	if s.Newest = root; s.BehindSince.IsZero() {
+		s.BehindSince = now
+	}
+	b.recent = append(b.recent[max(0, len(b.recent)+1-maxSightings):], sighting{root.Version, root.Tree, now})
+	return true
+}
+
+// PostHeartbeat verifies a heartbeat and keeps it if it is the newest so far.
+func (b *Board) PostHeartbeat(note []byte) error {
+	beat, err := b.Chain().OpenHeartbeat(note)
+	if err != nil {
+		return err
+	}
+	b.update(func(s *State) bool {
+		order := cmp.Or(cmp.Compare(beat.KeySeq, s.Heartbeat.KeySeq), cmp.Compare(beat.Version, s.Heartbeat.Version))
+		if order < 0 || order == 0 && !Supersedes(beat.Time, s.Heartbeat.Time) {
+			return false
+		}
+		s.Heartbeat, s.HeartbeatNote = beat, note
+		return true
+	})
+	return nil
+}
+
+// PostMirrors verifies a mirror list and keeps it if it is the newest so far.
+func (b *Board) PostMirrors(note []byte) error {
+	list, err := b.Chain().OpenMirrors(note)
+	if err != nil {
+		return err
+	}
+	b.update(func(s *State) bool {
+		if s.MirrorsNote != nil && !list.Time.Equal(s.Mirrors.Time) && !Supersedes(list.Time, s.Mirrors.Time) {
+			return false
+		}
+		changed := string(note) != string(s.MirrorsNote)
+		s.Mirrors, s.MirrorsNote = list, note
+		return changed
+	})
+	return nil
+}
+
+// Supersedes reports whether a document signed at one time should replace one
+// signed at held. One from the future gives way to any other, or an origin
+// whose clock once jumped ahead would look frozen until that day came.
+func Supersedes(signed, held time.Time) bool {
+	return signed.After(held) || time.Until(held) > time.Minute && !signed.Equal(held)
+}

@@ -1,0 +1,94 @@
+package bulletin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Keys in the store's metadata. Each value is a signed note, which carries its
+// own format version and is verified again when read.
+const (
+	rootKey      = "bulletin/root"
+	heartbeatKey = "bulletin/heartbeat"
+	mirrorsKey   = "bulletin/mirrors"
+)
+
+func keyListKey(seq uint64) string { return fmt.Sprintf("bulletin/keys/%d", seq) }
+
+const saveInterval = time.Minute
+
+// Open returns the Board saved in s. chain is the one from repo.toml.
+func Open(s Store, chain *trust.Chain) (*Board, error) {
+	for {
+		note, err := saved(s, keyListKey(chain.Seq()+1))
+		if err != nil {
+			return nil, err
+		}
+		if note == nil {
+			break
+		}
+		if chain, err = chain.Extend(note); err != nil {
+			return nil, fmt.Errorf("saved key list: %w", err)
+		}
+	}
+	b := &Board{store: s, changed: make(chan struct{})}
+	b.state.Store(&State{Chain: chain, Changed: b.changed})
+	if root, ok := s.Newest(); ok {
+		b.PostWhole(root)
+	}
+	for key, post := range map[string]func([]byte) error{
+		rootKey:      func(note []byte) error { _, err := b.PostRoot(note, 0, nil); return err },
+		heartbeatKey: b.PostHeartbeat,
+		mirrorsKey:   b.PostMirrors,
+	} {
+		note, err := saved(s, key)
+		if err != nil {
+			return nil, err
+		}
+		// One that is absent, or whose key has retired since, is simply heard again.
+		_ = post(note)
+	}
+	return b, nil
+}
+
+// saved returns a key's value, or nil if it has none.
+func saved(s Store, key string) ([]byte, error) {
+	value, err := s.Meta(key)
+	if err != nil && !errors.Is(err, fail.ErrNotFound) {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	return value, nil
+}
+
+// Save makes the newest root, heartbeat and mirror list durable.
+func (b *Board) Save() error {
+	s := b.State()
+	for key, note := range map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote} {
+		if old, _ := saved(b.store, key); note == nil || bytes.Equal(old, note) {
+			continue
+		}
+		if err := b.store.SetMeta(key, note); err != nil {
+			return fmt.Errorf("save %s: %w", key, err)
+		}
+	}
+	return nil
+}
+
+// Run saves the Board now and then, and when ctx ends, which is when it returns.
+// Only that last save's failure is reported: losing one costs only time.
+func (b *Board) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(saveInterval):
+			_ = b.Save()
+		case <-ctx.Done():
+			return b.Save()
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// Client talks to one server. Its methods are safe for concurrent use.
+//
+// A failure Is fail.ErrUnavailable, except that a 404 Is fail.ErrNotFound, a
+// 410 Is fail.ErrExpired and a reply that breaks the protocol Is
+// fail.ErrCorrupt. Each is only this server's word. The error of a callback or
+// of the context is returned as it is.
+type Client struct {
+	base  string
+	http  *http.Client
+	stall time.Duration
+}
+
+// NewClient returns a client for the server at baseURL, path prefix included.
+// A nil hc means one shared client made by NewHTTPClient.
+func NewClient(baseURL string, hc *http.Client) *Client {
+	if hc == nil {
+		hc = sharedHTTPClient()
+	}
+	return &Client{base: strings.TrimRight(baseURL, "/"), http: hc, stall: stallTimeout}
+}
+
+// String returns the server's base URL.
+func (c *Client) String() string { return c.base }
+
+// Head returns the server's newest whole version. With fresh, an origin node
+// first makes sure that it is the newest acknowledged one; a mirror refuses.
+func (c *Client) Head(ctx context.Context, fresh bool) (Head, error) {
+	req := request{path: PathHead, versioned: true}
+	if fresh {
+		req.query = url.Values{"fresh": {""}}
+	}
+	var head Head
+	err := c.do(ctx, req, decodeJSON(&head))
+	return head, err
+}
+
+// Status returns what the server says of itself.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.do(ctx, request{path: PathStatus, versioned: true}, decodeJSON(&status))
+	return status, err
+}
+
+// Root returns a version's signed root. It counts as a read of that version,
+// which extends its retention. A server without it returns ErrNotHeld.
+func (c *Client) Root(ctx context.Context, version uint64) ([]byte, error) {
+	return c.document(ctx, PathRoot+strconv.FormatUint(version, 10))
+}
+
+// KeyList returns the signed key list numbered seq.
+func (c *Client) KeyList(ctx context.Context, seq uint64) ([]byte, error) {
+	return c.document(ctx, PathKeyList+strconv.FormatUint(seq, 10))
+}
+
+// Heartbeat returns the server's newest signed heartbeat.
+func (c *Client) Heartbeat(ctx context.Context) ([]byte, error) {
+	return c.document(ctx, PathHeartbeat)
+}
+
+// Mirrors returns the server's newest signed mirror list.
+func (c *Client) Mirrors(ctx context.Context) ([]byte, error) {
+	return c.document(ctx, PathMirrors)
+}
+
+// Watch waits until the server has news for w, or w.Wait has passed.
+func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
+	var a Announcement
+	req := request{path: PathWatch, query: w.query(), silence: MaxWait, versioned: true}
+	if w.Wait > 0 {
+		req.silence = min(w.Wait, MaxWait)
+	}
+	err := c.do(ctx, req, func(body io.Reader) error {
+		r := bufio.NewReader(io.LimitReader(body, MaxDocument+MaxAnnouncedBytes))
+		line, err := r.ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		if err := json.Unmarshal(line, &a); err != nil {
+			return err
+		}
+		return readRecords(r, MaxAnnouncedBytes, func(rec object.Record) error {
+			a.Nodes = append(a.Nodes, rec)
+			return nil
+		})
+	})
+	return a, err
+}
+
+// Objects calls each exactly once for every id, with its record or one whose
+// Codec is object.Missing. each may keep the record. Without wait they come in
+// order. With it, the server sends what it has, then the others as they reach
+// it, and gives up on the rest when none has come for that long.
+func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	for batch := range slices.Chunk(ids, MaxBatch) {
+		req := request{path: PathObjects, body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true}
+		if wait > 0 {
+			req.query = url.Values{"wait": {wait.String()}}
+		}
+		if err := c.do(ctx, req, func(body io.Reader) error { return readBatch(body, batch, each) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) error {
+	owed := make(map[object.ID]int, len(ids))
+	for _, id := range ids {
+		owed[id]++
+	}
+	r := bufio.NewReaderSize(body, 16<<10)
+	for range ids {
+		rec, err := object.ReadRecord(r)
+		if err != nil {
+			return err
+		}
+		if owed[rec.ID] == 0 {
+			return fmt.Errorf("object %s wasn't asked for", rec.ID)
+		}
+		owed[rec.ID]--
+		if err := each(rec); err != nil {
+			return callerError{err}
+		}
+	}
+	// Reaching the end frees the connection for the next request.
+	if _, err := r.ReadByte(); err == nil {
+		return errors.New("more records than ids")
+	}
+	return nil
+}
+
+// Lookup calls each with the manifest nodes that l needs, parents first. It is
+// a shortcut: the server may leave any out, and proves nothing by doing so.
+func (c *Client) Lookup(ctx context.Context, l Lookup, each func(object.Record) error) error {
+	query := url.Values{"version": {strconv.FormatUint(l.Version, 10)}}
+	for _, part := range l.split() {
+		req := request{path: PathLookup, query: query, body: part.body(), versioned: true}
+		err := c.do(ctx, req, func(body io.Reader) error {
+			return readRecords(bufio.NewReaderSize(body, 16<<10), MaxNodeBytes, each)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRecords reads records to the end of r. Together they may take limit bytes.
+func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) error {
+	for {
+		rec, err := object.ReadRecord(r)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if limit -= IDSize + len(rec.Data); limit < 0 {
+			return errors.New("too many manifest nodes")
+		}
+		if err := each(rec); err != nil {
+			return callerError{err}
+		}
+	}
+}
+
+func (c *Client) document(ctx context.Context, path string) (doc []byte, err error) {
+	err = c.do(ctx, request{path: path}, func(body io.Reader) (err error) {
+		if doc, err = io.ReadAll(io.LimitReader(body, MaxDocument+1)); len(doc) > MaxDocument {
+			return errors.New("the document is too long")
+		}
+		return err
+	})
+	return doc, err
+}
+
+func decodeJSON(v any) func(io.Reader) error {
+	return func(body io.Reader) error {
+		doc, err := io.ReadAll(io.LimitReader(body, MaxDocument))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(doc, v)
+	}
+}

@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// stallTimeout is how long a server may send nothing, beyond any wait that it
+// was asked for. It is a backstop: callers race a slow server much sooner.
+const stallTimeout = 20 * time.Second
+
+var errStalled = errors.New("the server stopped sending")
+
+// NewHTTPClient returns an HTTP client suited to this protocol. It takes its
+// proxy from the environment, keeps connections warm, and has no total timeout.
+// It speaks HTTP/1.1 only, since one HTTP/2 window would cap a distant link.
+func NewHTTPClient() *http.Client {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.MaxIdleConnsPerHost = 32
+	t.Protocols = new(http.Protocols)
+	t.Protocols.SetHTTP1(true)
+	t.TLSClientConfig = nil // the clone may offer HTTP/2
+	return &http.Client{Transport: t}
+}
+
+var sharedHTTPClient = sync.OnceValue(NewHTTPClient)
+
+type request struct {
+	path      string
+	query     url.Values
+	body      []byte        // makes it a POST
+	silence   time.Duration // how long the server was asked to wait
+	versioned bool          // the reply must name our Protocol
+}
+
+// callerError marks a callback's error, which says nothing about the server.
+type callerError struct{ error }
+
+// do sends req, hands a 200's body to read, and classifies any failure.
+func (c *Client) do(parent context.Context, req request, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	body := &watchedBody{patience: req.silence + c.stall}
+	body.timer = time.AfterFunc(body.patience, func() { cancel(errStalled) })
+	defer body.timer.Stop()
+
+	broken := func(kind, err error) error {
+		if parent.Err() != nil {
+			return parent.Err()
+		}
+		if cause := context.Cause(ctx); cause != nil {
+			kind, err = fail.ErrUnavailable, cause
+		}
+		if urlErr, ok := errors.AsType[*url.Error](err); ok {
+			err = urlErr.Err
+		}
+		return fail.As(kind, "%s%s: %w", c.base, req.path, err)
+	}
+
+	resp, err := c.send(ctx, req)
+	if err != nil {
+		return broken(fail.ErrUnavailable, err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s%s: %w", c.base, req.path, refusal(resp))
+	}
+	if got := resp.Header.Get(HeaderProtocol); req.versioned && got != Protocol {
+		return broken(fail.ErrUnavailable, fmt.Errorf("not a Slipway server of protocol %s (it says %.20q)", Protocol, got))
+	}
+	body.r = resp.Body
+	err = read(body)
+	if caller, ok := errors.AsType[callerError](err); ok {
+		return caller.error
+	}
+	switch {
+	case err == nil:
+		return nil
+	case body.err != nil:
+		return broken(fail.ErrUnavailable, body.err)
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return broken(fail.ErrUnavailable, errors.New("the reply was cut short"))
+	}
+	return broken(fail.ErrCorrupt, err)
+}
+
+func (c *Client) send(ctx context.Context, req request) (*http.Response, error) {
+	target := c.base + req.path
+	if len(req.query) > 0 {
+		target += "?" + req.query.Encode()
+	}
+	method := http.MethodGet
+	if req.body != nil {
+		method = http.MethodPost
+	}
+	r, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(req.body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set(HeaderProtocol, Protocol)
+	r.Header.Set("User-Agent", "slipway")
+	// Every request only reads. This unsent header lets net/http repeat a POST
+	// that met a connection which the server had just closed.
+	r.Header["Idempotency-Key"] = nil
+	return c.http.Do(r)
+}
+
+// refusal turns a status other than 200 into an error.
+func refusal(resp *http.Response) error {
+	// Reading a short body to its end also keeps the connection.
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+	switch resp.StatusCode {
+	case http.StatusConflict:
+		return ErrNotHeld
+	case http.StatusGone:
+		return fail.As(fail.ErrExpired, "that version has expired")
+	case http.StatusNotFound:
+		return fail.As(fail.ErrNotFound, "not found")
+	}
+	status := fmt.Sprintf("%d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	if len(text) == 0 || !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
+		return fail.As(fail.ErrUnavailable, "%s", status)
+	}
+	return fail.As(fail.ErrUnavailable, "%s: %.200q", status, bytes.TrimSpace(text))
+}
+
+// watchedBody runs its timer only while waiting for the server, so that a slow
+// reader is never taken for a stalled server.
+type watchedBody struct {
+	r        io.Reader
+	timer    *time.Timer
+	patience time.Duration
+	err      error // the connection's failure, if any
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	b.timer.Reset(b.patience)
+	n, err := b.r.Read(p)
+	b.timer.Stop()
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.err = err
+	}
+	return n, err
+}

@@ -1,0 +1,61 @@
+package wire
+
+import "time"
+
+// Status is the JSON of /status. A mirror or origin node fills in what only it
+// knows; the HTTP reader adds the fields from Repository on.
+type Status struct {
+	Role string `json:"role"` // "mirror" or "origin"
+	Name string `json:"name,omitempty"`
+	// Progress is set while the server is catching up.
+	Progress *Progress `json:"progress,omitempty"`
+	// DiskFull says that syncing has stopped for want of room. Serving goes on.
+	DiskFull bool `json:"disk_full,omitempty"`
+	// Sources are the servers that a mirror fetches from, best first.
+	Sources []string `json:"sources,omitempty"`
+	// Problems are plain sentences for the operator, empty when all is well.
+	Problems []string `json:"problems,omitempty"`
+	// Members are the origin's nodes, as this one sees them.
+	Members []Member `json:"members,omitempty"`
+	// FetchedBytes counts what was downloaded since the process started.
+	FetchedBytes uint64 `json:"fetched_bytes"`
+
+	Repository string `json:"repository"`
+	// Version is the newest version on offer, or 0 for none.
+	Version     uint64    `json:"version"`
+	PublishedAt time.Time `json:"published_at"` // of Version
+	NewestKnown uint64    `json:"newest_known"`
+	// LagSeconds is how long the server has known of a version newer than Version.
+	LagSeconds  float64   `json:"lag_seconds"`
+	Oldest      uint64    `json:"oldest"` // the oldest version retained
+	Retained    int       `json:"retained"`
+	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
+	// Damaged counts the objects that failed a check and await repair.
+	Damaged int `json:"damaged"`
+	// SentBytes counts what was sent since the process started.
+	SentBytes uint64 `json:"sent_bytes"`
+}
+
+// Progress describes a transfer towards one version.
+type Progress struct {
+	Target         uint64  `json:"target"`
+	BytesDone      uint64  `json:"bytes_done"`
+	BytesLeft      uint64  `json:"bytes_left"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	// SecondsLeft is an estimate, or 0 while there is none.
+	SecondsLeft float64 `json:"seconds_left"`
+	// CannotKeepUp says that the tree changes faster than the link carries.
+	CannotKeepUp bool `json:"cannot_keep_up,omitempty"`
+}
+
+// Member is one origin node.
+type Member struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Leader  bool   `json:"leader,omitempty"`
+	// Healthy says that the member is in touch and counts towards a quorum.
+	Healthy bool `json:"healthy"`
+	// State says why not, in a word or two: "catching up", "unreachable".
+	State   string `json:"state,omitempty"`
+	Version uint64 `json:"version,omitempty"`
+}

@@ -1,0 +1,59 @@
+// Package wire is the public HTTP protocol that Slipway's own programs speak
+// to mirrors and origin nodes: its paths, limits and messages, and a Client
+// for one server. docs/http-api.md is the reference.
+//
+// Nothing here is trusted. The package bounds and frames what a server sends;
+// the caller checks signatures and hashes. Every reply is read in bounded
+// memory, and a request is cancelled when it stops moving, never for running long.
+package wire
+
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// Paths, relative to a server's base URL. Those that end in a slash take a
+// number or a hash, and never change, so a cache may keep them.
+const (
+	PathObject    = "/objects/"
+	PathRoot      = "/roots/"
+	PathKeyList   = "/keys/"
+	PathHeartbeat = "/heartbeat"
+	PathMirrors   = "/mirrors"
+	PathStatus    = "/status"
+	PathHead      = "/head"
+	PathWatch     = "/watch"
+	PathObjects   = "/objects"
+	PathLookup    = "/lookup"
+)
+
+const (
+	// HeaderProtocol carries Protocol on requests and replies.
+	HeaderProtocol = "Slipway-Protocol"
+	// Protocol is the version of the messages in this package.
+	Protocol = "1"
+	// HeaderVersion names the version that a reply was read from.
+	HeaderVersion = "Slipway-Version"
+)
+
+// Limits that both ends enforce.
+const (
+	// MaxBatch is the most ids or paths in one request.
+	MaxBatch = 4096
+	// MaxLookupBytes bounds the body of a lookup.
+	MaxLookupBytes = 512 << 10
+	// MaxNodeBytes bounds the records in a reply to /lookup.
+	MaxNodeBytes = 4 << 20
+	// MaxAnnouncedBytes bounds the records in an announcement.
+	MaxAnnouncedBytes = 1 << 20
+	// MaxDocument bounds a signed note, a status or a message's first line.
+	MaxDocument = 2 << 20
+	// MaxWait bounds a server's silence during a long poll. It stays below
+	// the 30 s after which proxies commonly drop an idle request.
+	MaxWait = 25 * time.Second
+)
+
+// ErrNotHeld is a server's 409: it doesn't hold that version, though another
+// may. It Is fail.ErrUnavailable.
+var ErrNotHeld = fail.As(fail.ErrUnavailable, "this server doesn't hold that version")
