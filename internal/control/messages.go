@@ -1,0 +1,142 @@
+// Package control is the authenticated API that publishers, admins, mirrors
+// and origin nodes speak to the origin's leader, over TLS on PORT+1.
+//
+// Every call is safe to repeat, which is what lets [Client] follow the leader
+// through elections. docs/control-api.md gives the encoding.
+package control
+
+import (
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/credential"
+)
+
+// Limits on what one call may carry.
+const (
+	MaxIDs     = 16384    // objects in one Missing call
+	MaxUpload  = 32 << 20 // bytes in one Upload call
+	MaxMessage = 1 << 20  // bytes of one JSON request
+	MaxName    = 200      // bytes of a Request's Name
+)
+
+// A Path is a path in the tree. It may hold any bytes, so in JSON it is
+// percent-encoded.
+type Path string
+
+// MarshalText percent-encodes the path.
+func (p Path) MarshalText() ([]byte, error) {
+	return []byte(strings.ReplaceAll(url.PathEscape(string(p)), "%2F", "/")), nil
+}
+
+// UnmarshalText undoes MarshalText.
+func (p *Path) UnmarshalText(text []byte) error {
+	plain, err := url.PathUnescape(string(text))
+	*p = Path(plain)
+	return err
+}
+
+// A Ticket opens one publish.
+type Ticket struct {
+	// ID names the request. The origin issues it so that it can tell a request
+	// that it has never seen from one that it has forgotten.
+	ID        string `json:"id"`
+	Version   uint64 `json:"version"`        // the head, confirmed by a quorum
+	Root      []byte `json:"root,omitempty"` // the head's signed note
+	Publisher string `json:"publisher"`
+	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
+}
+
+// A Request describes a publish. Its changes follow it as a stream.
+type Request struct {
+	ID string `json:"id"` // from a Ticket; it is decided once
+	// Name is the publisher's own name for the change. Once a request with this
+	// name has landed, later ones return its outcome.
+	Name    string `json:"name,omitempty"`
+	Message string `json:"message,omitempty"`
+	// Base, unless 0, is the version that says what each path held before.
+	Base uint64 `json:"base,omitempty"`
+	// Scope is the folder that the publish covers, for the mass-delete guard.
+	Scope Path `json:"scope,omitempty"`
+	// Revert, unless 0, has the origin work out the changes that undo that version.
+	Revert          uint64 `json:"revert,omitempty"`
+	Overwrite       bool   `json:"overwrite,omitempty"`
+	AllowMassDelete bool   `json:"allow_mass_delete,omitempty"`
+	DryRun          bool   `json:"dry_run,omitempty"`
+	// Seen is the newest signed root that the publisher knows.
+	Seen []byte `json:"seen,omitempty"`
+}
+
+// An Outcome is what a publish that landed did.
+type Outcome struct {
+	// Version holds the changes. It is the old head if there was nothing to
+	// change, and in a dry run.
+	Version uint64 `json:"version"`
+	Root    []byte `json:"root,omitempty"` // Version's signed note, unless it has expired
+	Made    bool   `json:"made"`           // whether the publish made a version
+	// Repeated says that an earlier request with the same Name did this.
+	Repeated bool   `json:"repeated,omitempty"`
+	Added    uint64 `json:"added"`
+	Changed  uint64 `json:"changed"`
+	Deleted  uint64 `json:"deleted"`
+}
+
+// A Settlement is the final word on a request.
+type Settlement struct {
+	Landed  bool    `json:"landed"`
+	Outcome Outcome `json:"outcome,omitzero"`
+}
+
+// A Grant lets one key act as a publisher or a mirror.
+type Grant struct {
+	Name     string          `json:"name"`
+	Role     credential.Role `json:"role"`
+	Key      string          `json:"key"`
+	Prefixes []Path          `json:"prefixes,omitempty"` // none: the whole tree
+}
+
+// Keys is what the holder of the root key needs to write the next key list.
+type Keys struct {
+	Lists [][]byte `json:"lists"` // the signed chain, from list 1
+	Head  uint64   `json:"head"`
+}
+
+// A Rotation replaces the online key, provided that the head has not moved.
+type Rotation struct {
+	List   []byte `json:"list"`   // the next key list, signed by the root key
+	Secret string `json:"secret"` // the new online key
+	Head   uint64 `json:"head"`   // the last version of the old one
+}
+
+// A Member is an origin node.
+type Member struct {
+	ID      uint64 `json:"id" toml:"id"`           // never reused; its credential bears it as a name
+	Address string `json:"address" toml:"address"` // the public HOST:PORT
+}
+
+// A Cluster is the origin's nodes. Recovery starts one with a new name.
+type Cluster struct {
+	Name      string        `json:"name"`
+	Members   []Member      `json:"members"`
+	Retention time.Duration `json:"retention"`
+}
+
+// None is the request or reply of a call that has none.
+type None struct{}
+
+// A Call names an endpoint whose request and reply are JSON.
+type Call[In, Out any] string
+
+// The calls. The three that carry binary data are in objects.go and publish.go.
+const (
+	Begin        Call[None, Ticket]       = "/v1/begin"
+	Settle       Call[string, Settlement] = "/v1/settle"
+	AddGrant     Call[Grant, None]        = "/v1/grant"
+	Revoke       Call[string, None]       = "/v1/revoke"
+	ReadKeys     Call[None, Keys]         = "/v1/keys"
+	Rotate       Call[Rotation, None]     = "/v1/rotate"
+	ReadCluster  Call[None, Cluster]      = "/v1/members"
+	AddMember    Call[Member, None]       = "/v1/members/add"
+	RemoveMember Call[Member, None]       = "/v1/members/remove"
+)

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	missingPath = "/v1/missing"
+	uploadPath  = "/v1/upload"
+	idSize      = len(object.ID{})
+)
+
+func withRequest(path, id string) string { return path + "?id=" + url.QueryEscape(id) }
+
+// Missing returns those of ids, at most MaxIDs, that the origin lacks. The
+// others are kept for the request as if it had uploaded them.
+func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error) {
+	body := make([]byte, 0, len(ids)*idSize)
+	for _, id := range ids {
+		body = append(body, id[:]...)
+	}
+	var bits []byte
+	if err := c.do(ctx, withRequest(missingPath, request), fromBytes(body), &bits); err != nil {
+		return nil, err
+	}
+	if len(bits) != (len(ids)+7)/8 {
+		return nil, fail.As(fail.ErrCorrupt, "the origin's list of missing objects has the wrong length")
+	}
+	var missing []object.ID
+	for i, id := range ids {
+		if bits[i/8]&(1<<(i%8)) != 0 {
+			missing = append(missing, id)
+		}
+	}
+	return missing, nil
+}
+
+// HandleMissing serves [Client.Missing]. The function says whether each object is held.
+func HandleMissing(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, ids []object.ID) (held []bool, err error)) {
+	handle(mux, missingPath, func(r *http.Request, from Caller) (any, error) {
+		body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, int64(MaxIDs*idSize)))
+		if err == nil && len(body)%idSize != 0 {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return nil, malformed(err)
+		}
+		ids := make([]object.ID, len(body)/idSize)
+		for i := range ids {
+			ids[i] = object.ID(body[i*idSize:])
+		}
+		held, err := serve(r.Context(), from, r.URL.Query().Get("id"), ids)
+		bits := make([]byte, (len(ids)+7)/8)
+		for i, has := range held {
+			if !has {
+				bits[i/8] |= 1 << (i % 8)
+			}
+		}
+		return bits, err
+	})
+}
+
+// Upload sends objects, at most MaxUpload bytes of them, for the request.
+func (c *Client) Upload(ctx context.Context, request string, records []object.Record) error {
+	return c.do(ctx, withRequest(uploadPath, request), func() io.Reader {
+		parts := make(net.Buffers, 0, 2*len(records))
+		for _, record := range records {
+			parts = append(parts, record.AppendHeader(nil), record.Data)
+		}
+		return &parts
+	}, &None{})
+}
+
+// HandleUpload serves [Client.Upload]. The records are not yet verified.
+func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, records iter.Seq2[object.Record, error]) error) {
+	handle(mux, uploadPath, func(r *http.Request, from Caller) (any, error) {
+		body := bufio.NewReaderSize(http.MaxBytesReader(nil, r.Body, MaxUpload), 64<<10)
+		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), Stream(body, object.ReadRecord))
+	})
+}
+
+// Stream yields what read takes from r, up to its end or the first error.
+func Stream[T any](r *bufio.Reader, read func(*bufio.Reader) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for {
+			value, err := read(r)
+			if errors.Is(err, io.EOF) || !yield(value, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func fromBytes(body []byte) func() io.Reader {
+	return func() io.Reader { return bytes.NewReader(body) }
+}

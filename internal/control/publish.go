@@ -1,0 +1,105 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+const (
+	publishPath = "/v1/publish"
+	maxRequest  = 64 << 10 // bytes of the line that holds a Request
+)
+
+// Begin opens a publish.
+func (c *Client) Begin(ctx context.Context) (Ticket, error) { return Begin.Do(ctx, c, None{}) }
+
+// Settle decides a request for good: it returns the outcome if the request
+// landed, and otherwise makes sure that it never will.
+func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, error) {
+	settled, err := Settle.Do(ctx, c, request)
+	return settled.Outcome, settled.Landed, err
+}
+
+// Publish applies changes, in tree order, to the head. It ranges over them once
+// for each node that it tries, never twice at once. After
+// [fail.ErrUnknownOutcome] the request may still land; after [ErrIncomplete] it
+// must be sent again or settled; after any other error it has not landed and won't.
+func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2[manifest.Change, error]) (Outcome, error) {
+	line, err := json.Marshal(request)
+	if err != nil {
+		return Outcome{}, err
+	}
+	var outcome Outcome
+	err = c.retry(ctx, func(try *attempt) error {
+		r, w := io.Pipe()
+		written := make(chan error, 1)
+		go func() {
+			err := writeChanges(w, line, changes)
+			written <- err
+			w.CloseWithError(err)
+		}()
+		err := try.post(publishPath, r, &outcome)
+		r.Close()
+		writeErr := <-written
+		if source, ok := errors.AsType[sourceError](writeErr); ok {
+			return source.error
+		}
+		if retry, ok := errors.AsType[*RetryError](err); ok && writeErr == nil && retry.Proposed && !request.DryRun {
+			c.inDoubt.Store(request.ID, true)
+		}
+		return err
+	})
+	if _, decided := errors.AsType[Decided](err); err == nil || decided {
+		c.inDoubt.Delete(request.ID)
+	} else if _, doubt := c.inDoubt.Load(request.ID); doubt && !errors.Is(err, ErrIncomplete) {
+		err = fail.As(fail.ErrUnknownOutcome, "the publish may or may not have been saved: %v", err)
+	}
+	return outcome, err
+}
+
+// A sourceError came from the changes, not from the connection.
+type sourceError struct{ error }
+
+// writeChanges writes the request's line and the changes. A stream that fails
+// midway never gets HTTP's closing chunk, so the origin can't take it for whole.
+func writeChanges(to io.Writer, line []byte, changes iter.Seq2[manifest.Change, error]) error {
+	w := bufio.NewWriterSize(to, 64<<10)
+	_, _ = w.Write(append(line, '\n')) // Flush reports it
+	if changes == nil {
+		return w.Flush()
+	}
+	for change, err := range changes {
+		if err != nil {
+			return sourceError{err}
+		}
+		if _, err := w.Write(manifest.AppendChange(w.AvailableBuffer(), change)); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
+}
+
+// HandlePublish serves [Client.Publish]. The function gets the changes still
+// encoded, for [manifest.ReadChange].
+func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request Request, changes io.Reader) (Outcome, error)) {
+	handle(mux, publishPath, func(r *http.Request, from Caller) (any, error) {
+		body := bufio.NewReaderSize(r.Body, maxRequest)
+		var request Request
+		line, err := body.ReadSlice('\n')
+		if err == nil {
+			err = json.Unmarshal(line, &request)
+		}
+		if err != nil {
+			return nil, malformed(err)
+		}
+		return serve(r.Context(), from, request, body)
+	})
+}

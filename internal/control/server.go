@@ -1,0 +1,105 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+const (
+	// A node that is working on a call sends an interim response this often,
+	// so that a client can tell a slow leader from a dead one.
+	pulse = 400 * time.Millisecond
+	// progressHeader, on interim responses, changes while the work advances.
+	progressHeader = "Slipway-Progress"
+	// bodyStall is how long a request's body may stop arriving.
+	bodyStall = time.Minute
+)
+
+// A Caller is the other end of a call.
+type Caller struct {
+	credential.Identity
+	// Progress counts work done for the call. The client's timeout runs only
+	// while it stands still.
+	Progress *atomic.Uint64
+}
+
+// Handle serves the call on mux.
+func (c Call[In, Out]) Handle(mux *http.ServeMux, serve func(context.Context, Caller, In) (Out, error)) {
+	handle(mux, string(c), func(r *http.Request, from Caller) (any, error) {
+		var in In
+		if err := json.NewDecoder(io.LimitReader(r.Body, MaxMessage)).Decode(&in); err != nil {
+			return nil, malformed(err)
+		}
+		// The server notices a client's departure only once the body is drained.
+		if _, err := io.CopyN(io.Discard, r.Body, MaxMessage); err != io.EOF { //nolint:errorlint // CopyN returns it bare
+			return nil, fail.As(fail.ErrUsage, "malformed request: data after its end")
+		}
+		return serve(r.Context(), from, in)
+	})
+}
+
+func malformed(err error) error { return fail.As(fail.ErrUsage, "malformed request: %v", err) }
+
+// handle runs serve, sending pulses meanwhile, and replies with its result as JSON.
+func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (any, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		from := Caller{Identity: credential.Peer(*r.TLS), Progress: new(atomic.Uint64)}
+		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
+		r.Body = &stallLimited{r.Body, http.NewResponseController(w), from.Progress}
+		stop := startPulses(w, from.Progress)
+		reply, err := serve(r, from)
+		stop()
+		status := http.StatusOK
+		if err != nil {
+			reply, status = Describe(err)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(reply) // a client that is gone will ask again
+	})
+}
+
+func startPulses(w http.ResponseWriter, progress *atomic.Uint64) (stop func()) {
+	quit := make(chan struct{})
+	go func() {
+		ticker := time.NewTicker(pulse)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-quit:
+				return
+			case <-ticker.C:
+				w.Header().Set(progressHeader, strconv.FormatUint(progress.Load(), 10))
+				w.WriteHeader(http.StatusProcessing)
+			}
+		}
+	}()
+	return func() { quit <- struct{}{} }
+}
+
+// stallLimited fails a body that stops arriving, however long it has run.
+type stallLimited struct {
+	io.ReadCloser
+	conn     *http.ResponseController
+	progress *atomic.Uint64
+}
+
+func (s *stallLimited) Read(p []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(bodyStall)); err != nil {
+		return 0, err
+	}
+	n, err := s.ReadCloser.Read(p)
+	s.progress.Add(uint64(n))
+	if err == io.EOF { // the server now reads only to notice a closed connection
+		_ = s.conn.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
