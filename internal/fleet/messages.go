@@ -1,0 +1,71 @@
+// Package fleet keeps track of the mirrors and decides who feeds whom.
+//
+// All of it is soft state, held by the origin's leader and rebuilt from the
+// mirrors' check-ins: losing it costs time only. Mirrors are untrusted, and
+// nothing that they report can change what a client reads. The package has no
+// socket or clock; callers pass the time in.
+package fleet
+
+import (
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// Link is a mirror's capacity each way. Zero is unmeasured.
+type Link struct {
+	Down units.Rate `json:"down,omitempty"`
+	Up   units.Rate `json:"up,omitempty"`
+}
+
+// Report is what a mirror says when it checks in.
+type Report struct {
+	// URL is where the mirror can be reached; empty behind NAT.
+	URL   string `json:"url,omitempty"`
+	Relay bool   `json:"relay,omitempty"`
+	// Version is the newest that it holds whole, and Held how long it has.
+	Version uint64        `json:"version"`
+	Held    time.Duration `json:"held,omitempty"`
+	// Root is the newest signed root that it has seen.
+	Root []byte `json:"root,omitempty"`
+	// Left is how many bytes its target still lacks.
+	Left uint64 `json:"left,omitempty"`
+	// Stopped says that it cannot sync, as with a full disk.
+	Stopped bool `json:"stopped,omitempty"`
+	// Link is its last measurement, within its own limits. Measure asks for a
+	// server to make a new one against.
+	Link    Link `json:"link"`
+	Measure bool `json:"measure,omitempty"`
+	// Parent is its first source, and Trouble the sources that have failed it
+	// since its last report.
+	Parent  string   `json:"parent,omitempty"`
+	Trouble []string `json:"trouble,omitempty"`
+}
+
+// Advice is the origin's answer to a check-in.
+type Advice struct {
+	// Sources are the URLs to fetch from, best first. If there are none, the
+	// mirror keeps those that it has.
+	Sources []string `json:"sources,omitempty"`
+	// Told is the highest version that the mirror has ever reported.
+	Told uint64 `json:"told"`
+	// Next is the longest that it should wait before checking in again.
+	Next time.Duration `json:"next"`
+	// Probe is a server that is free for the mirror to measure its link against.
+	Probe string `json:"probe,omitempty"`
+}
+
+const maxURL = 512
+
+// CheckURL refuses an address that clients could not append a path to.
+func CheckURL(address string) error {
+	u, err := url.Parse(address)
+	if err != nil || len(address) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil ||
+		strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`?#"'<>\$`+"`", r) }) {
+		return fail.As(fail.ErrUsage, "%.100q is not a mirror's address: write it like http://host:port/prefix", address)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package fleet
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// checkInEvery is how often an idle mirror reports.
+	checkInEvery = 10 * time.Second
+	// silentAfter is when a mirror stops being offered to anyone.
+	silentAfter = 5 * checkInEvery / 2
+	// forgetAfter is when a silent mirror leaves the status page.
+	forgetAfter = 7 * 24 * time.Hour
+	// behindAfter is how long a mirror may lack what half the fleet has.
+	behindAfter = 15 * time.Second
+)
+
+// Register is the leader's record of the fleet. It is safe for concurrent use.
+type Register struct {
+	mu      sync.Mutex
+	started time.Time
+	origins []string
+	members map[string]*member // by name
+	spreads []*spread          // of the latest versions, oldest first
+	common  uint64             // the newest version that half the fleet has had for behindAfter
+}
+
+type member struct {
+	Report
+	name string
+	seen time.Time
+	told uint64
+}
+
+// NewRegister starts an empty register. origins are the origin nodes' public URLs.
+func NewRegister(origins []string, now time.Time) *Register {
+	return &Register{started: now, origins: origins, members: map[string]*member{}}
+}
+
+// SetOrigins follows a change in the origin's membership.
+func (r *Register) SetOrigins(origins []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.origins = origins
+}
+
+// CheckIn records a report from the mirror whose granted key has that name.
+func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, error) {
+	if report.URL = strings.TrimRight(report.URL, "/"); report.URL != "" {
+		if err := CheckURL(report.URL); err != nil {
+			return Advice{}, err
+		}
+	}
+	report.Root = nil
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.members[name]
+	if m == nil {
+		m = &member{name: name}
+		r.members[name] = m
+	}
+	r.recordArrival(m.told, report, now)
+	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
+	return Advice{Told: m.told, Next: checkInEvery}, nil
+}
+
+// Forget drops a mirror whose key has been revoked.
+func (r *Register) Forget(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.members, name)
+}
+
+// Settled reports whether every running mirror has had time to check in. Until
+// then the register's lists are partial, and should not replace an earlier one.
+func (r *Register) Settled(now time.Time) bool { return now.Sub(r.started) > 3*checkInEvery/2 }
+
+// Mirrors lists, by name, the mirrors to offer to clients.
+func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.age(now)
+	for _, m := range r.sorted() {
+		if m.URL != "" && m.alive(now) {
+			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.Link.Up, Relay: m.Relay, Fresh: m.Version > 0 && !r.behind(m)})
+		}
+	}
+	return list
+}
+
+func (r *Register) sorted() []*member {
+	members := make([]*member, 0, len(r.members))
+	for _, m := range r.members {
+		members = append(members, m)
+	}
+	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.name, b.name) })
+	return members
+}
+
+// age applies the passing of time.
+func (r *Register) age(now time.Time) {
+	for name, m := range r.members {
+		if now.Sub(m.seen) > forgetAfter {
+			delete(r.members, name)
+		}
+	}
+	for _, s := range r.spreads {
+		if !s.halfway.IsZero() && now.Sub(s.halfway) > behindAfter {
+			r.common = max(r.common, s.version)
+		}
+	}
+}
+
+func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfter }
+
+func (r *Register) behind(m *member) bool { return m.Stopped || m.Version < r.common }

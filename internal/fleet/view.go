@@ -1,0 +1,101 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+)
+
+// keptSpreads is how many recent versions have their spread recorded.
+const keptSpreads = 40
+
+// spread records how one version reached the fleet.
+type spread struct {
+	version   uint64
+	published time.Time
+	lags      []time.Duration // one for each mirror that has it or a later one
+	halfway   time.Time
+}
+
+// Published notes that a version was committed just now.
+func (r *Register) Published(version uint64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := len(r.spreads); n > 0 && r.spreads[n-1].version >= version {
+		return
+	}
+	r.age(now)
+	r.spreads = append(r.spreads[max(0, len(r.spreads)+1-keptSpreads):], &spread{version: version, published: now})
+}
+
+// recordArrival credits a mirror with the versions above those it had before.
+func (r *Register) recordArrival(before uint64, report Report, now time.Time) {
+	for _, s := range r.spreads {
+		if before < s.version && s.version <= report.Version {
+			s.lags = append(s.lags, max(0, now.Sub(s.published)-max(0, report.Held)))
+			if s.halfway.IsZero() && 2*len(s.lags) > len(r.members) {
+				s.halfway = now
+			}
+		}
+	}
+}
+
+// View is the fleet as the status command and page show it.
+type View struct {
+	// Settled is false while a new leader may not have heard every mirror.
+	Settled bool         `json:"settled"`
+	Mirrors []MirrorView `json:"mirrors"`
+	Spreads []SpreadView `json:"spreads"`
+}
+
+// MirrorView is one mirror's state.
+type MirrorView struct {
+	Name    string `json:"name"`
+	URL     string `json:"url,omitempty"`
+	Version uint64 `json:"version"`
+	// Lag is how long ago the oldest recorded version that it lacks was
+	// published, or zero if it is current.
+	Lag time.Duration `json:"lag"`
+	// Seen is how long ago it checked in, and Alive whether that is recent.
+	Seen    time.Duration `json:"seen"`
+	Alive   bool          `json:"alive"`
+	Left    uint64        `json:"left,omitempty"`
+	Stopped bool          `json:"stopped,omitempty"`
+	Relay   bool          `json:"relay"`
+	Link    Link          `json:"link"`
+	Parent  string        `json:"parent,omitempty"`
+}
+
+// SpreadView is how long one version took to reach the mirrors that have it.
+type SpreadView struct {
+	Version   uint64        `json:"version"`
+	Published time.Time     `json:"published"`
+	Reached   int           `json:"reached"`
+	Median    time.Duration `json:"median"`
+	P90       time.Duration `json:"p90"`
+	Slowest   time.Duration `json:"slowest"`
+}
+
+// View returns the mirrors by name and the recent spreads, oldest first.
+func (r *Register) View(now time.Time) View {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	view := View{Settled: r.Settled(now)}
+	for _, m := range r.sorted() {
+		v := MirrorView{
+			Name: m.name, URL: m.URL, Version: m.Version, Seen: now.Sub(m.seen), Alive: m.alive(now),
+			Left: m.Left, Stopped: m.Stopped, Relay: m.Relay, Link: m.Link, Parent: m.Parent,
+		}
+		if i := slices.IndexFunc(r.spreads, func(s *spread) bool { return s.version > m.Version }); i >= 0 {
+			v.Lag = now.Sub(r.spreads[i].published)
+		}
+		view.Mirrors = append(view.Mirrors, v)
+	}
+	for _, s := range r.spreads {
+		v := SpreadView{Version: s.version, Published: s.published, Reached: len(s.lags)}
+		if slices.Sort(s.lags); v.Reached > 0 {
+			v.Median, v.P90, v.Slowest = s.lags[v.Reached/2], s.lags[v.Reached*9/10], s.lags[v.Reached-1]
+		}
+		view.Spreads = append(view.Spreads, v)
+	}
+	return view
+}

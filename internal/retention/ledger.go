@@ -1,0 +1,134 @@
+// Package retention decides how long versions are kept and which one a slow
+// mirror aims for. It has no clock: callers tell it how much monotonic time has
+// passed while they ran. Downtime and a wrong wall clock go uncounted, so they
+// can lengthen retention but never shorten it.
+package retention
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// Forever is what remains to a version whose time has not begun to run.
+const Forever = time.Duration(math.MaxInt64)
+
+// Extension is what one hold adds: an hour under a retention of 48 h, and in
+// proportion under others. Very short retentions get up to a second, so that a
+// reader can keep up.
+func Extension(period time.Duration) time.Duration {
+	return max(period/48, min(period/8, time.Second))
+}
+
+// RenewEvery is how often a reader must name a version to keep it held.
+func RenewEvery(period time.Duration) time.Duration { return Extension(period) / 2 }
+
+// TickEvery is how often a ledger should be advanced. A version may outlive its
+// deadline by two ticks.
+func TickEvery(period time.Duration) time.Duration {
+	return min(max(Extension(period), 50*time.Millisecond), time.Minute)
+}
+
+// Ledger holds one deadline for each retained version. The zero value is empty,
+// and its JSON form is stored.
+type Ledger struct {
+	// Now is all the time counted so far.
+	Now time.Duration `json:"now"`
+	// Terms is in version order. The last is the newest, which never expires.
+	Terms []Term `json:"terms"`
+}
+
+// Term is one version's retention.
+type Term struct {
+	Version uint64        `json:"version"`
+	Period  time.Duration `json:"period"`
+	// Deadline is zero until the first Advance after the version is superseded.
+	// Holds raise it, but never past Limit.
+	Deadline time.Duration `json:"deadline,omitempty"`
+	Limit    time.Duration `json:"limit,omitempty"`
+}
+
+// Add records a version, superseding those below it. Adding one again does nothing.
+func (l *Ledger) Add(version uint64, period time.Duration) {
+	if i, found := l.search(version); !found {
+		l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period})
+	}
+}
+
+// Advance counts elapsed time. Versions superseded since the last call start
+// their term only now, because some of that time passed before they were.
+func (l *Ledger) Advance(elapsed time.Duration) {
+	l.Now += max(elapsed, 0)
+	for i := range len(l.Terms) - 1 {
+		if t := &l.Terms[i]; t.Deadline == 0 {
+			t.Deadline, t.Limit = l.Now+t.Period, l.Now+2*t.Period
+		}
+	}
+}
+
+// NeedsHold reports whether a read of version would extend it.
+func (l *Ledger) NeedsHold(version uint64) bool {
+	t := l.running(version)
+	return t != nil && t.Deadline < t.Limit && t.Deadline-l.Now < 4*Extension(t.Period)
+}
+
+// Hold extends a version that is near its expiry, and reports whether it did.
+func (l *Ledger) Hold(version uint64) bool {
+	if !l.NeedsHold(version) {
+		return false
+	}
+	t := l.running(version)
+	t.Deadline = min(max(t.Deadline, l.Now)+Extension(t.Period), t.Limit)
+	return true
+}
+
+// Remaining is how long version has left if nobody holds it: [Forever] before
+// its term starts, and zero if it is not in the ledger.
+func (l *Ledger) Remaining(version uint64) time.Duration {
+	if t := l.running(version); t != nil {
+		return max(t.Deadline-l.Now, 0)
+	}
+	if _, found := l.search(version); found {
+		return Forever
+	}
+	return 0
+}
+
+// Due lists the versions whose time is up. They stay due until removed.
+func (l *Ledger) Due() (versions []uint64) {
+	for _, t := range l.Terms {
+		if t.Deadline != 0 && t.Deadline <= l.Now {
+			versions = append(versions, t.Version)
+		}
+	}
+	return versions
+}
+
+// Remove forgets a version that has been expired.
+func (l *Ledger) Remove(version uint64) {
+	if i, found := l.search(version); found {
+		l.Terms = slices.Delete(l.Terms, i, i+1)
+	}
+}
+
+// Versions lists the retained versions, oldest first.
+func (l *Ledger) Versions() []uint64 {
+	versions := make([]uint64, len(l.Terms))
+	for i, t := range l.Terms {
+		versions[i] = t.Version
+	}
+	return versions
+}
+
+func (l *Ledger) search(version uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.Terms, version, func(t Term, v uint64) int { return cmp.Compare(t.Version, v) })
+}
+
+// running returns version's term if it has begun.
+func (l *Ledger) running(version uint64) *Term {
+	if i, found := l.search(version); found && l.Terms[i].Deadline != 0 {
+		return &l.Terms[i]
+	}
+	return nil
+}
