@@ -1,0 +1,112 @@
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// format is the version of the encoding of commands and snapshots.
+const format = 1
+
+// A Command is one entry of the log. Exactly one of its actions is set, except
+// that a Tick may ride with a Publish.
+type Command struct {
+	Format int `json:"format"`
+	// By is who asked. Its authority is checked when the command is applied.
+	By credential.Identity `json:"by,omitzero"`
+
+	Found   string            `json:"found,omitempty"` // the first online key's secret
+	Tick    *Tick             `json:"tick,omitempty"`
+	Publish *Publish          `json:"publish,omitempty"`
+	Settle  string            `json:"settle,omitempty"` // a request id
+	Grant   *control.Grant    `json:"grant,omitempty"`
+	Revoke  string            `json:"revoke,omitempty"` // a grant's name
+	Rotate  *control.Rotation `json:"rotate,omitempty"`
+	Recover *Recover          `json:"recover,omitempty"`
+	Witness []byte            `json:"witness,omitempty"` // a signed root that somebody showed
+}
+
+// A Publish is the leader's verdict on a request, given the head that it saw.
+type Publish struct {
+	ID   string `json:"id"`
+	Name string `json:"name,omitempty"`
+	Head uint64 `json:"head"`
+	// Refusal, if set, is why the request does not land.
+	Refusal *control.Failure `json:"refusal,omitempty"`
+	// Next is the version to make, or nil if there is nothing to change.
+	Next   *Draft `json:"next,omitempty"`
+	Counts Counts `json:"counts,omitzero"`
+}
+
+// A Draft is a version that has no number yet.
+type Draft struct {
+	Tree      object.ID     `json:"tree"`
+	Size      uint64        `json:"size"`
+	Count     uint64        `json:"count"`
+	Stamp     int64         `json:"stamp"`
+	Retention time.Duration `json:"retention"`
+	Message   string        `json:"message,omitempty"`
+}
+
+// Counts are the entries that a publish added, changed and deleted.
+type Counts [3]uint64
+
+// A Tick counts time towards expiry, and extends the versions being read.
+type Tick struct {
+	// Elapsed is time that the leader measured since it applied beat Since. It
+	// counts only if no other beat came between, so none is counted twice, and
+	// none against a version that had not yet been superseded.
+	Since   uint64        `json:"since"`
+	Elapsed time.Duration `json:"elapsed"`
+	Holds   []uint64      `json:"holds,omitempty"`
+	// Expire lets due versions go. It is set when the holds are up to date.
+	Expire bool `json:"expire,omitempty"`
+}
+
+// Recover starts again from one surviving disk.
+type Recover struct {
+	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
+	Secret string   `json:"secret"`
+	// Certain is the newest version that is known to have been committed. The
+	// lost nodes may have given later numbers to other content, so later versions
+	// are folded into the one that opens the range.
+	Certain   uint64        `json:"certain"`
+	Stamp     int64         `json:"stamp"`
+	Retention time.Duration `json:"retention"`
+}
+
+// Encode returns the command as the log stores it.
+func (c Command) Encode() ([]byte, error) {
+	c.Format = format
+	return json.Marshal(c)
+}
+
+// DecodeCommand undoes [Command.Encode].
+func DecodeCommand(data []byte) (Command, error) {
+	var c Command
+	if err := json.Unmarshal(data, &c); err != nil {
+		return c, fmt.Errorf("log entry: %w", err)
+	}
+	return c, checkFormat(c.Format)
+}
+
+// Tree returns the tree that a node must hold before it counts for the command,
+// or zero if there is none.
+func (c Command) Tree() object.ID {
+	if c.Publish == nil || c.Publish.Next == nil {
+		return object.ID{}
+	}
+	return c.Publish.Next.Tree
+}
+
+func checkFormat(found int) error {
+	if found != format {
+		return fmt.Errorf("the origin's log has format %d; this program reads format %d", found, format)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// A grant outlives its revocation, so that a delayed copy of it can't revive the key.
+type grant struct {
+	control.Grant
+	Revoked bool `json:"revoked,omitempty"`
+}
+
+// Authorize returns the grant under which a credential may act in a role. The
+// admin may act in any, everywhere.
+func (s *State) Authorize(by credential.Identity, role credential.Role) (control.Grant, error) {
+	if by.Role == credential.Admin {
+		return control.Grant{Name: by.Name, Role: role, Key: by.Key}, nil
+	}
+	g, known := s.Grants[by.Key]
+	switch {
+	case by.Role != role:
+		return control.Grant{}, fail.As(control.ErrDenied, "this needs the key of a role %q, and %q has the role %q", role, by.Name, by.Role)
+	case !known || g.Name != by.Name || g.Role != role:
+		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q", role, by.Name)
+	case g.Revoked:
+		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has been revoked", role, by.Name)
+	}
+	return g.Grant, nil
+}
+
+func (s *State) grant(by credential.Identity, g control.Grant) error {
+	if _, err := s.Authorize(by, credential.Admin); err != nil {
+		return err
+	}
+	if err := CheckGrant(g); err != nil {
+		return err
+	}
+	if _, repeated := s.Grants[g.Key]; repeated {
+		return nil
+	}
+	if g.Name == by.Name {
+		return fail.As(fail.ErrUsage, "the name %q is the admin's", g.Name)
+	}
+	for _, other := range s.Grants {
+		if other.Name == g.Name && !other.Revoked {
+			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
+		}
+	}
+	s.Grants[g.Key] = grant{Grant: g}
+	return nil
+}
+
+// CheckGrant refuses a grant that is wrong as written.
+func CheckGrant(g control.Grant) error {
+	if g.Role != credential.Publisher && g.Role != credential.Mirror {
+		return fail.As(fail.ErrUsage, "a grant is for a publisher or a mirror, not %.40q", g.Role)
+	}
+	if g.Role == credential.Mirror && len(g.Prefixes) > 0 {
+		return fail.As(fail.ErrUsage, "only a publisher has prefixes")
+	}
+	for _, prefix := range g.Prefixes {
+		if err := manifest.CheckPath(string(prefix)); err != nil {
+			return fail.As(fail.ErrUsage, "prefix: %w", err)
+		}
+	}
+	return credential.CheckName(g.Name)
+}
+
+func (s *State) revoke(by credential.Identity, name string) error {
+	if _, err := s.Authorize(by, credential.Admin); err != nil {
+		return err
+	}
+	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key", name)
+	for key, g := range s.Grants {
+		if g.Name == name {
+			g.Revoked, err = true, nil
+			s.Grants[key] = g
+		}
+	}
+	return err
+}
+
+// Permit refuses a change that lies outside a grant's prefixes. The folders
+// above a prefix may be made, where nothing stands in their way.
+func Permit(g control.Grant, c manifest.Change) error {
+	makesDir := c.New.Kind == manifest.Dir && (c.Old.Kind == manifest.Absent || c.Old.Kind == manifest.Dir)
+	if len(g.Prefixes) == 0 || slices.ContainsFunc(g.Prefixes, func(prefix control.Path) bool {
+		return manifest.Within(c.Path, string(prefix)) || makesDir && manifest.Within(string(prefix), c.Path)
+	}) {
+		return nil
+	}
+	return fail.As(control.ErrDenied, "publisher %q may not change %q: it is held to %q", g.Name, c.Path, g.Prefixes)
+}

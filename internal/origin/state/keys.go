@@ -1,0 +1,150 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Chain returns the key lists.
+func (s *State) Chain() *trust.Chain { return s.chain }
+
+// Signer returns the online key, once the state is founded.
+func (s *State) Signer() trust.Signer { return s.signer }
+
+// Founded reports whether the state holds an online key.
+func (s *State) Founded() bool { return s.Secret != "" }
+
+// Keys returns what a rotation starts from.
+func (s *State) Keys() control.Keys {
+	keys := control.Keys{Head: s.Head().Version}
+	for seq := range s.chain.Seq() {
+		keys.Lists = append(keys.Lists, s.chain.Note(seq+1))
+	}
+	return keys
+}
+
+// Extend adds to chain those of lists, which are in order, that it lacks.
+func Extend(chain *trust.Chain, lists [][]byte) (_ *trust.Chain, err error) {
+	for _, list := range lists {
+		if !holds(chain, list) {
+			if chain, err = chain.Extend(list); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return chain, nil
+}
+
+func holds(chain *trust.Chain, list []byte) bool {
+	for seq := range chain.Seq() {
+		if bytes.Equal(chain.Note(seq+1), list) {
+			return true
+		}
+	}
+	return false
+}
+
+func signerFor(chain *trust.Chain, secret string) (trust.Signer, error) {
+	signer, err := trust.NewSigner(secret)
+	if err == nil && signer.Public() != chain.Latest().Current().Key {
+		err = fail.As(fail.ErrUsage, "the online key is not the one that key list %d names", chain.Seq())
+	}
+	return signer, err
+}
+
+func (s *State) adopt(chain *trust.Chain, secret string) error {
+	signer, err := signerFor(chain, secret)
+	if err == nil {
+		s.chain, s.signer, s.Secret = chain, signer, secret
+	}
+	return err
+}
+
+func (s *State) found(secret string) error {
+	if s.Founded() {
+		return nil
+	}
+	return s.adopt(s.chain, secret)
+}
+
+// rotate closes the old key at the head, in the same step that retires it.
+func (s *State) rotate(by credential.Identity, r control.Rotation) error {
+	if _, err := s.Authorize(by, credential.Admin); err != nil || holds(s.chain, r.List) {
+		return err
+	}
+	head := s.Head().Version
+	if r.Head != head {
+		return fail.As(control.ErrHeadMoved, "the head is now %d, not %d", head, r.Head)
+	}
+	chain, err := s.chain.Extend(r.List)
+	if err != nil {
+		return err
+	}
+	if next := chain.Latest(); next.ID() != s.chain.Latest().Rotate(next.Current().Key, head).ID() {
+		return fail.As(fail.ErrUsage, "the key list does not close the old key at version %d", head)
+	}
+	return s.adopt(chain, r.Secret)
+}
+
+func (s *State) recover(r Recover) error {
+	chain, err := Extend(s.chain, r.Lists)
+	if err != nil {
+		return err
+	}
+	if chain.Latest().Current().First <= s.chain.Latest().Current().Last {
+		return errors.New("the key list does not open a fresh range of numbers")
+	}
+	head := s.Head()
+	draft := Draft{
+		Tree: head.Tree, Size: head.Size, Count: head.Count, Stamp: NextStamp(head.Root, r.Stamp), Retention: r.Retention,
+		Message: fmt.Sprintf("recovered from version %d", r.Certain),
+	}
+	if err := s.adopt(chain, r.Secret); err != nil {
+		return err
+	}
+	var doubtful []uint64
+	for _, root := range s.roots {
+		if root.Version > r.Certain {
+			doubtful = append(doubtful, root.Version)
+		}
+	}
+	s.drop(doubtful)
+	s.Halt = ""
+	if err := s.addVersion("recover", draft); err != nil {
+		return err
+	}
+	for _, request := range s.Requests.Records {
+		if request.Version > r.Certain {
+			request.Version = s.Head().Version
+		}
+	}
+	return nil
+}
+
+// Lacks reports whether note is a validly signed root that is not part of this
+// history: one above the head, or another with a retained version's number.
+func (s *State) Lacks(note []byte) (trust.SignedRoot, bool) {
+	if len(note) == 0 || slices.ContainsFunc(s.roots[max(0, len(s.roots)-16):], func(r trust.SignedRoot) bool { return bytes.Equal(r.Note, note) }) {
+		return trust.SignedRoot{}, false // the usual case, with no signature to check
+	}
+	shown, err := s.chain.OpenRoot(note)
+	if err != nil {
+		return shown, false
+	}
+	own, retained := s.Root(shown.Version)
+	return shown, shown.Version > s.Head().Version || retained && own.ID() != shown.ID()
+}
+
+func (s *State) witness(note []byte) {
+	if shown, lacks := s.Lacks(note); lacks && s.Halt == "" {
+		s.Halt = fmt.Sprintf("publishing has stopped: the origin was shown a signed version %d that it lacks (its head is %d), "+
+			"so it has lost data or its key is in other hands; run slipway recover", shown.Version, s.Head().Version)
+	}
+}

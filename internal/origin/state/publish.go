@@ -1,0 +1,109 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// NextStamp returns the stamp for a version made at Unix time now.
+func NextStamp(head trust.Root, now int64) int64 { return max(now, head.Stamp+1) }
+
+// Decision returns what became of a request, or of an earlier one with its
+// name. A request that it doesn't know is still open.
+func (s *State) Decision(by credential.Identity, id, name string) (_ Result, known bool) {
+	r, repeated, err := s.Requests.find(by.Name, id, name)
+	switch {
+	case err != nil:
+		return Result{Err: err}, true
+	case r == nil:
+		return Result{}, false
+	case r.Refusal != nil:
+		return Result{Err: control.Decided{Err: r.Refusal.Err()}}, true
+	}
+	root, _ := s.Root(r.Version)
+	return Result{Settlement: control.Settlement{Landed: true, Outcome: control.Outcome{
+		Version: r.Version, Root: root.Note, Made: r.Made, Repeated: repeated,
+		Added: r.Counts[0], Changed: r.Counts[1], Deleted: r.Counts[2],
+	}}}, true
+}
+
+func (s *State) publish(by credential.Identity, p Publish) Result {
+	if result, known := s.Decision(by, p.ID, p.Name); known {
+		return result
+	}
+	if p.Head != s.Head().Version {
+		return Result{Err: ErrStale}
+	}
+	err := s.MayPublish(by)
+	switch {
+	case err != nil:
+	case p.Refusal != nil:
+		err = p.Refusal.Err()
+	case p.Next != nil:
+		err = s.addVersion(by.Name, *p.Next)
+	}
+	if err != nil {
+		s.Requests.refuse(by.Name, p.ID, err)
+		return Result{Err: control.Decided{Err: err}}
+	}
+	s.Requests.land(by.Name, p.ID, p.Name, record{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts})
+	result, _ := s.Decision(by, p.ID, "")
+	return result
+}
+
+// MayPublish reports why a credential cannot publish now.
+func (s *State) MayPublish(by credential.Identity) error {
+	if _, err := s.Authorize(by, credential.Publisher); err != nil {
+		return err
+	}
+	if s.Halt != "" {
+		return errors.New(s.Halt)
+	}
+	return nil
+}
+
+var errWithdrawn = errors.New("the request was withdrawn by a later run")
+
+func (s *State) settle(by credential.Identity, id string) Result {
+	result, known := s.Decision(by, id, "")
+	if !known {
+		s.Requests.refuse(by.Name, id, errWithdrawn)
+	}
+	if _, refused := errors.AsType[control.Decided](result.Err); refused {
+		result.Err = nil
+	}
+	return result
+}
+
+// addVersion numbers and signs a draft, and makes it the head.
+func (s *State) addVersion(publisher string, d Draft) error {
+	head, key := s.Head(), s.chain.Latest().Current()
+	root := trust.Root{
+		Repository: s.chain.Repository(), Version: max(head.Version+1, key.First),
+		Tree: d.Tree, Size: d.Size, Count: d.Count, Stamp: d.Stamp, Retention: d.Retention,
+		Publisher: publisher, Message: d.Message,
+	}
+	if head.Version > 0 {
+		root.Parent = head.ID()
+	}
+	switch {
+	case !s.Founded():
+		return errors.New("the origin has no online key")
+	case root.Version > key.Last:
+		return fmt.Errorf("the online key's numbers end at %d: run slipway recover for a new range", key.Last)
+	case root.Stamp <= head.Stamp:
+		return errors.New("a version's stamp must be later than its parent's")
+	}
+	signed, err := s.signer.SignRoot(root)
+	if err != nil {
+		return err
+	}
+	s.roots = append(s.roots, signed)
+	s.Ledger.Add(signed.Version, signed.Retention)
+	s.Beat++
+	return nil
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+const (
+	// MaxRequests is how many decided requests are remembered, at about 100 bytes
+	// each in a snapshot. A retry from before them is refused.
+	MaxRequests = 20_000
+	// maxRefusal bounds the text kept of a refusal, for a retry to read.
+	maxRefusal = 200
+
+	// The names of forgotten requests go into a Bloom filter of 1 MiB. After
+	// 500,000 of them it mistakes one new name in 2,000 for a used one.
+	filterBits   = 8 << 20
+	filterProbes = 8
+)
+
+// requests remembers what became of the latest requests. Nothing that it
+// forgets can land again: an id says how many requests had been decided when
+// it was issued, and a name leaves a trace in Spent.
+type requests struct {
+	Records   []*record `json:"records"` // oldest first
+	Forgotten uint64    `json:"forgotten"`
+	Spent     []byte    `json:"spent,omitempty"`
+
+	byDigest map[string]*record
+}
+
+type record struct {
+	ID      string           `json:"id"`             // a digest
+	Name    string           `json:"name,omitempty"` // a digest; only of requests that landed
+	Version uint64           `json:"v,omitempty"`
+	Made    bool             `json:"made,omitempty"`
+	Counts  Counts           `json:"n,omitzero"`
+	Refusal *control.Failure `json:"refusal,omitempty"`
+}
+
+// NewRequestID issues an id. It changes nothing.
+func (s *State) NewRequestID() string {
+	return strconv.FormatUint(s.Requests.Forgotten+uint64(len(s.Requests.Records)), 10) + "." + rand.Text()
+}
+
+// issuedAt returns how many requests had been decided when id was issued.
+func issuedAt(id string) (uint64, error) {
+	count, random, _ := strings.Cut(id, ".")
+	n, err := strconv.ParseUint(count, 10, 64)
+	if err != nil || random == "" || len(id) > 64 {
+		return 0, fail.As(fail.ErrUsage, "%.64q is not a request id that the origin issued", id)
+	}
+	return n, nil
+}
+
+// CheckRequestID refuses text that is not the id of a request.
+func CheckRequestID(id string) error {
+	_, err := issuedAt(id)
+	return err
+}
+
+// digest stands for an id or a name, in one publisher's own space.
+func digest(publisher, kind, text string) string {
+	sum := sha256.Sum256([]byte(publisher + "\x00" + kind + "\x00" + text))
+	return base64.RawStdEncoding.EncodeToString(sum[:15])
+}
+
+// find returns the record of the request or, failing that, of its name.
+func (q *requests) find(publisher, id, name string) (r *record, byName bool, err error) {
+	if r := q.byDigest[digest(publisher, "id", id)]; r != nil {
+		return r, false, nil
+	}
+	if name != "" {
+		key := digest(publisher, "name", name)
+		if r := q.byDigest[key]; r != nil {
+			return r, true, nil
+		}
+		if q.spent(key) {
+			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, MaxRequests)
+		}
+	}
+	issued, err := issuedAt(id)
+	if err == nil && issued < q.Forgotten {
+		err = fail.As(control.ErrForgotten, "the request is over %d requests old, so the origin no longer knows whether it landed", MaxRequests)
+	}
+	return nil, false, err
+}
+
+func (q *requests) land(publisher, id, name string, r record) {
+	r.ID = digest(publisher, "id", id)
+	if name != "" {
+		r.Name = digest(publisher, "name", name)
+	}
+	q.add(&r)
+}
+
+func (q *requests) refuse(publisher, id string, why error) {
+	failure, _ := control.Describe(why)
+	text := strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxRefusal)], "")
+	q.add(&record{ID: digest(publisher, "id", id), Refusal: &control.Failure{Kind: failure.Kind, Message: text}})
+}
+
+func (q *requests) add(r *record) {
+	q.Records = append(q.Records, r)
+	q.index(r)
+	if len(q.Records) <= MaxRequests {
+		return
+	}
+	oldest := q.Records[0]
+	q.Records = q.Records[1:]
+	q.Forgotten++
+	delete(q.byDigest, oldest.ID)
+	if oldest.Name != "" {
+		delete(q.byDigest, oldest.Name)
+		q.spend(oldest.Name)
+	}
+}
+
+func (q *requests) index(r *record) {
+	if q.byDigest == nil {
+		q.byDigest = map[string]*record{}
+	}
+	q.byDigest[r.ID] = r
+	if r.Name != "" {
+		q.byDigest[r.Name] = r
+	}
+}
+
+func (q *requests) reindex() {
+	for _, r := range q.Records {
+		q.index(r)
+	}
+}
+
+func (q *requests) spend(name string) {
+	if q.Spent == nil {
+		q.Spent = make([]byte, filterBits/8)
+	}
+	for at, bit := range probes(name) {
+		q.Spent[at] |= bit
+	}
+}
+
+func (q *requests) spent(name string) bool {
+	for at, bit := range probes(name) {
+		if q.Spent == nil || q.Spent[at]&bit == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// probes yields the filter's bytes and bits that stand for a name.
+func probes(name string) iter.Seq2[uint32, byte] {
+	return func(yield func(uint32, byte) bool) {
+		sum := sha256.Sum256([]byte(name))
+		for i := range filterProbes {
+			if n := binary.BigEndian.Uint32(sum[4*i:]) % filterBits; !yield(n/8, 1<<(n%8)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,169 @@
+// Package state is what the origin's nodes agree on: the retained versions, the
+// keys, the grants, and what became of recent requests.
+//
+// It has no socket, disk or clock. Equal logs give equal states, signatures
+// included. Invariants:
+//   - A version's number is above every earlier one's, and its stamp at least a
+//     second later. A root is signed only here, so only once it is committed.
+//   - A request is decided once, however often it is sent.
+//   - A command that is refused changes nothing but the record of its request.
+package state
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// State is not safe for concurrent use, though any number may read it at once.
+type State struct {
+	stored
+	chain  *trust.Chain
+	signer trust.Signer
+	roots  []trust.SignedRoot // the retained versions, oldest first
+}
+
+// stored is the part of a State that a snapshot holds as it is.
+type stored struct {
+	Secret   string           `json:"secret"`
+	Ledger   retention.Ledger `json:"ledger"`
+	Beat     uint64           `json:"beat"`   // counts ticks and versions
+	Grants   map[string]grant `json:"grants"` // by key
+	Requests requests         `json:"requests"`
+	Halt     string           `json:"halt,omitempty"` // why publishing has stopped
+}
+
+type snapshot struct {
+	Format int      `json:"format"`
+	Lists  [][]byte `json:"lists"`
+	Roots  []string `json:"roots"`
+	stored
+}
+
+// New returns the state of a repository whose log is empty. The chain holds its
+// first key list.
+func New(chain *trust.Chain) *State {
+	return &State{chain: chain, stored: stored{Grants: map[string]grant{}}}
+}
+
+// Snapshot encodes the state. It holds the online key.
+func (s *State) Snapshot() ([]byte, error) {
+	snap := snapshot{Format: format, Lists: s.Keys().Lists, stored: s.stored}
+	for _, root := range s.roots {
+		snap.Roots = append(snap.Roots, string(root.Note))
+	}
+	return json.Marshal(&snap)
+}
+
+// Restore undoes Snapshot. The chain holds the first key list.
+func Restore(chain *trust.Chain, data []byte) (*State, error) {
+	var snap snapshot
+	err := json.Unmarshal(data, &snap)
+	if err = errors.Join(err, checkFormat(snap.Format)); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	s := &State{stored: snap.stored}
+	if s.chain, err = Extend(chain, snap.Lists); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	if s.Secret != "" {
+		if s.signer, err = signerFor(s.chain, s.Secret); err != nil {
+			return nil, fmt.Errorf("snapshot: %w", err)
+		}
+	}
+	for _, note := range snap.Roots {
+		root, err := trust.ParseRoot([]byte(note))
+		if err != nil {
+			return nil, fmt.Errorf("snapshot: %w", err)
+		}
+		s.roots = append(s.roots, root)
+	}
+	s.Requests.reindex()
+	return s, nil
+}
+
+// A Result is what a command came to.
+type Result struct {
+	control.Settlement
+	Err error
+}
+
+// ErrStale is a publish that was worked out against an earlier head. Its
+// request stays undecided.
+var ErrStale = errors.New("the head has moved")
+
+// Apply executes a committed command.
+func (s *State) Apply(c Command) Result {
+	if c.Tick != nil {
+		s.tick(*c.Tick)
+	}
+	var err error
+	switch {
+	case c.Publish != nil:
+		return s.publish(c.By, *c.Publish)
+	case c.Settle != "":
+		return s.settle(c.By, c.Settle)
+	case c.Found != "":
+		err = s.found(c.Found)
+	case c.Grant != nil:
+		err = s.grant(c.By, *c.Grant)
+	case c.Revoke != "":
+		err = s.revoke(c.By, c.Revoke)
+	case c.Rotate != nil:
+		err = s.rotate(c.By, *c.Rotate)
+	case c.Recover != nil:
+		err = s.recover(*c.Recover)
+	case c.Witness != nil:
+		s.witness(c.Witness)
+	}
+	return Result{Err: err}
+}
+
+// Head returns the newest version, which is zero before the first publish.
+func (s *State) Head() trust.SignedRoot {
+	if len(s.roots) == 0 {
+		return trust.SignedRoot{}
+	}
+	return s.roots[len(s.roots)-1]
+}
+
+// Roots returns the retained versions, oldest first. Later commands leave the slice alone.
+func (s *State) Roots() []trust.SignedRoot { return slices.Clip(s.roots) }
+
+// Root returns a retained version.
+func (s *State) Root(version uint64) (trust.SignedRoot, bool) {
+	i, found := slices.BinarySearchFunc(s.roots, version, func(r trust.SignedRoot, v uint64) int { return cmp.Compare(r.Version, v) })
+	if !found {
+		return trust.SignedRoot{}, false
+	}
+	return s.roots[i], true
+}
+
+func (s *State) tick(t Tick) {
+	if t.Since == s.Beat {
+		s.Ledger.Advance(t.Elapsed)
+		s.Beat++
+	}
+	for _, version := range t.Holds {
+		s.Ledger.Hold(version)
+	}
+	if t.Expire {
+		s.drop(s.Ledger.Due())
+	}
+}
+
+func (s *State) drop(versions []uint64) {
+	if len(versions) == 0 {
+		return
+	}
+	for _, version := range versions {
+		s.Ledger.Remove(version)
+	}
+	s.roots = slices.DeleteFunc(slices.Clone(s.roots), func(r trust.SignedRoot) bool { return slices.Contains(versions, r.Version) })
+}
