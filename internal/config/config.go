@@ -4,12 +4,16 @@ package config
 
 import (
 	"bytes"
+	"cmp"
+	"encoding"
 	"errors"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -66,6 +70,31 @@ func Decode(path string, v any) error {
 	}
 	if err != nil {
 		return fail.As(fail.ErrUsage, "%s: %w", path, err)
+	}
+	return checkBareNumbers(path, text, reflect.TypeOf(v).Elem())
+}
+
+// checkBareNumbers holds an unquoted number to the rules of its setting's type.
+// The decoder assigns it directly, which would make "retention = 48" mean 48 ns.
+func checkBareNumbers(path string, text []byte, settings reflect.Type) error {
+	var parser unstable.Parser
+	for parser.Reset(text); settings.Kind() == reflect.Struct && parser.NextExpression(); {
+		setting := parser.Expression()
+		if setting.Kind != unstable.KeyValue || setting.Value().Kind != unstable.Integer {
+			continue
+		}
+		keys := setting.Key()
+		keys.Next()
+		for _, field := range reflect.VisibleFields(settings) {
+			name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			unit, ok := reflect.New(field.Type).Interface().(encoding.TextUnmarshaler)
+			if !ok || !strings.EqualFold(cmp.Or(name, field.Name), string(keys.Node().Data)) {
+				continue
+			}
+			if err := unit.UnmarshalText(setting.Value().Data); err != nil {
+				return fail.As(fail.ErrUsage, "%s:%d: %w", path, parser.Shape(keys.Node().Raw).Start.Line, err)
+			}
+		}
 	}
 	return nil
 }

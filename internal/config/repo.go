@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -94,7 +95,7 @@ func (r Repo) OriginURLs() []string {
 // CheckAddr reports whether hostport can be an origin node's address.
 func CheckAddr(hostport string) error {
 	host, port, err := net.SplitHostPort(hostport)
-	if err != nil || host == "" || trust.CheckURL("http://"+hostport) != nil {
+	if err != nil || host == "" || strings.Contains(hostport, "/") || trust.CheckURL("http://"+hostport) != nil {
 		return fail.As(fail.ErrUsage, "%q is not an address like HOST:PORT", hostport)
 	}
 	if n, err := strconv.Atoi(port); err != nil || n < 1 || n >= math.MaxUint16 {
