@@ -1,0 +1,201 @@
+package standin
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// batches groups files into units of work of a few megabytes.
+func batches(files iter.Seq[File]) iter.Seq[[]File] {
+	const batchFiles, batchBytes = 512, 4 << 20
+	return func(yield func([]File) bool) {
+		var batch []File
+		var size int64
+		for f := range files {
+			if batch, size = append(batch, f), size+f.Size; len(batch) == batchFiles || size >= batchBytes {
+				if !yield(batch) {
+					return
+				}
+				batch, size = nil, 0
+			}
+		}
+		yield(batch)
+	}
+}
+
+func inParallel(ctx context.Context, files iter.Seq[File], do func(File) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), 16))
+	for batch := range batches(files) {
+		if running.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			for _, f := range batch {
+				if err := do(f); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func (f File) mode() fs.FileMode {
+	if f.Exec {
+		return 0o755
+	}
+	return 0o644
+}
+
+// WriteTar writes the files as a tar stream, in order.
+func WriteTar(ctx context.Context, w io.Writer, files iter.Seq[File]) error {
+	const ahead = 6 // batches being rendered while one is written
+	type rendered struct {
+		*bytes.Buffer
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	buffers := sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	queue := make(chan chan rendered, ahead)
+	go func() {
+		defer close(queue)
+		for batch := range batches(files) {
+			result := make(chan rendered, 1)
+			select {
+			case queue <- result:
+			case <-ctx.Done():
+				return
+			}
+			go func() {
+				buffer := buffers.Get().(*bytes.Buffer)
+				result <- rendered{buffer, writeMembers(buffer, batch)}
+			}()
+		}
+	}()
+	for result := range queue {
+		part := <-result
+		if _, err := part.WriteTo(w); err != nil || part.err != nil {
+			return errors.Join(err, part.err)
+		}
+		buffers.Put(part.Buffer)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return tar.NewWriter(w).Close()
+}
+
+// writeMembers writes a stretch of a tar stream, without the end marker.
+func writeMembers(w io.Writer, files []File) error {
+	archive := tar.NewWriter(w)
+	for _, f := range files {
+		header := tar.Header{Name: f.Path, Size: f.Size, Mode: int64(f.mode()), ModTime: time.Unix(0, 0)}
+		if f.Target != "" {
+			header.Typeflag, header.Linkname = tar.TypeSymlink, f.Target
+		}
+		if err := archive.WriteHeader(&header); err != nil {
+			return err
+		}
+		if _, err := f.WriteTo(archive); err != nil {
+			return err
+		}
+	}
+	return archive.Flush()
+}
+
+// WriteDir writes the files under dir, overwriting those that are there.
+func WriteDir(ctx context.Context, dir string, files iter.Seq[File]) error {
+	return inParallel(ctx, files, func(f File) error {
+		path := filepath.Join(dir, f.Path)
+		err := f.create(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+				err = f.create(path)
+			}
+		}
+		return err
+	})
+}
+
+func (f File) create(path string) error {
+	if f.Target != "" {
+		return os.Symlink(f.Target, path)
+	}
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, f.mode())
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteTo(out)
+	return errors.Join(err, out.Close())
+}
+
+// ReadState reads a serial file.
+func ReadState(path string) (State, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return State{}, err
+	}
+	return ParseState(text)
+}
+
+// CheckDir reports a way in which dir differs from the tree that its serial
+// names, and returns how many files that tree has.
+func CheckDir(ctx context.Context, dir string) (files int, err error) {
+	state, err := ReadState(filepath.Join(dir, SerialPath))
+	if err != nil {
+		return 0, err
+	}
+	tree := state.Tree()
+	if err := inParallel(ctx, tree.All(), func(f File) error { return f.check(filepath.Join(dir, f.Path)) }); err != nil {
+		return 0, err
+	}
+	found := 0
+	err = fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			found++
+		}
+		return err
+	})
+	for range tree.All() {
+		files++
+	}
+	if err == nil && found != files {
+		err = fmt.Errorf("%s holds %d files, not %d", dir, found, files)
+	}
+	return files, err
+}
+
+func (f File) check(path string) error {
+	if f.Target != "" {
+		target, err := os.Readlink(path)
+		if err == nil && target != f.Target {
+			err = fmt.Errorf("%s points to %q, not %q", path, target, f.Target)
+		}
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err == nil && (!info.Mode().IsRegular() || info.Mode()&0o100 != f.mode()&0o100 || !bytes.Equal(content, f.Bytes())) {
+		err = fmt.Errorf("%s has the wrong mode or content", path)
+	}
+	return err
+}
