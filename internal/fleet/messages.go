@@ -7,11 +7,8 @@
 package fleet
 
 import (
-	"net/url"
-	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -56,16 +53,4 @@ type Advice struct {
 	Next time.Duration `json:"next"`
 	// Probe is a server that is free for the mirror to measure its link against.
 	Probe string `json:"probe,omitempty"`
-}
-
-const maxURL = 512
-
-// CheckURL refuses an address that clients could not append a path to.
-func CheckURL(address string) error {
-	u, err := url.Parse(address)
-	if err != nil || len(address) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil ||
-		strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`?#"'<>\$`+"`", r) }) {
-		return fail.As(fail.ErrUsage, "%.100q is not a mirror's address: write it like http://host:port/prefix", address)
-	}
-	return nil
 }

@@ -52,7 +52,7 @@ func (r *Register) SetOrigins(origins []string) {
 // CheckIn records a report from the mirror whose granted key has that name.
 func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, error) {
 	if report.URL = strings.TrimRight(report.URL, "/"); report.URL != "" {
-		if err := CheckURL(report.URL); err != nil {
+		if err := trust.CheckURL(report.URL); err != nil {
 			return Advice{}, err
 		}
 	}

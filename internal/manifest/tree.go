@@ -80,9 +80,11 @@ func (n *Node) linkFor(name string) int {
 
 // Resolve follows path as a file system would, symlinks included, and returns
 // the entry and its real path. Whatever leads outside the tree does not exist.
+// The entry's stamp is raised to that of any symlink on the way, since pointing
+// a link elsewhere changes what the path reads as.
 func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
-	links := 0
+	links, linkStamp := 0, int64(0)
 	for rest, more := path, true; more; {
 		var name string
 		name, rest, more = strings.Cut(rest, "/")
@@ -110,17 +112,21 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
 		case links == maxSymlinks:
 			return "", Entry{}, &NoPathError{path, "too many levels of symbolic links"}
-		case more:
-			links, rest = links+1, e.Target+"/"+rest
 		default:
-			links, rest, more = links+1, e.Target, true
+			if more {
+				rest = "/" + rest
+			}
+			rest, more = e.Target+rest, true
+			links, linkStamp = links+1, max(linkStamp, e.Stamp)
 		}
 	}
 	names := make([]string, 0, 8)
 	for _, e := range trail[1:] {
 		names = append(names, e.Name)
 	}
-	return strings.Join(names, "/"), trail[len(trail)-1], nil
+	found := trail[len(trail)-1]
+	found.Stamp = max(found.Stamp, linkStamp)
+	return strings.Join(names, "/"), found, nil
 }
 
 // List yields the entries of dir whose names sort after the given one.
