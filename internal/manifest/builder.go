@@ -105,7 +105,7 @@ func anyOpen(levels []openNode) bool {
 // finish closes the open nodes and returns the link to the top one, which is
 // zero if nothing was added.
 func (b *builder) finish() (Link, error) {
-	for height := 0; height < len(b.levels); height++ {
+	for height := 0; height < len(b.levels); height++ { //nolint:intrange // closing a node may add a level
 		n := b.levels[height]
 		if height > 0 && n.items == 1 && !anyOpen(b.levels[height+1:]) {
 			return n.total, b.err
