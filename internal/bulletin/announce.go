@@ -19,10 +19,7 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	s, _ := b.Wait(ctx, func(s *State) bool {
 		return s.Newest.Version > w.After || w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq || w.Whole > 0 && s.Whole >= w.Whole
 	})
-	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote}
-	if s.MirrorsNote != nil {
-		a.MirrorsAt = s.Mirrors.Time
-	}
+	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
 	if w.Nodes && w.After > 0 && s.Newest.Version > w.After {
 		if old, known := b.treeOf(w.After); known {
 			nodes = b.deltas.get(span{w.After, s.Newest.Version}, func() ([]byte, bool) { return b.newNodes(old, s.Newest.Tree) })

@@ -46,6 +46,14 @@ type State struct {
 	Changed <-chan struct{}
 }
 
+// MirrorsAt is the time in the mirror list, or zero if there is none to give.
+func (s *State) MirrorsAt() time.Time {
+	if s.MirrorsNote == nil {
+		return time.Time{}
+	}
+	return s.Mirrors.Time
+}
+
 // Board is a server's signed documents. Its methods are safe for concurrent use.
 type Board struct {
 	store  Store

@@ -128,7 +128,10 @@ func refusal(resp *http.Response) error {
 		return fail.As(fail.ErrNotFound, "not found")
 	}
 	status := fmt.Sprintf("%d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
-	if len(text) == 0 || !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
+	if !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
+		text = []byte(resp.Header.Get(HeaderReason))
+	}
+	if len(text) == 0 {
 		return fail.As(fail.ErrUnavailable, "%s", status)
 	}
 	return fail.As(fail.ErrUnavailable, "%s: %.200q", status, bytes.TrimSpace(text))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // Paths, relative to a server's base URL. Those that end in a slash take a
@@ -25,6 +26,7 @@ const (
 	PathHead      = "/head"
 	PathWatch     = "/watch"
 	PathObjects   = "/objects"
+	PathProbe     = "/probe"
 	PathLookup    = "/lookup"
 )
 
@@ -35,6 +37,9 @@ const (
 	Protocol = "1"
 	// HeaderVersion names the version that a reply was read from.
 	HeaderVersion = "Slipway-Version"
+	// HeaderReason explains a 503, which must have no body: apt retries one that
+	// has for seven seconds before it tries the next mirror.
+	HeaderReason = "Slipway-Reason"
 )
 
 // Limits that both ends enforce.
@@ -47,8 +52,10 @@ const (
 	MaxNodeBytes = 4 << 20
 	// MaxAnnouncedBytes bounds the records in an announcement.
 	MaxAnnouncedBytes = 1 << 20
-	// MaxDocument bounds a signed note, a status or a message's first line.
-	MaxDocument = 2 << 20
+	// MaxProbe bounds the bytes that a probe sends, and those it asks for.
+	MaxProbe = 512 << 10
+	// MaxDocument bounds a signed note, a status or the first line of a message.
+	MaxDocument = trust.MaxMirrorsNote
 	// MaxWait bounds a server's silence during a long poll. It stays below
 	// the 30 s after which proxies commonly drop an idle request.
 	MaxWait = 25 * time.Second

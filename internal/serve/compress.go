@@ -1,0 +1,127 @@
+package serve
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// minGzip is the smallest file worth gzip's CPU. zstd costs none, since the
+// store's frames are sent as they are.
+const minGzip = 64 << 10
+
+// accepts reports whether the client names a content coding as acceptable.
+func accepts(r *http.Request, coding string) bool {
+	for _, field := range r.Header["Accept-Encoding"] {
+		for item := range strings.SplitSeq(field, ",") {
+			name, weight, weighted := strings.Cut(item, ";")
+			if strings.EqualFold(strings.TrimSpace(name), coding) {
+				_, weight, _ = strings.Cut(weight, "=")
+				q, err := strconv.ParseFloat(strings.TrimSpace(weight), 64)
+				return !weighted || err == nil && q > 0
+			}
+		}
+	}
+	return false
+}
+
+// encoded marks a body as compressed. Its ETag turns weak: it still names the
+// file's content, but no longer these bytes, so nobody resumes from it.
+func encoded(h http.Header, coding string) {
+	h.Set("Content-Encoding", coding)
+	if etag := h.Get("Etag"); etag != "" {
+		h.Set("Etag", "W/"+etag)
+	}
+}
+
+// writeFrame writes an object as a Zstandard frame (RFC 8878). Frames laid end
+// to end are one stream, so a file's chunks need no further work.
+func writeFrame(w *bufio.Writer, o object.Object) error {
+	if o.Codec == object.Zstd {
+		_, err := w.Write(o.Data)
+		return err
+	}
+	const magic, singleSegmentWithSize, maxBlock = "\x28\xb5\x2f\xfd", 0xa0, 128 << 10
+	_, err := w.Write(binary.LittleEndian.AppendUint32(append([]byte(magic), singleSegmentWithSize), uint32(o.Size)))
+	left := o.Size
+	for block := range slices.Chunk(o.Plain, maxBlock) {
+		header := uint32(len(block)) << 3 // a raw block
+		if left -= len(block); left == 0 {
+			header |= 1 // the last
+		}
+		_, _ = w.Write(binary.LittleEndian.AppendUint32(nil, header)[:3]) // an error sticks
+		_, err = w.Write(block)
+	}
+	return err
+}
+
+var gzippers = sync.Pool{New: func() any {
+	z, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // fails only for a bad level
+	return z
+}}
+
+// gzipped sends what write produces under gzip, and reports whether it did: not
+// if the client doesn't accept it, or all the compressors are busy.
+func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error) (sent bool, err error) {
+	if !r.ProtoAtLeast(1, 1) || !accepts(r, "gzip") || !s.limits.gzippers.TryAcquire(1) {
+		return false, nil
+	}
+	defer s.limits.gzippers.Release(1)
+	z := gzippers.Get().(*gzip.Writer)
+	defer gzippers.Put(z)
+	encoded(w.Header(), "gzip")
+	return true, buffered(w, func(out *bufio.Writer) error {
+		z.Reset(out)
+		if err := write(z); err != nil {
+			return err
+		}
+		return z.Close()
+	})
+}
+
+// stream sends what write produces, which is of unknown length and the same
+// each time, so that a client can tell if it was cut off.
+func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) error {
+	w.Header()["Vary"] = varyOnEncoding
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	if sent, err := s.gzipped(w, r, write); sent {
+		return err
+	}
+	if !r.ProtoAtLeast(1, 1) { // which nginx speaks to its upstreams unless told not to
+		var length byteCounter
+		if err := write(&length); err != nil {
+			return err
+		}
+		w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
+	}
+	return write(w)
+}
+
+type byteCounter int64
+
+func (n *byteCounter) Write(p []byte) (int, error) {
+	*n += byteCounter(len(p))
+	return len(p), nil
+}
+
+// sendText sends a whole body, under gzip if that would save a few packets.
+func (s *Server) sendText(w *reply, r *http.Request, contentType []string, body []byte) error {
+	w.Header()["Content-Type"], w.Header()["Vary"] = contentType, varyOnEncoding
+	if len(body) > 4<<10 {
+		if sent, err := s.gzipped(w, r, func(w io.Writer) error { _, err := w.Write(body); return err }); sent {
+			return err
+		}
+	}
+	return w.send(contentType, body)
+}

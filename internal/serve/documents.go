@@ -1,0 +1,93 @@
+package serve
+
+import (
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/wire"
+)
+
+var jsonType = []string{"application/json"}
+
+func (s *Server) root(w *reply, _ *http.Request, number string) error {
+	root, release, err := s.acquireNamed(number)
+	if err != nil {
+		return err
+	}
+	release()
+	pinned(w.Header(), root)
+	// An open session asks again to keep its hold alive, which a cache must let through.
+	w.Header().Set("Cache-Control", "no-cache")
+	return w.send(plainText, root.Note)
+}
+
+func (s *Server) keyList(w *reply, _ *http.Request, number string) error {
+	seq, err := parseNumber(number)
+	if err != nil {
+		return err
+	}
+	note := s.Board.Chain().Note(seq)
+	if note == nil {
+		return refusal{http.StatusNotFound, "this server has no such key list"}
+	}
+	w.Header()["Cache-Control"] = forever
+	return w.send(plainText, note)
+}
+
+func (s *Server) heartbeat(w *reply, _ *http.Request, _ string) error {
+	note := s.Board.State().HeartbeatNote
+	if note == nil {
+		return unavailable{errors.New("no heartbeat has been heard yet")}
+	}
+	return w.send(plainText, note)
+}
+
+func (s *Server) mirrors(w *reply, r *http.Request, _ string) error {
+	note := s.Board.State().MirrorsNote
+	if note == nil {
+		return unavailable{errors.New("no mirror list has been heard yet")}
+	}
+	return s.sendText(w, r, plainText, note)
+}
+
+func (s *Server) head(w *reply, r *http.Request, _ string) error {
+	root, release, err := s.acquireLatest(r.Context(), r.URL.Query().Has("fresh"))
+	if err != nil {
+		return err
+	}
+	release()
+	state := s.Board.State()
+	body, err := json.Marshal(wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()})
+	if err != nil {
+		return err
+	}
+	w.speakProtocol()
+	return w.send(jsonType, append(body, '\n'))
+}
+
+func (s *Server) watch(w *reply, r *http.Request, _ string) error {
+	watch, err := wire.ParseWatch(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	defer sendAs(r, announcements)()
+	ctx, cancel := s.untilStopping(r)
+	defer cancel()
+	announcement, nodes := s.Board.Watch(ctx, watch)
+	if s.stopping.Err() != nil {
+		return errStopping
+	}
+	line, err := announcement.Line()
+	if err != nil {
+		return err
+	}
+	w.speakProtocol()
+	w.Header().Set("Content-Length", strconv.Itoa(len(line)+len(nodes)))
+	_, err = (&net.Buffers{line, nodes}).WriteTo(w)
+	return err
+}
+
+var errStopping = unavailable{errors.New("the server is stopping")}

@@ -1,0 +1,126 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	maxHeaderBytes = 32 << 10
+	// readPatience is the time allowed for a request's head, and for each
+	// bodyStep of its body.
+	readPatience = 20 * time.Second
+	bodyStep     = 4 << 10
+	// idlePatience is how long a connection is kept between requests. It is above
+	// the usual 90 s of clients, so that they hang up first.
+	idlePatience = 2 * time.Minute
+	// writePatience is how long a client may take nothing of a response, and
+	// writeCheck how long while others are waiting for room.
+	writePatience = time.Minute
+	writeCheck    = 5 * time.Second
+	// maxAwaitsEach is how many objects one request waits for at a time.
+	maxAwaitsEach = 256
+)
+
+// limits are the resources that all requests share. With a mirror's 2,048
+// connections, chunks in hand take at most 40 MiB and request bodies 16 MiB.
+type limits struct {
+	memory   *semaphore.Weighted // bytes of content being sent
+	bodies   *semaphore.Weighted // bytes of requests
+	awaits   *semaphore.Weighted // goroutines waiting for an object
+	gzippers *semaphore.Weighted // each takes about a MiB, and can fill a core
+
+	maxConnections int64
+	connections    atomic.Int64
+}
+
+func newLimits(connections int) *limits {
+	n := int64(connections)
+	return &limits{
+		memory:         semaphore.NewWeighted(max(n*20<<10, 4*object.MaxSize)),
+		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),
+		awaits:         semaphore.NewWeighted(2 * n),
+		gzippers:       semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
+		maxConnections: n,
+	}
+}
+
+// withMemory runs use once size bytes are free for it.
+func (l *limits) withMemory(ctx context.Context, size int64, use func() error) error {
+	if err := l.memory.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer l.memory.Release(size)
+	return use()
+}
+
+// crowded reports whether connections are running out.
+func (l *limits) crowded() bool { return l.connections.Load() > l.maxConnections*7/8 }
+
+// strained reports whether a client that holds on to its share keeps another out.
+func (l *limits) strained() bool {
+	if l.crowded() || !l.memory.TryAcquire(object.MaxSize) {
+		return true
+	}
+	l.memory.Release(object.MaxSize)
+	return false
+}
+
+var errBusy = unavailable{errors.New("the server is busy")}
+
+// readBody returns a request's body, which counts against the server's memory
+// until release.
+func (l *limits) readBody(w *reply, r *http.Request, limit int) (body []byte, release func(), err error) {
+	if err := checkLength(r, limit); err != nil {
+		return nil, nil, err
+	}
+	// A body is held twice, raw and parsed. Most are small and never queue.
+	cost := 2 * max(0, r.ContentLength-bodyStep)
+	if cost > 0 {
+		ctx, cancel := context.WithTimeout(r.Context(), writeCheck)
+		defer cancel()
+		if l.bodies.Acquire(ctx, cost) != nil {
+			return nil, nil, errBusy
+		}
+	}
+	release = func() { l.bodies.Release(cost) }
+	into := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
+	if err := copyBody(into, w, r); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return into.Bytes(), release, nil
+}
+
+func checkLength(r *http.Request, limit int) error {
+	switch {
+	case r.ContentLength < 0:
+		return refusal{http.StatusLengthRequired, "the request needs a Content-Length"}
+	case r.ContentLength > int64(limit):
+		return refusal{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may have at most %d bytes", limit)}
+	}
+	return nil
+}
+
+// copyBody reads a request's body for as long as it keeps coming.
+func copyBody(into io.Writer, w *reply, r *http.Request) error {
+	control := http.NewResponseController(w.ResponseWriter)
+	for left := r.ContentLength; left > 0; left -= bodyStep {
+		_ = control.SetReadDeadline(time.Now().Add(readPatience)) // a dead connection fails the read
+		if _, err := io.CopyN(into, r.Body, min(left, bodyStep)); err != nil {
+			return badRequest(fmt.Errorf("read the body: %w", err))
+		}
+	}
+	return nil
+}

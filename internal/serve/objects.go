@@ -1,0 +1,167 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// object answers GET /objects/HEX with an object's plain, verified bytes.
+func (s *Server) object(w *reply, r *http.Request, hex string) error {
+	id, err := object.ParseID(hex)
+	if err != nil {
+		return refusal{http.StatusNotFound, "an object's name is its SHA-256 in hexadecimal"}
+	}
+	return s.limits.withMemory(r.Context(), object.MaxSize, func() error {
+		o, err := s.Store.Get(r.Context(), id)
+		if errors.Is(err, fail.ErrNotFound) {
+			return refusal{http.StatusNotFound, "this server has no such object"}
+		} else if err != nil {
+			return err
+		}
+		h := w.Header()
+		h["Cache-Control"], h["Content-Security-Policy"] = forever, sandbox
+		h.Set("Etag", `"`+id.String()+`"`)
+		return w.send(octetStream, o.Plain)
+	})
+}
+
+// objects answers POST /objects. Records go out as they are stored, unhashed,
+// since whoever asks by hash checks it.
+func (s *Server) objects(w *reply, r *http.Request, _ string) error {
+	wait, err := wire.ParseWait(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	body, release, err := s.limits.readBody(w, r, wire.MaxBatch*wire.IDSize)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ids, err := wire.ParseIDs(body)
+	if err != nil {
+		return badRequest(err)
+	}
+	if wait > 0 {
+		defer sendAs(r, relaying)()
+	}
+	w.speakProtocol()
+	return buffered(w, func(out *bufio.Writer) error {
+		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}
+		if wait == 0 {
+			return b.sendAll(ids)
+		}
+		ctx, cancel := s.untilStopping(r)
+		defer cancel()
+		return b.relay(ctx, ids, wait)
+	})
+}
+
+// batch is a reply made of records.
+type batch struct {
+	server *Server
+	ctx    context.Context
+	reply  *reply
+	out    *bufio.Writer
+	bytes  int // of the records sent
+}
+
+// sendIfHeld sends an object's record if the store can give it. One that is
+// damaged counts as absent; the store has noted it.
+func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
+	memory := b.server.limits.memory
+	if err := memory.Acquire(b.ctx, object.MaxSize); err != nil {
+		return false, err
+	}
+	rec, err := b.server.Store.Record(id, nil)
+	size := int64(len(rec.Data))
+	memory.Release(object.MaxSize - size)
+	defer memory.Release(size)
+	if err != nil {
+		return false, nil //nolint:nilerr // the receiver tries elsewhere
+	}
+	return true, b.write(rec)
+}
+
+func (b *batch) write(rec object.Record) error {
+	b.bytes += object.MaxHeaderSize + len(rec.Data)
+	_, _ = b.out.Write(rec.AppendHeader(b.out.AvailableBuffer())) // an error sticks
+	_, err := b.out.Write(rec.Data)
+	return err
+}
+
+// sendAll answers for each id in turn, with Missing if need be.
+func (b *batch) sendAll(ids []object.ID) error {
+	for _, id := range ids {
+		held, err := b.sendIfHeld(id)
+		if err == nil && !held {
+			err = b.write(object.Record{ID: id, Codec: object.Missing})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relay sends the objects at hand, and then each other one as it reaches the
+// store, until none has for wait.
+func (b *batch) relay(ctx context.Context, ids []object.ID, wait time.Duration) error {
+	absent := ids[:0]
+	for _, id := range ids {
+		held, err := b.sendIfHeld(id)
+		if err != nil {
+			return err
+		}
+		if !held {
+			absent = append(absent, id)
+		}
+	}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	idle := time.AfterFunc(wait, giveUp)
+	defer idle.Stop()
+
+	// Each wait ends by putting its id here, whether or not the object came.
+	ended := make(chan object.ID, min(len(absent), maxAwaitsEach))
+	for waiting := 0; len(absent) > 0 || waiting > 0; waiting-- {
+		for ; len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
+			absent = absent[1:]
+		}
+		if len(ended) == 0 {
+			if err := errors.Join(b.out.Flush(), b.reply.flush()); err != nil {
+				return err
+			}
+		}
+		idle.Reset(wait)
+		id := <-ended
+		idle.Stop() // a slow receiver is no sign that nothing more will come
+		if err := b.sendAll([]object.ID{id}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await starts waiting for one object, unless the server waits for too many
+// already. A request may always wait for one.
+func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<- object.ID) bool {
+	awaits := b.server.limits.awaits
+	if !first && !awaits.TryAcquire(1) {
+		return false
+	}
+	go func() {
+		_ = b.server.Store.Await(ctx, id) // sendAll finds out how it ended
+		if !first {
+			awaits.Release(1)
+		}
+		ended <- id
+	}()
+	return true
+}

@@ -1,0 +1,138 @@
+package serve
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// reply holds the status back until the first byte of the body, so that a
+// failure before then can still be an error response.
+type reply struct {
+	http.ResponseWriter
+	status int
+	begun  bool
+	asked  time.Time
+	delay  time.Duration // until the reply began
+}
+
+// Header values that many responses share. net/http doesn't change them.
+var (
+	noStore     = []string{"no-store"}
+	noSniff     = []string{"nosniff"}
+	plainText   = []string{"text/plain; charset=utf-8"}
+	octetStream = []string{"application/octet-stream"}
+	forever     = []string{"public, max-age=31536000, immutable"}
+)
+
+func (w *reply) WriteHeader(status int) { w.status = status }
+
+func (w *reply) Write(p []byte) (int, error) {
+	w.begin()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *reply) begin() {
+	if w.begun {
+		return
+	}
+	h := w.Header()
+	// A response is cacheable only if it says so, and an error never is.
+	if w.status >= http.StatusBadRequest || h["Cache-Control"] == nil {
+		h["Cache-Control"] = noStore
+	}
+	h["X-Content-Type-Options"] = noSniff
+	w.begun, w.delay = true, time.Since(w.asked)
+	w.ResponseWriter.WriteHeader(w.status)
+}
+
+// flush sends everything written so far.
+func (w *reply) flush() error {
+	w.begin()
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// send writes a whole body.
+func (w *reply) send(contentType []string, body []byte) error {
+	w.Header()["Content-Type"] = contentType
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, err := w.Write(body)
+	return err
+}
+
+// speakProtocol marks a reply as one of package wire's, which proxies must pass
+// on as it comes.
+func (w *reply) speakProtocol() {
+	h := w.Header()
+	h.Set(wire.HeaderProtocol, wire.Protocol)
+	h.Set("X-Accel-Buffering", "no")
+	h["Content-Type"] = octetStream
+}
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+
+// buffered runs write with a buffer in front of w, which spares small writes a
+// system call each. If write fails, what is still buffered is dropped.
+func buffered(w io.Writer, write func(*bufio.Writer) error) error {
+	b := writers.Get().(*bufio.Writer)
+	b.Reset(w)
+	defer func() { b.Reset(nil); writers.Put(b) }()
+	if err := write(b); err != nil {
+		return err
+	}
+	return b.Flush()
+}
+
+// refusal is an error that a client should get with this status and text.
+type refusal struct {
+	status int
+	text   string
+}
+
+func (e refusal) Error() string { return e.text }
+
+func badRequest(err error) error { return refusal{http.StatusBadRequest, err.Error()} }
+
+type wrongMethod struct{ allow string }
+
+func (e wrongMethod) Error() string { return "this URL takes " + e.allow }
+
+// unavailable is a 503 that is no fault: the server is starting, behind or busy.
+type unavailable struct{ error }
+
+// refuse answers with err in place of whatever the handler had prepared.
+func (s *Server) refuse(w *reply, r *http.Request, err error) {
+	h := w.Header()
+	clear(h)
+	w.status = http.StatusServiceUnavailable
+	if e, ok := errors.AsType[refusal](err); ok {
+		w.status = e.status
+	} else if e, ok := errors.AsType[wrongMethod](err); ok {
+		w.status = http.StatusMethodNotAllowed
+		h.Set("Allow", e.allow)
+	} else if _, ok := errors.AsType[*manifest.NoPathError](err); ok {
+		w.status = http.StatusNotFound
+	}
+	if w.status != http.StatusServiceUnavailable {
+		_ = w.send(plainText, []byte(err.Error()+"\n")) // the client has left
+		return
+	}
+	reason := "the server could not read its store"
+	if _, ok := errors.AsType[unavailable](err); ok {
+		reason = err.Error()
+	} else if r.Context().Err() == nil {
+		s.metrics.logFault.Do(func() { s.Logger.Warn("read failed", "path", r.URL.Path, "err", err) })
+	}
+	quoted := fmt.Sprintf("%+.200q", reason)
+	h.Set(wire.HeaderReason, quoted[1:len(quoted)-1])
+	h.Set("Retry-After", "1")
+	h.Set("Content-Length", "0")
+}

@@ -1,0 +1,199 @@
+// Package serve is the HTTP reader that mirrors and origin nodes share: pinned
+// files and listings for stock tools, package wire's protocol for Slipway's own
+// programs, the status pages and the metrics. docs/http-api.md is the reference.
+//
+// Invariants:
+//   - No URL gives a file without naming its version.
+//   - A file's bytes are hashed before they are sent. A response that can't be
+//     finished is cut off, never completed.
+//   - A response holds its version until it ends, so expiry can't cut it short.
+//   - Only a verified manifest gives a 404, and no error may be cached.
+//   - Memory is bounded whatever clients do, and only a transfer that has
+//     stopped moving is cut.
+package serve
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// Node is the mirror or origin node that a Server speaks for.
+type Node interface {
+	// Ready says why the node must not offer versions now, which gives a 503.
+	// Objects and signed documents, which receivers verify, are served anyway.
+	Ready() error
+	// Latest returns the newest version on offer, or 0. With fresh it must be
+	// the newest acknowledged anywhere, which only an origin node can tell.
+	Latest(ctx context.Context, fresh bool) (uint64, error)
+	// Hold notes a read of a version. It is cheap and never blocks.
+	Hold(version uint64)
+	// Status fills in the part of the status that only the node knows.
+	Status() wire.Status
+}
+
+// Store is the part of a *store.Store that a Server reads.
+type Store interface {
+	object.Getter
+	Record(id object.ID, buf []byte) (object.Record, error)
+	Await(ctx context.Context, id object.ID) error
+	Nodes() manifest.Loader
+	Acquire(version uint64) (root trust.SignedRoot, release func(), err error)
+	Versions() []trust.SignedRoot
+	Damaged() (ids []object.ID, changed <-chan struct{})
+}
+
+// Config describes a Server. Store, Board and Node are required.
+type Config struct {
+	Store Store
+	Board *bulletin.Board
+	Node  Node
+	// Fleet is set on an origin node. It returns the leader's view of the
+	// mirrors, or says why it can't, and is called at most once a second.
+	Fleet  func(context.Context) (fleet.View, error)
+	Logger *slog.Logger
+	// Registry is what /metrics shows. The Server adds its own metrics, the
+	// store's, the process's and those that follow from the status.
+	Registry *prometheus.Registry
+	// PublicURL is the address that clients use, path prefix included.
+	PublicURL string
+	// UploadLimit caps everything that Run sends. Zero means no cap.
+	UploadLimit units.Rate
+	// MaxConnections also sizes the memory that responses may hold. It defaults
+	// to 2,048, or 16,384 with a Fleet.
+	MaxConnections int
+}
+
+// Server is the HTTP reader. Run adds the limits on connections and time.
+type Server struct {
+	Config
+	prefix   string // PublicURL's path
+	contents *contentCache
+	limits   *limits
+	uplink   *uplink
+	metrics  *metrics
+	fleet    fleetCache
+	// stopping ends long polls when Run is told to stop.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// New returns a Server.
+func New(c Config) *Server {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
+	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
+	if c.Fleet != nil {
+		c.MaxConnections = cmp.Or(c.MaxConnections, 16384)
+	}
+	c.MaxConnections = cmp.Or(c.MaxConnections, 2048)
+	s := &Server{Config: c, contents: newContentCache(), limits: newLimits(c.MaxConnections), uplink: newUplink(c.UploadLimit)}
+	if public, err := url.Parse(c.PublicURL); err == nil {
+		s.prefix = public.Path
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// route is one kind of request.
+type route struct {
+	// path is matched whole, or as a prefix if it ends in a slash.
+	path   string
+	name   string // in metrics
+	method string // GET implies HEAD
+	// handle gets what follows path, percent-decoded once.
+	handle func(s *Server, w *reply, r *http.Request, rest string) error
+}
+
+var routes = []route{
+	{"/v/", "read", http.MethodGet, (*Server).read},
+	{wire.PathObjects, "objects", http.MethodPost, (*Server).objects},
+	{wire.PathLookup, "lookup", http.MethodPost, (*Server).lookup},
+	{wire.PathProbe, "probe", http.MethodPost, (*Server).probe},
+	{wire.PathWatch, "watch", http.MethodGet, (*Server).watch},
+	{wire.PathHead, "head", http.MethodGet, (*Server).head},
+	{wire.PathObject, "object", http.MethodGet, (*Server).object},
+	{wire.PathRoot, "root", http.MethodGet, (*Server).root},
+	{wire.PathKeyList, "keys", http.MethodGet, (*Server).keyList},
+	{wire.PathHeartbeat, "heartbeat", http.MethodGet, (*Server).heartbeat},
+	{wire.PathMirrors, "mirrors", http.MethodGet, (*Server).mirrors},
+	{"/latest", "latest", http.MethodGet, (*Server).latest},
+	{"/latest/", "unpinned", http.MethodGet, (*Server).unpinned},
+	{wire.PathStatus, "status", http.MethodGet, (*Server).statusJSON},
+	{"/healthz", "healthz", http.MethodGet, (*Server).healthz},
+	{"/metrics", "metrics", http.MethodGet, (*Server).scrape},
+	{"/", "page", http.MethodGet, (*Server).homePage},
+	{"/versions", "page", http.MethodGet, (*Server).versionsPage},
+	{"/changes/", "page", http.MethodGet, (*Server).changesPage},
+}
+
+var noRoute = route{name: "other"}
+
+// findRoute is used in place of http.ServeMux, which redirects any path with
+// "//" or "/./" in it to one that has lost a proxy's prefix. apt sends both.
+func findRoute(path string) (*route, string) {
+	for i := range routes {
+		rt := &routes[i]
+		if rest, ok := strings.CutPrefix(path, rt.path); ok && (rest == "" || len(rt.path) > 1 && strings.HasSuffix(rt.path, "/")) {
+			return rt, rest
+		}
+	}
+	return &noRoute, ""
+}
+
+// ServeHTTP answers one request.
+func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	rt, rest := findRoute(r.URL.Path)
+	if rt == &noRoute && s.prefix != "" {
+		// A proxy in front may or may not have taken the public prefix off.
+		if path, ok := strings.CutPrefix(r.URL.Path, s.prefix); ok {
+			rt, rest = findRoute(path)
+		}
+	}
+	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now()}
+	err := s.dispatch(rt, w, r, rest)
+	cutOff := err != nil && w.begun
+	if err != nil && !w.begun {
+		s.refuse(w, r, err)
+	}
+	w.begin()
+	s.metrics.observe(rt.name, w, cutOff)
+	if cutOff {
+		s.Logger.Debug("response cut off", "path", r.URL.Path, "err", err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
+	switch protocol := r.Header[wire.HeaderProtocol]; {
+	case rt == &noRoute:
+		return refusal{http.StatusNotFound, "no such page; files are under /v/VERSION/"}
+	case r.Method != rt.method && (r.Method != http.MethodHead || rt.method != http.MethodGet):
+		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
+	case len(protocol) > 0 && protocol[0] != wire.Protocol:
+		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
+	}
+	return rt.handle(s, w, r, rest)
+}
+
+// untilStopping returns a context for a long poll.
+func (s *Server) untilStopping(r *http.Request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(r.Context())
+	forget := context.AfterFunc(s.stopping, cancel)
+	return ctx, func() { forget(); cancel() }
+}

@@ -1,0 +1,85 @@
+package serve
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// staleHeartbeat is the age at which the status says that the origin is out of touch.
+const staleHeartbeat = 15 * time.Minute
+
+// latestPatience bounds a status's wait for the node, which may have no quorum.
+const latestPatience = time.Second
+
+// status gathers what the node, the board and the store know. It also returns
+// the root on offer, which is zero if there is none.
+func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
+	ctx, cancel := context.WithTimeout(ctx, latestPatience)
+	defer cancel()
+	st := s.Node.Status()
+	st.Problems = slices.Clone(st.Problems)
+	root, release, err := s.acquireLatest(ctx, false)
+	if err == nil {
+		release()
+		st.Version, st.PublishedAt = root.Version, time.Unix(root.Stamp, 0).UTC()
+	} else if err != errNoVersion && !slices.Contains(st.Problems, err.Error()) { //nolint:errorlint // never wrapped
+		st.Problems = append(st.Problems, err.Error())
+	}
+
+	board := s.Board.State()
+	st.Repository = board.Chain.Repository()
+	st.NewestKnown = max(st.Version, board.Newest.Version, board.Heartbeat.Version)
+	if st.NewestKnown > st.Version && !board.BehindSince.IsZero() {
+		st.LagSeconds = time.Since(board.BehindSince).Seconds()
+	}
+	if st.HeartbeatAt = board.Heartbeat.Time; !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
+		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
+	}
+	if versions := s.Store.Versions(); len(versions) > 0 {
+		st.Oldest, st.Retained = versions[0].Version, len(versions)
+	}
+	damaged, _ := s.Store.Damaged()
+	st.Damaged, st.SentBytes = len(damaged), s.Sent().Bytes
+	return st, root
+}
+
+func (s *Server) statusJSON(w *reply, r *http.Request, _ string) error {
+	st, _ := s.status(r.Context())
+	body, err := json.MarshalIndent(st, "", "  ")
+	if err != nil {
+		return err
+	}
+	w.speakProtocol()
+	return w.send(jsonType, append(body, '\n'))
+}
+
+// fleetCache keeps strangers' page loads from becoming work for the leader.
+type fleetCache struct {
+	mu   sync.Mutex
+	at   time.Time
+	view fleet.View
+	err  error
+}
+
+// fleetView returns a recent view of the fleet, which callers must not change.
+func (s *Server) fleetView() (fleet.View, error) {
+	c := &s.fleet
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.at) > time.Second {
+		ctx, cancel := context.WithTimeout(s.stopping, latestPatience)
+		defer cancel()
+		c.view, c.err = s.Fleet(ctx)
+		c.at = time.Now()
+	}
+	return c.view, c.err
+}

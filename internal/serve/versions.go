@@ -1,0 +1,159 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+var errNoVersion = unavailable{errors.New("no version is held whole yet")}
+
+// parseNumber reads a number in a path. Each has one spelling, so that a cache
+// keeps one copy.
+func parseNumber(text string) (uint64, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || text[0] == '0' {
+		return 0, refusal{http.StatusNotFound, fmt.Sprintf("%.40q is not a number from 1 up; /latest gives the newest version", text)}
+	}
+	return n, nil
+}
+
+// acquire opens a version for reading, and keeps it until release.
+func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(), err error) {
+	if err := s.Node.Ready(); err != nil {
+		return root, nil, unavailable{err}
+	}
+	root, release, err = s.Store.Acquire(version)
+	switch {
+	case errors.Is(err, fail.ErrExpired):
+		err = refusal{http.StatusGone, fmt.Sprintf("version %d has expired", version)}
+	case err != nil:
+		err = refusal{http.StatusConflict, fmt.Sprintf("this server doesn't hold version %d; another may", version)}
+	}
+	return root, release, err
+}
+
+// acquireNamed is acquire for a version that a client named, which extends its
+// retention.
+func (s *Server) acquireNamed(number string) (root trust.SignedRoot, release func(), err error) {
+	version, err := parseNumber(number)
+	if err != nil {
+		return root, nil, err
+	}
+	if root, release, err = s.acquire(version); err == nil {
+		s.Node.Hold(version)
+	}
+	return root, release, err
+}
+
+// acquireLatest is acquire for the newest version on offer.
+func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.SignedRoot, release func(), err error) {
+	if err := s.Node.Ready(); err != nil {
+		return root, nil, unavailable{err}
+	}
+	version, err := s.Node.Latest(ctx, fresh)
+	if err != nil {
+		return root, nil, unavailable{err}
+	}
+	if version == 0 {
+		return root, nil, errNoVersion
+	}
+	if root, release, err = s.Store.Acquire(version); err != nil {
+		return root, nil, unavailable{fmt.Errorf("version %d: %w", version, err)}
+	}
+	return root, release, nil
+}
+
+func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
+	return manifest.Tree{Nodes: s.Store.Nodes(), Root: root.Tree}
+}
+
+// pinned marks a response as part of a version, which never changes.
+func pinned(h http.Header, root trust.SignedRoot) {
+	h[wire.HeaderVersion] = []string{strconv.FormatUint(root.Version, 10)}
+	h["Cache-Control"] = []string{"public, max-age=" + strconv.Itoa(int(root.Retention.Seconds())) + ", immutable"}
+}
+
+// read answers /v/N/PATH.
+func (s *Server) read(w *reply, r *http.Request, rest string) error {
+	number, path, _ := strings.Cut(rest, "/")
+	if len(path) > 2*manifest.MaxPath {
+		return refusal{http.StatusRequestURITooLong, fmt.Sprintf("a path has at most %d bytes", manifest.MaxPath)}
+	}
+	root, release, err := s.acquireNamed(number)
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, entry, err := s.tree(root).Resolve(r.Context(), path)
+	if err != nil {
+		return err
+	}
+	pinned(w.Header(), root)
+	switch {
+	case entry.Kind == manifest.File:
+		return s.file(w, r, entry)
+	case strings.HasSuffix(rest, "/"):
+		return s.listing(w, r, root, path, entry)
+	}
+	// A relative address keeps whatever prefix a proxy has taken off.
+	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(rest[strings.LastIndexByte(rest, '/')+1:])+"/")
+}
+
+func redirect(w *reply, status int, location string) error {
+	w.Header().Set("Location", location)
+	w.WriteHeader(status)
+	return nil
+}
+
+func (s *Server) latest(w *reply, r *http.Request, _ string) error {
+	root, release, err := s.acquireLatest(r.Context(), false)
+	if err != nil {
+		return err
+	}
+	release()
+	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(root.Version, 10))
+	return w.send(plainText, fmt.Appendln(nil, root.Version))
+}
+
+// unpinned answers /latest/PATH. Redirecting a download would let it mix
+// versions unnoticed, so only a person looking at a folder is sent on.
+func (s *Server) unpinned(w *reply, r *http.Request, path string) error {
+	root, release, err := s.acquireLatest(r.Context(), false)
+	if err != nil {
+		return err
+	}
+	defer release()
+	target := fmt.Sprintf("v/%d/%s", root.Version, escapePath(path))
+	if strings.Contains(r.Header.Get("Accept"), "text/html") {
+		if _, entry, err := s.tree(root).Resolve(r.Context(), path); err == nil && entry.Kind == manifest.Dir {
+			return redirect(w, http.StatusFound, strings.Repeat("../", 1+strings.Count(path, "/"))+strings.TrimSuffix(target, "/")+"/")
+		}
+	}
+	return refusal{http.StatusBadRequest, "/latest/ serves no files, since a download could mix versions. Use this version's address:\n" + s.baseURL(r) + "/" + target}
+}
+
+// baseURL is the server's address, as far as it can tell.
+func (s *Server) baseURL(r *http.Request) string {
+	if s.PublicURL != "" {
+		return s.PublicURL
+	}
+	return "http://" + r.Host
+}
+
+func (s *Server) healthz(w *reply, r *http.Request, _ string) error {
+	_, release, err := s.acquireLatest(r.Context(), false)
+	if err != nil {
+		return err
+	}
+	release()
+	return w.send(plainText, []byte("ok\n"))
+}
