@@ -1,0 +1,167 @@
+package session
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	cacheCapacity = 512 << 20
+	slotSize      = 24 // 12 bytes of the key, the length in 4, the position in 8
+	slotKeySize   = 12
+	bucketSize    = 8 * slotSize
+	// bytesPerBucket leaves the table a quarter full when values average 16 KiB.
+	bytesPerBucket = 32 << 10
+	cursorSize     = 8
+)
+
+// diskCache is a ring of recent values in one sparse file, which any number of
+// processes share. The file holds a cursor that counts all bytes ever written,
+// a hash table of positions, and the ring. New values overwrite the oldest, so
+// it is bounded without any scan or clean-up.
+//
+// Nothing in it is trusted: readers check what they get against its hash. So a
+// race, a crash or a full disk costs a miss, and no error is worth reporting.
+type diskCache struct {
+	path     string
+	capacity int64
+
+	mu   sync.Mutex
+	file *os.File // nil until first used
+}
+
+// slot says where a value was written.
+type slot struct{ position, length int64 }
+
+func newDiskCache(path string, capacity int64) *diskCache {
+	return &diskCache{path: path, capacity: capacity}
+}
+
+// open returns the file, or nil, whose methods all fail.
+func (c *diskCache) open() *os.File {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.file == nil {
+		c.file, _ = os.OpenFile(c.path, os.O_RDWR|os.O_CREATE, 0o600)
+	}
+	return c.file
+}
+
+func (c *diskCache) close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.file == nil {
+		return nil
+	}
+	return c.file.Close()
+}
+
+func (c *diskCache) buckets() int64 { return c.capacity / bytesPerBucket }
+
+func (c *diskCache) bucketOffset(key object.ID) int64 {
+	return cursorSize + int64(binary.BigEndian.Uint32(key[slotKeySize:]))%c.buckets()*bucketSize
+}
+
+func (c *diskCache) ringOffset(position int64) int64 {
+	return cursorSize + c.buckets()*bucketSize + position%c.capacity
+}
+
+func (c *diskCache) cursor() int64 {
+	var b [cursorSize]byte
+	_, _ = c.open().ReadAt(b[:], 0)
+	return int64(binary.BigEndian.Uint64(b[:]) << 2 >> 2)
+}
+
+// probe returns key's slot and its offset in the file. Failing that, it
+// returns the offset of the oldest slot in key's bucket.
+func (c *diskCache) probe(key object.ID) (found slot, offset int64, ok bool) {
+	var bucket [bucketSize]byte
+	start := c.bucketOffset(key)
+	_, _ = c.open().ReadAt(bucket[:], start)
+	var oldest slot
+	for i := 0; i < bucketSize; i += slotSize {
+		b := bucket[i:]
+		s := slot{int64(binary.BigEndian.Uint64(b[slotKeySize+4:])), int64(binary.BigEndian.Uint32(b[slotKeySize:]))}
+		if [slotKeySize]byte(b) == [slotKeySize]byte(key[:]) {
+			return s, start + int64(i), true
+		}
+		if i == 0 || s.position+s.length < oldest.position+oldest.length {
+			oldest, offset = s, start+int64(i)
+		}
+	}
+	return slot{}, offset, false
+}
+
+// find returns key's slot and how many bytes have been written since.
+func (c *diskCache) find(key object.ID) (s slot, age int64, ok bool) {
+	if s, _, ok = c.probe(key); ok {
+		age = c.cursor() - s.position
+	}
+	return s, age, ok && s.position >= 0 && s.length <= object.MaxSize && age >= s.length && age <= c.capacity
+}
+
+// has reports whether get is likely to succeed.
+func (c *diskCache) has(key object.ID) bool {
+	_, _, ok := c.find(key)
+	return ok
+}
+
+// get returns what is stored under key, unverified, or nil. A value that is
+// still in use is written afresh well before the ring comes round to it.
+func (c *diskCache) get(key object.ID) []byte {
+	s, age, ok := c.find(key)
+	if !ok {
+		return nil
+	}
+	value := make([]byte, s.length)
+	if _, err := c.open().ReadAt(value, c.ringOffset(s.position)); err != nil {
+		return nil
+	}
+	if age > c.capacity/3 {
+		c.put(key, value)
+	}
+	return value
+}
+
+// object returns the verified object with this id.
+func (c *diskCache) object(id object.ID) (object.Object, bool) {
+	plain := c.get(id)
+	if plain == nil {
+		return object.Object{}, false
+	}
+	o := object.New(plain)
+	return o, o.ID == id
+}
+
+func (c *diskCache) put(key object.ID, value []byte) {
+	position, err := c.reserve(int64(len(value)))
+	if err != nil {
+		return
+	}
+	if _, err := c.open().WriteAt(value, c.ringOffset(position)); err != nil {
+		return
+	}
+	entry := binary.BigEndian.AppendUint32(key[:slotKeySize:slotKeySize], uint32(len(value)))
+	_, offset, _ := c.probe(key)
+	_, _ = c.open().WriteAt(binary.BigEndian.AppendUint64(entry, uint64(position)), offset)
+}
+
+// reserve moves the cursor past a stretch that doesn't wrap around the ring's end.
+func (c *diskCache) reserve(length int64) (position int64, err error) {
+	lock := flock.New(c.path)
+	if err := lock.Lock(); err != nil {
+		return 0, err
+	}
+	position = c.cursor()
+	if room := c.capacity - position%c.capacity; room < length {
+		position += room
+	}
+	_, err = c.open().WriteAt(binary.BigEndian.AppendUint64(nil, uint64(position+length)), 0)
+	return position, errors.Join(err, lock.Close())
+}

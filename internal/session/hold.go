@@ -1,0 +1,169 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/retention"
+)
+
+// hold keeps a session's version from expiring while the session is in use.
+//
+// A version is owed its whole retention after the last moment at which it was
+// the newest, so for the first half of that the hold sends nothing. From then
+// on it names the version regularly, to the origin and to a mirror. A session
+// unused for a quarter of the retention stops doing so, and its next read first
+// asks whether the version is still there.
+type hold struct {
+	session *Session
+	period  time.Duration
+
+	mu       sync.Mutex
+	timer    *time.Timer
+	lapsed   bool          // nothing renews the hold
+	renewal  chan struct{} // while one is under way; closed when the version's fate is known
+	busy     int
+	lastUsed time.Time
+	err      error // closed or expired, for good
+}
+
+func (h *hold) start(s *Session, newestAt time.Time) {
+	h.session, h.period, h.lastUsed = s, s.root.Retention, time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.timer = time.AfterFunc(h.quietFor(newestAt), h.tick)
+	if h.quietFor(newestAt) <= 0 {
+		h.renew() // at once, or a short command would end before the timer ran
+	}
+}
+
+// quietFor is how much longer the version is safe without a hold.
+func (h *hold) quietFor(newestAt time.Time) time.Duration {
+	return h.period/2 - max(0, time.Since(newestAt))
+}
+
+func (h *hold) release() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.timer.Stop()
+	h.err = fs.ErrClosed
+}
+
+// begin marks the session as in use until end, unless it can't be read.
+func (h *hold) begin(ctx context.Context) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastUsed = time.Now()
+	if h.lapsed && h.err == nil {
+		renewal := h.renew()
+		h.mu.Unlock()
+		select {
+		case <-renewal:
+		case <-ctx.Done():
+		}
+		h.mu.Lock()
+	}
+	if err := errors.Join(h.err, ctx.Err()); err != nil {
+		return err
+	}
+	h.busy++
+	return nil
+}
+
+func (h *hold) end() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.busy--
+	h.lastUsed = time.Now()
+}
+
+// touch is for a read that may need no server.
+func (h *hold) touch(ctx context.Context) error {
+	err := h.begin(ctx)
+	if err == nil {
+		h.end()
+	}
+	return err
+}
+
+func (h *hold) tick() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.lapsed = h.busy == 0 && time.Since(h.lastUsed) > h.period/4; !h.lapsed && h.err == nil {
+		h.renew()
+	}
+}
+
+// renew starts a renewal unless one is under way. The caller holds mu.
+func (h *hold) renew() <-chan struct{} {
+	if h.renewal != nil {
+		return h.renewal
+	}
+	renewal, started := make(chan struct{}), time.Now()
+	h.renewal = renewal
+	if !h.session.reader.errand(func(ctx context.Context) {
+		newestAt, err := h.session.reaffirm(ctx)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.err == nil {
+			h.err = err
+		}
+		if h.err == nil {
+			const shortestPause = 10 * time.Millisecond
+			h.timer.Reset(max(h.quietFor(newestAt), retention.RenewEvery(h.period)-time.Since(started), shortestPause))
+		}
+		h.lapsed, h.renewal = false, nil
+		close(renewal)
+	}) {
+		h.err = fs.ErrClosed
+		close(renewal)
+	}
+	return renewal
+}
+
+// reaffirm names the version to a mirror and to the origin, which holds it at
+// both. The origin is spared if the mirror proves the version still the newest,
+// as of the time returned. The only error is that the version has expired.
+func (s *Session) reaffirm(ctx context.Context) (newestAt time.Time, err error) {
+	r, version := s.reader, s.root.Version
+	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, wavePatience))
+	o, err := r.askHead(probe, s.holder, false)
+	cancel()
+	if err == nil && o.root.Version == version && s.hold.quietFor(o.newestAt()) > 0 {
+		return o.newestAt(), nil
+	}
+
+	// Neither kind of server may delay the other's hold, nor the next renewal.
+	mirrors := slices.DeleteFunc(slices.Clone(s.servers.mirrors), s.servers.isOrigin)
+	origins := append(slices.DeleteFunc(slices.Clone(s.servers.mirrors), func(c server) bool { return !s.servers.isOrigin(c) }), s.servers.origins...)
+	results := make(chan error, 2)
+	for _, servers := range [][]server{mirrors, origins} {
+		if !r.errand(func(ctx context.Context) {
+			_, _, err := first(ctx, growing(servers, 1), r.askRoot(version))
+			results <- err
+		}) {
+			return time.Time{}, nil
+		}
+	}
+	var all refusals
+	for range cap(results) {
+		said, ok := errors.AsType[refusals](<-results)
+		if !ok {
+			return time.Time{}, nil
+		}
+		all = append(all, said...)
+	}
+	if s.servers.expired(all) {
+		return time.Time{}, errExpired(version)
+	}
+	return time.Time{}, nil
+}
+
+func errExpired(version uint64) error {
+	return fail.As(fail.ErrExpired, "version %d has expired", version)
+}

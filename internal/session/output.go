@@ -1,0 +1,215 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+const (
+	noFD          = -1
+	partialPrefix = ".slipway-partial-"
+)
+
+// IsPartial reports whether a file's name is that of a download's temporary
+// file. Only a process that is killed leaves one behind.
+func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix) }
+
+// output is an item on its way to the disk. The batches that share a large file
+// take turns by mu.
+type output struct {
+	manifest.Item
+	length uint64 // of its content: 0 for all but files
+
+	mu      sync.Mutex
+	temp    string
+	fd      int
+	written uint64
+	status  *unix.Stat_t
+}
+
+// cursor holds one directory of a download open. It reaches each from the top,
+// a name at a time and refusing symlinks, so no path can lead it outside.
+type cursor struct {
+	top  *os.File
+	path string
+	fd   int
+}
+
+func (d *download) cursor() *cursor { return &cursor{top: d.top, fd: int(d.top.Fd())} }
+
+// close returns to the top.
+func (c *cursor) close() {
+	if c.path != "" {
+		_ = unix.Close(c.fd)
+	}
+	c.path, c.fd = "", int(c.top.Fd())
+}
+
+// enter moves to a directory, making whatever is missing.
+func (c *cursor) enter(dir string) error {
+	if !manifest.Within(dir, c.path) {
+		c.close()
+	}
+	for c.path != dir {
+		name, _, _ := strings.Cut(strings.TrimPrefix(dir[len(c.path):], "/"), "/")
+		path := manifest.Join(c.path, name)
+		const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+		fd, err := unix.Openat(c.fd, name, flags, 0)
+		if errors.Is(err, unix.ENOENT) {
+			if err = unix.Mkdirat(c.fd, name, 0o777); err == nil || errors.Is(err, unix.EEXIST) {
+				fd, err = unix.Openat(c.fd, name, flags, 0)
+			}
+		}
+		if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+			err = errors.New("a file or symlink is in the way of this folder")
+		}
+		if err != nil {
+			return c.failure(path, err)
+		}
+		c.close()
+		c.path, c.fd = path, fd
+	}
+	return nil
+}
+
+// beside moves to path's directory, and returns its name there.
+func (c *cursor) beside(path string) (name string, err error) {
+	dir, name := splitPath(path)
+	return name, c.enter(dir)
+}
+
+func (c *cursor) failure(path string, err error) error {
+	if _, named := errors.AsType[*writeError](err); err == nil || named {
+		return err
+	}
+	return &writeError{filepath.Join(c.top.Name(), path), err}
+}
+
+// writeError is a failure of the local disk. It never matches fs.ErrNotExist,
+// which would say that the version lacks the path.
+type writeError struct {
+	path string
+	err  error
+}
+
+func (e *writeError) Error() string { return fmt.Sprintf("write %q: %v", e.path, e.err) }
+func (e *writeError) Is(target error) bool {
+	return !errors.Is(target, fs.ErrNotExist) && errors.Is(e.err, target)
+}
+
+func (c *cursor) date(dir manifest.Item) error {
+	name, err := c.beside(dir.Path)
+	if err == nil {
+		err = c.stamp(name, dir.Stamp)
+	}
+	return c.failure(dir.Path, err)
+}
+
+func (c *cursor) stamp(name string, stamp int64) error {
+	at := unix.NsecToTimespec(stamp * 1e9)
+	return unix.UtimesNanoAt(c.fd, name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// create makes an output that has no content to fetch.
+func (d *download) create(at *cursor, out *output) error {
+	if out.Kind != manifest.Dir {
+		return d.fill(at, out, nil, 0)
+	}
+	err := at.enter(out.Path)
+	if err == nil && d.hooks.Done != nil {
+		out.status = new(unix.Stat_t)
+		err = unix.Fstat(at.fd, out.status)
+	}
+	return at.failure(out.Path, err)
+}
+
+// fill writes part of an output under its temporary name, and with the last
+// part gives it its own.
+func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) error {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	name, err := at.beside(out.Path)
+	if err == nil && out.temp == "" {
+		err = d.start(at, out)
+	}
+	for n := 0; err == nil && len(data) > 0; data, offset = data[n:], offset+uint64(n) {
+		if n, err = unix.Pwrite(out.fd, data, int64(offset)); err != nil {
+			break
+		}
+		out.written += uint64(n)
+	}
+	if err != nil || out.written < out.length {
+		return at.failure(out.Path, err)
+	}
+	if d.hooks.Before != nil {
+		if err := d.hooks.Before(out.Item, at.fd, name); err != nil {
+			return err
+		}
+	}
+	return at.failure(out.Path, d.finish(at, out, name))
+}
+
+func (d *download) start(at *cursor, out *output) (err error) {
+	temp := partialPrefix + strconv.FormatUint(rand.Uint64(), 36)
+	if out.Kind == manifest.Symlink {
+		err = unix.Symlinkat(out.Target, at.fd, temp)
+	} else {
+		mode := uint32(0o666)
+		if out.Exec {
+			mode = 0o777
+		}
+		out.fd, err = unix.Openat(at.fd, temp, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode)
+	}
+	if err == nil {
+		out.temp = temp
+		d.partials.Store(out, nil)
+	}
+	return err
+}
+
+func (d *download) finish(at *cursor, out *output, name string) error {
+	if err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp)); err != nil {
+		return err
+	}
+	if err := unix.Renameat(at.fd, out.temp, at.fd, name); err != nil {
+		return err
+	}
+	d.partials.Delete(out)
+	if d.hooks.Done == nil {
+		return nil
+	}
+	out.status = new(unix.Stat_t)
+	return unix.Fstatat(at.fd, name, out.status, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+func (out *output) closeFile() error {
+	fd := out.fd
+	if out.fd = noFD; fd == noFD {
+		return nil
+	}
+	return unix.Close(fd)
+}
+
+// discardPartials removes what a failed download left unfinished.
+func (d *download) discardPartials() {
+	at := d.cursor()
+	defer at.close()
+	for key := range d.partials.Range {
+		out := key.(*output)
+		_ = out.closeFile()
+		if _, err := at.beside(out.Path); err == nil {
+			_ = unix.Unlinkat(at.fd, out.temp, 0)
+		}
+	}
+}

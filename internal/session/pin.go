@@ -1,0 +1,262 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// staleAfter is how long proof that a version was the newest stays convincing.
+	staleAfter = 10 * time.Minute
+	// firstWave is how many listed mirrors are asked for their version at once.
+	firstWave = 3
+	// Once one server has made a good offer, the others have this long to beat
+	// it. Servers that the caller named get longer than those drawn by lot.
+	lingerListed = 50 * time.Millisecond
+	lingerNamed  = 500 * time.Millisecond
+	retryPause   = 200 * time.Millisecond
+)
+
+// offer is a server's verified head.
+type offer struct {
+	root      trust.SignedRoot
+	heartbeat trust.Heartbeat // zero if it had none that verifies
+	mirrorsAt time.Time
+}
+
+// newestAt is the last moment at which the root is proven to have been the
+// newest. A replaying server can't move it forward.
+func (o offer) newestAt() time.Time {
+	at := time.Unix(o.root.Stamp, 0)
+	if o.heartbeat.Version <= o.root.Version && o.heartbeat.Time.After(at) {
+		return o.heartbeat.Time
+	}
+	return at
+}
+
+func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
+
+// Pin opens a session on the newest version on offer, never below the floor.
+func (r *Reader) Pin(ctx context.Context) (*Session, error) {
+	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
+		l := r.lineup(ctx)
+		if l.named() {
+			return r.pin(ctx, l, [][]server{l.mirrors}, false, lingerNamed)
+		}
+		return r.pin(ctx, l, append(growing(l.mirrors, firstWave), growing(l.origins, 1)...), false, lingerListed)
+	})
+}
+
+// PinOrigin opens a session on the origin's head: no version acknowledged
+// before the call is newer. Content still comes from mirrors where they have it.
+func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
+	return persist(ctx, r, true, func() (*Session, error) {
+		l := r.known()
+		if l.named() {
+			return r.pin(ctx, l, growing(r.servers(l.originURLs), 1), true, 0)
+		}
+		return r.pin(ctx, l, growing(l.origins, 1), true, 0)
+	})
+}
+
+// persist repeats an attempt that needs the origin through a start or an election.
+func persist[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func() (T, error)) (result T, err error) {
+	if err := r.state.reloadKeys(); err != nil {
+		return result, err
+	}
+	for deadline := time.Now().Add(r.opts.Timeout); ; {
+		result, err = attempt()
+		if !needsOrigin || !errors.Is(err, fail.ErrUnavailable) || time.Now().After(deadline) {
+			return result, err
+		}
+		select {
+		case <-ctx.Done():
+			return result, fmt.Errorf("%w: %w", ctx.Err(), err)
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizable bool, linger time.Duration) (*Session, error) {
+	floor, err := r.state.floor()
+	if err != nil {
+		return nil, err
+	}
+	replies := canvass(ctx, waves, func(ctx context.Context, c server) (offer, error) {
+		o, err := r.askHead(ctx, c, linearizable)
+		if err != nil && (!errors.Is(ctx.Err(), context.Canceled) || l.named()) {
+			r.pool.Bench(c, err)
+		}
+		if err == nil && o.root.Version < floor.Version {
+			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, floor.Version)
+		}
+		return o, err
+	}, func(o offer) bool { return linearizable || o.fresh() }, linger)
+
+	var best offer
+	var holders []server // quickest first
+	for i, reply := range replies {
+		o := reply.value
+		if reply.err == nil {
+			// Another server may since have shown that this root's key is retired.
+			_, replies[i].err = r.state.chain().OpenRoot(o.root.Note)
+		}
+		switch {
+		case replies[i].err != nil || o.root.Version < best.root.Version:
+		case o.root.Version > best.root.Version:
+			best, holders = o, []server{reply.from}
+		default:
+			if holders = append(holders, reply.from); o.newestAt().After(best.newestAt()) {
+				best = o
+			}
+		}
+	}
+	if len(holders) == 0 {
+		return nil, fmt.Errorf("no server offers a version: %w", refused(ctx, replies))
+	}
+	if !linearizable && !best.fresh() {
+		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
+			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
+	}
+	if !l.named() && !best.mirrorsAt.IsZero() && r.listOutdated(best.mirrorsAt) {
+		r.errand(func(ctx context.Context) { r.refreshList(ctx, growing(holders, 1)) })
+	}
+
+	if floor, err = r.state.raise(best.root); err != nil {
+		return nil, err
+	}
+	if floor.Version > best.root.Version { // another process got further meanwhile
+		best = offer{root: floor}
+	}
+	return r.newSession(best, l, holders), nil
+}
+
+func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offer, error) {
+	head, err := c.Head(ctx, linearizable)
+	if err != nil {
+		return offer{}, err
+	}
+	// Learn of a rotation even while the old key still explains the root.
+	for r.state.chain().Seq() < head.KeySeq {
+		if r.fetchKeyList(ctx, c, r.state.chain().Seq()+1) != nil {
+			break
+		}
+	}
+	root, err := r.openRoot(ctx, c, head.Root)
+	if err != nil {
+		return offer{}, err
+	}
+	heartbeat, _ := r.state.chain().OpenHeartbeat(head.Heartbeat) // without one, the offer is merely stale
+	return offer{root, heartbeat, head.MirrorsAt}, nil
+}
+
+// At opens a session on the version named, which may be below the floor.
+func (r *Reader) At(ctx context.Context, version uint64) (*Session, error) {
+	if version == 0 {
+		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
+	}
+	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
+		l := r.lineup(ctx)
+		root, holder, err := r.findRoot(ctx, l, version)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := r.state.raise(root); err != nil {
+			return nil, err
+		}
+		return r.newSession(offer{root: root}, l, []server{holder}), nil
+	})
+}
+
+// findRoot returns a version's root from a server that holds it, or says why
+// none does.
+func (r *Reader) findRoot(ctx context.Context, l lineup, version uint64) (trust.SignedRoot, server, error) {
+	root, holder, err := first(ctx, l.waves(), r.askRoot(version))
+	said, ok := errors.AsType[refusals](err)
+	if !ok {
+		return root, holder, err
+	}
+	if l.expired(said) {
+		return root, nil, errExpired(version)
+	}
+	if origins := l.originsLacking(said); len(origins) > 0 {
+		head, _, err := first(ctx, growing(origins, 1), func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, true) })
+		if err == nil && head.root.Version < version {
+			return root, nil, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head.root.Version)
+		}
+	}
+	return root, nil, fmt.Errorf("no server can give version %d: %w", version, err)
+}
+
+func (r *Reader) askRoot(version uint64) question[trust.SignedRoot] {
+	return func(ctx context.Context, c server) (trust.SignedRoot, error) {
+		note, err := c.Root(ctx, version)
+		if err != nil {
+			return trust.SignedRoot{}, err
+		}
+		root, err := r.openRoot(ctx, c, note)
+		if err == nil && root.Version != version {
+			err = fail.As(fail.ErrCorrupt, "it sent the root of version %d for %d", root.Version, version)
+		}
+		return root, err
+	}
+}
+
+func (r *Reader) openRoot(ctx context.Context, c server, note []byte) (trust.SignedRoot, error) {
+	return verify(ctx, r, c, note, (*trust.Chain).OpenRoot)
+}
+
+// verify opens a note, fetching key lists from c for as long as its key is unknown.
+func verify[T any](ctx context.Context, r *Reader, c server, note []byte, open func(*trust.Chain, []byte) (T, error)) (T, error) {
+	for {
+		chain := r.state.chain()
+		document, err := open(chain, note)
+		if !isUnknownKey(err) {
+			return document, err
+		}
+		if keyErr := r.fetchKeyList(ctx, c, chain.Seq()+1); errors.Is(keyErr, fail.ErrNotFound) {
+			return document, err
+		} else if keyErr != nil {
+			return document, keyErr
+		}
+	}
+}
+
+func isUnknownKey(err error) bool { return errors.Is(err, trust.ErrUnknownKey) }
+
+func (r *Reader) fetchKeyList(ctx context.Context, c server, seq uint64) error {
+	note, err := c.KeyList(ctx, seq)
+	if err != nil {
+		return err
+	}
+	return r.state.addKeyList(seq, note)
+}
+
+// Holders returns the URLs of some mirrors that hold the session's version,
+// best first, followed by the origin's nodes. If the caller named the servers,
+// it returns those of them that hold it.
+func (s *Session) Holders(ctx context.Context) (urls []string) {
+	const wanted = 4
+	l := s.servers
+	if !l.named() {
+		s.reader.refreshList(ctx, l.waves())
+		l = s.reader.known()
+	}
+	replies := canvass(ctx, [][]server{l.mirrors}, s.reader.askRoot(s.root.Version), func(trust.SignedRoot) bool { return true }, lingerNamed)
+	for _, c := range l.mirrors {
+		holds := func(r reply[trust.SignedRoot]) bool { return r.from == c && r.err == nil }
+		if slices.ContainsFunc(replies, holds) && (l.named() || len(urls) < wanted) {
+			urls = append(urls, c.String())
+		}
+	}
+	for _, c := range l.origins {
+		urls = append(urls, c.String())
+	}
+	return urls
+}

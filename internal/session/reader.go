@@ -1,0 +1,135 @@
+// Package session reads a repository from servers that it doesn't trust.
+//
+// A [Reader] opens sessions, and a [Session] reads one version. They keep
+// these invariants:
+//
+//   - Every byte handed out is reached by hashes from the session's one
+//     verified root, whichever server sent it.
+//   - The highest verified root, the floor, is on disk before a session opens.
+//     It never falls, and only a version that the caller names may be below it.
+//   - Only a verified manifest proves a path absent. What one server lacks,
+//     spoils or calls expired is asked of the others.
+//   - The origin is asked only for what no mirror gave, and to hold a version
+//     that is near its expiry.
+package session
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	defaultTimeout = 30 * time.Second
+	// closeGrace is how long Close lets errands finish.
+	closeGrace = time.Second
+)
+
+var sharedHTTPClient = sync.OnceValue(wire.NewHTTPClient)
+
+// Options configures a Reader. Only Repo is required.
+type Options struct {
+	Repo config.Repo
+	// StateDir is the client's memory; see [StateDir] for the default.
+	StateDir string
+	// Mirrors, if any, are the only servers used, in this order.
+	Mirrors    []string
+	HTTPClient *http.Client
+	// Timeout is how long to keep trying an origin that can't answer; by default 30 s.
+	Timeout time.Duration
+	// Logger gets warnings, such as of a stale heartbeat. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Reader opens sessions on one repository. It is safe for concurrent use, also
+// beside other processes with the same state folder.
+type Reader struct {
+	opts  Options
+	state *state
+	cache *diskCache
+	pool  *fetch.Pool
+
+	// Errands are work that no caller waits for.
+	errands   sync.WaitGroup
+	errandCtx context.Context
+	stop      context.CancelFunc
+
+	mu     sync.Mutex
+	closed bool
+	listed *trust.MirrorList // nil until read from disk or fetched
+}
+
+// Open reads the client's state. It contacts no server.
+func Open(o Options) (*Reader, error) {
+	for _, mirror := range o.Mirrors {
+		if err := trust.CheckURL(mirror); err != nil {
+			return nil, fail.As(fail.ErrUsage, "mirror: %w", err)
+		}
+	}
+	o.Timeout = cmp.Or(o.Timeout, defaultTimeout)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	metered := *cmp.Or(o.HTTPClient, sharedHTTPClient())
+	metered.Transport = fetch.Transport(cmp.Or(metered.Transport, http.DefaultTransport), 0)
+	o.HTTPClient = &metered
+	state, err := openState(o.StateDir, o.Repo)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{
+		opts:  o,
+		state: state,
+		cache: newDiskCache(state.path("cache-1"), cacheCapacity),
+		pool:  fetch.NewPool(fetch.PoolOptions{Logger: o.Logger}),
+	}
+	r.errandCtx, r.stop = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// Close ends background work. Sessions should be closed first.
+func (r *Reader) Close() error {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	defer time.AfterFunc(closeGrace, r.stop).Stop()
+	r.errands.Wait()
+	r.stop()
+	return r.cache.close()
+}
+
+// errand runs work in the background, and reports false if the reader is closed.
+func (r *Reader) errand(work func(context.Context)) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closed {
+		r.errands.Go(func() { work(r.errandCtx) })
+	}
+	return !r.closed
+}
+
+// Floor returns the highest root that this client has seen. Its Version is 0
+// if there is none.
+func (r *Reader) Floor() (trust.SignedRoot, error) { return r.state.floor() }
+
+// RaiseFloor verifies a signed root, such as a publish's acknowledgement, and
+// makes sure that no later session opens below it.
+func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot, error) {
+	root, err := r.state.chain().OpenRoot(note)
+	if isUnknownKey(err) {
+		root, _, err = first(ctx, r.known().waves(), func(ctx context.Context, c server) (trust.SignedRoot, error) {
+			return r.openRoot(ctx, c, note)
+		})
+	}
+	if err == nil {
+		_, err = r.state.raise(root)
+	}
+	return root, err
+}

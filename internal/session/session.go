@@ -1,0 +1,207 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// What one session keeps in memory, at most.
+const (
+	recentBytes  = 48 << 20
+	decodedBytes = 32 << 20
+)
+
+// Session reads one version. It is safe for concurrent use.
+//
+// A read fails with fail.ErrNotFound only for a path that the version lacks,
+// and otherwise with fail.ErrExpired, fail.ErrUnavailable or fail.ErrCorrupt.
+type Session struct {
+	reader  *Reader
+	root    trust.SignedRoot
+	servers lineup // those known to hold the version come first
+	holder  server // one of those, perhaps an origin node
+	hold    hold
+
+	recent *recent
+	atHand *manifest.Cache // decodes from recent, and never waits for a server
+	cached atomic.Int64    // bytes put in the disk cache
+}
+
+func (r *Reader) newSession(o offer, l lineup, holders []server) *Session {
+	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], recent: newRecent(recentBytes)}
+	s.atHand = manifest.NewCache(s.recent, decodedBytes)
+	s.hold.start(s, o.newestAt())
+	if l.named() {
+		l.feed(r.pool)
+	} else {
+		s.servers.feed(r.pool)
+	}
+	return s
+}
+
+// Root returns the version's verified root.
+func (s *Session) Root() trust.SignedRoot { return s.root }
+
+// Tree returns the version's tree, which fetches each node as it is needed.
+// Resolve, List, Walk and Diff on the session take far fewer round trips.
+func (s *Session) Tree() manifest.Tree { return manifest.Tree{Nodes: s, Root: s.root.Tree} }
+
+// Close lets the version go. Later reads fail with fs.ErrClosed.
+func (s *Session) Close() error {
+	s.hold.release()
+	return nil
+}
+
+// Load returns a manifest node.
+func (s *Session) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := s.atHand.Load(ctx, id)
+	if _, ok := errors.AsType[notAtHand](err); !ok {
+		return node, err
+	}
+	o, err := s.get(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.atHand.Add(o)
+}
+
+func (s *Session) get(ctx context.Context, id object.ID) (got object.Object, err error) {
+	err = s.fetch(ctx, []object.ID{id}, func(o object.Object) error {
+		got = o
+		return nil
+	})
+	return got, err
+}
+
+// fetch calls each once for every distinct id, never concurrently. It is the
+// only way by which a session gets content that it must have.
+func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
+	if err := s.hold.begin(ctx); err != nil {
+		return err
+	}
+	defer s.hold.end()
+	var remote []object.ID
+	seen := make(map[object.ID]bool, len(ids))
+	for _, id := range ids {
+		if seen[id] {
+			continue
+		}
+		seen[id] = true
+		if o, ok := s.recent.get(id); !ok {
+			remote = append(remote, id)
+		} else if err := each(o); err != nil {
+			return err
+		}
+	}
+	for retried := false; len(remote) > 0; retried = true {
+		err := s.reader.pool.Fetch(ctx, remote, each)
+		incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
+		if !ok {
+			return err
+		}
+		if !retried {
+			remote, err = incomplete.IDs, s.regroup(ctx, err)
+		}
+		if err != nil {
+			return fmt.Errorf("version %d: %w", s.root.Version, err)
+		}
+	}
+	return nil
+}
+
+// regroup follows a fetch that fell short. It looks for a server that still
+// holds the version, among other mirrors and through an origin's restart, and
+// otherwise returns the most telling error.
+func (s *Session) regroup(ctx context.Context, cause error) error {
+	_, err := persist(ctx, s.reader, !s.servers.named(), func() (struct{}, error) {
+		l := s.reader.known()
+		_, holder, err := s.reader.findRoot(ctx, l, s.root.Version)
+		if err == nil && !l.named() {
+			l.preferring(holder).feed(s.reader.pool)
+		} else if err != nil && errors.Is(cause, fail.ErrCorrupt) && !errors.Is(err, fail.ErrExpired) {
+			err = cause
+		}
+		return struct{}{}, err
+	})
+	if err == nil || errors.Is(err, fail.ErrExpired) || ctx.Err() != nil {
+		return err
+	}
+	return cause
+}
+
+// keep fetches objects into memory.
+func (s *Session) keep(ctx context.Context, ids []object.ID) error {
+	return s.fetch(ctx, ids, func(o object.Object) error {
+		s.recent.add(o)
+		return nil
+	})
+}
+
+// recent holds the objects last fetched ahead of their use.
+type recent struct {
+	mu      sync.Mutex
+	objects *simplelru.LRU[object.ID, object.Object]
+	room    int
+}
+
+// notAtHand is the error for an object that would have to be fetched.
+type notAtHand object.ID
+
+func (n notAtHand) Error() string { return "object " + object.ID(n).String() + " is not at hand" }
+
+func newRecent(bytes int) *recent {
+	objects, _ := simplelru.NewLRU[object.ID, object.Object](math.MaxInt, nil) // fails only for a size below 1
+	return &recent{objects: objects, room: bytes}
+}
+
+func (r *recent) get(id object.ID) (object.Object, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.objects.Get(id)
+}
+
+func (r *recent) has(id object.ID) bool {
+	_, ok := r.get(id)
+	return ok
+}
+
+func (r *recent) Get(_ context.Context, id object.ID) (object.Object, error) {
+	o, ok := r.get(id)
+	if !ok {
+		return o, notAtHand(id)
+	}
+	return o, nil
+}
+
+func (r *recent) add(o object.Object) {
+	const bookkeeping = 256
+	o.Codec, o.Data = object.Raw, o.Plain // lets the compressed copy go
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.objects.Contains(o.ID) {
+		return
+	}
+	r.objects.Add(o.ID, o)
+	for r.room -= bookkeeping + o.Size; r.room < 0; {
+		_, oldest, _ := r.objects.RemoveOldest()
+		r.room += bookkeeping + oldest.Size
+	}
+}
+
+// lacking returns those of ids that are not in memory.
+func (r *recent) lacking(ids []object.ID) []object.ID {
+	return slices.DeleteFunc(slices.Clone(ids), r.has)
+}

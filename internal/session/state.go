@@ -1,0 +1,143 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// StateDir returns chosen, or if that is empty $SLIPWAY_STATE, or else the
+// folder slipway in the user's XDG state folder.
+func StateDir(chosen string) (string, error) {
+	if dir := cmp.Or(chosen, os.Getenv("SLIPWAY_STATE")); dir != "" {
+		return dir, nil
+	}
+	if base := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(base) {
+		return filepath.Join(base, "slipway"), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fail.As(fail.ErrUsage, "no folder for this client's state (%w): give --state or set SLIPWAY_STATE", err)
+	}
+	return filepath.Join(home, ".local", "state", "slipway"), nil
+}
+
+// state is what a client remembers of one repository, in a folder named for
+// its root key. Each file is a signed note, replaced atomically:
+//
+//	floor     the highest root seen, read and written only under floor.lock
+//	keys-N    key list N, from 2 on
+//	mirrors   the newest mirror list
+type state struct {
+	dir string
+
+	mu   sync.Mutex
+	keys *trust.Chain
+}
+
+func openState(chosen string, repo config.Repo) (*state, error) {
+	base, err := StateDir(chosen)
+	if err != nil {
+		return nil, err
+	}
+	s := &state{dir: filepath.Join(base, "repos", object.Sum([]byte(repo.Name + "\n" + repo.RootKey)).String()[:32])}
+	if s.keys, err = repo.Chain(); err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, fmt.Errorf("client state: %w", err)
+	}
+	return s, s.reloadKeys()
+}
+
+func (s *state) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *state) keyPath(seq uint64) string { return s.path("keys-" + strconv.FormatUint(seq, 10)) }
+
+func (s *state) chain() *trust.Chain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keys
+}
+
+// reloadKeys adds the key lists that any process has saved.
+func (s *state) reloadKeys() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		path := s.keyPath(s.keys.Seq() + 1)
+		note, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		longer, err := s.keys.Extend(note)
+		if err != nil {
+			return fmt.Errorf("%s is damaged; delete it to fetch it again: %w", path, err)
+		}
+		s.keys = longer
+	}
+}
+
+// addKeyList verifies and saves key list seq, unless the chain has it by now.
+func (s *state) addKeyList(seq uint64, note []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seq <= s.keys.Seq() {
+		return nil
+	}
+	longer, err := s.keys.Extend(note)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(s.keyPath(seq), longer.Note(seq), 0o644); err != nil {
+		return err
+	}
+	s.keys = longer
+	return nil
+}
+
+func (s *state) floor() (trust.SignedRoot, error) { return s.raise(trust.SignedRoot{}) }
+
+// raise makes a verified root the floor if it is higher. It returns the floor,
+// which is then durable.
+func (s *state) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
+	lock := flock.New(s.path("floor.lock"))
+	if err := lock.Lock(); err != nil {
+		return trust.SignedRoot{}, fmt.Errorf("lock the floor: %w", err)
+	}
+	defer lock.Close()
+
+	path := s.path("floor")
+	var floor trust.SignedRoot
+	note, err := os.ReadFile(path)
+	if err == nil {
+		floor, err = trust.ParseRoot(note)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return floor, fmt.Errorf("can't read %s, which keeps this client from going back (delete it to start afresh): %w", path, err)
+	case root.Version == 0:
+		return floor, nil
+	case root.Version > floor.Version:
+		return root, durable.WriteFile(path, root.Note, 0o644)
+	case root.Version == floor.Version && root.Root != floor.Root:
+		return floor, fail.As(fail.ErrCorrupt, "two different roots are signed as version %d:\n%s\n%s", root.Version, floor.Note, root.Note)
+	}
+	// The process that wrote the floor may have died before it synced the name.
+	return floor, durable.SyncDir(s.dir)
+}

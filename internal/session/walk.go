@@ -1,0 +1,166 @@
+package session
+
+import (
+	"context"
+	"iter"
+	"os"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/spill"
+)
+
+// scouted runs a traversal with a scout that follows the leads.
+func scouted[T any](ctx context.Context, s *Session, recursive bool, leads []lead, traverse func(manifest.Loader) iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		traverse(s.scout(ctx, recursive, append([]lead(nil), leads...)...))(yield)
+	}
+}
+
+// List yields a directory's entries in name order.
+func (s *Session) List(ctx context.Context, dir manifest.Entry) iter.Seq2[manifest.Entry, error] {
+	return scouted(ctx, s, false, []lead{topLead(manifest.Item{Entry: dir}, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
+		return manifest.Tree{Nodes: nodes}.List(ctx, dir, "")
+	})
+}
+
+// Diff yields, in tree order, the changes that turn another tree into this version's.
+func (s *Session) Diff(ctx context.Context, from object.ID) iter.Seq2[manifest.Change, error] {
+	return s.DiffTrees(ctx, from, s.root.Tree)
+}
+
+// DiffTrees yields, in tree order, the changes between any two directory nodes.
+func (s *Session) DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error] {
+	leads := []lead{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}
+	return scouted(ctx, s, true, leads, func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
+		return manifest.Diff(ctx, nodes, from, to)
+	})
+}
+
+// Walk yields everything beneath path, in tree order. Symlinks in path are
+// followed, and those beneath it are not.
+func (s *Session) Walk(ctx context.Context, path string) iter.Seq2[manifest.Item, error] {
+	return func(yield func(manifest.Item, error) bool) {
+		dir, err := s.Resolve(ctx, path)
+		if err != nil {
+			yield(manifest.Item{}, err)
+			return
+		}
+		dir.Path = path
+		s.expand(ctx, []manifest.Item{dir}, false)(yield)
+	}
+}
+
+// expand yields what lies beneath items that are in tree order, each after its
+// item if the items themselves are wanted.
+func (s *Session) expand(ctx context.Context, items []manifest.Item, themselves bool) iter.Seq2[manifest.Item, error] {
+	var leads []lead
+	for _, item := range items {
+		if item.Kind == manifest.Dir {
+			leads = append(leads, topLead(item, false))
+		}
+	}
+	return scouted(ctx, s, true, leads, func(nodes manifest.Loader) iter.Seq2[manifest.Item, error] {
+		return func(yield func(manifest.Item, error) bool) {
+			for _, top := range items {
+				if themselves && top.Path != "" && !yield(top, nil) {
+					return
+				}
+				if top.Kind != manifest.Dir {
+					continue
+				}
+				for item, err := range (manifest.Tree{Nodes: nodes, Root: top.Tree}).Walk(ctx, "") {
+					if item.Path = manifest.Join(top.Path, item.Path); !yield(item, err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+	})
+}
+
+// Select yields the entries at some clean paths and everything beneath them,
+// once each and in tree order. It reads all the paths first. A symlink that a
+// path ends in is not followed.
+func (s *Session) Select(ctx context.Context, paths iter.Seq2[string, error]) iter.Seq2[manifest.Item, error] {
+	return func(yield func(manifest.Item, error) bool) {
+		var outer *manifest.Item
+		for batch, err := range sortedBatches(paths) {
+			var items []manifest.Item
+			if err == nil {
+				items, outer, err = s.outermost(ctx, batch, outer)
+			}
+			if err != nil {
+				yield(manifest.Item{}, err)
+				return
+			}
+			for item, err := range s.expand(ctx, items, true) {
+				if !yield(item, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// outermost looks up sorted paths, and drops those within an earlier one. outer
+// is the last item kept.
+func (s *Session) outermost(ctx context.Context, paths []string, outer *manifest.Item) (items []manifest.Item, last *manifest.Item, err error) {
+	if err := s.locate(ctx, paths); err != nil {
+		return nil, nil, err
+	}
+	for _, path := range paths {
+		entry, err := s.lstat(ctx, path)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case outer == nil || !manifest.Within(path, outer.Path):
+			outer = &manifest.Item{Path: path, Entry: entry}
+			items = append(items, *outer)
+		case outer.Kind == manifest.Symlink && path != outer.Path:
+			return nil, nil, fail.As(fail.ErrUsage, "%q is a symlink, so it can't be a folder for %q too", outer.Path, path)
+		}
+	}
+	return items, outer, nil
+}
+
+// sortedBatches yields any number of paths in tree order, pathsAtOnce at a time.
+func sortedBatches(paths iter.Seq2[string, error]) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		sorter := spill.New(os.TempDir())
+		defer sorter.Close()
+		for path, err := range paths {
+			if err == nil {
+				err = sorter.Add([]byte(strings.ReplaceAll(path, "/", "\x00")), nil)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		var batch []string
+		for pair, err := range sorter.All() {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if batch = append(batch, strings.ReplaceAll(string(pair.Key), "\x00", "/")); len(batch) == pathsAtOnce {
+				if !yield(batch, nil) {
+					return
+				}
+				batch = nil
+			}
+		}
+		yield(batch, nil)
+	}
+}
+
+// splitPath cuts a clean path at its last slash.
+func splitPath(path string) (dir, name string) {
+	slash := strings.LastIndexByte(path, '/')
+	return path[:max(slash, 0)], path[slash+1:]
+}
