@@ -1,0 +1,198 @@
+// Package catalog is the small durable map in which a store keeps what its
+// packs cannot tell: versions, expiry, pins, leases and its owner's notes.
+//
+// The file is a log of checksummed lines. Each line is written twice, so that a
+// flipped bit loses nothing, and stands alone, so that a torn write loses only
+// itself. After any failed write the log is rewritten from memory, never
+// appended to.
+package catalog
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/harborline/slipway/internal/store/disk"
+)
+
+const (
+	// FileName is the log's name in its directory.
+	FileName = "catalog"
+
+	formatKey, format = "format", "1"
+	// slack is how far the log may outgrow twice its content.
+	slack = 1 << 20
+)
+
+// Catalog is safe for concurrent use. Reads never wait for the disk.
+type Catalog struct {
+	dir disk.Dir
+
+	writing  sync.Mutex
+	log      *disk.File // nil when the next write must start a new log
+	size     int64
+	limit    int64 // the size at which the log is rewritten
+	unsynced bool
+
+	mu     sync.RWMutex
+	values map[string][]byte // changed under both locks
+}
+
+// Open reads the catalog in dir, or starts an empty one. It writes nothing, so
+// it works on a full disk. damaged counts the lines that it had to skip.
+func Open(dir disk.Dir) (c *Catalog, damaged int, err error) {
+	c = &Catalog{dir: dir, values: map[string][]byte{formatKey: []byte(format)}}
+	data, err := dir.ReadFile(FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, 0, nil
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	for line := range bytes.FieldsSeq(data) {
+		if key, value, ok := parseLine(line); ok {
+			assign(c.values, key, value)
+		} else {
+			damaged++
+		}
+	}
+	if found := string(c.values[formatKey]); found != format {
+		return nil, 0, fmt.Errorf("the store has format %q, and this program reads format %s", found, format)
+	}
+	// The last process may have died between a write and its sync.
+	log := dir.File(FileName, nil)
+	return c, damaged, errors.Join(log.Sync(), log.Close(), dir.Sync())
+}
+
+// Get returns a key's value, which must not be changed, or nil.
+func (c *Catalog) Get(key string) []byte {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.values[key]
+}
+
+// Under returns the keys that have a prefix, without it, and their values.
+func (c *Catalog) Under(prefix string) map[string][]byte {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	found := map[string][]byte{}
+	for key, value := range c.values {
+		if name, ok := strings.CutPrefix(key, prefix); ok {
+			found[name] = value
+		}
+	}
+	return found
+}
+
+// Set durably gives a key a value; an empty one deletes it. After an error the
+// key keeps its old value, though a crash may yet bring out the new one.
+func (c *Catalog) Set(key string, value []byte) error { return c.set(key, value, true) }
+
+// SetLazily is Set, except that a power cut before the next Set or Sync may undo it.
+func (c *Catalog) SetLazily(key string, value []byte) error { return c.set(key, value, false) }
+
+func (c *Catalog) set(key string, value []byte, sync bool) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.log == nil || c.size > c.limit {
+		if err := c.rewrite(); err != nil {
+			return err
+		}
+	}
+	lines := appendLines(nil, key, value)
+	_, err := c.log.WriteAt(lines, c.size)
+	if err == nil && sync {
+		err = c.log.Sync()
+	}
+	if c.unsynced = err != nil || !sync; err != nil {
+		return errors.Join(err, c.abandonLog())
+	}
+	c.size += int64(len(lines))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	assign(c.values, key, bytes.Clone(value))
+	return nil
+}
+
+// Sync makes the disk hold exactly what Get returns.
+func (c *Catalog) Sync() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	switch {
+	case !c.unsynced:
+		return nil
+	case c.log == nil:
+		return c.rewrite()
+	}
+	if err := c.log.Sync(); err != nil {
+		return errors.Join(err, c.abandonLog())
+	}
+	c.unsynced = false
+	return nil
+}
+
+// Close releases the file without syncing it.
+func (c *Catalog) Close() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.abandonLog()
+}
+
+func (c *Catalog) rewrite() error {
+	var data []byte
+	for _, key := range slices.Sorted(maps.Keys(c.values)) {
+		data = appendLines(data, key, c.values[key])
+	}
+	if err := c.abandonLog(); err != nil {
+		return err
+	}
+	log, err := c.dir.Replace(FileName, data)
+	if err != nil {
+		return err
+	}
+	c.log, c.size, c.limit, c.unsynced = log, int64(len(data)), 2*int64(len(data))+slack, false
+	return nil
+}
+
+func (c *Catalog) abandonLog() error {
+	log := c.log
+	if c.log = nil; log == nil {
+		return nil
+	}
+	return log.Close()
+}
+
+func assign(values map[string][]byte, key string, value []byte) {
+	if len(value) == 0 {
+		delete(values, key)
+	} else {
+		values[key] = value
+	}
+}
+
+// appendLines gives each copy two newlines of its own, so that no single byte
+// joins two lines.
+func appendLines(dst []byte, key string, value []byte) []byte {
+	unit := disk.AppendChecksum(slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), []byte(key), value))
+	for range 2 {
+		dst = append(base64.StdEncoding.AppendEncode(append(dst, '\n'), unit), '\n')
+	}
+	return dst
+}
+
+func parseLine(line []byte) (key string, value []byte, ok bool) {
+	unit, err := base64.StdEncoding.AppendDecode(nil, line)
+	data, ok := disk.CutChecksum(unit)
+	length, n := binary.Uvarint(data)
+	if err != nil || !ok || n <= 0 || length > uint64(len(data)-n) {
+		return "", nil, false
+	}
+	return string(data[n:][:length]), data[n:][length:], true
+}

@@ -1,0 +1,186 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
+)
+
+// replayLimit is how many bytes may be put between checkpoints, and so about how
+// many a restart may have to read.
+const replayLimit = 128 << 20
+
+// checkpointState is all that the store derives from its packs and catalog,
+// apart from the index entries, at the instant when those were frozen.
+type checkpointState struct {
+	Epoch    uint32
+	Packs    []packState
+	Counted  []object.ID
+	Damaged  int
+	Scrubbed uint32
+}
+
+// checkpoint saves the index, and deletes the packs that it no longer points into.
+func (s *Store) checkpoint() error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return s.checkpointLocked()
+}
+
+func (s *Store) checkpointLocked() error {
+	if s.index.Damaged() {
+		return errors.Join(s.syncAll(), s.index.Forget())
+	}
+	// Rescued objects move, and a checkpoint must not name their old places.
+	if s.anyTainted() {
+		if err := s.syncPacks(); err != nil {
+			return err
+		}
+	}
+	state, dead, unindexed := s.freeze()
+	err := s.syncAll()
+	if err == nil && slices.ContainsFunc(state.Packs, s.pointsIntoTainted) {
+		err = errors.New("a pack failed to sync")
+	}
+	if err == nil {
+		err = s.save(state, dead)
+	}
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.index.Thaw()
+		s.packs.unindexed.Add(unindexed)
+		return explain("checkpoint", err)
+	}
+	s.flushing.Store(false)
+	return nil
+}
+
+func (s *Store) anyTainted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.packs.unsynced, func(p *packFile) bool { return p.tainted })
+}
+
+func (s *Store) pointsIntoTainted(state packState) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return state.Objects > 0 && s.packs.get(state.Number).tainted
+}
+
+func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index.Freeze()
+	state = checkpointState{
+		Epoch:    s.epoch,
+		Counted:  slices.Collect(maps.Keys(s.counted)),
+		Damaged:  s.damage.flagged,
+		Scrubbed: s.damage.scrubbed,
+	}
+	for _, p := range s.packs.all() {
+		state.Packs = append(state.Packs, p.packState)
+		if p.dead() && !s.rebuilding.Load() {
+			dead = append(dead, p)
+		}
+	}
+	return state, dead, s.packs.unindexed.Swap(0)
+}
+
+func (p *packFile) dead() bool { return !p.open && p.Objects == 0 }
+
+func (s *Store) save(state checkpointState, dead []*packFile) error {
+	data, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	err = s.spending(func() error { return s.index.Save(data) })
+	if disk.IsFull(err) && len(dead) > 0 {
+		// The only room left is in the dead packs, which the old checkpoint may
+		// point into. Do without one for a moment.
+		if err := s.index.Forget(); err != nil {
+			return err
+		}
+		if err := s.remove(dead); err != nil {
+			return err
+		}
+		return s.index.Save(data)
+	}
+	if err != nil {
+		return err
+	}
+	return s.remove(dead)
+}
+
+func (s *Store) remove(dead []*packFile) error {
+	if len(dead) == 0 {
+		return nil
+	}
+	var err error
+	for _, p := range dead {
+		err = errors.Join(err, p.file.Remove())
+	}
+	if err = errors.Join(err, s.packDir.Sync()); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packs.drop(dead...)
+	return nil
+}
+
+// pace bounds the index's table and the work of a restart. Callers that change
+// entries call it holding no lock but the gate. It starts a checkpoint when one
+// is due, and waits for it only when they are far ahead of the disk.
+func (s *Store) pace() error {
+	if !s.backlog(1) {
+		return nil
+	}
+	if s.backlog(2) {
+		s.checkpointing.Lock()
+		defer s.checkpointing.Unlock()
+		if s.backlog(2) {
+			defer s.background.Go(s.mergeIndex)
+			return s.checkpointLocked()
+		}
+	}
+	s.checkpointSoon()
+	return nil
+}
+
+// checkpointSoon starts a checkpoint in the background if one is due.
+func (s *Store) checkpointSoon() {
+	if s.backlog(1) && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
+		s.background.Go(func() {
+			s.checkpointing.Lock()
+			var err error
+			if s.backlog(1) {
+				err = s.checkpointLocked()
+			} else {
+				s.flushing.Store(false)
+			}
+			s.checkpointing.Unlock()
+			if err != nil {
+				// flushing stays set: callers meet the error themselves, further on.
+				s.log.Warn("store checkpoint failed", "error", err)
+				return
+			}
+			s.mergeIndex()
+		})
+	}
+}
+
+func (s *Store) backlog(times int) bool {
+	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
+}
+
+func (s *Store) mergeIndex() {
+	if err := s.index.Merge(); err != nil {
+		s.log.Warn("store index merge failed", "error", err)
+		s.nudge()
+	}
+}

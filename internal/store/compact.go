@@ -1,0 +1,138 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+const (
+	// Dead bytes may reach this share of the live ones before packs are rewritten,
+	// or the smaller share when the store is full.
+	tolerance, toleranceWhenFull = 0.15, 0.01
+	// maxSmallPacks bounds the short packs that restarts leave behind.
+	maxSmallPacks = 32
+)
+
+// compact moves the survivors out of the emptiest packs, and deletes the packs.
+func (s *Store) compact(ctx context.Context) error {
+	full := s.reserve.starved.Load()
+	var states []packState
+	s.mu.Lock()
+	for _, p := range s.packs.all() {
+		if !p.drained || p.Objects == 0 {
+			states = append(states, p.packState)
+		}
+	}
+	s.mu.Unlock()
+	share := tolerance
+	if full {
+		share = toleranceWhenFull
+	}
+	var moved int64
+	for _, victim := range chooseVictims(states, share, s.options.minPack/2) {
+		// Give space back before taking more: the reserve is one pack's worth.
+		if victim.Live > 0 && (full || moved+victim.Live > s.packSize()) {
+			if err := s.removeDead(); err != nil {
+				return err
+			}
+			moved = 0
+		}
+		if p := s.packs.get(victim.Number); p != nil {
+			if _, err := s.evacuate(ctx, p); err != nil {
+				return errors.Join(explain("compact", err), s.removeDead())
+			}
+		}
+		moved += victim.Live
+	}
+	return s.removeDead()
+}
+
+// chooseVictims returns the packs to rewrite, cheapest first: the dead and the
+// flawed, enough of the emptiest to bring dead bytes within a share of the live
+// ones, and the small ones if they are many.
+func chooseVictims(packs []packState, share float64, small int64) (victims []packState) {
+	var live, dead int64
+	var smallPacks int
+	waste := func(p packState) int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
+	for _, p := range packs {
+		live, dead = live+p.Live, dead+waste(p)
+		if p.Size < small {
+			smallPacks++
+		}
+	}
+	use := func(p packState) float64 { return float64(p.Live) / float64(p.Live+waste(p)+1) }
+	for _, p := range slices.SortedStableFunc(slices.Values(packs), func(a, b packState) int { return cmp.Compare(use(a), use(b)) }) {
+		wasteful := waste(p) > 0 && (p.Live == 0 || float64(dead) > share*float64(live))
+		if wasteful || p.Flawed || p.Size < small && smallPacks > maxSmallPacks {
+			victims, dead = append(victims, p), dead-waste(p)
+		}
+	}
+	return victims
+}
+
+// evacuate closes a pack and copies its live objects to another. Those that it
+// cannot read are left, and noted as damaged.
+func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err error) {
+	objects := func() int64 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		p.open = false
+		return p.Objects
+	}
+	if objects() == 0 {
+		return 0, nil
+	}
+	var failed error
+	_, _ = s.scan(p, func(item pack.Item) error { // inspect deals with a failed read
+		failed = cmp.Or(ctx.Err(), s.move(item))
+		return failed
+	})
+	if failed != nil || objects() == 0 {
+		return objects(), failed
+	}
+	if err := s.inspect(ctx, p); err != nil {
+		return objects(), err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.drained = true
+	return p.Objects, nil
+}
+
+// move copies a frame to the survivors' pack if its object still lives there.
+func (s *Store) move(item pack.Item) error {
+	found, err := s.index.Get(item.ID)
+	if err != nil || found.Place != item.Place || found.Damaged {
+		return err
+	}
+	defer s.checkpointSoon()
+	return s.spending(func() error {
+		s.survivors.Lock()
+		defer s.survivors.Unlock()
+		return s.append(&s.survivors, item.Record, func(stored index.Entry) error {
+			if found, err = s.index.Refresh(found); err == nil && found.Place == item.Place {
+				moved := found.Entry
+				moved.Place = stored.Place
+				s.set(found.Item, moved)
+			}
+			return err
+		})
+	})
+}
+
+// removeDead deletes the empty packs, which takes a checkpoint.
+func (s *Store) removeDead() error {
+	s.mu.Lock()
+	some := slices.ContainsFunc(s.packs.all(), (*packFile).dead)
+	s.mu.Unlock()
+	if !some {
+		return nil
+	}
+	defer s.mergeIndex()
+	return s.checkpoint()
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// maxListed bounds the damaged IDs kept in memory. The index flags them all.
+const maxListed = 16384
+
+// damage tracks the objects that need to be put again. It is under [Store.mu].
+type damage struct {
+	flagged  int                    // entries marked Damaged
+	listed   map[object.ID]struct{} // some of those
+	wanted   map[object.ID]struct{} // needed by a held tree, with no entry at all
+	changed  chan struct{}          // closed when either set gains an ID
+	scrubbed uint32                 // the last pack of the scrub's current pass
+}
+
+func (d *damage) reset(flagged int, scrubbed uint32) {
+	d.flagged, d.listed, d.wanted, d.scrubbed = flagged, map[object.ID]struct{}{}, nil, scrubbed
+}
+
+func (d *damage) account(old index.Item, e index.Entry) {
+	switch {
+	case e.Damaged && !old.Damaged:
+		d.flagged++
+		d.list(old.ID)
+	case old.Damaged && !e.Damaged:
+		d.flagged--
+		delete(d.listed, old.ID)
+	}
+	if readable(e) {
+		delete(d.wanted, old.ID)
+	}
+}
+
+func (d *damage) list(id object.ID) {
+	if len(d.listed) < maxListed {
+		d.listed[id] = struct{}{}
+		d.announce()
+	}
+}
+
+// want replaces the wanted set, and reports whether that changed it.
+func (d *damage) want(ids map[object.ID]struct{}) bool {
+	if maps.Equal(d.wanted, ids) {
+		return false
+	}
+	d.wanted = ids
+	d.announce()
+	return true
+}
+
+func (d *damage) announce() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+// Damaged lists objects that are unreadable, or missing from a retained tree. A
+// Put of the right bytes heals each. The list is bounded: more may follow as
+// these heal. changed is closed when the list gains an ID.
+func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids = slices.AppendSeq(slices.Collect(maps.Keys(s.damage.listed)), maps.Keys(s.damage.wanted))
+	slices.SortFunc(ids, compareIDs)
+	return slices.Compact(ids), s.damage.changed
+}
+
+// setDamaged records the outcome of reading a frame. It returns false if the
+// object has been moved or freed since, so that the outcome means nothing.
+func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rebuilding.Load() {
+		return true
+	}
+	now, err := s.index.Get(read.ID)
+	if err != nil || now.Place != read.Place {
+		return err != nil
+	}
+	if now.Damaged != damaged {
+		e := now.Entry
+		e.Damaged = damaged
+		s.set(now.Item, e)
+		if p := s.packs.get(e.Pack); damaged && p != nil && !p.Flawed {
+			p.Flawed = true
+			s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
+		}
+	}
+	return true
+}
+
+// inspect finds out which objects in unsound packs are damaged. Their frames no
+// longer say, so it takes a pass through the index.
+func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
+	suspect := map[uint32]bool{}
+	s.mu.Lock()
+	for _, p := range packs {
+		suspect[p.Number], p.drained = true, false
+	}
+	s.mu.Unlock()
+	buf := make([]byte, object.MaxSize+object.MaxHeaderSize)
+	return s.index.Each(func(item index.Item) error {
+		if !suspect[item.Pack] {
+			return nil
+		}
+		r, err := s.readFrame(item, buf)
+		if err == nil {
+			_, err = r.Verify()
+		}
+		if damaged := err != nil; damaged != item.Damaged {
+			s.setDamaged(item, damaged)
+			s.checkpointSoon()
+		}
+		return ctx.Err()
+	})
+}
+
+// relistDamage refills the list from the index when it has run low.
+func (s *Store) relistDamage() error {
+	s.mu.Lock()
+	low := len(s.damage.listed) < min(s.damage.flagged, maxListed/2)
+	s.mu.Unlock()
+	if !low {
+		return nil
+	}
+	errListFull := errors.New("list full")
+	err := s.index.Each(func(item index.Item) error {
+		if !item.Damaged {
+			return nil
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		now, err := s.index.Get(item.ID)
+		if now.Damaged {
+			s.damage.list(item.ID)
+		}
+		if len(s.damage.listed) == maxListed {
+			return errListFull
+		}
+		return err
+	})
+	if errors.Is(err, errListFull) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,194 @@
+// Package disk holds the file operations that the parts of a store share. They
+// go through a [vfs.FS], so that tests can fail any write and cut the power.
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Dir is a directory on a file system.
+type Dir struct {
+	FS   vfs.FS
+	Path string
+}
+
+// Join returns the path of a name in the directory.
+func (d Dir) Join(name string) string { return d.FS.PathJoin(d.Path, name) }
+
+// Sub returns a subdirectory.
+func (d Dir) Sub(name string) Dir { return Dir{d.FS, d.Join(name)} }
+
+// Make creates the directory and any missing parents, durably.
+func (d Dir) Make() error {
+	if _, err := d.FS.Stat(d.Path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := Dir{d.FS, d.FS.PathDir(d.Path)}
+	if err := parent.Make(); err != nil {
+		return err
+	}
+	if err := d.FS.MkdirAll(d.Path, 0o755); err != nil {
+		return err
+	}
+	return parent.Sync()
+}
+
+// Sync makes the creations, renames and removals in the directory durable.
+func (d Dir) Sync() error {
+	f, err := d.FS.OpenDir(d.Path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Create makes an empty file, open for reading and writing.
+func (d Dir) Create(name string) (vfs.File, error) {
+	return d.FS.Create(d.Join(name), vfs.WriteCategoryUnspecified)
+}
+
+// Remove deletes a file if it exists.
+func (d Dir) Remove(name string) error {
+	if err := d.FS.Remove(d.Join(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// ReadFile returns a small file's content.
+func (d Dir) ReadFile(name string) ([]byte, error) {
+	f := d.File(name, nil)
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = f.ReadAt(data, 0)
+	return data, err
+}
+
+// Replace gives a file new content, atomically and durably, and returns it open.
+func (d Dir) Replace(name string, data []byte) (*File, error) {
+	temp := name + ".new"
+	f, err := d.Create(temp)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		err = d.FS.Rename(d.Join(temp), d.Join(name))
+	}
+	if err == nil {
+		err = d.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close(), d.Remove(temp))
+	}
+	return d.File(name, f), nil
+}
+
+// IsFull reports whether err means that the disk or a quota has no room.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// File is a file that many goroutines use and any may close. After Close its
+// methods return [fs.ErrClosed].
+type File struct {
+	dir  Dir
+	name string
+
+	mu     sync.RWMutex
+	open   vfs.File
+	closed bool
+}
+
+// File wraps an open file. Given nil, it opens the file for reading at first use.
+func (d Dir) File(name string, open vfs.File) *File { return &File{dir: d, name: name, open: open} }
+
+// ReadAt implements [io.ReaderAt].
+func (f *File) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.acquire(); err != nil {
+		return 0, err
+	}
+	defer f.mu.RUnlock()
+	return f.open.ReadAt(p, offset)
+}
+
+// WriteAt implements [io.WriterAt].
+func (f *File) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.acquire(); err != nil {
+		return 0, err
+	}
+	defer f.mu.RUnlock()
+	return f.open.WriteAt(p, offset)
+}
+
+// Sync makes the file's content and length durable.
+func (f *File) Sync() error {
+	if err := f.acquire(); err != nil {
+		return err
+	}
+	defer f.mu.RUnlock()
+	return f.open.SyncData()
+}
+
+// Size returns the length of the file that now has this one's name.
+func (f *File) Size() (int64, error) {
+	info, err := f.dir.FS.Stat(f.dir.Join(f.name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// Close waits for calls under way and releases the descriptor.
+func (f *File) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	open := f.open
+	if f.open, f.closed = nil, true; open == nil {
+		return nil
+	}
+	return open.Close()
+}
+
+// Remove closes and deletes the file.
+func (f *File) Remove() error { return errors.Join(f.Close(), f.dir.Remove(f.name)) }
+
+// acquire returns with the file open and mu held for reading, unless it fails.
+func (f *File) acquire() error {
+	for {
+		if f.mu.RLock(); f.open != nil {
+			return nil
+		}
+		f.mu.RUnlock()
+		if err := f.openOnce(); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *File) openOnce() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return fs.ErrClosed
+	}
+	if f.open != nil {
+		return nil
+	}
+	open, err := f.dir.FS.Open(f.dir.Join(f.name))
+	if err == nil {
+		f.open = open
+	}
+	return err
+}

@@ -1,0 +1,265 @@
+package index
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/store/disk"
+)
+
+const (
+	checkpointName = "checkpoint"
+	format         = 1
+)
+
+type checkpoint struct {
+	Format int
+	Runs   []runInfo
+	State  json.RawMessage
+}
+
+// Open returns the index as of its last checkpoint, and the JSON state saved
+// with it. If there is none to be had, the index is empty and state is nil; and
+// if there should have been, the index is also Damaged.
+func Open(dir disk.Dir) (x *Index, state []byte, err error) {
+	if err := dir.Make(); err != nil {
+		return nil, nil, err
+	}
+	x = &Index{dir: dir}
+	x.runs.Store(new([]*run))
+	if err := x.load(); err != nil {
+		x.damaged.Store(!errors.Is(err, fs.ErrNotExist))
+		return x, nil, x.clear()
+	}
+	// The checkpoint may be newer than what a power cut would leave.
+	if err = dir.Sync(); err == nil {
+		err = x.removeStrays()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, x.Close())
+	}
+	return x, x.state, nil
+}
+
+func (x *Index) load() error {
+	data, err := x.dir.ReadFile(checkpointName)
+	if err != nil {
+		return err
+	}
+	var saved checkpoint
+	if data, ok := disk.CutChecksum(data); !ok || json.Unmarshal(data, &saved) != nil || saved.Format != format {
+		return ErrDamaged
+	}
+	runs := x.runs.Load()
+	for _, info := range saved.Runs {
+		r, err := openRun(x.dir, info)
+		if err != nil {
+			return err
+		}
+		*runs = append(*runs, r)
+		x.lastRun.Store(max(x.lastRun.Load(), int64(r.Number)))
+	}
+	x.state = saved.State
+	return nil
+}
+
+// removeStrays deletes every file that the checkpoint does not name.
+func (x *Index) removeStrays() error {
+	names, err := x.dir.FS.List(x.dir.Path)
+	for _, name := range names {
+		if name != checkpointName && !slices.ContainsFunc(*x.runs.Load(), func(r *run) bool { return r.name() == name }) {
+			err = errors.Join(err, x.dir.Remove(name))
+		}
+	}
+	return err
+}
+
+// Reset empties the index, in memory and on disk.
+func (x *Index) Reset() error {
+	x.merging.Lock()
+	defer x.merging.Unlock()
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	if err := x.clear(); err != nil {
+		return err
+	}
+	x.damaged.Store(false)
+	return nil
+}
+
+func (x *Index) clear() error {
+	if err := x.dir.Make(); err != nil {
+		return err
+	}
+	if err := x.forget(); err != nil {
+		return err
+	}
+	var err error
+	for _, r := range *x.runs.Swap(new([]*run)) {
+		err = errors.Join(err, r.file.Close())
+	}
+	x.eachShard(func(sh *shard) { sh.table, sh.frozen, sh.saves = nil, nil, sh.saves+1 })
+	x.pending.Store(0)
+	return errors.Join(err, x.removeStrays())
+}
+
+// Forget deletes the checkpoint, which takes no room. Until the next Save, a
+// restart finds the index empty.
+func (x *Index) Forget() error {
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	return x.forget()
+}
+
+func (x *Index) forget() error {
+	x.state = nil
+	if err := x.dir.Remove(checkpointName); err != nil {
+		return err
+	}
+	return x.dir.Sync()
+}
+
+// Freeze fixes the entries that the next Save will write.
+func (x *Index) Freeze() {
+	x.eachShard(func(sh *shard) { sh.table, sh.frozen = nil, sh.table })
+	x.pending.Store(0)
+}
+
+// Thaw undoes a Freeze that was not saved.
+func (x *Index) Thaw() {
+	x.eachShard(func(sh *shard) {
+		if sh.frozen != nil {
+			x.pending.Add(int64(-len(sh.table)))
+			maps.Copy(sh.frozen, sh.table)
+			sh.table, sh.frozen = sh.frozen, nil
+			x.pending.Add(int64(len(sh.table)))
+		}
+	})
+}
+
+// Save makes the frozen entries and the caller's state the new checkpoint. After
+// an error a restart may find either checkpoint, and Save may be called again.
+func (x *Index) Save(state []byte) error {
+	count := 0
+	x.eachShard(func(sh *shard) { count += len(sh.frozen) })
+	var added []*run
+	if count > 0 {
+		r, err := writeRun(x.dir, int(x.lastRun.Add(1)), count, x.tableCursor(func(sh *shard, items []Item) []Item {
+			for id, e := range sh.frozen {
+				items = append(items, Item{id, e})
+			}
+			return items
+		}))
+		if err != nil {
+			return fmt.Errorf("write index: %w", err)
+		}
+		added = append(added, r)
+	}
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	if err := x.publish(slices.Concat(added, *x.runs.Load()), added, state); err != nil {
+		return err
+	}
+	x.eachShard(func(sh *shard) { sh.frozen, sh.saves = nil, sh.saves+1 })
+	return nil
+}
+
+// publish writes a checkpoint and switches readers to its runs. On failure it
+// deletes the added ones. If the checkpoint reached the disk all the same, a
+// restart finds it damaged and rebuilds: slow, but right.
+func (x *Index) publish(runs, added []*run, state []byte) error {
+	saved := checkpoint{Format: format, State: state}
+	for _, r := range runs {
+		saved.Runs = append(saved.Runs, r.runInfo)
+	}
+	data, err := json.Marshal(saved)
+	if err == nil && len(added) > 0 {
+		err = x.dir.Sync()
+	}
+	var file *disk.File
+	if err == nil {
+		file, err = x.dir.Replace(checkpointName, disk.AppendChecksum(data))
+	}
+	if err != nil {
+		for _, r := range added {
+			err = errors.Join(err, r.file.Remove())
+		}
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	_ = file.Close() // synced already
+	x.state = state
+	x.runs.Store(&runs)
+	return nil
+}
+
+// Merge combines runs until their number is logarithmic in the entries. It runs
+// beside everything else, and returns at once if the runs are in bulk use.
+func (x *Index) Merge() error {
+	if !x.merging.TryLock() {
+		return nil
+	}
+	defer x.merging.Unlock()
+	for {
+		runs := *x.runs.Load()
+		n, items := mergeable(runs)
+		if n == 0 {
+			return nil
+		}
+		next := overlayRuns(runs[0].cursor(), runs[1:n])
+		if n == len(runs) {
+			next = existing(next)
+		}
+		merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next)
+		if err != nil {
+			return fmt.Errorf("merge index: %w", x.note(err))
+		}
+		if done, err := x.substitute(runs[:n], merged); !done {
+			return err
+		}
+	}
+}
+
+// mergeable returns how many of the newest runs to merge: up to the oldest that
+// is no bigger than the newer ones together, if that makes four or more.
+func mergeable(runs []*run) (n, items int) {
+	const fewest = 4
+	newer := 0
+	for i, r := range runs {
+		if i+1 >= fewest && r.Items <= newer {
+			n, items = i+1, newer+r.Items
+		}
+		newer += r.Items
+	}
+	return n, items
+}
+
+func (x *Index) substitute(old []*run, merged *run) (done bool, err error) {
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	if x.state == nil {
+		return false, merged.file.Remove() // forgotten: there is no checkpoint to amend
+	}
+	runs := slices.Clone(*x.runs.Load())
+	at := slices.Index(runs, old[0])
+	err = x.publish(slices.Replace(runs, at, at+len(old), merged), []*run{merged}, x.state)
+	if err != nil {
+		return false, err
+	}
+	for _, r := range old {
+		err = errors.Join(err, r.file.Remove())
+	}
+	return err == nil, err
+}
+
+func (x *Index) eachShard(f func(*shard)) {
+	for i := range x.shards {
+		sh := &x.shards[i]
+		sh.mu.Lock()
+		f(sh)
+		sh.mu.Unlock()
+	}
+}

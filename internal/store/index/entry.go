@@ -1,0 +1,67 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// Entry is what a store knows of one object. The zero Entry means "absent".
+type Entry struct {
+	pack.Place
+	Length  uint32 // of the frame
+	Size    uint32 // of the plain bytes
+	Refs    uint32 // the sealed nodes that point here, plus one if it is a held tree's root
+	Seen    uint32 // the epoch in which a writer last relied on it
+	Sealed  bool   // a node whose whole subtree is present and counted
+	Damaged bool   // the frame failed its last read
+}
+
+// Exists reports whether the entry describes an object.
+func (e Entry) Exists() bool { return e.Pack != 0 }
+
+// Item is an entry with its key.
+type Item struct {
+	ID object.ID
+	Entry
+}
+
+const (
+	idSize   = len(object.ID{})
+	itemSize = idSize + 6*4
+
+	// Sizes need 20 bits, which leaves room for the flags.
+	sealedBit, damagedBit = 1 << 31, 1 << 30
+)
+
+var le = binary.LittleEndian
+
+func (it *Item) append(dst []byte) []byte {
+	size := it.Size
+	if it.Sealed {
+		size |= sealedBit
+	}
+	if it.Damaged {
+		size |= damagedBit
+	}
+	dst = append(dst, it.ID[:]...)
+	for _, field := range [...]uint32{it.Pack, it.Offset, it.Length, size, it.Refs, it.Seen} {
+		dst = le.AppendUint32(dst, field)
+	}
+	return dst
+}
+
+func parseItem(b []byte) Item {
+	id, b := object.ID(b), b[idSize:itemSize]
+	size := le.Uint32(b[12:])
+	return Item{id, Entry{
+		Place:   pack.Place{Pack: le.Uint32(b), Offset: le.Uint32(b[4:])},
+		Length:  le.Uint32(b[8:]),
+		Size:    size &^ (sealedBit | damagedBit),
+		Refs:    le.Uint32(b[16:]),
+		Seen:    le.Uint32(b[20:]),
+		Sealed:  size&sealedBit != 0,
+		Damaged: size&damagedBit != 0,
+	}}
+}

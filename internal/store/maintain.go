@@ -1,0 +1,199 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+const (
+	// collectGap spaces collections, so that a burst of changes shares one.
+	collectGap = time.Second
+	// tick is how often stray writes are synced. An object that nothing has
+	// ever referenced lasts at least this long, even with no lease.
+	tick = 15 * time.Second
+
+	// The scrub reads 400 GB in 27 hours, and rests five times as long as it worked.
+	scrubRate    = 4 << 20
+	scrubRest    = 5
+	minScrubRest = 30 * time.Second
+)
+
+// Maintain collects garbage, compacts packs, rebuilds a damaged index and slowly
+// reads everything in search of damage, until the context ends or the store
+// closes. It logs failures and tries again, and returns nil.
+func (s *Store) Maintain(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.keepTidy(ctx) })
+	g.Go(func() error { return s.keepScrubbing(ctx) })
+	_ = g.Wait() // only says why they stopped
+	return nil
+}
+
+func (s *Store) keepTidy(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var quiet, lastTick uint32
+	var lastErr string
+	for {
+		err := s.rebuildIfDamaged()
+		if err == nil {
+			err = s.collect(ctx, quiet)
+		}
+		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
+			return err
+		}
+		if err == nil {
+			lastErr = ""
+		} else if err.Error() != lastErr {
+			lastErr = err.Error()
+			s.log.Warn("store clean-up failed and will be tried again", "error", err)
+		}
+		if err := sleep(ctx, collectGap); err != nil {
+			return err
+		}
+		if err != nil || s.repairing() {
+			s.nudge()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.wake:
+		case <-ticker.C:
+			s.mu.Lock()
+			s.epoch++
+			quiet, lastTick = lastTick, s.epoch
+			s.mu.Unlock()
+			if err := s.Sync(); err != nil && !errors.Is(err, ErrClosed) {
+				s.log.Warn("store sync failed", "error", err)
+			}
+		}
+	}
+}
+
+// repairing reports whether healing what is listed as damaged has uncovered
+// more, or may have.
+func (s *Store) repairing() bool {
+	incomplete := len(s.uncounted()) > 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return incomplete || s.damage.flagged > len(s.damage.listed)
+}
+
+func (s *Store) rebuildIfDamaged() error {
+	if !s.index.Damaged() && !s.rebuilding.Load() {
+		return nil
+	}
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	return s.rebuild()
+}
+
+func (s *Store) keepScrubbing(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
+	for rest := minScrubRest; ; {
+		if err := sleep(ctx, rest); err != nil {
+			return err
+		}
+		began := time.Now()
+		err := s.scrub(ctx, limiter)
+		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
+			return err
+		}
+		if rest = max(minScrubRest, scrubRest*time.Since(began)); err != nil {
+			rest = minScrubRest
+			s.log.Warn("store scrub failed and will be tried again", "error", err)
+		}
+	}
+}
+
+// scrub finishes a pass over the packs, which a restart resumes, and then checks
+// the index.
+func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
+	s.mu.Lock()
+	done := s.damage.scrubbed
+	s.mu.Unlock()
+	var unsound []*packFile
+	for _, p := range s.packs.all() {
+		if p.Number <= done {
+			continue
+		}
+		owed := 0
+		sound := s.isSound(p, func(item pack.Item) error {
+			// Paying in lumps keeps an idle server asleep.
+			if owed += int(item.Length); owed < object.MaxSize {
+				return nil
+			}
+			defer func() { owed = 0 }()
+			return limiter.WaitN(ctx, min(owed, limiter.Burst()))
+		})
+		if !sound {
+			unsound = append(unsound, p)
+			continue // one pass through the index serves a whole row of lost packs
+		}
+		if err := s.inspectUnsound(ctx, unsound); err != nil {
+			return err
+		}
+		unsound = nil
+		s.setScrubbed(p.Number)
+	}
+	if err := s.inspectUnsound(ctx, unsound); err != nil {
+		return err
+	}
+	s.setScrubbed(0)
+	return s.checkIndex(ctx)
+}
+
+// isSound reads a pack and reports whether it is all there, or not needed.
+func (s *Store) isSound(p *packFile, each func(pack.Item) error) bool {
+	intact, _ := s.scan(p, each) // an error leaves it not intact
+	// A deleted file stays readable while it is open, but not after a restart.
+	_, statErr := p.file.Size()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.Flawed = p.Flawed || statErr != nil
+	return intact || p.Objects == 0
+}
+
+func (s *Store) inspectUnsound(ctx context.Context, packs []*packFile) error {
+	if err := errors.Join(ctx.Err(), s.usable()); err != nil || len(packs) == 0 {
+		return err
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.inspect(ctx, packs...)
+}
+
+func (s *Store) checkIndex(ctx context.Context) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.index.Check(ctx)
+}
+
+func (s *Store) setScrubbed(number uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.damage.scrubbed = number
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

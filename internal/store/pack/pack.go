@@ -1,0 +1,140 @@
+// Package pack reads and writes the frames of pack files.
+//
+// A pack is [Header] and then frames, each an object record and its CRC-32C.
+// The checksum is mixed with the frame's place, so a frame is valid only where
+// it was written: not in a swapped file, nor inside a published copy of a pack.
+package pack
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
+)
+
+// Header starts every pack.
+const Header = "slipway pack 1\n\x00"
+
+const maxFrame = object.MaxHeaderSize + object.MaxSize + disk.ChecksumSize
+
+// ErrChecksum is a frame that is not as it was written.
+var ErrChecksum = errors.New("wrong checksum")
+
+// Name returns the file name of a pack.
+func Name(number uint32) string { return fmt.Sprintf("%08d.pack", number) }
+
+// ParseName undoes [Name].
+func ParseName(name string) (number uint32, ok bool) {
+	n, err := strconv.ParseUint(strings.TrimSuffix(name, ".pack"), 10, 32)
+	return uint32(n), err == nil && n > 0 && Name(uint32(n)) == name
+}
+
+// Place is where a frame starts.
+type Place struct{ Pack, Offset uint32 }
+
+func (p Place) mask() uint32 { return p.Pack*0x9e3779b1 ^ p.Offset }
+
+// Frame is a record with its checksum. It has no place until [Frame.Bind].
+type Frame []byte
+
+// NewFrame encodes a record into buf's memory.
+func NewFrame(buf []byte, r object.Record) Frame { return disk.AppendChecksum(r.Append(buf[:0])) }
+
+// Bind ties an unbound frame to a place. A second call with the same place
+// unbinds it.
+func (f Frame) Bind(p Place) {
+	sum := f[len(f)-disk.ChecksumSize:]
+	binary.LittleEndian.PutUint32(sum, binary.LittleEndian.Uint32(sum)^p.mask())
+}
+
+// Parse reads the frame at the start of b, which was read from the given place.
+// The record shares b's memory.
+func Parse(b []byte, p Place) (r object.Record, length int, err error) {
+	r, rest, err := object.ParseRecord(b)
+	if err != nil {
+		return object.Record{}, 0, err
+	}
+	end := len(b) - len(rest)
+	if len(rest) < disk.ChecksumSize || binary.LittleEndian.Uint32(rest) != disk.Checksum(b[:end])^p.mask() {
+		return object.Record{}, 0, ErrChecksum
+	}
+	return r, end + disk.ChecksumSize, nil
+}
+
+// Item is a frame found by [Scan].
+type Item struct {
+	object.Record
+	Place
+	Length uint32
+}
+
+// Scan calls each for the good frames between two offsets of a pack, stepping
+// over damage. An item's data is valid only during the call. intact says that
+// good frames filled the whole range.
+func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error) (intact bool, err error) {
+	from = max(from, int64(len(Header)))
+	w := window{file: file, next: from, end: to, buf: make([]byte, max(0, min(to-from, 4*int64(maxFrame))))}
+	intact = true
+	for at := from; at < to; {
+		if err := w.fill(); err != nil {
+			return false, err
+		}
+		if len(w.unread) == 0 {
+			return false, nil // the file was cut
+		}
+		item := Item{Place: Place{number, uint32(at)}}
+		record, length, err := Parse(w.unread, item.Place)
+		if err == nil && !intact {
+			// Past damage, this may be the inside of a file made to look like a frame.
+			_, err = record.Verify()
+		}
+		if err != nil {
+			intact, length = false, nextCandidate(w.unread)
+		} else {
+			item.Record, item.Length = record, uint32(length)
+			if err := each(item); err != nil {
+				return false, err
+			}
+		}
+		w.unread, at = w.unread[length:], at+int64(length)
+	}
+	return intact, nil
+}
+
+// nextCandidate returns the first offset after 0 at which a frame might start.
+func nextCandidate(b []byte) int {
+	var zero object.ID
+	i := 1
+	for ; i+len(zero) < len(b); i++ {
+		if object.Codec(b[i+len(zero)]) <= object.Zstd && !bytes.HasPrefix(b[i:], zero[:]) {
+			break
+		}
+	}
+	return i
+}
+
+// window keeps at least a whole frame of a file in memory.
+type window struct {
+	file        io.ReaderAt
+	next, end   int64 // the part not yet read
+	buf, unread []byte
+}
+
+func (w *window) fill() error {
+	if len(w.unread) >= maxFrame || w.next == w.end {
+		return nil
+	}
+	kept := copy(w.buf, w.unread)
+	n, err := w.file.ReadAt(w.buf[kept:min(int64(len(w.buf)), int64(kept)+w.end-w.next)], w.next)
+	w.unread, w.next = w.buf[:kept+n], w.next+int64(n)
+	if errors.Is(err, io.EOF) {
+		w.end, err = w.next, nil
+	}
+	return err
+}

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// A pack is closed at a 64th of the store's size, within these bounds. In a
+// small store packs then die whole, and in a large one they are few.
+const minPackSize, maxPackSize = 4 << 20, 128 << 20
+
+// packState is what a checkpoint records of a pack.
+type packState struct {
+	Number  uint32
+	Size    int64 // the bytes that the index has taken account of
+	Live    int64 // the bytes of frames that entries point to
+	Objects int64
+	Loose   int64 // objects with no reference
+	Flawed  bool  // it has damage or a torn end, so compaction should retire it
+}
+
+// packFile is a pack in use. Its fields change under [Store.mu].
+type packFile struct {
+	packState
+	file    *disk.File
+	synced  int64  // the bytes known to be durable
+	open    bool   // a lane may append to it
+	tainted bool   // a sync failed, so it can never be trusted past synced
+	drained bool   // compaction has moved all that it could read
+	seen    uint32 // no loose object in it was seen later
+	swept   bool   // it has gained no loose object since it was last searched for them
+}
+
+// packTable lists the packs. Only get may be called without [Store.mu].
+type packTable struct {
+	byNumber  atomic.Pointer[map[uint32]*packFile] // copied on change
+	last      uint32                               // the highest number used
+	bytes     atomic.Int64                         // the sum of sizes
+	unindexed atomic.Int64                         // bytes added since the last checkpoint
+	unsynced  []*packFile
+	newNames  bool // the directory needs a sync
+}
+
+func (t *packTable) view() map[uint32]*packFile {
+	if m := t.byNumber.Load(); m != nil {
+		return *m
+	}
+	return nil
+}
+
+func (t *packTable) get(number uint32) *packFile { return t.view()[number] }
+
+// all returns the packs, oldest first.
+func (t *packTable) all() []*packFile {
+	return slices.SortedFunc(maps.Values(t.view()), func(a, b *packFile) int { return int(a.Number) - int(b.Number) })
+}
+
+func (t *packTable) edit(change func(map[uint32]*packFile)) {
+	m := map[uint32]*packFile{}
+	maps.Copy(m, t.view())
+	change(m)
+	t.byNumber.Store(&m)
+}
+
+func (t *packTable) add(packs ...*packFile) {
+	t.edit(func(m map[uint32]*packFile) {
+		for _, p := range packs {
+			m[p.Number], t.last = p, max(t.last, p.Number)
+			t.bytes.Add(p.Size)
+		}
+	})
+}
+
+func (t *packTable) drop(packs ...*packFile) {
+	t.edit(func(m map[uint32]*packFile) {
+		for _, p := range packs {
+			delete(m, p.Number)
+			t.bytes.Add(-p.Size)
+		}
+	})
+	t.unsynced = slices.DeleteFunc(t.unsynced, func(p *packFile) bool { return t.get(p.Number) == nil })
+}
+
+// grow records that a pack is now size bytes long.
+func (t *packTable) grow(p *packFile, size int64) {
+	if !slices.Contains(t.unsynced, p) {
+		t.unsynced = append(t.unsynced, p)
+	}
+	t.bytes.Add(size - p.Size)
+	t.unindexed.Add(size - p.Size)
+	p.Size = size
+}
+
+// account adds an entry to its pack's totals, or with sign -1 takes it out.
+func (t *packTable) account(e index.Entry, sign int64) {
+	p := t.get(e.Pack)
+	if p == nil {
+		return
+	}
+	p.Live += sign * int64(e.Length)
+	p.Objects += sign
+	if e.Refs == 0 {
+		if p.Loose += sign; sign > 0 {
+			p.seen, p.swept = max(p.seen, e.Seen), false
+		}
+	}
+}
+
+func (t *packTable) close() (err error) {
+	for _, p := range t.view() {
+		err = errors.Join(err, p.file.Close())
+	}
+	return err
+}
+
+func (s *Store) packSize() int64 {
+	return min(max(s.packs.bytes.Load()/64, s.options.minPack), maxPackSize)
+}
+
+// lane appends to one pack at a time.
+type lane struct {
+	sync.Mutex
+	pack *packFile
+}
+
+// lockIntake returns a locked lane for a new object. A file takes one writer at
+// a time, so bulk loads spread over several; small changes keep to one, which
+// costs one sync.
+func (s *Store) lockIntake() *lane {
+	const bulk = 32 << 20
+	if s.unsyncedIntake.Load() > bulk {
+		for i := range s.intake {
+			if l := &s.intake[i]; l.TryLock() {
+				return l
+			}
+		}
+	}
+	s.intake[0].Lock()
+	return &s.intake[0]
+}
+
+// append writes a record through a locked lane. Then, holding mu, it offers
+// claim the frame's entry. An unclaimed frame is dead space.
+func (s *Store) append(l *lane, r object.Record, claim func(index.Entry) error) error {
+	frame := frames.Get().(*pack.Frame)
+	defer frames.Put(frame)
+	*frame = pack.NewFrame(*frame, r)
+	for {
+		if l.pack == nil {
+			if err := s.startPack(l); err != nil {
+				return explain("start a pack", err)
+			}
+		}
+		p := l.pack
+		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
+		frame.Bind(place)
+		_, err := p.file.WriteAt(*frame, p.Size)
+		s.mu.Lock()
+		if p.open {
+			defer s.mu.Unlock()
+			if err != nil {
+				return explain("write a pack", err)
+			}
+			if s.packs.grow(p, p.Size+int64(len(*frame))); p.Size >= s.packSize() {
+				p.open, l.pack = false, nil
+			}
+			return claim(index.Entry{Place: place, Length: uint32(len(*frame)), Size: uint32(r.Size)})
+		}
+		s.mu.Unlock()
+		frame.Bind(place) // the pack was closed under the lane: start another
+		l.pack = nil
+	}
+}
+
+func (s *Store) startPack(l *lane) error {
+	s.mu.Lock()
+	s.packs.last++
+	number := s.packs.last
+	s.mu.Unlock()
+	created, err := s.packDir.Create(pack.Name(number))
+	if err != nil {
+		return err
+	}
+	p := &packFile{packState: packState{Number: number}, file: s.packDir.File(pack.Name(number), created), open: true}
+	if _, err := p.file.WriteAt([]byte(pack.Header), 0); err != nil {
+		return errors.Join(err, p.file.Remove())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packs.add(p)
+	s.packs.grow(p, int64(len(pack.Header)))
+	s.packs.newNames, l.pack = true, p
+	return nil
+}
+
+// scan calls each for the good frames that the index has taken account of.
+func (s *Store) scan(p *packFile, each func(pack.Item) error) (intact bool, err error) {
+	s.mu.Lock()
+	size := p.Size
+	s.mu.Unlock()
+	if intact, err = pack.Scan(p.file, p.Number, 0, size, each); err != nil {
+		err = fmt.Errorf("%s: %w", pack.Name(p.Number), err)
+	}
+	return intact, err
+}

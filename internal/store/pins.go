@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// Pin seals and syncs a tree, and keeps it under a name until Unpin, across
+// restarts. It replaces any tree that had the name.
+func (s *Store) Pin(name string, tree object.ID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	if err := s.hold(tree); err != nil {
+		return fmt.Errorf("pin a tree: %w", err)
+	}
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	if err := s.record(s.catalog.Set, pinPrefix+name, []byte(tree.String())); err != nil {
+		s.unhold(tree)
+		return err
+	}
+	if old, ok := s.roots.pins[name]; ok {
+		defer s.unhold(old)
+	}
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	s.roots.pins[name] = tree
+	return nil
+}
+
+// Unpin drops a pin if it exists. It does not wait for the disk, so a power cut
+// may bring the pin back, with its tree.
+func (s *Store) Unpin(name string) error {
+	return s.edit(func() error {
+		tree, ok := s.roots.pins[name]
+		if !ok {
+			return nil
+		}
+		if err := s.record(s.catalog.SetLazily, pinPrefix+name, nil); err != nil {
+			return err
+		}
+		defer s.unhold(tree)
+		s.roots.Lock()
+		defer s.roots.Unlock()
+		delete(s.roots.pins, name)
+		return nil
+	})
+}
+
+// Pins returns the pinned trees by name.
+func (s *Store) Pins() map[string]object.ID {
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	return maps.Clone(s.roots.pins)
+}
+
+// Lease protects work in progress: until Release, nothing is freed that is put,
+// found by Has or Whole, or let go from now on. Only when the store is full are
+// trees freed that were merely let go. A lease that is already open keeps its
+// start. It survives restarts, and after the next Sync a power cut.
+func (s *Store) Lease(name string) error {
+	return s.edit(func() error {
+		if _, open := s.leases[name]; open {
+			return nil
+		}
+		s.mu.Lock()
+		s.epoch++
+		start := s.epoch
+		s.leases[name] = start
+		s.mu.Unlock()
+		err := s.record(s.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
+		if err != nil {
+			s.endLease(name)
+		}
+		return err
+	})
+}
+
+// Release ends a lease if it is open. A power cut may bring it back.
+func (s *Store) Release(name string) error {
+	return s.edit(func() error {
+		if _, open := s.leases[name]; !open {
+			return nil
+		}
+		err := s.record(s.catalog.SetLazily, leasePrefix+name, nil)
+		if err == nil {
+			s.endLease(name)
+		}
+		return err
+	})
+}
+
+func (s *Store) endLease(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.leases, name)
+	s.nudge()
+}
+
+// Leases returns the names of the open leases, sorted.
+func (s *Store) Leases() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.leases))
+}
+
+// horizon is the first epoch that an open lease shields. It needs mu.
+func (s *Store) horizon() uint32 {
+	horizon := s.epoch + 1
+	for _, start := range s.leases {
+		horizon = min(horizon, start)
+	}
+	return horizon
+}
+
+// Meta returns what SetMeta last stored under a key, or nil and no error.
+func (s *Store) Meta(key string) ([]byte, error) {
+	if s.closed.Load() {
+		return nil, ErrClosed
+	}
+	return bytes.Clone(s.catalog.Get(metaPrefix + key)), nil
+}
+
+// SetMeta durably stores a small value for the store's owner. An empty value
+// deletes the key. All values are kept in memory.
+func (s *Store) SetMeta(key string, value []byte) error {
+	return s.edit(func() error { return s.record(s.catalog.Set, metaPrefix+key, value) })
+}
+
+// edit runs a change to the catalog.
+func (s *Store) edit(change func() error) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	return change()
+}

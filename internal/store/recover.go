@@ -1,0 +1,204 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// recover brings the index from a checkpoint, or from nothing, up to date with
+// the packs and the catalog. The caller holds the gate alone.
+func (s *Store) recover(saved []byte) error {
+	var state checkpointState
+	if saved != nil {
+		if err := json.Unmarshal(saved, &state); err != nil {
+			return fmt.Errorf("read the checkpoint: %w", err)
+		}
+	}
+	s.rebuilding.Store(true)
+	s.checkpointing.Lock()
+	err := s.restore(state)
+	s.checkpointing.Unlock()
+	if err != nil {
+		return err
+	}
+	var cut []*packFile
+	for _, p := range s.packs.all() {
+		size, err := p.file.Size()
+		switch {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return err
+		case size > p.Size:
+			if err := s.replay(p, size); err != nil {
+				return fmt.Errorf("read %s: %w", pack.Name(p.Number), err)
+			}
+		case size < p.Size && p.Objects > 0:
+			cut = append(cut, p)
+		}
+	}
+	s.rebuilding.Store(false)
+	if len(cut) > 0 {
+		if err := s.inspect(context.Background(), cut...); err != nil {
+			return err
+		}
+	}
+	if err := s.relistDamage(); err != nil {
+		return err
+	}
+	// A store that cannot write must still serve. Maintain tries again.
+	if err := s.countHeld(context.Background()); err != nil {
+		s.log.Warn("store could not check its versions", "error", err)
+	}
+	return nil
+}
+
+// restore installs a checkpoint's state, and adds the packs begun since.
+func (s *Store) restore(state checkpointState) error {
+	names, err := s.packDir.FS.List(s.packDir.Path)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.epoch = max(s.epoch, state.Epoch)
+	s.counted, s.garbage = map[object.ID]letGo{}, nil
+	for _, tree := range state.Counted {
+		s.counted[tree] = letGo{}
+	}
+	s.damage.reset(state.Damaged, state.Scrubbed)
+
+	previous := s.packs.view()
+	s.packs.drop(s.packs.all()...)
+	states := map[uint32]packState{}
+	for _, name := range names {
+		if number, ok := pack.ParseName(name); ok {
+			states[number] = packState{Number: number}
+		}
+	}
+	for _, p := range state.Packs {
+		states[p.Number] = p
+	}
+	var packs []*packFile
+	for number, saved := range states {
+		p := &packFile{packState: saved, file: s.packDir.File(pack.Name(number), nil), synced: saved.Size, seen: s.epoch}
+		if old := previous[number]; old != nil {
+			p.tainted = old.tainted
+		}
+		packs = append(packs, p)
+	}
+	s.packs.add(packs...)
+	s.packs.newNames = true
+	for _, old := range previous {
+		old.open = false
+		err = errors.Join(err, old.file.Close())
+	}
+	return err
+}
+
+// replay indexes the frames that follow the checkpoint in a pack. Of two copies
+// of an object the later wins, since it was written to heal or move the other.
+func (s *Store) replay(p *packFile, size int64) error {
+	var stuck error
+	intact, err := pack.Scan(p.file, p.Number, p.Size, size, func(item pack.Item) error {
+		found, err := s.index.Get(item.ID)
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.packs.grow(p, int64(item.Offset)+int64(item.Length))
+		s.adopt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
+		s.mu.Unlock()
+		// With no room for checkpoints, go on in memory.
+		if stuck == nil {
+			stuck = s.pace()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packs.grow(p, size)
+	p.Flawed = p.Flawed || !intact
+	return nil
+}
+
+// rebuild throws the index away and makes a new one. The caller holds the gate alone.
+func (s *Store) rebuild() error {
+	s.log.Warn("the store's index is damaged; rebuilding it from the packs")
+	s.background.Wait()
+	s.rebuilding.Store(true)
+	if err := s.index.Reset(); err != nil {
+		return fmt.Errorf("discard the index: %w", err)
+	}
+	return s.recover(nil)
+}
+
+// countHeld seals and counts the trees that the catalog holds and the index does
+// not know to be whole. What they lack is listed as damage.
+func (s *Store) countHeld(ctx context.Context) error {
+	wanted := map[object.ID]struct{}{}
+	for _, tree := range s.uncounted() {
+		var missing *MissingError
+		if err := s.count(ctx, tree); errors.As(err, &missing) {
+			for _, id := range missing.IDs[:min(len(missing.IDs), max(0, maxListed-len(wanted)))] {
+				wanted[id] = struct{}{}
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.damage.want(wanted) && len(wanted) > 0 {
+		s.log.Warn("retained trees lack objects", "objects", len(wanted))
+	}
+	return nil
+}
+
+// uncounted returns the retained and pinned trees that are not known to be whole.
+func (s *Store) uncounted() (trees []object.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	for _, v := range s.roots.versions {
+		if !s.isCounted(v.Tree) {
+			trees = append(trees, v.Tree)
+		}
+	}
+	for _, tree := range s.roots.pins {
+		if !s.isCounted(tree) {
+			trees = append(trees, tree)
+		}
+	}
+	return trees
+}
+
+// isCounted needs mu.
+func (s *Store) isCounted(tree object.ID) bool {
+	_, ok := s.counted[tree]
+	return ok || tree.IsZero()
+}
+
+// Incomplete returns the retained versions that lost objects along with the
+// index. Damaged lists what they lack, and Maintain or a new Commit notices when
+// it has all been put. Nothing is freed until then, or until they expire.
+func (s *Store) Incomplete() (versions []uint64) {
+	retained := s.Versions()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range retained {
+		if !s.isCounted(v.Tree) && s.roots.isHeld(v.Tree) {
+			versions = append(versions, v.Version)
+		}
+	}
+	return versions
+}

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// The catalog's keys.
+const (
+	versionPrefix = "version/" // the signed root
+	pinPrefix     = "pin/"     // the tree, in hex
+	leasePrefix   = "lease/"   // the epoch in which it began
+	metaPrefix    = "meta/"
+	expiredKey    = "expired" // the highest version ever expired
+)
+
+// roots is what keeps trees alive. Its lock may be taken inside [Store.mu], and
+// is never held across I/O.
+type roots struct {
+	sync.Mutex
+	versions []trust.SignedRoot // in order
+	expired  uint64
+	pins     map[string]object.ID
+	holds    map[object.ID]int // versions, pins, readers and commits under way, by tree
+}
+
+func (r *roots) find(version uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.versions, version, func(v trust.SignedRoot, n uint64) int { return cmp.Compare(v.Version, n) })
+}
+
+func (r *roots) count() int {
+	r.Lock()
+	defer r.Unlock()
+	return len(r.versions)
+}
+
+func (r *roots) isHeld(tree object.ID) bool {
+	r.Lock()
+	defer r.Unlock()
+	return r.holds[tree] > 0
+}
+
+func (s *Store) loadRoots() error {
+	r := &s.roots
+	r.pins, r.holds, s.leases = map[string]object.ID{}, map[object.ID]int{}, map[string]uint32{}
+	var err error
+	if text := s.catalog.Get(expiredKey); text != nil {
+		r.expired, err = strconv.ParseUint(string(text), 10, 64)
+	}
+	for _, note := range s.catalog.Under(versionPrefix) {
+		root, parseErr := trust.ParseRoot(note)
+		r.versions, err = append(r.versions, root), errors.Join(err, parseErr)
+		r.holds[root.Tree]++
+	}
+	slices.SortFunc(r.versions, func(a, b trust.SignedRoot) int { return cmp.Compare(a.Version, b.Version) })
+	for name, text := range s.catalog.Under(pinPrefix) {
+		tree, parseErr := object.ParseID(string(text))
+		r.pins[name], err = tree, errors.Join(err, parseErr)
+		r.holds[tree]++
+	}
+	for name, text := range s.catalog.Under(leasePrefix) {
+		epoch, parseErr := strconv.ParseUint(string(text), 10, 32)
+		s.leases[name], err = uint32(epoch), errors.Join(err, parseErr)
+		s.epoch = max(s.epoch, uint32(epoch))
+	}
+	return explain("read the catalog", err)
+}
+
+// record writes a key of the catalog, with Set or SetLazily.
+func (s *Store) record(set func(string, []byte) error, key string, value []byte) error {
+	return explain("write the catalog", s.spending(func() error { return set(key, value) }))
+}
+
+// hold keeps a tree until unhold, and makes it whole, counted and durable.
+func (s *Store) hold(tree object.ID) error {
+	s.roots.Lock()
+	s.roots.holds[tree]++
+	s.roots.Unlock()
+	err := s.count(context.Background(), tree)
+	if err == nil {
+		s.unsyncedIntake.Store(0)
+		err = s.syncPacks()
+	}
+	if err != nil {
+		s.unhold(tree)
+	}
+	return err
+}
+
+func (s *Store) unhold(tree object.ID) {
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	if s.roots.holds[tree]--; s.roots.holds[tree] == 0 {
+		delete(s.roots.holds, tree)
+		s.nudge()
+	}
+}
+
+// count seals a held tree and gives its root the one reference that it gets for
+// being held.
+func (s *Store) count(ctx context.Context, tree object.ID) error {
+	if err := s.seal(ctx, tree); err != nil || tree.IsZero() {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.counted[tree]; !ok {
+		found, err := s.index.Get(tree)
+		if err != nil {
+			return err
+		}
+		if !found.Sealed {
+			return &MissingError{[]object.ID{tree}} // freed since it was sealed
+		}
+		s.addRef(found.Item)
+	}
+	s.counted[tree] = letGo{}
+	return nil
+}
+
+// Commit adds a version: it seals the tree, syncs it, and then records the root
+// durably. Versions may come in any order, and the same one again.
+func (s *Store) Commit(root trust.SignedRoot) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	if err := s.hold(root.Tree); err != nil {
+		return fmt.Errorf("commit version %d: %w", root.Version, err)
+	}
+	added, err := s.addVersion(root)
+	if !added {
+		s.unhold(root.Tree)
+	}
+	return explain(fmt.Sprint("commit version ", root.Version), err)
+}
+
+func (s *Store) addVersion(root trust.SignedRoot) (added bool, err error) {
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	r := &s.roots
+	i, exists := r.find(root.Version) // versions change only under editing
+	if exists {
+		if r.versions[i].ID() != root.ID() {
+			return false, fail.As(fail.ErrCorrupt, "the store already has a different root with that number")
+		}
+		return false, nil
+	}
+	if _, err := trust.ParseRoot(root.Note); err != nil {
+		return false, err // it could not be read back
+	}
+	if err := s.record(s.catalog.Set, versionKey(root.Version), root.Note); err != nil {
+		return false, err
+	}
+	r.Lock()
+	defer r.Unlock()
+	r.versions = slices.Insert(r.versions, i, root)
+	return true, nil
+}
+
+func versionKey(version uint64) string { return versionPrefix + strconv.FormatUint(version, 10) }
+
+// Expire durably ends a version. What only it used is freed later, once its
+// readers are gone. From then on it counts as expired, and so does every lower
+// version that the store does not hold.
+func (s *Store) Expire(version uint64) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	r := &s.roots
+	if version > r.expired {
+		if err := s.record(s.catalog.Set, expiredKey, strconv.AppendUint(nil, version, 10)); err != nil {
+			return err
+		}
+		r.Lock()
+		r.expired = version
+		r.Unlock()
+	}
+	i, exists := r.find(version)
+	if !exists {
+		return nil
+	}
+	if err := s.record(s.catalog.Set, versionKey(version), nil); err != nil {
+		return err
+	}
+	defer s.unhold(r.versions[i].Tree)
+	r.Lock()
+	defer r.Unlock()
+	r.versions = slices.Delete(r.versions, i, i+1)
+	return nil
+}
+
+// Acquire returns a version's root and keeps its content, even through expiry,
+// until release. It fails with [fail.ErrExpired] or [ErrNotHeld].
+func (s *Store) Acquire(version uint64) (root trust.SignedRoot, release func(), err error) {
+	r := &s.roots
+	r.Lock()
+	defer r.Unlock()
+	i, exists := r.find(version)
+	switch {
+	case !exists && version > 0 && version <= r.expired:
+		return trust.SignedRoot{}, nil, fail.As(fail.ErrExpired, "version %d has expired", version)
+	case !exists:
+		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "this server does not hold version %d", version)
+	}
+	tree, once := r.versions[i].Tree, new(sync.Once)
+	r.holds[tree]++
+	return r.versions[i], func() { once.Do(func() { s.unhold(tree) }) }, nil
+}
+
+// Versions returns the retained versions, oldest first.
+func (s *Store) Versions() []trust.SignedRoot {
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	return slices.Clone(s.roots.versions)
+}
+
+// Newest returns the highest retained version, if there is one.
+func (s *Store) Newest() (trust.SignedRoot, bool) {
+	r := &s.roots
+	r.Lock()
+	defer r.Unlock()
+	if len(r.versions) == 0 {
+		return trust.SignedRoot{}, false
+	}
+	return r.versions[len(r.versions)-1], true
+}

@@ -1,0 +1,249 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+)
+
+const (
+	// maxMissing is how many missing objects one Seal reports.
+	maxMissing = 4096
+	// maxDepth is deeper than the nodes on any legal path, and bounds the stack.
+	maxDepth = 1 << 14
+)
+
+// MissingError lists objects that a tree needs and the store lacks, or has
+// only damaged. There may be more beyond them.
+type MissingError struct{ IDs []object.ID }
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("the tree is incomplete: %d or more objects are missing, such as %s", len(e.IDs), e.IDs[0])
+}
+
+// errIncomplete says that a subtree's missing objects have been noted.
+var errIncomplete = errors.New("incomplete")
+
+// Seal proves that everything beneath a node is present, and makes the node
+// keep it so. It costs only the nodes that are not yet sealed. It fails with a
+// [*MissingError], or with [fail.ErrCorrupt] if a node is malformed or misstates
+// a size. The node itself is kept only by a lease, a pin or a version.
+func (s *Store) Seal(ctx context.Context, node object.ID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.seal(ctx, node)
+}
+
+func (s *Store) seal(ctx context.Context, node object.ID) error {
+	if node.IsZero() {
+		return nil
+	}
+	found, err := s.shield(node)
+	if err != nil {
+		return err
+	}
+	w := sealer{store: s}
+	if err = w.seal(ctx, found, 0); errors.Is(err, errIncomplete) {
+		slices.SortFunc(w.missing, compareIDs)
+		return &MissingError{slices.Compact(w.missing)}
+	}
+	return err
+}
+
+// sealer is one walk through the unsealed part of a tree.
+type sealer struct {
+	store   *Store
+	mu      sync.Mutex
+	missing []object.ID
+	enough  atomic.Bool
+}
+
+func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
+	s := w.store
+	switch {
+	case !readable(node.Entry):
+		return w.miss(node.ID)
+	case node.Sealed:
+		return nil
+	case w.enough.Load():
+		return errIncomplete
+	case depth > maxDepth:
+		return fail.As(fail.ErrCorrupt, "node %s is nested over %d deep", node.ID, maxDepth)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	decoded, err := s.nodes.Load(ctx, node.ID)
+	if err != nil {
+		if now, lookupErr := s.index.Refresh(node); lookupErr == nil && !readable(now.Entry) {
+			return w.miss(node.ID)
+		}
+		return err
+	}
+	children, err := s.children(decoded)
+	if err == nil {
+		err = w.sealChildren(ctx, children, depth)
+	}
+	if err == nil {
+		err = w.attach(node, children)
+	}
+	if err != nil {
+		return err
+	}
+	return s.pace()
+}
+
+// sealChildren hands subtrees to spare goroutines while there are any.
+func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) error {
+	var g errgroup.Group
+	var failed error
+	for _, c := range children {
+		if !c.ref.Node || c.Sealed || !c.Exists() {
+			continue // attach judges these
+		}
+		descend := func() error {
+			if err := w.seal(ctx, c.Found, depth+1); !errors.Is(err, errIncomplete) {
+				return err
+			}
+			return nil
+		}
+		select {
+		case w.store.helpers <- struct{}{}:
+			g.Go(func() error {
+				defer func() { <-w.store.helpers }()
+				return descend()
+			})
+		default:
+			failed = descend()
+		}
+		if failed != nil {
+			break
+		}
+	}
+	return errors.Join(g.Wait(), failed)
+}
+
+// attach checks a node's children and counts them, in one step as far as the
+// collector can see. That step alone decides whether a subtree is whole.
+func (w *sealer) attach(node index.Found, children []child) (err error) {
+	s := w.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if node, err = s.index.Refresh(node); err != nil || node.Sealed {
+		return err
+	}
+	if !readable(node.Entry) {
+		return w.miss(node.ID)
+	}
+	if err := s.refresh(children); err != nil {
+		return err
+	}
+	for _, c := range children {
+		switch {
+		case !readable(c.Entry):
+			err = w.miss(c.ID)
+		case c.ref.Node && !c.Sealed:
+			err = w.missUnlessExplained(c.ID)
+		case !c.ref.Node && uint64(c.Size) != c.ref.Size:
+			return fail.As(fail.ErrCorrupt, "node %s says that object %s has %d bytes, but it has %d", node.ID, c.ID, c.ref.Size, c.Size)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, c := range distinct(children) {
+		s.addRef(c.Item)
+	}
+	sealed := node.Entry
+	sealed.Sealed, sealed.Seen = true, s.epoch
+	s.set(node.Item, sealed)
+	return nil
+}
+
+func (w *sealer) miss(id object.ID) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.missing) < maxMissing {
+		w.missing = append(w.missing, id)
+	} else {
+		w.enough.Store(true)
+	}
+	return errIncomplete
+}
+
+// missUnlessExplained is for a child that is present but unsealed. Nearly always
+// something beneath it is missing; else it was freed and put again meanwhile.
+func (w *sealer) missUnlessExplained(id object.ID) error {
+	w.mu.Lock()
+	explained := len(w.missing) > 0
+	w.mu.Unlock()
+	if explained {
+		return errIncomplete
+	}
+	return w.miss(id)
+}
+
+// child is a node's reference with the entry that it leads to.
+type child struct {
+	ref manifest.Ref
+	index.Found
+}
+
+// children looks up what a node points to, sorted by ID. An ID repeats only if
+// the node says different things of it: a file's bytes can equal a node's.
+func (s *Store) children(node *manifest.Node) ([]child, error) {
+	var refs []manifest.Ref
+	for ref := range node.Refs() {
+		ref.Stamp = 0
+		refs = append(refs, ref)
+	}
+	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
+	refs = slices.Compact(refs)
+	children := make([]child, len(refs))
+	for i, ref := range refs {
+		found, err := s.index.Get(ref.ID)
+		if err != nil {
+			return nil, err
+		}
+		children[i] = child{ref, found}
+	}
+	return children, nil
+}
+
+// refresh brings entries up to date. It needs mu.
+func (s *Store) refresh(children []child) (err error) {
+	for i := range children {
+		if children[i].Found, err = s.index.Refresh(children[i].Found); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func distinct(children []child) []child {
+	return slices.CompactFunc(children, func(a, b child) bool { return a.ID == b.ID })
+}
+
+// addRef needs mu.
+func (s *Store) addRef(item index.Item) {
+	e := item.Entry
+	e.Refs++
+	s.set(item, e)
+}
+
+func compareIDs(a, b object.ID) int { return bytes.Compare(a[:], b[:]) }
+
+func parallelism() int { return min(runtime.GOMAXPROCS(0), 16) }

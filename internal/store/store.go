@@ -1,0 +1,268 @@
+// Package store keeps a node's objects and versions on disk.
+//
+// Objects are appended to packs. Versions, pins, leases and the owner's notes
+// are in the catalog. Those two are the truth; the index, with its places,
+// reference counts and seals, is a checkpointed cache that [Open] brings up to
+// date from them, or rebuilds whole.
+//
+// The invariants, from which the order of every write follows:
+//
+//   - A sealed node's children are all present, and each counts it once.
+//   - A tree is sealed and its packs are synced before the catalog names it.
+//   - An object is freed only when nothing counts it and no open lease shields it.
+//   - A checkpoint is saved only after the packs and the catalog it relies on.
+//   - A pack is deleted only when no checkpoint on disk points into it.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
+	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// DirName is the store's folder inside a node's data folder.
+const DirName = "store"
+
+const packDirName = "packs"
+
+var (
+	// ErrFull means that the disk, or the limit set on it, has no room.
+	ErrFull = errors.New("no room in the store")
+	// ErrNotHeld is a version that this store does not have and has not seen expire.
+	ErrNotHeld = fail.As(fail.ErrUnavailable, "version not held")
+	// ErrClosed is any use of a store after Close.
+	ErrClosed = fail.As(fail.ErrUnavailable, "the store is closed")
+)
+
+// Options configure a store. The zero value is ready to use.
+type Options struct {
+	// Logger hears of damage and of failed background work.
+	Logger *slog.Logger
+	// DiskLimit is the size past which Put refuses new objects; 0 for none.
+	DiskLimit units.Bytes
+	// MemoryBudget is shared by the node cache and the index's table. It is
+	// taken only as needed. The default is 32 MiB.
+	MemoryBudget units.Bytes
+	// FS stands in for the real file system in tests.
+	FS vfs.FS
+
+	minPack int64 // overrides minPackSize in tests
+}
+
+// Store is one process's hold on a store folder. All its methods are safe for
+// concurrent use.
+//
+// Locks are taken in the order of the fields below.
+type Store struct {
+	options    Options
+	log        *slog.Logger
+	dir        disk.Dir
+	packDir    disk.Dir
+	lock       io.Closer
+	index      *index.Index
+	catalog    *catalog.Catalog
+	nodes      *manifest.Cache
+	tableLimit int           // changed index entries that call for a checkpoint
+	wake       chan struct{} // tells Maintain that there may be work
+	helpers    chan struct{} // a token for each goroutine that Seal may add
+	background sync.WaitGroup
+
+	// gate is shared by everything that changes the store, and held alone to
+	// close it or rebuild its index. Reads do not take it.
+	gate       sync.RWMutex
+	closed     atomic.Bool
+	rebuilding atomic.Bool // a miss in the index proves nothing
+
+	collecting     sync.Mutex
+	checkpointing  sync.Mutex
+	flushing       atomic.Bool // a background checkpoint has been started
+	syncing        sync.Mutex
+	intake         [4]lane      // for new objects
+	unsyncedIntake atomic.Int64 // bytes put since a caller last asked for a sync
+	survivors      lane         // for objects moved by compaction, which tend to live long
+	reserve        reserve
+	editing        sync.Mutex // orders changes to versions, pins and leases
+	roots          roots
+
+	// mu orders changes to index entries and guards what is derived from them.
+	mu       sync.Mutex
+	packs    packTable
+	epoch    uint32              // rises with each lease
+	leases   map[string]uint32   // the epoch in which each began
+	counted  map[object.ID]letGo // the trees whose roots have a reference for being held
+	garbage  []object.ID         // objects that have lost their last reference
+	damage   damage
+	arrivals map[object.ID]*arrival
+}
+
+// Open opens the store in dir, creating it if need be. After a crash it redoes
+// the work since the last checkpoint; with a lost index it reads every pack.
+func Open(dir string, o Options) (*Store, error) {
+	s := newStore(dir, o)
+	if err := s.open(); err != nil {
+		s.shut()
+		return nil, fmt.Errorf("open store %s: %w", dir, errors.Join(err, s.release()))
+	}
+	return s, nil
+}
+
+func newStore(dir string, o Options) *Store {
+	const tableEntryBytes = 128 // in a map, at its average load
+	o.minPack = cmp.Or(o.minPack, minPackSize)
+	budget := int(cmp.Or(o.MemoryBudget, 32<<20))
+	s := &Store{
+		options:    o,
+		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		dir:        disk.Dir{FS: cmp.Or(o.FS, vfs.Default), Path: dir},
+		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
+		wake:       make(chan struct{}, 1),
+		helpers:    make(chan struct{}, parallelism()-1),
+		arrivals:   map[object.ID]*arrival{},
+	}
+	s.packDir = s.dir.Sub(packDirName)
+	s.nodes = manifest.NewCache(s, budget/2)
+	s.damage.changed = make(chan struct{})
+	return s
+}
+
+func (s *Store) open() (err error) {
+	if err := s.packDir.Make(); err != nil {
+		return err
+	}
+	lock, err := s.dir.FS.Lock(s.dir.Join("lock"))
+	if err != nil {
+		return fmt.Errorf("lock it (is another slipway using it?): %w", err)
+	}
+	s.lock = lock
+	var skipped int
+	if s.catalog, skipped, err = catalog.Open(s.dir); err != nil {
+		return err
+	}
+	if skipped > 0 {
+		s.log.Warn("skipped torn or damaged lines in the store's catalog", "lines", skipped)
+	}
+	if err := s.loadRoots(); err != nil {
+		return err
+	}
+	var state []byte
+	if s.index, state, err = index.Open(s.dir.Sub("index")); err != nil {
+		return err
+	}
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	if !s.index.Damaged() {
+		err = s.recover(state)
+	}
+	if s.index.Damaged() {
+		return s.rebuild()
+	}
+	return err
+}
+
+// Close saves a checkpoint, so that the next Open has nothing to redo, and
+// releases the folder.
+func (s *Store) Close() error {
+	if !s.shut() {
+		return nil
+	}
+	return errors.Join(s.checkpoint(), s.release())
+}
+
+// shut waits out all changes and refuses new ones. It reports whether it was first.
+func (s *Store) shut() (first bool) {
+	s.gate.Lock()
+	first = !s.closed.Swap(true)
+	s.gate.Unlock()
+	s.background.Wait()
+	return first
+}
+
+func (s *Store) release() error {
+	err := s.packs.close()
+	if s.index != nil {
+		err = errors.Join(err, s.index.Close())
+	}
+	if s.catalog != nil {
+		err = errors.Join(err, s.catalog.Close())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
+
+// enter admits a change to the store. Unless it fails, leave must follow.
+func (s *Store) enter() error {
+	s.gate.RLock()
+	if err := s.usable(); err != nil {
+		s.gate.RUnlock()
+		return err
+	}
+	return nil
+}
+
+func (s *Store) leave() {
+	s.gate.RUnlock()
+	if s.index.Damaged() {
+		s.nudge()
+	}
+}
+
+func (s *Store) usable() error {
+	switch {
+	case s.closed.Load():
+		return ErrClosed
+	case s.rebuilding.Load():
+		return fail.As(fail.ErrUnavailable, "the store is rebuilding its index")
+	}
+	return nil
+}
+
+func (s *Store) nudge() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Nodes returns the cache of decoded manifest nodes that all readers share.
+func (s *Store) Nodes() manifest.Loader { return s.nodes }
+
+// Stats describe a store at one moment.
+type Stats struct {
+	Objects   int64
+	LiveBytes int64 // the objects as stored
+	DiskBytes int64 // packs, with what compaction has yet to reclaim, and the index
+	Packs     int
+	Versions  int
+	Damaged   int  // objects known to be unreadable, or missing from a held tree
+	Full      bool // the last new object was refused for lack of room
+}
+
+// Stats is cheap.
+func (s *Store) Stats() Stats {
+	stats := Stats{Versions: s.roots.count(), Full: s.reserve.starved.Load()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats.DiskBytes, stats.Damaged = s.diskBytes(), s.damage.flagged+len(s.damage.wanted)
+	for _, p := range s.packs.all() {
+		stats.Objects += p.Objects
+		stats.LiveBytes += p.Live
+		stats.Packs++
+	}
+	return stats
+}

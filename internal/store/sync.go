@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// Sync makes every object put so far durable, and every lease.
+func (s *Store) Sync() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.unsyncedIntake.Store(0)
+	return s.syncAll()
+}
+
+func (s *Store) syncAll() error {
+	if err := s.syncPacks(); err != nil {
+		return err
+	}
+	return explain("sync the catalog", s.spending(s.catalog.Sync))
+}
+
+func (s *Store) syncPacks() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if err := s.rescue(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	sizes := map[*packFile]int64{}
+	for _, p := range s.packs.unsynced {
+		if !p.tainted {
+			sizes[p] = p.Size
+		}
+	}
+	newNames := s.packs.newNames
+	s.packs.newNames = false
+	s.mu.Unlock()
+
+	var g errgroup.Group
+	g.SetLimit(2 * len(s.intake))
+	for p, size := range sizes {
+		g.Go(func() error { return explain("sync "+pack.Name(p.Number), s.syncPack(p, size)) })
+	}
+	var err error
+	if newNames {
+		err = explain("sync the packs' folder", s.packDir.Sync())
+	}
+	failed := errors.Join(err, g.Wait())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packs.newNames = s.packs.newNames || err != nil
+	s.packs.unsynced = slices.DeleteFunc(s.packs.unsynced, func(p *packFile) bool { return p.synced == p.Size })
+	return failed
+}
+
+func (s *Store) syncPack(p *packFile, size int64) error {
+	err := p.file.Sync()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		p.synced = size
+		return nil
+	}
+	// Replay prefers the copy in the later pack, so rescued objects need a new one.
+	for _, other := range s.packs.view() {
+		other.open = false
+	}
+	p.tainted = true
+	return err
+}
+
+// rescue rewrites the objects of packs whose sync has failed. The system may
+// have dropped their pages and would still report a second sync as a success.
+func (s *Store) rescue() error {
+	s.mu.Lock()
+	tainted := slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return !p.tainted || p.Objects == 0 })
+	s.mu.Unlock()
+	for _, p := range tainted {
+		left, err := s.evacuate(context.Background(), p)
+		if err == nil && left > 0 {
+			err = fmt.Errorf("%d objects in %s were lost, and must be put again", left, pack.Name(p.Number))
+		}
+		if err != nil {
+			return fmt.Errorf("recover from a failed sync: %w", err)
+		}
+	}
+	return nil
+}

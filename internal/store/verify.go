@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// Problem is an object that a retained version needs and cannot have.
+type Problem struct {
+	Version uint64    `json:"version"` // the first to need it there
+	Object  object.ID `json:"object"`
+	Fault   string    `json:"fault"` // "missing", "damaged", "malformed" or "wrong size"
+}
+
+// Verify hashes every stored object, and then checks that each retained version
+// has all of its own, taking no seal on trust. It reports problems one at a time
+// and fails with [fail.ErrCorrupt] if there were any. A damaged index is rebuilt.
+func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
+	if err := s.checkIndex(ctx); err != nil && !s.index.Damaged() {
+		return err
+	}
+	if err := s.rebuildIfDamaged(); err != nil {
+		return err
+	}
+	if err := s.hashPacks(ctx); err != nil {
+		return err
+	}
+	v := verifier{store: s, report: report}
+	var checked object.ID // a tree that was walked to its end
+	for _, version := range s.Versions() {
+		root, release, err := s.Acquire(version.Version)
+		if err != nil {
+			continue // expired meanwhile
+		}
+		defer release()
+		complete, err := v.checkVersion(ctx, root.Version, checked, root.Tree)
+		if err != nil {
+			return fmt.Errorf("verify version %d: %w", root.Version, err)
+		}
+		if complete {
+			checked = root.Tree
+		}
+	}
+	if v.problems > 0 {
+		return fail.As(fail.ErrCorrupt, "the store has missing or damaged objects: %d found", v.problems)
+	}
+	return nil
+}
+
+// hashPacks reads the packs in order, which a disk does far faster than trees.
+func (s *Store) hashPacks(ctx context.Context) error {
+	packs := s.packs.all()
+	var g errgroup.Group
+	g.SetLimit(parallelism())
+	for i, p := range packs {
+		g.Go(func() error {
+			if s.isSound(p, func(item pack.Item) error {
+				_, err := item.Verify()
+				return errors.Join(err, ctx.Err())
+			}) {
+				packs[i] = nil
+			}
+			return nil
+		})
+	}
+	_ = g.Wait() // none fails
+	return s.inspectUnsound(ctx, slices.DeleteFunc(packs, func(p *packFile) bool { return p == nil }))
+}
+
+type verifier struct {
+	store    *Store
+	mu       sync.Mutex
+	report   func(Problem)
+	problems int
+}
+
+// checkVersion checks the part of tree that differs from an already checked one.
+// The walk ends early at a node that cannot be read.
+func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tree object.ID) (complete bool, err error) {
+	var g errgroup.Group
+	g.SetLimit(parallelism())
+	before := v.problems
+	var stopped error
+	for id, err := range manifest.NewNodes(ctx, v.store.nodes, checked, tree) {
+		if stopped = err; err != nil {
+			break
+		}
+		g.Go(func() error { return v.checkNode(ctx, version, id) })
+	}
+	if err := errors.Join(g.Wait(), ctx.Err()); err != nil || v.problems > before {
+		return stopped == nil, err
+	}
+	return stopped == nil, stopped
+}
+
+// checkNode checks a node and the blobs that it points to.
+func (v *verifier) checkNode(ctx context.Context, version uint64, id object.ID) error {
+	found, err := v.store.index.Get(id)
+	if err != nil {
+		return err
+	}
+	if v.absent(version, found.Item) {
+		return nil
+	}
+	node, err := v.store.nodes.Load(ctx, id)
+	if errors.Is(err, fail.ErrCorrupt) {
+		v.found(Problem{version, id, "malformed"})
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	children, err := v.store.children(node)
+	for _, c := range children {
+		if !c.ref.Node && !v.absent(version, c.Item) && uint64(c.Size) != c.ref.Size {
+			v.found(Problem{version, c.ID, "wrong size"})
+		}
+	}
+	return err
+}
+
+func (v *verifier) absent(version uint64, item index.Item) bool {
+	switch {
+	case !item.Exists():
+		v.found(Problem{version, item.ID, "missing"})
+	case item.Damaged:
+		v.found(Problem{version, item.ID, "damaged"})
+	}
+	return !readable(item.Entry)
+}
+
+func (v *verifier) found(p Problem) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.problems++
+	v.report(p)
+}
+
+// Exists reports whether dir holds a store, without creating one.
+func Exists(dir string) bool {
+	info, err := vfs.Default.Stat(vfs.Default.PathJoin(dir, packDirName))
+	return err == nil && info.IsDir()
+}
