@@ -9,15 +9,19 @@
 //
 // Bulk bytes travel beside the log: a node counts for an entry or a snapshot
 // only after its [StateMachine] has fetched the objects that they name.
+//
+// Package replica makes every decision. This one gives it a log file, the mark,
+// streams to its peers and a clock.
 package consensus
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 
+	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -28,11 +32,16 @@ const Path = "/consensus/v1"
 // MaxEntrySize bounds the data of one proposal.
 const MaxEntrySize = 4 << 20
 
-// A Member is one node of a cluster.
-type Member struct {
-	ID   uint64 `json:"id"`   // never zero, never reused after removal
-	Addr string `json:"addr"` // HOST:PORT at which peers reach Path over HTTPS
-}
+type (
+	// A Member is one node of a cluster.
+	Member = replica.Member
+	// Status is what one node knows of its cluster.
+	Status = replica.Status
+	// MemberStatus is what a node has lately heard from a member.
+	MemberStatus = replica.MemberStatus
+	// A NotLeaderError says that a proposal was not made, and who leads.
+	NotLeaderError = replica.NotLeaderError
+)
 
 // Config describes one node. The same Config starts it with a current, old or
 // empty disk.
@@ -40,7 +49,9 @@ type Config struct {
 	ID uint64
 	// Members is the membership as the operator knows it, this node included.
 	// Empty nodes with equal lists found a cluster once all of them are up.
-	// After that the log decides who the members are.
+	// After that the log decides who the members are, but keep the list current:
+	// it is what stops an old disk from acting on an old membership, and its
+	// addresses override the log's.
 	Members []Member
 	// Cluster names the cluster. Nodes of different clusters ignore each other,
 	// and Start refuses a Dir that another wrote: see ErrOtherCluster.
@@ -53,6 +64,24 @@ type Config struct {
 	// Client reaches peers and authenticates them. It must have no Timeout.
 	Client *http.Client
 	Logger *slog.Logger
+}
+
+func (c Config) check() error {
+	for i, m := range c.Members {
+		if err := m.Check(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.ID == m.ID }) {
+			return fail.As(fail.ErrUsage, "node %d is listed twice", m.ID)
+		}
+	}
+	if !slices.ContainsFunc(c.Members, func(m Member) bool { return m.ID == c.ID }) {
+		return fail.As(fail.ErrUsage, "node %d is not among the members", c.ID)
+	}
+	if c.Cluster == "" || c.Dir == "" {
+		return fail.As(fail.ErrUsage, "a node needs a cluster name and a directory")
+	}
+	return nil
 }
 
 // A StateMachine is what the log drives. Apply, Snapshot and Restore are called
@@ -77,7 +106,8 @@ type StateMachine interface {
 	// but must end with ctx. It is called for one entry at a time, in order, never
 	// for this node's own proposals, and perhaps for entries that never commit.
 	FetchEntry(ctx context.Context, from Member, index uint64, data []byte) error
-	// FetchSnapshot is FetchEntry for all that a snapshot retains.
+	// FetchSnapshot is FetchEntry for all that a snapshot retains. If some of that
+	// has since expired it should fail, and is then given a newer snapshot.
 	FetchSnapshot(ctx context.Context, from Member, index uint64, snapshot []byte) error
 	// FetchRetained returns nil once this node holds the objects of every version
 	// that the applied state retains. A node is not proven before.
@@ -91,45 +121,3 @@ var (
 	// node, as the disks that Recover left behind do.
 	ErrOtherCluster = errors.New("log belongs to another cluster or node")
 )
-
-// A NotLeaderError says that a proposal was not made, and never will take
-// effect. It is a [fail.ErrUnavailable].
-type NotLeaderError struct {
-	Leader Member // zero when none is known
-}
-
-func (e *NotLeaderError) Error() string {
-	if e.Leader.ID == 0 {
-		return "no leader is ready"
-	}
-	return fmt.Sprintf("not the leader: node %d at %s is", e.Leader.ID, e.Leader.Addr)
-}
-
-func (e *NotLeaderError) Unwrap() error { return fail.ErrUnavailable }
-
-// Status is what one node knows of its cluster.
-type Status struct {
-	ID     uint64 `json:"id"`
-	Term   uint64 `json:"term"`
-	Leader Member `json:"leader"` // zero when none is known
-	// Leading says that this node is the leader, is proven, and has applied all
-	// that earlier leaders committed. Only then does it take proposals.
-	Leading bool `json:"leading"`
-	// Proven says that this node may answer.
-	Proven  bool           `json:"proven"`
-	Removed bool           `json:"removed,omitempty"` // from the membership
-	Commit  uint64         `json:"commit"`
-	Applied uint64         `json:"applied"`
-	Members []MemberStatus `json:"members"` // by ID
-	// Waiting says in words what keeps this node from being proven or the cluster
-	// from committing. It is empty when all is well.
-	Waiting string `json:"waiting,omitempty"`
-}
-
-// MemberStatus is what a node has lately heard from a member.
-type MemberStatus struct {
-	Member
-	Voter     bool `json:"voter"` // false while a new member catches up
-	Reachable bool `json:"reachable"`
-	Proven    bool `json:"proven"`
-}

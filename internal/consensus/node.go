@@ -1,67 +1,277 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"net/http"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	keepEntries  = 1024
+	patience     = 5 * time.Second // before a wait is worth a warning
 )
 
 // A Node is one running member. Its methods may be called concurrently.
-type Node struct{}
+type Node struct {
+	id      uint64
+	cluster string
+	client  *http.Client
+	logger  *slog.Logger
+	log     *logFile
+	mark    *markFile
+
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	fetching sync.Mutex
+	closing  sync.Once
+
+	mu       sync.Mutex // never held across I/O or a call of the state machine
+	replica  *replica.Replica
+	lanes    map[lane]chan replica.Envelope
+	status   Status
+	changed  chan struct{}
+	replayed func()
+}
 
 // Start opens the log, replays it into sm and joins the cluster. It does not
 // wait for peers, and calls sm before it returns.
-func Start(cfg Config, sm StateMachine) (*Node, error) { return nil, errors.ErrUnsupported }
+func Start(cfg Config, sm StateMachine) (*Node, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		id: cfg.ID, cluster: cfg.Cluster, client: cfg.Client, logger: cmp.Or(cfg.Logger, slog.Default()),
+		lanes: map[lane]chan replica.Envelope{}, changed: make(chan struct{}),
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	replayed := make(chan struct{})
+	n.replayed = sync.OnceFunc(func() { close(replayed) })
+	if err := n.open(cfg, sm); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.workers.Go(n.tick)
+	<-replayed
+	return n, nil
+}
+
+func (n *Node) open(cfg Config, sm StateMachine) (err error) {
+	var contents logContents
+	if n.log, contents, err = openLog(cfg, n.logger); err != nil {
+		return err
+	}
+	if contents.owner != "" && contents.owner != n.log.owner {
+		return fmt.Errorf("%w: %s was written by %q, and this is %q", ErrOtherCluster, n.log.path, contents.owner, n.log.owner)
+	}
+	if n.mark, err = openMark(cfg); err != nil {
+		return fmt.Errorf("open the mark: %w", err)
+	}
+	found, marked, err := n.mark.check(contents.image)
+	if err != nil {
+		return fmt.Errorf("erase the mark: %w", err)
+	}
+	if found && !marked {
+		n.logger.Warn("the disk is not as this node left it; catching up before voting or answering", "dir", cfg.Dir)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replica, err = replica.New(replica.Config{
+		ID: cfg.ID, Boot: rand.Uint64() | 1, Members: cfg.Members, Disk: contents.image, Marked: marked, KeepEntries: keepEntries,
+	}, host{n, sm})
+	if err == nil {
+		n.publishStatus()
+	}
+	return err
+}
 
 // Close stops the node. The mark stays, so that the next Start is proven.
-func (n *Node) Close() error { return errors.ErrUnsupported }
+func (n *Node) Close() (err error) {
+	n.closing.Do(func() {
+		n.mu.Lock()
+		n.stop()
+		n.status.Leading, n.status.Proven, n.status.Waiting = false, false, ErrStopped.Error()
+		n.announce()
+		n.mu.Unlock()
+		n.workers.Wait()
+		if n.mark != nil {
+			n.mark.close()
+		}
+		if n.log != nil {
+			err = n.log.close()
+		}
+	})
+	return err
+}
 
-// Handler receives peers' messages. peer returns the authenticated ID of the
-// node that sent a request, or false for anyone else.
-func (n *Node) Handler(peer func(*http.Request) (id uint64, ok bool)) http.Handler {
-	return http.NotFoundHandler()
+// do calls f with the replica to itself, unless the node has stopped.
+func (n *Node) do(f func(*replica.Replica)) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	f(n.replica)
+	n.publishStatus()
+	return true
+}
+
+func (n *Node) publishStatus() {
+	before, now := n.status, n.replica.Status()
+	n.status = now
+	before.Commit, before.Applied = now.Commit, now.Applied
+	if !reflect.DeepEqual(before, now) {
+		n.announce()
+	}
+	if !n.replica.Replaying() {
+		n.replayed()
+	}
+}
+
+func (n *Node) announce() {
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// tick is the replica's clock. It also logs any wait that lasts, and its end.
+func (n *Node) tick() {
+	time.Sleep(rand.N(tickInterval)) // nodes that tick together would split their votes
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var logged string
+	quiet := time.Now()
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var waiting string
+		if !n.do(func(r *replica.Replica) { r.Tick(); waiting = n.status.Waiting }) {
+			return
+		}
+		switch {
+		case waiting == logged:
+			quiet = time.Now()
+		case waiting == "":
+			logged = ""
+			n.logger.Info("consensus is back to normal")
+		case time.Since(quiet) > patience:
+			logged, quiet = waiting, time.Now()
+			n.logger.Warn("consensus is held up", "reason", waiting)
+		}
+	}
+}
+
+// Status reports what the node knows now. It never waits for a disk or a peer.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.status
+}
+
+// Changed returns a channel that is closed when anything in Status but Commit
+// and Applied next changes. Call it before Status, to miss nothing.
+func (n *Node) Changed() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changed
 }
 
 // Propose commits data, whose objects must already be durable here, and returns
 // what Apply made of it. An error that is [fail.ErrUnknownOutcome] means that
 // the entry may yet commit; after any other, such as [*NotLeaderError], it never will.
 func (n *Node) Propose(ctx context.Context, data []byte) (any, error) {
-	return nil, errors.ErrUnsupported
+	if len(data) > MaxEntrySize {
+		return nil, fail.As(fail.ErrUsage, "entry of %d bytes is over the limit of %d", len(data), MaxEntrySize)
+	}
+	return n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.Propose(data, done) })
+}
+
+// AddMember, on the leader, admits m without a vote. It gets one by itself once
+// it has started, caught up and been proven. Adding a member again is harmless.
+func (n *Node) AddMember(ctx context.Context, m Member) error {
+	_, err := n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.AddMember(m, done) })
+	return err
+}
+
+// RemoveMember, on the leader, takes a node out for good, unless that would
+// leave no quorum. Asked to remove itself, a leader steps down and returns a
+// [*NotLeaderError], so that the next one does it.
+func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
+	_, err := n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.RemoveMember(id, done) })
+	return err
+}
+
+func (n *Node) commit(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (any, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		result any
+		err    error
+	}
+	decided := make(chan outcome, 1)
+	err := ErrStopped
+	n.do(func(r *replica.Replica) {
+		err = propose(r, func(result any, err error) { decided <- outcome{result, err} })
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case o := <-decided:
+		return o.result, o.err
+	case <-ctx.Done():
+		return nil, fail.As(fail.ErrUnknownOutcome, "entry is not yet committed: %w", ctx.Err())
+	case <-n.ctx.Done():
+		return nil, fail.As(fail.ErrUnknownOutcome, "node stopped before the entry committed")
+	}
 }
 
 // ReadBarrier returns once this node is proven and has applied every entry that
 // was committed before the call. It works on followers too. Success shows that
-// a quorum was in touch after the call began.
-func (n *Node) ReadBarrier(ctx context.Context) error { return errors.ErrUnsupported }
-
-// Status reports what the node knows now. It never blocks.
-func (n *Node) Status() Status { return Status{} }
-
-// Changed returns a channel that is closed when anything in Status but Commit
-// and Applied next changes. Call it before Status, to miss nothing.
-func (n *Node) Changed() <-chan struct{} { return nil }
+// a quorum was in touch after the call began. Without one it waits until ctx
+// ends, and then returns a [fail.ErrUnavailable] that says what is missing.
+func (n *Node) ReadBarrier(ctx context.Context) error {
+	passed := make(chan struct{})
+	var cancel func()
+	n.do(func(r *replica.Replica) { cancel = r.Read(func() { close(passed) }) })
+	select {
+	case <-passed:
+		return nil
+	case <-n.ctx.Done():
+		return ErrStopped
+	case <-ctx.Done():
+		n.do(func(*replica.Replica) { cancel() })
+		return fail.As(fail.ErrUnavailable, "%s: %w", cmp.Or(n.Status().Waiting, "no quorum has answered"), ctx.Err())
+	}
+}
 
 // Unapplied returns the data of the entries in this node's log that are not yet
 // applied. Their objects must be kept.
-func (n *Node) Unapplied(ctx context.Context) ([][]byte, error) { return nil, errors.ErrUnsupported }
-
-// AddMember, on the leader, admits m without a vote. It gets one by itself once
-// it has started, caught up and been proven. Adding a member again is harmless.
-func (n *Node) AddMember(ctx context.Context, m Member) error { return errors.ErrUnsupported }
-
-// RemoveMember, on the leader, takes a node out for good.
-func (n *Node) RemoveMember(ctx context.Context, id uint64) error { return errors.ErrUnsupported }
+func (n *Node) Unapplied(context.Context) (entries [][]byte, err error) {
+	if !n.do(func(r *replica.Replica) { entries = r.Unapplied() }) {
+		return nil, ErrStopped
+	}
+	return entries, nil
+}
 
 // Compact snapshots the applied state and drops this node's entries up to index
 // through, so that it sends a laggard the snapshot instead. Every node should
 // call it when objects that those entries, or its last snapshot, name expire.
-// It returns at once, and may be called from Apply. The log stays bounded without it.
-func (n *Node) Compact(through uint64) {}
-
-// Recover turns the stopped node's log in cfg.Dir into the start of a new
-// cluster, cfg.Cluster, of cfg.Members. The others must start empty. Every entry
-// in the log counts as committed, and sm is left with all of them applied. Then
-// last, if not nil, is called, and the entry that it returns is applied too.
-func Recover(cfg Config, sm StateMachine, last func() ([]byte, error)) error {
-	return errors.ErrUnsupported
+// It returns at once, takes effect within about a second, and may be called from
+// Apply. The log stays bounded without it.
+func (n *Node) Compact(through uint64) {
+	n.do(func(r *replica.Replica) { r.Compact(through) })
 }

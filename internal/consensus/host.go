@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/consensus/replica"
+)
+
+// host does a replica's slow work, each piece on a goroutine of its own, so
+// that none of it delays a heartbeat.
+type host struct {
+	node    *Node
+	machine StateMachine
+}
+
+func (h host) run(work func() error, done func(error)) {
+	h.node.workers.Go(func() {
+		err := work()
+		h.node.do(func(*replica.Replica) { done(err) })
+	})
+}
+
+func (h host) Send(to Member, e replica.Envelope) { h.node.send(to, e) }
+
+func (h host) Save(w replica.Write, done func(error)) {
+	log, mark := h.node.log, h.node.mark
+	h.run(func() error {
+		if !w.Marked {
+			return log.write(w)
+		}
+		if err := mark.set(replica.Mark{w.From, w.To}); err != nil {
+			return err
+		}
+		if err := log.write(w); err != nil {
+			return err
+		}
+		return mark.set(replica.Mark{w.To, w.To})
+	}, done)
+}
+
+func (h host) Apply(index uint64, data []byte, done func(any, error)) {
+	var result any
+	h.run(func() (err error) {
+		result, err = h.machine.Apply(index, data)
+		return err
+	}, func(err error) { done(result, err) })
+}
+
+func (h host) Snapshot(done func([]byte, error)) {
+	var state []byte
+	h.run(func() (err error) {
+		state, err = h.machine.Snapshot()
+		return err
+	}, func(err error) { done(state, err) })
+}
+
+func (h host) Restore(index uint64, state []byte, done func(error)) {
+	h.run(func() error { return h.machine.Restore(index, state) }, done)
+}
+
+func (h host) Fetch(f replica.Fetch, done func(error)) func() {
+	ctx, cancel := context.WithCancel(h.node.ctx)
+	h.run(func() error {
+		defer cancel()
+		if f.Kind == replica.FetchRetained {
+			return h.machine.FetchRetained(ctx, f.From)
+		}
+		h.node.fetching.Lock() // until the one that this replaces has ended
+		defer h.node.fetching.Unlock()
+		if f.Kind == replica.FetchSnapshot {
+			return h.machine.FetchSnapshot(ctx, f.From[0], f.Index, f.Data)
+		}
+		return h.machine.FetchEntry(ctx, f.From[0], f.Index, f.Data)
+	}, done)
+	return cancel
+}

@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/durable"
+)
+
+// The log is one file of checksummed records: the format's name, the owner, a
+// whole image, and then parts to add to it. docs/consensus.md has the layout.
+const (
+	logFormat    = "slipway log 1"
+	recordHeader = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// appendRecord appends a record whose body is what fill appends.
+func appendRecord(dst []byte, fill func([]byte) []byte) []byte {
+	start := len(dst)
+	dst = fill(append(dst, make([]byte, recordHeader)...))
+	binary.LittleEndian.PutUint32(dst[start+4:], uint32(len(dst)-start-recordHeader))
+	binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+4:], castagnoli))
+	return dst
+}
+
+func appendText(dst []byte, text string) []byte {
+	return appendRecord(dst, func(b []byte) []byte { return append(b, text...) })
+}
+
+// cutRecord returns the body of the first record in b, if that is intact.
+func cutRecord(b []byte) (body, rest []byte, ok bool) {
+	if len(b) < recordHeader {
+		return nil, b, false
+	}
+	end := recordHeader + uint64(binary.LittleEndian.Uint32(b[4:]))
+	if end > uint64(len(b)) || crc32.Checksum(b[4:end], castagnoli) != binary.LittleEndian.Uint32(b) {
+		return nil, b, false
+	}
+	return b[recordHeader:end], b[end:], true
+}
+
+// logContents is as much of a log as could be read.
+type logContents struct {
+	owner  string // empty if even that could not
+	image  replica.Image
+	unread int // bytes, from the first record that is torn or damaged
+}
+
+// parseLog reads up to the first bad record. What comes before it is what the
+// disk held at some earlier time, which the restart rule makes safe to start from.
+func parseLog(b []byte) (logContents, error) {
+	format, rest, ok := cutRecord(b)
+	if ok && string(format) != logFormat {
+		return logContents{}, fmt.Errorf("format %.40q is not %q", format, logFormat)
+	}
+	owner, rest, named := cutRecord(rest)
+	if !ok || !named {
+		return logContents{unread: len(b)}, nil
+	}
+	contents := logContents{owner: string(owner)}
+	for {
+		contents.unread = len(rest)
+		var body []byte
+		if body, rest, ok = cutRecord(rest); !ok {
+			return contents, nil
+		}
+		part, err := replica.ParseImage(body)
+		if err == nil {
+			err = contents.image.Add(part)
+		}
+		if err != nil {
+			return logContents{}, fmt.Errorf("record with a good checksum: %w", err)
+		}
+	}
+}
+
+// A logFile is the open log of one node.
+type logFile struct {
+	path  string
+	owner string
+	lock  *flock.Flock
+	file  *os.File // nil until the first whole write
+}
+
+// openLog locks cfg.Dir and reads its log, whoever that belongs to.
+func openLog(cfg Config, logger *slog.Logger) (*logFile, logContents, error) {
+	if err := durable.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, logContents{}, err
+	}
+	l := &logFile{
+		path:  filepath.Join(cfg.Dir, "log"),
+		owner: fmt.Sprintf("node %d of %s", cfg.ID, cfg.Cluster),
+		lock:  flock.New(filepath.Join(cfg.Dir, "lock")),
+	}
+	if locked, err := l.lock.TryLock(); err != nil {
+		return nil, logContents{}, err
+	} else if !locked {
+		return nil, logContents{}, fmt.Errorf("%s is in use by another process", cfg.Dir)
+	}
+	contents, err := l.read(logger)
+	if err != nil {
+		return nil, contents, errors.Join(fmt.Errorf("read %s: %w", l.path, err), l.close())
+	}
+	return l, contents, nil
+}
+
+func (l *logFile) read(logger *slog.Logger) (logContents, error) {
+	dir := filepath.Dir(l.path)
+	leftovers, _ := fs.Glob(os.DirFS(dir), ".slipway-*") // of whole writes that a crash cut short
+	for _, name := range leftovers {
+		_ = os.Remove(filepath.Join(dir, name))
+	}
+	data, err := os.ReadFile(l.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return logContents{}, err
+	}
+	contents, err := parseLog(data)
+	if err == nil && len(bytes.Trim(data[len(data)-contents.unread:], "\x00")) > 0 {
+		// The first write replaces the file, so keep the evidence. A link needs no room.
+		kept := l.path + ".damaged"
+		_ = os.Remove(kept)
+		logger.Warn("the log ends in a torn or damaged record; starting from what precedes it",
+			"unread_bytes", contents.unread, "copy", kept, "copy_error", os.Link(l.path, kept))
+	}
+	return contents, err
+}
+
+// replace swaps the log for one that holds just this image.
+func (l *logFile) replace(image replica.Image) error {
+	if l.file != nil {
+		_ = l.file.Close() // nothing in it matters any more
+		l.file = nil
+	}
+	data := appendRecord(appendText(appendText(nil, logFormat), l.owner), image.Append)
+	if err := durable.WriteFile(l.path, data, 0o600); err != nil {
+		return err
+	}
+	var err error
+	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+// write carries out w. After an error, the next write must be whole.
+func (l *logFile) write(w replica.Write) error {
+	if w.Whole {
+		return l.replace(w.Image)
+	}
+	if _, err := l.file.Write(appendRecord(nil, w.Append)); err != nil || !w.Urgent() {
+		return err
+	}
+	return l.file.Sync()
+}
+
+func (l *logFile) close() error {
+	var err error
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	return errors.Join(err, l.lock.Unlock())
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A Fetch asks the host to make objects durable here.
+type Fetch struct {
+	Kind  FetchKind
+	From  []Member // the leader, or for FetchRetained every other member
+	Index uint64
+	Data  []byte // the entry, or the state machine's snapshot
+}
+
+// FetchKind says which objects a [Fetch] is for.
+type FetchKind int
+
+const (
+	// FetchEntry is for those that an entry names.
+	FetchEntry FetchKind = iota
+	// FetchSnapshot is for those that a snapshot retains.
+	FetchSnapshot
+	// FetchRetained is for those that the applied state retains.
+	FetchRetained
+)
+
+// The gate keeps the leader's entries and snapshots from raft until their
+// objects are here. Heartbeats and votes go past it.
+type gate struct {
+	// held is a snapshot, or an append whose first entry is being fetched for.
+	// Later appends are joined to it, so none is lost and none restarts the fetch.
+	held *pb.Message
+	attempt
+	cancel func()
+	serial int // tells a cancelled fetch's result from the current one's
+}
+
+func (g *gate) clear() {
+	if g.running {
+		g.cancel()
+	}
+	*g = gate{serial: g.serial + 1}
+}
+
+// withEntries returns an append like m, of entries that follow (index, term).
+func withEntries(m *pb.Message, index, term uint64, entries []*pb.Entry) *pb.Message {
+	return &pb.Message{
+		Type: pb.MsgApp.Enum(), From: m.From, To: m.To, Term: m.Term, Commit: m.Commit,
+		Index: &index, LogTerm: &term, Entries: slices.Clip(entries),
+	}
+}
+
+// offer takes an append or a snapshot from a peer that claims to lead.
+func (r *Replica) offer(from *peer, m *pb.Message) {
+	if m.GetTerm() < r.hard.Term {
+		r.step(m) // raft tells it so
+		return
+	}
+	if m.GetTerm() > r.hard.Term || r.leader != from.id {
+		// Follow it first: that drops what was held for another.
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
+	}
+	held := r.gate.held
+	switch {
+	case m.GetType() == pb.MsgSnap:
+		r.offerSnapshot(m)
+	case held == nil:
+		r.pass(m, 0)
+	case held.GetType() == pb.MsgApp:
+		last := held.GetIndex() + uint64(len(held.Entries))
+		if m.GetIndex() > last {
+			r.step(withEntries(m, m.GetIndex(), m.GetLogTerm(), nil)) // one was lost, and raft will say so
+			return
+		}
+		// One leader's entries never differ, so only the indexes need comparing.
+		known := min(last-m.GetIndex(), uint64(len(m.Entries)))
+		held.Entries = append(held.Entries, m.Entries[known:]...)
+		held.Commit = new(max(held.GetCommit(), m.GetCommit()))
+	}
+}
+
+func (r *Replica) offerSnapshot(m *pb.Message) {
+	meta := m.GetSnapshot().GetMetadata()
+	if _, _, err := decodeSnapshot(m.GetSnapshot()); err != nil {
+		return
+	}
+	switch {
+	case r.holds(meta.GetIndex(), meta.GetTerm()):
+		r.step(m) // raft restores nothing
+	case meta.GetIndex() > r.gate.held.GetSnapshot().GetMetadata().GetIndex():
+		r.gate.clear()
+		r.gate.held = m
+	}
+}
+
+// pass steps as much of an append as needs no fetch, and holds the rest. The
+// objects of its first few entries have been fetched.
+func (r *Replica) pass(m *pb.Message, fetched int) {
+	index, term := m.GetIndex(), m.GetLogTerm()
+	if index < r.hard.Commit || !r.holds(index, term) {
+		r.step(withEntries(m, index, term, nil)) // raft would take none of them
+		return
+	}
+	n := fetched
+	for ; n < len(m.Entries); n++ {
+		e := m.Entries[n]
+		if _, named := payload(e); named && !r.holds(e.GetIndex(), e.GetTerm()) {
+			break
+		}
+	}
+	r.step(withEntries(m, index, term, m.Entries[:n]))
+	if n == len(m.Entries) {
+		return
+	}
+	if n > 0 {
+		index, term = m.Entries[n-1].GetIndex(), m.Entries[n-1].GetTerm()
+	}
+	r.gate.held = withEntries(m, index, term, m.Entries[n:])
+}
+
+// runGate starts the fetch that the held message waits for.
+func (r *Replica) runGate() {
+	g := &r.gate
+	if g.held == nil || !g.begin(r.now) {
+		return
+	}
+	f := Fetch{From: []Member{r.member(g.held.GetFrom())}}
+	if snapshot := g.held.Snapshot; snapshot != nil {
+		f.Kind, f.Index = FetchSnapshot, snapshot.GetMetadata().GetIndex()
+		_, f.Data, _ = decodeSnapshot(snapshot) // it was checked on arrival
+	} else {
+		f.Kind, f.Index = FetchEntry, g.held.GetIndex()+1
+		f.Data, _ = payload(g.held.Entries[0])
+	}
+	serial := g.serial
+	g.cancel = r.host.Fetch(f, r.later(func(err error) {
+		if serial != g.serial {
+			return
+		}
+		if !g.end(r.now, err) {
+			if f.Kind == FetchSnapshot {
+				g.held = nil // its objects may have expired: the leader will send its newest
+			}
+			return
+		}
+		m := g.held
+		g.clear()
+		if f.Kind == FetchSnapshot {
+			r.step(m)
+		} else {
+			r.pass(m, 1)
+		}
+	}))
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// HardState is what raft keeps on disk beside its entries.
+type HardState struct{ Term, Vote, Commit uint64 }
+
+// An Image is what a node's disk holds, or a part to add to that.
+type Image struct {
+	HardState
+	Snapshot *pb.Snapshot // nil if there is none
+	Entries  []*pb.Entry  // consecutive
+}
+
+// A Position is all that a node has promised its peers. Two disks of one node
+// with the same Position have the same log.
+type Position struct{ Term, Vote, LastIndex, LastTerm uint64 }
+
+// A Mark is kept off the disk, and says what the disk holds: either Position
+// while a write is under way, and otherwise the same one twice.
+type Mark [2]Position
+
+// Matches reports whether the disk is as this node last left it.
+func (m Mark) Matches(disk Image) bool {
+	at := disk.Position()
+	return at.LastIndex > 0 && (at == m[0] || at == m[1])
+}
+
+// Position returns where a whole image stands.
+func (im Image) Position() Position {
+	meta := im.Snapshot.GetMetadata()
+	at := Position{im.Term, im.Vote, meta.GetIndex(), meta.GetTerm()}
+	if n := len(im.Entries); n > 0 {
+		at.LastIndex, at.LastTerm = im.Entries[n-1].GetIndex(), im.Entries[n-1].GetTerm()
+	}
+	return at
+}
+
+// Add extends an image by a later part, whose entries replace those from the
+// same index on. It changes nothing if the part doesn't fit.
+func (im *Image) Add(part Image) error {
+	next := Image{part.HardState, im.Snapshot, im.Entries}
+	if part.Snapshot != nil {
+		next.Snapshot, next.Entries = part.Snapshot, nil
+	}
+	base := next.Snapshot.GetMetadata().GetIndex()
+	keep := uint64(len(next.Entries))
+	if len(part.Entries) > 0 {
+		first := part.Entries[0].GetIndex()
+		if first <= base || first-base-1 > keep {
+			return fmt.Errorf("entry %d does not follow the log", first)
+		}
+		for i, e := range part.Entries {
+			if e.GetIndex() != first+uint64(i) {
+				return fmt.Errorf("entry %d is out of order", e.GetIndex())
+			}
+		}
+		keep = first - base - 1
+	}
+	if next.Commit < base || next.Commit-base > keep+uint64(len(part.Entries)) {
+		return fmt.Errorf("commit index %d is outside the log", next.Commit)
+	}
+	if keep < uint64(len(next.Entries)) {
+		next.Entries = next.Entries[:keep:keep]
+	}
+	next.Entries = append(next.Entries, part.Entries...)
+	*im = next
+	return nil
+}
+
+// Append appends the image's encoding to dst.
+func (im Image) Append(dst []byte) []byte {
+	return value(proto.MarshalOptions{}.MarshalAppend(dst, &pb.Message{
+		Term: &im.Term, Vote: &im.Vote, Commit: &im.Commit, Snapshot: im.Snapshot, Entries: im.Entries,
+	}))
+}
+
+// ParseImage decodes what Append made.
+func ParseImage(b []byte) (Image, error) {
+	var m pb.Message
+	err := proto.Unmarshal(b, &m)
+	return Image{HardState{m.GetTerm(), m.GetVote(), m.GetCommit()}, m.Snapshot, m.Entries}, err
+}
+
+// A Machine is a state machine that is called directly.
+type Machine interface {
+	Apply(index uint64, data []byte) (any, error)
+	Snapshot() ([]byte, error)
+	Restore(index uint64, snapshot []byte) error
+}
+
+// Refound makes the first disk of a new cluster from one that survived another.
+// It applies every entry, since any may have been acknowledged, and then the one
+// that last returns, if last is not nil.
+func Refound(disk Image, members []Member, m Machine, last func() ([]byte, error)) (Image, error) {
+	at := disk.Position()
+	if at.LastIndex == 0 {
+		return Image{}, errors.New("the log is empty")
+	}
+	if disk.Snapshot != nil {
+		_, state, err := decodeSnapshot(disk.Snapshot)
+		if err != nil {
+			return Image{}, err
+		}
+		if err := m.Restore(disk.Snapshot.GetMetadata().GetIndex(), state); err != nil {
+			return Image{}, fmt.Errorf("restore snapshot: %w", err)
+		}
+	}
+	for _, e := range disk.Entries {
+		if data, ok := payload(e); ok {
+			if _, err := m.Apply(e.GetIndex(), data); err != nil {
+				return Image{}, fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+			}
+		}
+	}
+	index, term := at.LastIndex+1, at.Term+1
+	if last != nil {
+		data, err := last()
+		if err == nil {
+			_, err = m.Apply(index, data)
+		}
+		if err != nil {
+			return Image{}, fmt.Errorf("apply the last entry: %w", err)
+		}
+	}
+	state, err := m.Snapshot()
+	if err != nil {
+		return Image{}, fmt.Errorf("take snapshot: %w", err)
+	}
+	l := roll{Seats: foundingSeats(members)}
+	return Image{HardState: HardState{Term: term, Commit: index}, Snapshot: &pb.Snapshot{
+		Data:     encodeSnapshot(l, state),
+		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: l.confState()},
+	}}, nil
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A peer is another node, member or not.
+//
+// Boot ids are random, so they can't be ordered by value, and a delayed envelope
+// must not bring back a boot that has ended. A boot is therefore accepted only
+// when it echoes a challenge that was issued after the previous one was accepted.
+type peer struct {
+	id        uint64
+	addr      string // as it gave it
+	boot      uint64 // zero until one is accepted
+	challenge uint64
+	heard     int64  // when, from that boot
+	last      Header // the latest from that boot
+	proven    bool   // once true, true for the rest of that boot
+}
+
+func (r *Replica) peer(id uint64) *peer {
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Replica) addPeer(id uint64) *peer {
+	p := r.peer(id)
+	if p == nil {
+		p = &peer{id: id, challenge: 1}
+		r.peers = append(r.peers, p)
+		slices.SortFunc(r.peers, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	}
+	return p
+}
+
+func (r *Replica) reachable(p *peer) bool {
+	return p.boot != 0 && r.now-p.heard <= silenceTicks
+}
+
+// member finds a node's address. The operator's list comes first, so that a
+// node can be moved by editing it.
+func (r *Replica) member(id uint64) Member {
+	if i := slices.IndexFunc(r.listed, func(m Member) bool { return m.ID == id }); i >= 0 {
+		return r.listed[i]
+	}
+	if s, ok := r.roll.seat(id); ok {
+		return s.Member
+	}
+	if p := r.peer(id); p != nil {
+		return Member{ID: id, Addr: p.addr}
+	}
+	return Member{ID: id}
+}
+
+// admit returns the sender if the envelope is between its boot and this one.
+// Otherwise it answers with what the sender needs to get there.
+func (r *Replica) admit(e Envelope) *peer {
+	if e.From == r.id || e.From == 0 || e.FromBoot == 0 {
+		return nil
+	}
+	p := r.addPeer(e.From)
+	p.addr = e.Addr
+	if e.Dismissal {
+		r.dismissed = true
+		return nil
+	}
+	removed := r.roll.isRemoved(e.From)
+	if removed || e.ToBoot != r.boot || e.FromBoot != p.boot {
+		accept := !removed && e.ToBoot == r.boot && e.Echo == p.challenge
+		if accept {
+			r.acceptBoot(p, e.FromBoot)
+		}
+		reply := r.envelope(p, e.FromBoot, nil)
+		reply.Echo, reply.Dismissal = e.Challenge, removed
+		r.host.Send(r.member(p.id), reply)
+		if !accept {
+			return nil
+		}
+	}
+	p.heard, p.last, p.proven = r.now, e.Header, p.proven || e.Proven
+	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
+		r.suspect(p.id)
+	}
+	return p
+}
+
+// acceptBoot forgets all that the peer's previous boot said or was owed.
+func (r *Replica) acceptBoot(p *peer, boot uint64) {
+	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1}
+	if r.gate.held.GetFrom() == p.id {
+		r.gate.clear()
+	}
+	if r.reign != nil {
+		r.forgetProgress(p.id)
+	}
+	r.suspect(p.id)
+}
+
+// Disconnected reports that a peer's stream has ended, as it does at once when
+// its process dies. It only hastens an election; a false alarm does no harm.
+func (r *Replica) Disconnected(id uint64) {
+	r.suspect(id)
+	r.settle()
+}
+
+func (r *Replica) greetPeers() {
+	for _, p := range r.peers {
+		if !r.roll.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
+			r.host.Send(r.member(p.id), r.envelope(p, p.boot, nil))
+		}
+	}
+}
+
+// expected reports whether the log or the operator names the node.
+func (r *Replica) expected(id uint64) bool {
+	_, seated := r.roll.seat(id)
+	return seated || r.isListed(id)
+}
+
+func (r *Replica) isListed(id uint64) bool {
+	return slices.ContainsFunc(r.listed, func(m Member) bool { return m.ID == id })
+}
+
+// send addresses m to the boot that it was made for.
+func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
+	if boot != 0 && boot == to.boot {
+		r.host.Send(r.member(to.id), r.envelope(to, boot, m))
+	}
+}
+
+func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
+	return Envelope{Addr: r.member(r.id).Addr, Message: m, Header: Header{
+		From: r.id, FromBoot: r.boot, ToBoot: boot, Challenge: to.challenge,
+		Term: r.hard.Term, Commit: r.hard.Commit, CommitTerm: value(r.log.Term(r.hard.Commit)),
+		Snapshot: r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
+		Proven:   r.proven(), Leads: r.reign != nil, Failing: r.diskTrouble() != nil,
+	}}
+}

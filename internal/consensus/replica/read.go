@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// reads are numbered as they begin. The leader's answer to one also serves all
+// before it, so one question is in flight for any number of readers.
+type reads struct {
+	waiting []*read
+	begun   uint64 // the last number given out
+	asked   uint64 // the last number sent, until it is answered
+	askedAt int64
+	askedOf uint64
+}
+
+type read struct {
+	number uint64
+	index  uint64 // to apply first; zero until the leader has said
+	done   func()
+}
+
+// Read calls done once this node is proven and has applied all that was
+// committed before the call, unless cancel is called first.
+func (r *Replica) Read(done func()) (cancel func()) {
+	defer r.settle()
+	r.reads.begun++
+	mine := &read{number: r.reads.begun, done: done}
+	r.reads.waiting = append(r.reads.waiting, mine)
+	return func() {
+		r.reads.waiting = slices.DeleteFunc(r.reads.waiting, func(w *read) bool { return w == mine })
+	}
+}
+
+func (s *reads) answer(state raft.ReadState) {
+	if len(state.RequestCtx) != 8 {
+		return
+	}
+	number := binary.LittleEndian.Uint64(state.RequestCtx)
+	for _, w := range s.waiting {
+		if w.number <= number && w.index == 0 {
+			w.index = state.Index
+		}
+	}
+	if number >= s.asked {
+		s.asked = 0
+	}
+}
+
+func (r *Replica) runReads() {
+	s := &r.reads
+	if len(s.waiting) == 0 {
+		return
+	}
+	unanswered := s.waiting[len(s.waiting)-1].index == 0
+	inFlight := s.asked != 0 && s.askedOf == r.leader && r.now-s.askedAt < 2
+	if unanswered && !inFlight && (r.leading() || r.reign == nil && r.leader != 0) {
+		s.asked, s.askedAt, s.askedOf = s.begun, r.now, r.leader
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, s.asked))
+		r.drain()
+	}
+	for len(s.waiting) > 0 && r.proven() && s.waiting[0].index != 0 && s.waiting[0].index <= r.machine.applied {
+		s.waiting[0].done()
+		s.waiting = s.waiting[1:]
+	}
+}

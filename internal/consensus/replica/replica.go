@@ -1,0 +1,305 @@
+// Package replica decides everything for one node of the replicated log, with
+// no socket, disk, clock or goroutine. It wraps [raft.RawNode] and keeps the
+// restart rule by choosing which messages raft sees, and when:
+//
+//   - A message is taken only from the sender's newest known boot, and only if it
+//     names this one (peers.go).
+//   - Votes and acknowledgements reach raft only as far as they make a quorum: a
+//     majority of proven voters, or every voter (quorum.go, election.go, leader.go).
+//   - Entries and snapshots reach raft only once their objects are here (fetch.go).
+//   - Nothing is promised to a peer before it is on disk and, if this node is
+//     proven, in the mark (save.go).
+package replica
+
+import (
+	"io"
+	"log"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Time is counted in calls of [Replica.Tick], which are meant to be 100 ms
+// apart. A process that is paused or starved therefore suspects nobody.
+const (
+	silenceTicks  = 15  // without word from a node, before it is presumed lost
+	retryTicks    = 5   // before failed local work or an unanswered read is tried again
+	hungDiskTicks = 100 // of one write, before the disk counts as failing
+)
+
+// A Host does a replica's input and output. No method may block or call the
+// replica. Each done is called once, later, and like any other call into the
+// replica: never beside another. At most one Save is under way at a time, and at
+// most one of Apply, Snapshot and Restore.
+type Host interface {
+	// Send may lose, delay, reorder or repeat the envelope.
+	Send(to Member, e Envelope)
+	Save(w Write, done func(error))
+	Apply(index uint64, data []byte, done func(result any, err error))
+	Snapshot(done func(state []byte, err error))
+	Restore(index uint64, state []byte, done func(error))
+	Fetch(f Fetch, done func(error)) (cancel func())
+}
+
+// Config describes one start of one node.
+type Config struct {
+	ID      uint64
+	Boot    uint64   // random and not zero; it also seeds the election timer
+	Members []Member // as the operator lists them
+	Disk    Image
+	Marked  bool // whether the mark matched Disk
+	// KeepEntries is how many applied entries stay in the log for laggards.
+	KeepEntries uint64
+}
+
+// A Replica is the state of one node during one boot.
+type Replica struct {
+	id, boot    uint64
+	listed      []Member
+	keepEntries uint64
+	host        Host
+	random      *rand.Rand
+	now         int64 // ticks since the start
+
+	raft *raft.RawNode
+	// log takes entries as soon as raft hands them over, ahead of the disk. Raft
+	// still learns that they are stable only when they are.
+	log        *raft.MemoryStorage
+	hard       HardState
+	role       raft.StateType
+	leader     uint64 // zero when none is known
+	roll       roll
+	peers      []*peer // in order of ID
+	dismissed  bool    // a peer said that this node has been removed
+	proof      proof
+	election   election
+	reign      *reign // nil unless this node leads
+	gate       gate
+	disk       disk
+	machine    machine
+	reads      reads
+	proposals  []proposal // in order of index
+	replayGoal uint64     // the commit index found on disk
+}
+
+// New starts a replica from what its disk holds.
+func New(cfg Config, host Host) (*Replica, error) {
+	r := &Replica{
+		id: cfg.ID, boot: cfg.Boot, listed: cfg.Members, keepEntries: cfg.KeepEntries, host: host,
+		random: rand.New(rand.NewPCG(cfg.Boot, cfg.ID)),
+		log:    raft.NewMemoryStorage(), hard: cfg.Disk.HardState, replayGoal: cfg.Disk.Commit,
+		// What was read may have come from a cache that a failed sync never wrote
+		// out, so the first write replaces it all.
+		disk: disk{rewrite: true, saved: cfg.Disk.Position()},
+	}
+	if cfg.Marked {
+		r.proof.stage = proven
+	}
+	if snapshot := cfg.Disk.Snapshot; snapshot != nil {
+		if _, _, err := decodeSnapshot(snapshot); err != nil {
+			return nil, err
+		}
+		r.installSnapshot(snapshot)
+		r.machine.queue = append(r.machine.queue, task{snapshot: snapshot})
+	}
+	must(r.log.Append(cfg.Disk.Entries))
+	must(r.log.SetHardState(&pb.HardState{Term: new(r.hard.Term), Vote: new(r.hard.Vote), Commit: new(r.hard.Commit)}))
+
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: cfg.ID, Storage: r.log, AsyncStorageWrites: true,
+		HeartbeatTick: 1, ElectionTick: 2 * silenceTicks, PreVote: true, CheckQuorum: true,
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20,
+		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.reseat()
+	r.greetPeers()
+	r.settle()
+	return r, nil
+}
+
+// Tick advances the replica's time.
+func (r *Replica) Tick() {
+	r.now++
+	if r.reign != nil {
+		r.tickLeader()
+	} else {
+		r.tickElection()
+	}
+	r.drain()
+	r.greetPeers()
+	r.settle()
+}
+
+// Receive takes an envelope from an authenticated peer.
+func (r *Replica) Receive(e Envelope) {
+	if p := r.admit(e); p != nil && e.Message != nil {
+		r.route(p, e.Proven, e.Message)
+	}
+	r.settle()
+}
+
+// route passes a message through the filter that its type needs. wasProven says
+// whether its sender was proven when it sent it.
+func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgSnap:
+		if r.diskTrouble() == nil {
+			r.offer(from, m)
+		}
+	case pb.MsgHeartbeat:
+		r.step(m)
+	case pb.MsgVote, pb.MsgPreVote:
+		if r.diskTrouble() == nil {
+			r.yieldTo(m)
+			r.step(m)
+		}
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		r.countVote(wasProven, m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		r.countReply(wasProven, m)
+	case pb.MsgReadIndex:
+		if r.leading() && len(m.Entries) == 1 {
+			r.step(m)
+		}
+	case pb.MsgReadIndexResp:
+		r.step(m)
+	}
+}
+
+// step hands raft a message and collects what follows from it.
+func (r *Replica) step(m *pb.Message) {
+	_ = r.raft.Step(m) // it refuses only replies from nodes that are not members
+	r.drain()
+	r.noteContact(m)
+}
+
+// drain takes raft's output and queues the work in it. It never calls back into
+// raft with a message, so it is safe anywhere.
+func (r *Replica) drain() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		before, wasRole := r.hard.Term, r.role
+		if h := ready.HardState; h != nil {
+			r.hard = HardState{Term: h.GetTerm(), Vote: h.GetVote(), Commit: h.GetCommit()}
+		}
+		if s := ready.SoftState; s != nil {
+			r.role, r.leader = s.RaftState, s.Lead
+		}
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.queueWrite(m)
+			case raft.LocalApplyThread:
+				for _, entry := range m.Entries {
+					r.machine.queue = append(r.machine.queue, task{entry: entry})
+				}
+			default:
+				if p := r.peer(m.GetTo()); p != nil {
+					r.send(p, p.boot, m)
+				}
+			}
+		}
+		for _, state := range ready.ReadStates {
+			r.reads.answer(state)
+		}
+		if r.hard.Term != before || r.role != wasRole {
+			r.changeRole()
+		}
+	}
+}
+
+// changeRole drops what belonged to the previous term or role.
+func (r *Replica) changeRole() {
+	r.election.grants = nil
+	if r.role == raft.StateCandidate {
+		r.awaitVotes()
+	}
+	if held := r.gate.held; held != nil && held.GetTerm() < r.hard.Term {
+		r.gate.clear()
+	}
+	if r.reign != nil {
+		r.reign = nil
+		r.abandonProposals(r.hard.Commit, errLeadershipLost)
+	}
+	if r.role == raft.StateLeader {
+		r.reign = &reign{began: r.now, fit: r.now, followers: map[uint64]*follower{}}
+	}
+}
+
+// settle starts whatever work has become possible. Every entry point ends with it.
+func (r *Replica) settle() {
+	r.drain()
+	for r.runMachine() || r.govern() || r.campaignAlone() {
+	}
+	r.runGate()
+	r.runProof()
+	r.runReads()
+	r.runDisk()
+}
+
+// later wraps the completion of a host's work as an entry point.
+func (r *Replica) later(finish func(error)) func(error) {
+	return func(err error) {
+		finish(err)
+		r.settle()
+	}
+}
+
+func (r *Replica) firstIndex() uint64 { return value(r.log.FirstIndex()) }
+func (r *Replica) lastIndex() uint64  { return value(r.log.LastIndex()) }
+
+// holds reports whether the log has, or once had and committed, the entry.
+func (r *Replica) holds(index, term uint64) bool {
+	have, err := r.log.Term(index)
+	return index <= r.hard.Commit || err == nil && have == term
+}
+
+// entriesFrom returns the log from index on.
+func (r *Replica) entriesFrom(index uint64) []*pb.Entry {
+	index = max(index, r.firstIndex())
+	if index > r.lastIndex() {
+		return nil
+	}
+	return value(r.log.Entries(index, r.lastIndex()+1, ^uint64(0)))
+}
+
+// must and value are for calls that fail only if this package has a bug.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func value[T any](v T, err error) T {
+	must(err)
+	return v
+}
+
+// An attempt is local work that runs once at a time and is repeated if it fails.
+type attempt struct {
+	running bool
+	err     error // of the last try
+	since   int64 // when the current try began, or the last one ended
+}
+
+// begin reports whether a try may start now, and if so notes that it has.
+func (a *attempt) begin(now int64) bool {
+	if a.running || a.err != nil && now < a.since+retryTicks {
+		return false
+	}
+	a.running, a.since = true, now
+	return true
+}
+
+// end notes how a try went, and reports whether it succeeded.
+func (a *attempt) end(now int64, err error) bool {
+	*a = attempt{err: err, since: now}
+	return err == nil
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A Write is one step of saving. If Marked, the host first sets the mark to
+// {From, To}, then writes, then sets it to {To, To}.
+type Write struct {
+	Image
+	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
+	Marked   bool
+	From, To Position // the disk's, before and after
+}
+
+// Urgent reports whether the write must be synced. The commit index alone need
+// not be.
+func (w Write) Urgent() bool { return w.Whole || len(w.Entries) > 0 || w.From != w.To }
+
+// disk tracks what has yet to be saved. All that gathers during one write goes
+// into the next.
+type disk struct {
+	attempt
+	saved   Position
+	dirty   bool
+	rewrite bool
+	from    uint64  // the first entry to save; zero for none
+	replies []reply // to deliver once it is saved, in order
+}
+
+// A reply is bound to the boot that asked, not to whichever is up when it is ready.
+type reply struct {
+	message *pb.Message
+	boot    uint64
+}
+
+var errHungDisk = errors.New("write the log: one write has taken over ten seconds")
+
+func (r *Replica) diskTrouble() error {
+	if r.disk.err == nil && r.disk.running && r.now-r.disk.since > hungDiskTicks {
+		return errHungDisk
+	}
+	return r.disk.err
+}
+
+// queueWrite takes one of raft's requests to save.
+func (r *Replica) queueWrite(m *pb.Message) {
+	d := &r.disk
+	if m.Snapshot != nil {
+		r.installSnapshot(m.Snapshot)
+		d.rewrite = true
+	}
+	if len(m.Entries) > 0 {
+		must(r.log.Append(m.Entries))
+		if first := m.Entries[0].GetIndex(); d.from == 0 || first < d.from {
+			d.from = first
+		}
+	}
+	d.dirty = d.dirty || m.Snapshot != nil || len(m.Entries) > 0 || m.Term != nil
+	for _, response := range m.Responses {
+		if p := r.peer(response.GetTo()); p == nil {
+			d.replies = append(d.replies, reply{message: response})
+		} else if r.diskTrouble() == nil { // or they would pile up
+			d.replies = append(d.replies, reply{response, p.boot})
+		}
+	}
+}
+
+// installSnapshot replaces the log and the roll, as raft has replaced its own.
+func (r *Replica) installSnapshot(s *pb.Snapshot) {
+	must(r.log.ApplySnapshot(s))
+	r.roll, _, _ = decodeSnapshot(s) // it was checked on arrival
+	r.machine.snapshotIndex, r.machine.logBytes = s.GetMetadata().GetIndex(), 0
+	r.meetMembers()
+}
+
+func (r *Replica) runDisk() {
+	d := &r.disk
+	if !d.dirty && !d.rewrite {
+		if replies := d.replies; !d.running && len(replies) > 0 {
+			d.replies = nil
+			r.deliver(replies)
+			r.settle()
+		}
+		return
+	}
+	if !d.begin(r.now) {
+		return
+	}
+	last := r.lastIndex()
+	w := Write{
+		Image: Image{HardState: r.hard}, Whole: d.rewrite, Marked: r.proof.stage >= whole,
+		From: d.saved, To: Position{r.hard.Term, r.hard.Vote, last, value(r.log.Term(last))},
+	}
+	if w.Whole {
+		if snapshot := value(r.log.Snapshot()); !raft.IsEmptySnap(snapshot) {
+			w.Snapshot = snapshot
+		}
+		w.Entries = r.entriesFrom(r.machine.snapshotIndex + 1)
+	} else if d.from != 0 {
+		w.Entries = r.entriesFrom(d.from)
+	}
+	replies := d.replies
+	d.dirty, d.rewrite, d.from, d.replies = false, false, 0, nil
+
+	r.host.Save(w, r.later(func(err error) {
+		if err != nil {
+			err = fmt.Errorf("write the log: %w", err)
+		}
+		if !d.end(r.now, err) {
+			// After a failed sync nothing is known of the file, so it is replaced.
+			d.rewrite, d.replies = true, append(replies, d.replies...)
+			r.abandonProposals(0, err)
+			return
+		}
+		d.saved = w.To
+		r.deliver(replies)
+		if w.Marked && !r.proven() {
+			r.proof.stage = proven
+			r.greetPeers()
+		}
+	}))
+}
+
+// deliver sends replies whose promises are now on disk.
+func (r *Replica) deliver(replies []reply) {
+	for _, re := range replies {
+		switch m := re.message; {
+		case m.GetTo() != r.id:
+			if p := r.peer(m.GetTo()); p != nil {
+				r.send(p, re.boot, m)
+			}
+		case m.GetType() == pb.MsgStorageAppendResp:
+			if m.Snapshot != nil {
+				r.machine.queue = append(r.machine.queue, task{snapshot: m.Snapshot})
+			}
+			r.step(m)
+		default: // its own vote or acknowledgement counts by the same rule as any other
+			r.route(nil, r.proven(), m)
+		}
+	}
+}

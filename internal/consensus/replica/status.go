@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Status is what one node knows of its cluster.
+type Status struct {
+	ID     uint64 `json:"id"`
+	Term   uint64 `json:"term"`
+	Leader Member `json:"leader"` // zero when none is known
+	// Leading says that this node is the leader, is proven, and has applied all
+	// that earlier leaders committed. Only then does it take proposals.
+	Leading bool `json:"leading"`
+	// Proven says that this node may answer.
+	Proven  bool           `json:"proven"`
+	Removed bool           `json:"removed,omitempty"` // from the membership
+	Commit  uint64         `json:"commit"`
+	Applied uint64         `json:"applied"`
+	Members []MemberStatus `json:"members"` // by ID
+	// Waiting says in words what keeps this node from being proven or the cluster
+	// from committing. It is empty when all is well.
+	Waiting string `json:"waiting,omitempty"`
+}
+
+// MemberStatus is what a node has lately heard from a member.
+type MemberStatus struct {
+	Member
+	Voter     bool `json:"voter"` // false while a new member catches up
+	Reachable bool `json:"reachable"`
+	Proven    bool `json:"proven"`
+}
+
+// Status reports what the replica knows now.
+func (r *Replica) Status() Status {
+	s := Status{
+		ID: r.id, Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
+		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
+	}
+	if r.leader != 0 {
+		s.Leader = r.member(r.leader)
+	}
+	for _, seat := range r.seats() {
+		s.Members = append(s.Members, r.memberStatus(seat))
+	}
+	s.Waiting = r.waiting(s)
+	return s
+}
+
+// Replaying reports whether the replica is still applying what its disk held.
+func (r *Replica) Replaying() bool {
+	return r.machine.applied < r.replayGoal && r.machine.err == nil
+}
+
+func (r *Replica) memberStatus(s seat) MemberStatus {
+	status := MemberStatus{Member: r.member(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
+	if p := r.peer(s.ID); p != nil {
+		status.Reachable = r.reachable(p)
+		status.Proven = status.Reachable && p.proven
+	}
+	return status
+}
+
+func (r *Replica) waiting(s Status) string {
+	if s.Removed {
+		return "this node has been removed from the cluster"
+	}
+	if err := r.localTrouble(); err != nil {
+		return fmt.Sprintf("this node can't %v", err)
+	}
+	if r.leader == 0 || r.reign != nil {
+		if why := r.missingQuorum(s.Members); why != "" {
+			return why
+		}
+	}
+	switch {
+	case r.gate.err != nil:
+		return fmt.Sprintf("this node can't fetch the leader's objects: %v", r.gate.err)
+	case r.proof.fetch.err != nil:
+		return fmt.Sprintf("this node can't fetch the retained objects: %v", r.proof.fetch.err)
+	case r.leader == 0:
+		return "electing a leader"
+	case r.proof.stage == named, r.gate.held.GetSnapshot() != nil:
+		return "fetching the objects of the retained versions"
+	case !s.Proven:
+		return "catching up with the log, to be proven"
+	}
+	return ""
+}
+
+// missingQuorum says which nodes a quorum is waiting for, if it is.
+func (r *Replica) missingQuorum(members []MemberStatus) string {
+	var voters, able, unproven int
+	var missing []string
+	for _, m := range members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		switch p := r.peer(m.ID); {
+		case !m.Reachable:
+			missing = append(missing, describe(m.Member))
+		case p != nil && p.last.Failing:
+			missing = append(missing, describe(m.Member)+", which can't write its log")
+		case m.Proven:
+			able++
+		default:
+			unproven++
+		}
+	}
+	switch {
+	case able > voters/2:
+		return ""
+	case len(missing) > 0 && able+unproven > voters/2:
+		return fmt.Sprintf("waiting for %s: only %d of %d members are proven since they restarted, and the others' disks may be old",
+			strings.Join(missing, " and "), able, voters)
+	case len(missing) > 0:
+		return fmt.Sprintf("waiting for %s: only %d of %d members are up", strings.Join(missing, " and "), able+unproven, voters)
+	}
+	for _, id := range r.objectors() {
+		missing = append(missing, describe(r.member(id)))
+	}
+	if len(missing) > 0 {
+		return fmt.Sprintf("waiting for %s: it has no vote in this node's log, but that log may be old", strings.Join(missing, " and "))
+	}
+	return ""
+}
+
+func describe(m Member) string { return fmt.Sprintf("node %d at %s", m.ID, m.Addr) }

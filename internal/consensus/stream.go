@@ -1,0 +1,224 @@
+package consensus
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus/replica"
+)
+
+// A stream is one POST whose body is envelopes, each after its length. Its
+// response is a byte now and then, which shows that the body is being read.
+const (
+	maxEnvelope   = 256 << 20 // bounds a snapshot
+	pulseInterval = 250 * time.Millisecond
+	streamTimeout = 3 * time.Second
+	redialDelay   = 50 * time.Millisecond
+	laneDepth     = 1024
+)
+
+// A lane is a queue of envelopes and the stream that empties it. Snapshots have
+// their own, so that heartbeats never wait behind one.
+type lane struct {
+	to        Member
+	snapshots bool
+}
+
+func isSnapshot(e replica.Envelope) bool { return e.Message.GetSnapshot() != nil }
+
+// send queues an envelope, or drops it if the peer is not keeping up. The
+// caller holds n.mu.
+func (n *Node) send(to Member, e replica.Envelope) {
+	l := lane{to, isSnapshot(e)}
+	queue := n.lanes[l]
+	if queue == nil {
+		queue = make(chan replica.Envelope, laneDepth)
+		if l.snapshots {
+			queue = make(chan replica.Envelope, 1)
+		}
+		n.lanes[l] = queue
+		n.workers.Go(func() { n.runLane(to, queue) })
+	}
+	select {
+	case queue <- e:
+	default:
+	}
+}
+
+func (n *Node) runLane(to Member, queue <-chan replica.Envelope) {
+	var reported time.Time
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case first := <-queue:
+			err := n.stream(to, first, queue)
+			// Status tells of peers that are down. This is for those that are set up wrong.
+			if isRefusal(err) && time.Since(reported) > time.Minute {
+				reported = time.Now()
+				n.logger.Warn("can't talk to peer", "peer", to.ID, "addr", to.Addr, "error", err)
+			}
+		}
+		select {
+		case <-n.ctx.Done():
+		case <-time.After(redialDelay):
+		}
+		for len(queue) > 1 { // stale by now
+			<-queue
+		}
+	}
+}
+
+var errRefused = errors.New("refused")
+
+func isRefusal(err error) bool {
+	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return distrusted || errors.Is(err, errRefused)
+}
+
+// stream sends envelopes until the peer stops reading them.
+func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.Envelope) error {
+	ctx, cancel := context.WithCancel(n.ctx)
+	watchdog := time.AfterFunc(streamTimeout, cancel)
+	body, pipe := io.Pipe()
+	context.AfterFunc(ctx, func() { body.CloseWithError(ctx.Err()) })
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		writeEnvelopes(ctx, pipe, first, queue)
+	}()
+	defer func() {
+		watchdog.Stop()
+		cancel()
+		<-written
+	}()
+
+	query := url.Values{"cluster": {n.cluster}, "to": {fmt.Sprint(to.ID)}}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+Path+"?"+query.Encode(), body)
+	if err != nil {
+		return err
+	}
+	req.Close = true // a connection of its own, which no bulk transfer can clog
+	resp, err := n.client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	defer cancel() // first, or Close would wait for the request's body
+	if resp.StatusCode == http.StatusServiceUnavailable {
+		return nil // it is starting or stopping
+	} else if resp.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 200))
+		return fmt.Errorf("%w: %s: %q", errRefused, resp.Status, bytes.TrimSpace(reason))
+	}
+	for pulse := make([]byte, 64); err == nil; {
+		watchdog.Reset(streamTimeout)
+		_, err = resp.Body.Read(pulse)
+	}
+	return err
+}
+
+func writeEnvelopes(ctx context.Context, w io.Writer, e replica.Envelope, queue <-chan replica.Envelope) {
+	var batch []byte
+	for {
+		start := len(batch)
+		batch = e.Append(append(batch, 0, 0, 0, 0))
+		binary.LittleEndian.PutUint32(batch[start:], uint32(len(batch)-start-4))
+		if len(queue) == 0 || len(batch) >= 64<<10 {
+			if _, err := w.Write(batch); err != nil {
+				return
+			}
+			batch = nil
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case e = <-queue:
+		}
+	}
+}
+
+// readEnvelope takes memory only as bytes arrive.
+func readEnvelope(r io.Reader, buffer *bytes.Buffer) (replica.Envelope, error) {
+	var size uint32
+	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
+		return replica.Envelope{}, err
+	}
+	if size > maxEnvelope {
+		return replica.Envelope{}, fmt.Errorf("envelope of %d bytes is over the limit of %d", size, maxEnvelope)
+	}
+	buffer.Reset()
+	if _, err := io.CopyN(buffer, r, int64(size)); err != nil {
+		return replica.Envelope{}, err
+	}
+	return replica.ParseEnvelope(buffer.Bytes())
+}
+
+// Handler receives peers' messages. peer returns the authenticated ID of the
+// node that sent a request, or false for anyone else.
+func (n *Node) Handler(peer func(*http.Request) (id uint64, ok bool)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		control := http.NewResponseController(w)
+		if err := control.EnableFullDuplex(); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		from, ok := peer(req)
+		switch query := req.URL.Query(); {
+		case !ok:
+			http.Error(w, "only origin nodes may call this", http.StatusForbidden)
+		case query.Get("cluster") != n.cluster || query.Get("to") != fmt.Sprint(n.id):
+			http.Error(w, "this is "+n.log.owner, http.StatusConflict)
+		case n.ctx.Err() != nil:
+			http.Error(w, ErrStopped.Error(), http.StatusServiceUnavailable)
+		default:
+			n.receive(from, bufio.NewReaderSize(&pulsingReader{body: req.Body, reply: w, control: control}, 32<<10))
+		}
+		_ = control.SetReadDeadline(time.Now()) // or the server would read on to the body's end
+	})
+}
+
+func (n *Node) receive(from uint64, r io.Reader) {
+	var buffer bytes.Buffer
+	var carriesHeartbeats bool
+	for {
+		e, err := readEnvelope(r, &buffer)
+		if err != nil || e.From != from || !n.do(func(r *replica.Replica) { r.Receive(e) }) {
+			break
+		}
+		carriesHeartbeats = !isSnapshot(e)
+	}
+	if carriesHeartbeats {
+		n.do(func(r *replica.Replica) { r.Disconnected(from) })
+	}
+}
+
+// A pulsingReader reads a stream's body, and shows its sender that it does.
+type pulsingReader struct {
+	body    io.Reader
+	reply   io.Writer
+	control *http.ResponseController
+	pulsed  time.Time
+}
+
+func (p *pulsingReader) Read(b []byte) (int, error) {
+	if now := time.Now(); now.Sub(p.pulsed) >= pulseInterval {
+		p.pulsed = now
+		deadline := now.Add(2 * streamTimeout)
+		err := errors.Join(p.control.SetReadDeadline(deadline), p.control.SetWriteDeadline(deadline))
+		_, writeErr := p.reply.Write([]byte{0})
+		if err = errors.Join(err, writeErr, p.control.Flush()); err != nil {
+			return 0, err
+		}
+	}
+	return p.body.Read(b)
+}
