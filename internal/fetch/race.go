@@ -75,9 +75,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 		}
 		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
 	})
-	// Sources that are waiting for the objects themselves get the time promised
-	// to them before a last resort is troubled.
-	if race && (!rival.lastResort || age >= j.wait) {
+	if race && j.mayAsk(rival) {
 		if moving && len(j.running)%2 == 1 {
 			slices.Reverse(ids) // the two meet in the middle, so a false alarm wastes next to nothing
 		}
@@ -86,12 +84,19 @@ func (j *job) review(ctx context.Context) time.Duration {
 	return patience
 }
 
+// mayAsk keeps a last resort out of a race until the ordinary sources, which may
+// be waiting for the objects themselves, have had the time promised to them.
+func (j *job) mayAsk(rival *member) bool {
+	first := j.running[0]
+	return !rival.lastResort || first.member.lastResort || time.Since(first.started) >= j.wait
+}
+
 // replace follows the end of one attempt among several. Those left were
 // already too slow to go unraced, so they are not given fresh patience. It
 // returns when to review.
 func (j *job) replace(ctx context.Context) time.Duration {
 	if !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 && !a.beaten }) {
-		if m, ids := j.nextSource(); m != nil && (!m.lastResort || time.Since(j.running[0].started) >= j.wait) {
+		if m, ids := j.nextSource(); m != nil && j.mayAsk(m) {
 			j.start(ctx, m, ids)
 		}
 	}

@@ -1,0 +1,212 @@
+package transfer
+
+import (
+	"container/heap"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// scoutBatches bounds the scout's requests in flight.
+const scoutBatches = 8
+
+// scouted loads the nodes of a tree while a scout fetches them. The scout only
+// saves round trips: whatever it doesn't bring is fetched on demand.
+type scouted struct {
+	supply
+	running context.Context // ends when the scout has
+}
+
+// scouting runs walk beside a scout that fetches the tree's missing nodes.
+func (s supply) scouting(ctx context.Context, tree object.ID, walk func(context.Context, *scouted) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	running, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		// A full disk need not stop the walk before it wants something stored.
+		if err := (&scout{supply: s}).run(ctx, tree); err != nil && !errors.Is(err, store.ErrFull) {
+			stop(err)
+		}
+	}()
+	err := walk(ctx, &scouted{s, running})
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	stop(nil)
+	<-running.Done()
+	return err
+}
+
+// load returns a node. If it must wait for the node, it first calls idle.
+func (s *scouted) load(ctx context.Context, id object.ID, idle func() error) (*manifest.Node, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// Asking the store first also shields the node under the caller's lease.
+	held, err := s.store.Has(id)
+	if err != nil {
+		return nil, err
+	}
+	if !held {
+		if err := idle(); err != nil {
+			return nil, err
+		}
+		waiting, stop := context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(s.running, stop)()
+		held = s.store.Await(waiting, id) == nil
+	}
+	if !held {
+		if held, err = s.store.Has(id); err != nil {
+			return nil, err
+		}
+	}
+	if held {
+		if node, err := s.store.Nodes().Load(ctx, id); !unreadable(err) {
+			return node, err
+		}
+	}
+	if err := s.fetch(ctx, id); err != nil {
+		return nil, err
+	}
+	return s.store.Nodes().Load(ctx, id)
+}
+
+// unreadable reports whether a fresh copy might cure err.
+func unreadable(err error) bool {
+	return errors.Is(err, fail.ErrNotFound) || errors.Is(err, fail.ErrCorrupt)
+}
+
+// place is a node's position in the tree: the index of each reference followed
+// to reach it, in four bytes. Places sort in tree order.
+type place struct {
+	path string
+	id   object.ID
+}
+
+// frontier is a heap of nodes that are in the store and whose children haven't
+// been looked at. Taking the earliest first keeps it small: it holds no more
+// than the batches in flight for each level of the tree.
+type frontier []place
+
+func (f frontier) Len() int           { return len(f) }
+func (f frontier) Less(i, j int) bool { return f[i].path < f[j].path }
+func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
+func (f *frontier) Push(p any)        { *f = append(*f, p.(place)) }
+
+func (f *frontier) Pop() any {
+	last := (*f)[len(*f)-1]
+	*f = (*f)[:len(*f)-1]
+	return last
+}
+
+// scout fetches nodes a level at a time, in batches, and not one round trip each.
+type scout struct {
+	supply
+	frontier  frontier
+	batch     []place
+	requested map[object.ID]bool // in the batch or in flight
+}
+
+type scoutResult struct {
+	batch []place
+	err   error
+}
+
+func (s *scout) run(ctx context.Context, tree object.ID) error {
+	ctx, cancel := context.WithCancel(ctx)
+	results, inFlight := make(chan scoutResult), 0
+	defer func() {
+		cancel()
+		for range inFlight {
+			<-results
+		}
+	}()
+
+	s.requested = map[object.ID]bool{}
+	if err := s.consider(place{id: tree}); err != nil {
+		return err
+	}
+	for {
+		for len(s.frontier) > 0 && len(s.batch) < fetch.MaxBatch {
+			if err := s.expand(ctx, heap.Pop(&s.frontier).(place)); err != nil {
+				return err
+			}
+		}
+		if len(s.batch) > 0 && inFlight < scoutBatches {
+			batch := s.batch[:min(len(s.batch), fetch.MaxBatch)]
+			s.batch = s.batch[len(batch):]
+			inFlight++
+			go func() { results <- scoutResult{batch, s.fetchPlaces(ctx, batch)} }()
+			continue
+		}
+		if inFlight == 0 {
+			return nil
+		}
+		result := <-results
+		if inFlight--; result.err != nil {
+			return result.err
+		}
+		for _, p := range result.batch {
+			delete(s.requested, p.id)
+			heap.Push(&s.frontier, p)
+		}
+	}
+}
+
+func (s *scout) fetchPlaces(ctx context.Context, batch []place) error {
+	ids := make([]object.ID, len(batch))
+	for i, p := range batch {
+		ids[i] = p.id
+	}
+	return s.fetch(ctx, ids...)
+}
+
+// expand considers a node's child nodes. One that can't be read is left to the walker.
+func (s *scout) expand(ctx context.Context, parent place) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	node, err := s.store.Nodes().Load(ctx, parent.id)
+	if unreadable(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var index uint32
+	for ref := range node.Refs() {
+		if index++; ref.Node {
+			path := binary.BigEndian.AppendUint32([]byte(parent.path), index)
+			if err := s.consider(place{string(path), ref.ID}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scout) consider(p place) error {
+	if s.requested[p.id] {
+		return nil
+	}
+	held, err := s.store.Has(p.id)
+	if err != nil {
+		return err
+	}
+	if !held {
+		s.requested[p.id] = true
+		s.batch = append(s.batch, p)
+		return nil
+	}
+	whole, err := s.store.Whole(p.id)
+	if err == nil && !whole {
+		heap.Push(&s.frontier, p)
+	}
+	return err
+}

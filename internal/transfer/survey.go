@@ -1,0 +1,43 @@
+package transfer
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// Survey calls missing for each blob of a tree that the store lacks, with its
+// file's stamp, and once for each place that needs it. It fetches the tree's
+// nodes but no blob. Everything of the tree that the store does hold comes under
+// the leases that are open, so an older lease can then be released.
+func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, missing func(manifest.Ref)) error {
+	if tree.IsZero() {
+		return nil
+	}
+	return supply{store: s, pool: p}.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
+		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, missing)
+	})
+}
+
+func survey(ctx context.Context, nodes *scouted, parent manifest.Ref, missing func(manifest.Ref)) error {
+	if held, err := holds(nodes.store, parent); held || err != nil {
+		return err
+	}
+	if !parent.Node {
+		missing(parent)
+		return nil
+	}
+	node, err := nodes.load(ctx, parent.ID, func() error { return nil })
+	if err != nil {
+		return err
+	}
+	for ref := range children(node, parent) {
+		if err := survey(ctx, nodes, ref, missing); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package transfer fills a store from a pool of sources. Mirrors and origin
+// nodes copy trees and mend damage through it alike.
+//
+// [Sync] runs three stages at once. A scout fetches manifest nodes as far ahead
+// as it can. A walker follows in strict tree order and requests the blobs that
+// the store lacks, so every mirror wants the same bytes in the same order and
+// can be fed by one that is still receiving them. A sealer follows the walker
+// and seals each node once everything before it has arrived.
+//
+// A subtree is skipped only if the store has sealed it: holding a node proves
+// nothing about its children. All progress is in the store, so a sync may be
+// stopped at any point and resumed towards the same tree or another. Memory
+// depends on the depth of the tree and not on its size.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// SyncOptions tunes a Sync. The zero value is ready to use.
+type SyncOptions struct {
+	// Wait lets a source hold a request open that long for objects that it is
+	// still receiving.
+	Wait time.Duration
+	// Cutoffs are rising stamps. Each makes a pass that fetches only the files
+	// stamped no later, so that those least likely to change are fetched first.
+	Cutoffs []int64
+	// Fetched, unless nil, grows by the size of each blob that arrives.
+	Fetched *atomic.Uint64
+}
+
+// Sync fetches whatever the store lacks of a tree, and seals it. The caller
+// holds a lease on the store meanwhile, and makes the result durable by
+// committing or pinning the tree.
+func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o SyncOptions) error {
+	if whole, err := s.Whole(tree); whole || err != nil {
+		return err
+	}
+	if o.Fetched == nil {
+		o.Fetched = new(atomic.Uint64)
+	}
+	from := supply{s, p, o.Wait}
+	return from.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
+		lanes := newLanes(p.RoundTrip)
+		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
+			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, cutoff: cutoff}
+			if err := w.run(ctx, tree); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// supply is a store and the sources that fill it.
+type supply struct {
+	store *store.Store
+	pool  *fetch.Pool
+	wait  time.Duration
+}
+
+func (s supply) fetch(ctx context.Context, ids ...object.ID) error {
+	return s.pool.FetchArriving(ctx, ids, s.wait, s.store.Put)
+}
+
+// seal seals a node, first fetching again whatever the store turns out to lack.
+func (s supply) seal(ctx context.Context, node object.ID) error {
+	var refetched []object.ID
+	for {
+		err := s.store.Seal(ctx, node)
+		missing, ok := errors.AsType[*store.MissingError](err)
+		if !ok || slices.Equal(missing.IDs, refetched) {
+			return err
+		}
+		refetched = missing.IDs
+		if err := s.fetch(ctx, refetched...); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+const (
+	// batchBytes and fetch.MaxBatch bound one request for blobs.
+	batchBytes = 4 << 20
+	// maxSteps bounds how far the walker runs ahead of the sealer: at most
+	// 65,536 blobs and as many nodes, at about 100 bytes each.
+	maxSteps = 64
+)
+
+// step is a stretch of the walk: a batch of blobs, and the nodes that are
+// complete once it and every earlier step have arrived.
+type step struct {
+	blobs   []object.ID
+	bytes   uint64
+	seals   []object.ID // children first
+	arrived chan struct{}
+}
+
+// walker makes one pass over a tree.
+type walker struct {
+	supply
+	nodes   *scouted
+	lanes   *lanes
+	fetched *atomic.Uint64
+	cutoff  int64
+
+	group *errgroup.Group
+	next  step
+	steps chan step
+
+	mu sync.Mutex
+	// promised holds the references in steps that the sealer hasn't finished.
+	// An object may be both a file's content and a node, so the role is in the key.
+	promised map[promise]bool
+}
+
+type promise struct {
+	id   object.ID
+	node bool
+}
+
+func (w *walker) run(ctx context.Context, tree object.ID) error {
+	w.group, ctx = errgroup.WithContext(ctx)
+	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
+	w.group.Go(func() error { return w.sealSteps(ctx) })
+	w.group.Go(func() error {
+		defer close(w.steps)
+		if _, err := w.visit(ctx, manifest.Ref{ID: tree, Node: true}); err != nil {
+			return err
+		}
+		return w.flush(ctx)
+	})
+	return w.group.Wait()
+}
+
+// visit plans the transfer of ref. It reports whether the plan covers all of
+// it, which it doesn't if the cutoff leaves something out.
+func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err error) {
+	w.mu.Lock()
+	promised := w.promised[promise{ref.ID, ref.Node}]
+	w.mu.Unlock()
+	if promised {
+		return true, nil
+	}
+	if !ref.Node && ref.Stamp > w.cutoff {
+		return false, nil
+	}
+	if held, err := holds(w.store, ref); held || err != nil {
+		return held, err
+	}
+
+	if ref.Node {
+		if covered, err := w.visitChildren(ctx, ref); !covered {
+			return false, err
+		}
+		w.next.seals = append(w.next.seals, ref.ID)
+	} else {
+		w.next.blobs = append(w.next.blobs, ref.ID)
+		w.next.bytes += ref.Size
+	}
+	w.mu.Lock()
+	w.promised[promise{ref.ID, ref.Node}] = true
+	w.mu.Unlock()
+	if w.next.bytes >= batchBytes || max(len(w.next.blobs), len(w.next.seals)) >= fetch.MaxBatch {
+		return true, w.flush(ctx)
+	}
+	return true, nil
+}
+
+func (w *walker) visitChildren(ctx context.Context, parent manifest.Ref) (covered bool, err error) {
+	node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
+	if err != nil {
+		return false, err
+	}
+	covered = true
+	for ref := range children(node, parent) {
+		ok, err := w.visit(ctx, ref)
+		if err != nil {
+			return false, err
+		}
+		covered = covered && ok
+	}
+	return covered, nil
+}
+
+// children yields a node's references, each with the stamp that applies to it.
+func children(node *manifest.Node, parent manifest.Ref) iter.Seq[manifest.Ref] {
+	return func(yield func(manifest.Ref) bool) {
+		for ref := range node.Refs() {
+			if ref.Stamp = cmp.Or(ref.Stamp, parent.Stamp); !yield(ref) {
+				return
+			}
+		}
+	}
+}
+
+// holds reports whether the store has all of ref.
+func holds(s *store.Store, ref manifest.Ref) (bool, error) {
+	if ref.Node {
+		return s.Whole(ref.ID)
+	}
+	return s.Has(ref.ID)
+}
+
+// flush requests the blobs gathered so far, and hands the step to the sealer.
+func (w *walker) flush(ctx context.Context) error {
+	s := w.next
+	if len(s.blobs)+len(s.seals) == 0 {
+		return nil
+	}
+	w.next, s.arrived = step{}, make(chan struct{})
+	if len(s.blobs) == 0 {
+		close(s.arrived)
+	} else {
+		leave, err := w.lanes.enter(ctx)
+		if err != nil {
+			return err
+		}
+		w.group.Go(func() error {
+			defer leave()
+			return w.fetchStep(ctx, s)
+		})
+	}
+	select {
+	case w.steps <- s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *walker) fetchStep(ctx context.Context, s step) error {
+	err := w.pool.FetchArriving(ctx, s.blobs, w.wait, func(o object.Object) error {
+		if err := w.store.Put(o); err != nil {
+			return err
+		}
+		w.fetched.Add(uint64(o.Size))
+		return nil
+	})
+	if err == nil {
+		close(s.arrived)
+	}
+	return err
+}
+
+func (w *walker) sealSteps(ctx context.Context) error {
+	for s := range w.steps {
+		select {
+		case <-s.arrived:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for _, id := range s.seals {
+			if err := w.seal(ctx, id); err != nil {
+				return err
+			}
+		}
+		w.mu.Lock()
+		for _, id := range s.blobs {
+			delete(w.promised, promise{id, false})
+		}
+		for _, id := range s.seals {
+			delete(w.promised, promise{id, true})
+		}
+		w.mu.Unlock()
+	}
+	return nil
+}
