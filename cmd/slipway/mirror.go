@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"encoding"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/mirror"
+	"github.com/harborline/slipway/internal/progress"
+	"github.com/harborline/slipway/internal/units"
+)
+
+func init() { register(newMirrorCommand) }
+
+func newMirrorCommand() *cobra.Command {
+	var configFile string
+	var dryRun bool
+	cmd := &cobra.Command{
+		Use:   "mirror --data DIR --listen ADDR",
+		Short: "Keep a copy of the repository up to date, and serve it",
+		Long: `Keep a copy of the repository up to date, and serve it over HTTP.
+
+Anyone may run a mirror. With --key and --advertise it also joins the fleet:
+clients are sent to it, and so are other mirrors unless --no-relay is given.
+
+A config file holds the same settings, with _ for -, as in
+  download_limit = "50Mbit"
+Flags override it.`,
+		Example: `  slipway mirror --repo repo.toml --data /srv/slipway --listen :8080
+  slipway mirror --config /etc/slipway/mirror.toml`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			settings, err := mirrorSettings(configFile, cmd.Flags())
+			if err != nil {
+				return err
+			}
+			if settings.Listen == "" && !settings.Once && !dryRun {
+				return fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080, or --once to sync without serving")
+			}
+			if dryRun {
+				return printDiskNeeded(cmd, settings)
+			}
+			m, err := mirror.Open(settings, newLogger())
+			if err != nil {
+				return err
+			}
+			if settings.Once {
+				return errors.Join(syncOnce(cmd, m), m.Close())
+			}
+			listener, err := net.Listen("tcp", string(settings.Listen))
+			if err == nil {
+				err = m.Serve(cmd.Context(), listener)
+			}
+			return errors.Join(err, m.Close())
+		},
+	}
+	addMirrorFlags(cmd.Flags(), new(mirror.Config))
+	cmd.Flags().StringVar(&configFile, "config", "", "read settings from this TOML `file`")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say how much disk a copy needs, and change nothing")
+	return cmd
+}
+
+// addMirrorFlags binds the flags to c, whose values become their defaults.
+func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
+	flags.StringVar(&c.Data, "data", c.Data, "the `folder` for the mirror's copy")
+	flags.Var(&c.Listen, "listen", "where to serve, such as :8080")
+	flags.Var(&c.Advertise, "advertise", "the mirror's public address, path prefix included")
+	flags.BoolVar(&c.NoRelay, "no-relay", c.NoRelay, "serve clients, but don't have other mirrors sent here")
+	flags.Var(&c.DownloadLimit, "download-limit", "the most to download, such as 50Mbit")
+	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, to clients and mirrors together")
+	flags.Var(&c.DiskLimit, "disk-limit", "stop syncing, and keep serving, at this size, such as 600GB")
+	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
+	flags.BoolVar(&c.Once, "once", c.Once, "sync, print the version and exit, without serving")
+}
+
+// mirrorSettings takes each setting from its flag, else from the config file,
+// else from the environment.
+func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, err error) {
+	if configFile != "" {
+		if c, err = mirror.LoadConfig(configFile); err != nil {
+			return c, err
+		}
+	}
+	overrides := pflag.NewFlagSet("", pflag.ContinueOnError)
+	addMirrorFlags(overrides, &c)
+	given.Visit(func(flag *pflag.Flag) {
+		if overrides.Lookup(flag.Name) != nil {
+			err = errors.Join(err, overrides.Set(flag.Name, exactValue(flag.Value)))
+		}
+	})
+	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
+	c.Key = cmp.Or(shared.key, c.Key, os.Getenv("SLIPWAY_KEY"))
+	return c, err
+}
+
+// exactValue spells out a flag's value, where String may round it.
+func exactValue(value pflag.Value) string {
+	if exact, ok := value.(encoding.TextMarshaler); ok {
+		text, _ := exact.MarshalText() // never fails for a size or a rate
+		return string(text)
+	}
+	return value.String()
+}
+
+func syncOnce(cmd *cobra.Command, m *mirror.Mirror) error {
+	stop := progress.Show(cmd.ErrOrStderr(), func() string {
+		p := m.Progress()
+		if p == nil {
+			return "asking the origin"
+		}
+		return fmt.Sprintf("version %d: %v left, at %v", p.Target, units.Bytes(p.BytesLeft), units.Rate(p.BytesPerSecond))
+	})
+	version, err := m.SyncOnce(cmd.Context(), timeout())
+	if stop(); err != nil {
+		return err
+	}
+	return printResult(cmd, map[string]uint64{"version": version}, strconv.FormatUint(version, 10))
+}
+
+func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
+	// The keys that verify the head need a store, so use one that is thrown away.
+	scratch, err := os.MkdirTemp("", "slipway-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	m, err := mirror.Open(mirror.Config{Repo: settings.Repo, Data: scratch}, newLogger())
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	head, err := m.Head(cmd.Context(), timeout())
+	if err != nil {
+		return err
+	}
+	needed := mirror.DiskNeeded(head.Root)
+	return printResult(cmd,
+		map[string]uint64{"version": head.Version, "size": head.Size, "entries": head.Count, "disk_needed": uint64(needed)},
+		fmt.Sprintf("Version %d holds %v in %d entries. A copy needs at most %v of disk, plus whatever changes in %v.",
+			head.Version, units.Bytes(head.Size), head.Count, needed, units.Duration(head.Retention)))
+}

@@ -1,0 +1,119 @@
+package mirror
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fleet"
+)
+
+const (
+	checkInTimeout = 5 * time.Second
+	// firstAdviceWait is how long after starting a mirror holds back its current
+	// version, in case the origin says that its disk has gone back.
+	firstAdviceWait = 600 * time.Millisecond
+	// afterSwitch is the typical delay of the check-in that follows a switch. It
+	// keeps 600 reports clear of the origin's sending of that version.
+	afterSwitch = 400 * time.Millisecond
+)
+
+// membership is a mirror's standing with the origin.
+type membership struct {
+	origin *control.Client
+	// told is the highest version that the origin has had reported under this key.
+	told     atomic.Uint64
+	advised  chan struct{} // closed once the first advice has come, or is late
+	settle   func()
+	switched chan struct{}
+
+	mu         sync.Mutex
+	switchedAt time.Time
+}
+
+func newMembership(origin *control.Client) *membership {
+	f := &membership{origin: origin, advised: make(chan struct{}), switched: make(chan struct{}, 1), switchedAt: time.Now()}
+	f.settle = sync.OnceFunc(func() { close(f.advised) })
+	return f
+}
+
+func (f *membership) awaitFirstAdvice(ctx context.Context) {
+	select {
+	case <-f.advised:
+	case <-ctx.Done():
+	}
+}
+
+// noteSwitch has the new version reported soon. It doesn't block.
+func (f *membership) noteSwitch() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.switchedAt = time.Now()
+	select {
+	case f.switched <- struct{}{}:
+	default:
+	}
+}
+
+// checkIns reports to the origin and follows its advice, until ctx ends.
+func (m *Mirror) checkIns(ctx context.Context) {
+	f := m.fleet
+	defer time.AfterFunc(firstAdviceWait, f.settle).Stop()
+	defer f.settle()
+	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
+	for {
+		advice, err := f.origin.CheckIn(ctx, m.report())
+		if ctx.Err() != nil {
+			return
+		}
+		m.health.report(checkingIn, err)
+		var next time.Duration
+		if err != nil {
+			next = retry.next()
+		} else {
+			retry.last = time.Second / 2
+			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
+			m.heed(advice)
+		}
+		f.settle()
+
+		select {
+		case <-time.After(next):
+		case <-f.switched:
+			sleep(ctx, jitter(afterSwitch))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mirror) report() fleet.Report {
+	state, status := m.board.State(), m.health.status()
+	m.fleet.mu.Lock()
+	held := time.Since(m.fleet.switchedAt)
+	m.fleet.mu.Unlock()
+	report := fleet.Report{
+		URL: string(m.config.Advertise), Relay: m.config.Advertise != "" && !m.config.NoRelay,
+		Version: state.Whole, Held: held, Root: state.Newest.Note, Stopped: status.DiskFull,
+		Link:   fleet.Link{Down: m.config.DownloadLimit, Up: m.config.UploadLimit},
+		Parent: m.sources.ranked()[0].String(),
+	}
+	if status.Progress != nil {
+		report.Left = status.Progress.BytesLeft
+	}
+	return report
+}
+
+func (m *Mirror) heed(advice fleet.Advice) {
+	if told := m.fleet.told.Load(); advice.Told > told {
+		m.fleet.told.Store(advice.Told)
+		if _, err := m.offer(); err != nil {
+			m.log.Warn("the disk is older than this mirror's last report", "cause", err)
+		}
+	}
+	if len(advice.Sources) > 0 {
+		m.sources.advise(advice.Sources)
+	}
+}

@@ -1,0 +1,123 @@
+package mirror
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// Config holds a mirror's settings. Each is also a flag of the mirror command.
+type Config struct {
+	Repo          string      `toml:"repo"`
+	Key           string      `toml:"key"`
+	Data          string      `toml:"data"`
+	Listen        Address     `toml:"listen"`
+	Advertise     URL         `toml:"advertise"`
+	NoRelay       bool        `toml:"no_relay"`
+	DownloadLimit units.Rate  `toml:"download_limit"`
+	UploadLimit   units.Rate  `toml:"upload_limit"`
+	DiskLimit     units.Bytes `toml:"disk_limit"`
+	Seed          string      `toml:"seed"`
+	Once          bool        `toml:"once"`
+}
+
+// LoadConfig reads a config file. Its relative paths start from the file's own
+// folder, so that it means the same under cron, systemd and a shell.
+func LoadConfig(path string) (Config, error) {
+	var c Config
+	if err := config.Decode(path, &c); err != nil {
+		return Config{}, err
+	}
+	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed} {
+		if *setting != "" && !filepath.IsAbs(*setting) {
+			*setting = filepath.Join(filepath.Dir(path), *setting)
+		}
+	}
+	return c, nil
+}
+
+// Validate checks the settings against each other.
+func (c Config) Validate() error {
+	switch {
+	case c.Repo == "":
+		return fail.As(fail.ErrUsage, "give --repo FILE or set SLIPWAY_REPO")
+	case c.Data == "":
+		return fail.As(fail.ErrUsage, "give --data DIR, the folder for the mirror's copy")
+	case c.Seed != "" && inside(c.Seed, c.Data):
+		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
+	}
+	return nil
+}
+
+func (c Config) loadRepo() (config.Repo, error) {
+	if err := c.Validate(); err != nil {
+		return config.Repo{}, err
+	}
+	return config.LoadRepo(c.Repo)
+}
+
+// inside reports whether path, which need not exist yet, is dir or lies beneath it.
+func inside(dir, path string) bool {
+	relative, err := filepath.Rel(resolve(dir), resolve(path))
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// resolve makes path absolute and follows the symlinks in as much of it as exists.
+func resolve(path string) string {
+	path, _ = filepath.Abs(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// Address is a place to listen, as HOST:PORT or :PORT.
+type Address string
+
+// Set parses an address.
+func (a *Address) Set(text string) error {
+	_, port, _ := net.SplitHostPort(text)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("%q is not an address: write it like :8080, 127.0.0.1:8080 or [::1]:8080", text)
+	}
+	*a = Address(text)
+	return nil
+}
+
+// URL is a mirror's public address, path prefix included.
+type URL string
+
+// Set parses a URL.
+func (u *URL) Set(text string) error {
+	text = strings.TrimRight(text, "/")
+	if err := trust.CheckURL(text); err != nil {
+		return err
+	}
+	*u = URL(text)
+	return nil
+}
+
+func (a Address) String() string { return string(a) }
+func (u URL) String() string     { return string(u) }
+
+// Type names the flag's argument in help.
+func (Address) Type() string { return "address" }
+
+// Type names the flag's argument in help.
+func (URL) Type() string { return "URL" }
+
+// UnmarshalText reads what Set does.
+func (a *Address) UnmarshalText(text []byte) error { return a.Set(string(text)) }
+
+// UnmarshalText reads what Set does.
+func (u *URL) UnmarshalText(text []byte) error { return u.Set(string(text)) }

@@ -1,0 +1,218 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// askTimeout bounds a small request to one server.
+	askTimeout = 3 * time.Second
+	// outpacedAfter is how many long transfers in a row must be superseded
+	// before they end for the link to be called too slow.
+	outpacedAfter = 3
+)
+
+// follower moves a mirror from one whole version to the next.
+type follower struct {
+	*Mirror
+	trip          *trip // nil when there is nothing to fetch
+	retry         backoff
+	outpaced      int
+	seedAnnounced bool
+	// expiries is the keeper's count when the lease was last fresh.
+	expiries uint64
+}
+
+// follow fetches and switches to newer versions until ctx ends.
+func (m *Mirror) follow(ctx context.Context) {
+	f := m.newFollower()
+	for {
+		if f.trip == nil {
+			state, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Newest.Version > s.Whole })
+			if err != nil {
+				return
+			}
+			f.trip = newTrip(state.Newest, nil)
+		}
+		err := f.advance(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if m.health.reportSync(err); err != nil {
+			f.recover(ctx, err)
+		}
+	}
+}
+
+// newFollower takes up the target of an earlier run, if it left one unfinished.
+func (m *Mirror) newFollower() *follower {
+	f := &follower{Mirror: m}
+	var saved savedTarget
+	if loadMeta(m.store, targetKey, &saved) == nil {
+		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
+			f.trip = newTrip(root, nil)
+			f.trip.cutoffs = saved.Cutoffs
+		}
+	}
+	if f.trip == nil && m.board.State().Newest.Version <= m.version() {
+		m.health.report(cleanUp, m.lease.release()) // left by a crash just after a switch
+	}
+	return f
+}
+
+// advance works on the current trip until it ends in a switch, a change of plan or an error.
+func (f *follower) advance(ctx context.Context) error {
+	t := f.trip
+	f.health.setProgress(t.progress())
+	if err := f.lease.take(); err != nil {
+		return err
+	}
+	if err := f.seed(ctx, t); err != nil {
+		return err
+	}
+	if err := f.travel(ctx, t); errors.Is(err, errNewPlan) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := f.store.Commit(t.target); err != nil {
+		return fmt.Errorf("commit version %d: %w", t.target.Version, err)
+	}
+	f.switched(t)
+	return nil
+}
+
+// switched follows the commit of a trip's target.
+func (f *follower) switched(t *trip) {
+	f.health.setProgress(nil)
+	f.board.PostWhole(t.target)
+	f.keeper.switched(t.target)
+	if f.fleet != nil {
+		f.fleet.noteSwitch()
+	}
+	f.sources.rewatch()
+	f.trip = nil
+	f.retry.reset()
+
+	took := time.Since(t.started)
+	behind := f.board.State().Newest.Version > t.target.Version
+	if took < longTrip {
+		f.log.Debug("switched", "version", t.target.Version, "took", took)
+	} else {
+		f.log.Info("caught up", "version", t.target.Version, "took", took.Round(time.Second))
+	}
+	switch {
+	case !behind:
+		f.outpaced = 0
+		f.health.report(keepingUp, nil)
+	case took >= settlingTime:
+		if f.outpaced++; f.outpaced >= outpacedAfter {
+			f.health.report(keepingUp, fmt.Errorf("the last %d versions were each superseded before they had arrived", f.outpaced))
+		}
+	}
+	// In a burst the lease also covers the nodes announced for the next version.
+	if !behind || time.Since(f.lease.since) > retention.TickEvery(t.target.Retention) {
+		f.expiries = f.keeper.expiries.Load()
+		if err := f.lease.release(); err != nil {
+			f.health.report(cleanUp, err)
+		}
+	}
+}
+
+// recover chooses what to try after a failure, and pauses first.
+func (f *follower) recover(ctx context.Context, cause error) {
+	t, full := f.trip, errors.Is(cause, store.ErrFull)
+	t.rate = 0
+	f.health.setProgress(t.progress())
+	f.sources.rewatch()
+	f.retry.longest = 2 * time.Second
+	if full {
+		f.retry.longest = max(time.Second, retention.TickEvery(t.target.Retention))
+	}
+	f.retry.pause(ctx)
+
+	next, newest := t.target, f.board.State().Newest
+	switch err := f.holdAtOrigin(ctx, t.target.Version); {
+	case err == nil && (!full || newest.Size >= t.target.Size):
+	case err == nil || full || errors.Is(err, fail.ErrExpired):
+		next = newest
+	default:
+		// Without the origin, the newest root may name objects that it never
+		// sent. Whatever a source holds whole is within reach.
+		next = newest
+		if offered := f.bestOffer(ctx); offered.Version > f.version() {
+			next = offered
+		}
+	}
+	if next.Version != t.target.Version {
+		if f.trip = newTrip(next, t); full {
+			f.health.report(cleanUp, f.makeRoom(ctx))
+		}
+	}
+}
+
+// makeRoom lets the collector have whatever the lease holds that the target doesn't need.
+func (f *follower) makeRoom(ctx context.Context) error {
+	return f.lease.renew(func() error {
+		if _, err := f.survey(ctx, f.trip.target); !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		return nil // nothing was fetched beyond the first node that doesn't fit
+	})
+}
+
+// holdAtOrigin names a version to the origin, which extends its retention.
+// It returns nil if the origin still has the version.
+func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) (err error) {
+	for _, origin := range m.sources.origins {
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		_, err = origin.Root(asking, version)
+		cancel()
+		if err == nil || errors.Is(err, fail.ErrExpired) {
+			break
+		}
+	}
+	return err
+}
+
+// bestOffer returns the newest version that any source holds whole, or the zero root.
+func (m *Mirror) bestOffer(ctx context.Context) (best trust.SignedRoot) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	sources := m.sources.ranked()
+	offers := make(chan trust.SignedRoot)
+	for _, source := range sources {
+		go func() {
+			root, _ := askHead(ctx, source, m.board, false) // one that can't answer offers nothing
+			offers <- root
+		}()
+	}
+	for range sources {
+		if offer := <-offers; offer.Version > best.Version {
+			best = offer
+		}
+	}
+	return best
+}
+
+// askHead returns the newest version that a source holds whole, and posts it.
+func askHead(ctx context.Context, source *wire.Client, board *bulletin.Board, fresh bool) (trust.SignedRoot, error) {
+	head, err := source.Head(ctx, fresh)
+	if err == nil {
+		err = board.FetchKeyLists(ctx, head.KeySeq, source.KeyList)
+	}
+	if err != nil {
+		return trust.SignedRoot{}, err
+	}
+	return board.PostRoot(head.Root, 0, nil)
+}

@@ -1,0 +1,110 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// activity is something that a mirror keeps doing, and that can go wrong.
+type activity int
+
+const (
+	listening activity = iota
+	syncing
+	storing
+	keepingUp
+	checkingIn
+	cleanUp
+	activities
+)
+
+// complaints says how each activity's failure is put to the operator, and how
+// long it must last first: elections and restarts are nobody's business.
+var complaints = [activities]struct {
+	failing, recovered string
+	grace              time.Duration
+}{
+	listening:  {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
+	syncing:    {"the next version can't be fetched", "syncing again", 5 * time.Second},
+	storing:    {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
+	keepingUp:  {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
+	checkingIn: {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
+	cleanUp:    {"old versions can't be cleaned up", "cleaning up again", 0},
+}
+
+// health is what a mirror says of itself. It logs each problem once when it
+// begins and once when it ends.
+type health struct {
+	log *slog.Logger
+
+	mu       sync.Mutex
+	problems [activities]problem
+	progress *wire.Progress // nil unless catching up
+}
+
+type problem struct {
+	cause  error
+	since  time.Time
+	logged bool
+}
+
+// report notes the latest outcome of an activity.
+func (h *health) report(a activity, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p, words := &h.problems[a], complaints[a]
+	if err == nil {
+		if p.logged {
+			h.log.Info(words.recovered)
+		}
+		*p = problem{}
+		return
+	}
+	if p.cause == nil {
+		p.since = time.Now()
+	}
+	p.cause = err
+	if !p.logged && time.Since(p.since) >= words.grace {
+		p.logged = true
+		h.log.Warn(words.failing, "cause", err)
+	}
+}
+
+// reportSync sorts the outcome of a sync into want of space and other trouble.
+func (h *health) reportSync(err error) {
+	if errors.Is(err, store.ErrFull) {
+		h.report(storing, err)
+		h.report(syncing, nil)
+		return
+	}
+	h.report(storing, nil)
+	h.report(syncing, err)
+}
+
+func (h *health) setProgress(p *wire.Progress) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.progress = p
+}
+
+func (h *health) status() wire.Status {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	status := wire.Status{DiskFull: h.problems[storing].logged}
+	if h.progress != nil {
+		status.Progress = new(*h.progress)
+		status.Progress.CannotKeepUp = h.problems[keepingUp].logged
+	}
+	for a, p := range h.problems {
+		if p.logged {
+			status.Problems = append(status.Problems, fmt.Sprintf("%s: %v", complaints[a].failing, p.cause))
+		}
+	}
+	return status
+}

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// keeper keeps each version that the mirror has served for its retention,
+// counted from when the mirror moved on, and then expires it. The store says
+// which versions exist; losing a save of the ledger only gives them longer.
+type keeper struct {
+	store *store.Store
+	wake  chan struct{}
+	// expiries counts the versions expired since the process began.
+	expiries atomic.Uint64
+
+	mu sync.Mutex
+	retentionState
+}
+
+type retentionState struct {
+	Ledger retention.Ledger `json:"ledger"`
+	// UnservedFrom, unless 0, says that no version this high has been served,
+	// because only runs with --once have added any since.
+	UnservedFrom uint64 `json:"unserved_from,omitempty"`
+}
+
+func openKeeper(s *store.Store) (*keeper, error) {
+	k := &keeper{store: s, wake: make(chan struct{}, 1)}
+	if err := loadMeta(s, retentionKey, &k.retentionState); err != nil {
+		return nil, err
+	}
+	held := s.Versions()
+	for _, version := range k.Ledger.Versions() {
+		if !slices.ContainsFunc(held, func(root trust.SignedRoot) bool { return root.Version == version }) {
+			k.Ledger.Remove(version)
+		}
+	}
+	for _, root := range held {
+		k.Ledger.Add(root.Version, root.Retention)
+	}
+	return k, nil
+}
+
+func (k *keeper) save() error {
+	k.mu.Lock()
+	state := k.retentionState
+	state.Ledger.Terms = slices.Clone(state.Ledger.Terms)
+	k.mu.Unlock()
+	return saveMeta(k.store, retentionKey, state)
+}
+
+func (k *keeper) rouse() {
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// switched starts the retention of the version before root.
+func (k *keeper) switched(root trust.SignedRoot) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.Ledger.Add(root.Version, root.Retention); len(k.Ledger.Terms) == 2 {
+		k.rouse() // with one version there was no time to count
+	}
+}
+
+func (k *keeper) hold(version uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.Ledger.Hold(version) {
+		k.rouse()
+	}
+}
+
+// run counts time and expires what is due, until ctx ends.
+func (k *keeper) run(ctx context.Context, h *health) {
+	for last := time.Now(); ctx.Err() == nil; {
+		every, counting := k.pace()
+		var tick <-chan time.Time
+		if counting {
+			tick = time.After(every)
+		}
+		select {
+		case <-tick:
+		case <-k.wake:
+		case <-ctx.Done():
+		}
+		// A process that was frozen gave readers no chance to hold anything.
+		now := time.Now()
+		elapsed := min(now.Sub(last), 2*every)
+		last = now
+		h.report(cleanUp, k.advance(elapsed))
+	}
+}
+
+// pace returns how often to count time, and whether any version's is running.
+func (k *keeper) pace() (every time.Duration, counting bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	period := retention.Forever
+	for _, term := range k.Ledger.Terms {
+		period = min(period, term.Period)
+	}
+	return retention.TickEvery(period), len(k.Ledger.Terms) > 1
+}
+
+func (k *keeper) advance(elapsed time.Duration) error {
+	k.mu.Lock()
+	k.Ledger.Advance(elapsed)
+	due := k.Ledger.Due()
+	k.mu.Unlock()
+	for _, version := range due {
+		if err := k.expire(version); err != nil {
+			return err
+		}
+	}
+	return k.save()
+}
+
+func (k *keeper) expire(version uint64) error {
+	if err := k.store.Expire(version); err != nil {
+		return err
+	}
+	k.expiries.Add(1)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.Ledger.Remove(version)
+	return nil
+}
+
+// beginServing notes, before any reader is answered, that every version is owed its retention.
+func (k *keeper) beginServing() error {
+	if k.UnservedFrom == 0 {
+		return nil
+	}
+	k.UnservedFrom = 0
+	return k.save()
+}
+
+// beginUnserved notes that the versions to come will be served by nobody.
+func (k *keeper) beginUnserved() error {
+	if k.UnservedFrom != 0 {
+		return nil
+	}
+	newest, _ := k.store.Newest()
+	k.UnservedFrom = newest.Version + 1
+	return k.save()
+}
+
+// dropUnserved expires the superseded versions that no reader can have seen.
+// Otherwise a mirror that runs for a minute an hour would take months to count
+// their retention.
+func (k *keeper) dropUnserved() error {
+	newest, _ := k.store.Newest()
+	for _, version := range k.Ledger.Versions() {
+		if k.UnservedFrom <= version && version < newest.Version {
+			if err := k.expire(version); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package mirror
+
+import (
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/store"
+)
+
+const leasePrefix = "mirror/"
+
+// lease keeps the collector away from half-fetched versions, across restarts
+// and changes of target. While it is open nothing that expires is freed either,
+// so an idle mirror holds none and a busy one renews it.
+type lease struct {
+	store *store.Store
+	names []string // more than one after an unfinished renewal
+	since time.Time
+}
+
+func openLease(s *store.Store) *lease {
+	others := func(name string) bool { return !strings.HasPrefix(name, leasePrefix) }
+	return &lease{store: s, names: slices.DeleteFunc(s.Leases(), others)}
+}
+
+// take opens the lease, unless it is open.
+func (l *lease) take() error {
+	if len(l.names) > 0 {
+		return nil
+	}
+	return l.add()
+}
+
+func (l *lease) add() error {
+	name := leasePrefix + rand.Text()
+	if err := l.store.Lease(name); err != nil {
+		return err
+	}
+	l.names, l.since = append(l.names, name), time.Now()
+	return nil
+}
+
+// renew replaces the lease by one that covers only what keep looks at.
+func (l *lease) renew(keep func() error) error {
+	if err := l.add(); err != nil {
+		return err
+	}
+	if err := keep(); err != nil {
+		// The older leases cover all that the new one did.
+		if l.store.Release(l.names[len(l.names)-1]) == nil {
+			l.names = l.names[:len(l.names)-1]
+		}
+		return err
+	}
+	return l.releaseAllBut(1)
+}
+
+func (l *lease) release() error { return l.releaseAllBut(0) }
+
+func (l *lease) releaseAllBut(newest int) error {
+	for len(l.names) > newest {
+		if err := l.store.Release(l.names[0]); err != nil {
+			return err
+		}
+		l.names = l.names[1:]
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package mirror keeps a copy of a repository up to date, and serves it.
+//
+// A mirror passes on each root as soon as it has verified it, and each object
+// as soon as it has stored it. It offers a version to readers only once all of
+// it is durable, switches to it in one step, and never switches back. Nothing
+// that talks to the origin's control port, and no clean-up, stands between an
+// announcement and that switch.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// Mirror is one mirror with its store open. Call either Serve or SyncOnce, and then Close.
+type Mirror struct {
+	config  Config
+	log     *slog.Logger
+	store   *store.Store
+	board   *bulletin.Board
+	sources *sources
+	keeper  *keeper
+	lease   *lease
+	health  *health
+	fleet   *membership // nil without a key
+	server  *serve.Server
+
+	newerMirrorList chan *wire.Client // a source that has one
+}
+
+// Open opens a mirror's store, creating it if need be. It uses no network.
+func Open(c Config, log *slog.Logger) (*Mirror, error) {
+	repo, err := c.loadRepo()
+	if err != nil {
+		return nil, err
+	}
+	m := &Mirror{config: c, log: log, health: &health{log: log}, newerMirrorList: make(chan *wire.Client, 1)}
+	m.sources = newSources(repo.OriginURLs(), c.DownloadLimit, log)
+	if c.Key != "" && !c.Once {
+		origin, err := control.Open(repo, c.Key, checkInTimeout)
+		if err != nil {
+			return nil, err
+		}
+		m.fleet = newMembership(origin)
+	}
+	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit})
+	if err != nil {
+		return nil, err
+	}
+	if err := m.load(repo); err != nil {
+		return nil, errors.Join(err, m.store.Close())
+	}
+	return m, nil
+}
+
+// load reads what earlier runs left in the store.
+func (m *Mirror) load(repo config.Repo) error {
+	if err := m.claim(repo); err != nil {
+		return err
+	}
+	chain, err := repo.Chain()
+	if err != nil {
+		return err
+	}
+	if m.board, err = bulletin.Open(m.store, chain); err != nil {
+		return err
+	}
+	m.lease = openLease(m.store)
+	if m.keeper, err = openKeeper(m.store); err != nil {
+		return err
+	}
+	return m.checkSeed()
+}
+
+// claim ties the store to one repository. Another's version numbers would mean
+// other bytes at the same URLs.
+func (m *Mirror) claim(repo config.Repo) error {
+	var owner struct {
+		Name    string `json:"name"`
+		RootKey string `json:"root_key"`
+	}
+	if err := loadMeta(m.store, ownerKey, &owner); err != nil {
+		return err
+	}
+	switch owner.RootKey {
+	case "":
+		owner.Name, owner.RootKey = repo.Name, repo.RootKey
+		return saveMeta(m.store, ownerKey, owner)
+	case repo.RootKey:
+		return nil
+	}
+	return fail.As(fail.ErrUsage, "%s holds a copy of another repository (%q, under a different root key): choose another --data folder", m.config.Data, owner.Name)
+}
+
+// Close closes the store.
+func (m *Mirror) Close() error {
+	if m.fleet != nil {
+		m.fleet.origin.Close()
+	}
+	m.sources.close()
+	return m.store.Close()
+}
+
+// Serve answers readers on listener and follows the repository until ctx ends.
+func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
+	if err := m.keeper.beginServing(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	m.server = serve.New(serve.Config{
+		Store: m.store, Board: m.board, Node: node{m}, Logger: m.log,
+		PublicURL: string(m.config.Advertise), UploadLimit: m.config.UploadLimit,
+	})
+	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
+	group.Go(func() error { return m.store.Maintain(ctx) })
+	tasks := []func(context.Context){
+		m.follow,
+		m.followMirrorList,
+		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
+		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
+		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
+	}
+	for rank := range watched {
+		tasks = append(tasks, func(ctx context.Context) { m.watch(ctx, rank) })
+	}
+	if m.fleet != nil {
+		tasks = append(tasks, m.checkIns)
+	}
+	for _, task := range tasks {
+		group.Go(func() error { task(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+// version is the newest version held whole, or 0.
+func (m *Mirror) version() uint64 { return m.board.State().Whole }
+
+// node is a Mirror as the HTTP reader sees it.
+type node struct{ *Mirror }
+
+// Ready never objects: a whole version is right for those who name it, however
+// far behind the mirror is.
+func (node) Ready() error { return nil }
+
+func (n node) Hold(version uint64) { n.keeper.hold(version) }
+
+func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
+	if fresh {
+		return 0, fail.As(fail.ErrUnavailable, "only the origin can tell which version is the very newest")
+	}
+	if n.fleet != nil {
+		n.fleet.awaitFirstAdvice(ctx)
+	}
+	return n.offer()
+}
+
+// offer returns the version that readers are given as the current one.
+func (m *Mirror) offer() (uint64, error) {
+	// The switch is the commit, so the store's word counts and not the board's.
+	root, _ := m.store.Newest()
+	if m.fleet != nil && root.Version > 0 {
+		if told := m.fleet.told.Load(); root.Version < told {
+			return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", root.Version, told)
+		}
+	}
+	return root.Version, nil
+}
+
+func (n node) Status() wire.Status {
+	status := n.health.status()
+	status.Role, status.FetchedBytes = "mirror", n.sources.pool.Received()
+	for _, source := range n.sources.ranked() {
+		status.Sources = append(status.Sources, source.String())
+	}
+	if _, err := n.offer(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
+	return status
+}

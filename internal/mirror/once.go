@@ -1,0 +1,112 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// SyncOnce brings the mirror up to the origin's head, cleans up, and returns
+// the version that it then holds. It gives up after timeout without progress.
+func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, error) {
+	started := time.Now()
+	if err := m.keeper.beginUnserved(); err != nil {
+		return 0, err
+	}
+	head, err := m.Head(ctx, timeout)
+	if err == nil {
+		err = m.reach(ctx, head.Version, timeout)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if damaged, _ := m.store.Damaged(); len(damaged) > 0 {
+		err = transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
+	}
+	return m.version(), errors.Join(err, m.tidy(ctx, time.Since(started)), m.board.Save())
+}
+
+// tidy counts the time that a run took, and frees what nobody is owed.
+func (m *Mirror) tidy(ctx context.Context, elapsed time.Duration) error {
+	if err := errors.Join(m.keeper.advance(elapsed), m.keeper.dropUnserved()); err != nil {
+		return err
+	}
+	return m.store.Collect(ctx)
+}
+
+// Head asks the origin for its newest version, for up to timeout.
+func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust.SignedRoot, err error) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	cause := errors.New("no answer")
+	for retry := (backoff{longest: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
+		for _, origin := range m.sources.origins {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			root, err = askHead(asking, origin, m.board, true)
+			cancel()
+			if err == nil || errors.Is(err, fail.ErrCorrupt) {
+				return root, err
+			}
+			if ctx.Err() == nil {
+				cause = err
+			}
+		}
+	}
+	if parent.Err() != nil {
+		return root, parent.Err()
+	}
+	return root, fail.As(fail.ErrUnavailable, "the origin offered no version for %v: %v", timeout, cause)
+}
+
+// reach syncs until the mirror holds at least the given version.
+func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duration) error {
+	ctx, stop := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer stop()
+	// A long run must hear of newer versions, in case its target expires.
+	beside.Go(func() {
+		if sleep(ctx, settlingTime); ctx.Err() == nil {
+			m.watch(ctx, 0)
+		}
+	})
+
+	f := m.newFollower()
+	moved, fetched, madeRoom := time.Now(), uint64(0), false
+	for m.version() < version {
+		if f.trip == nil {
+			f.trip = newTrip(m.board.State().Newest, nil)
+		}
+		t := f.trip
+		err := f.advance(ctx)
+		if now := t.fetched.Load(); now != fetched {
+			moved, fetched = time.Now(), now
+		}
+		full := errors.Is(err, store.ErrFull)
+		switch {
+		case err == nil:
+			continue
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case full && madeRoom, time.Since(moved) > timeout:
+			return fmt.Errorf("version %d: %w", t.target.Version, err)
+		}
+		if f.recover(ctx, err); full {
+			if madeRoom, err = true, m.tidy(ctx, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Progress describes the transfer under way, or is nil.
+func (m *Mirror) Progress() *wire.Progress { return m.health.status().Progress }

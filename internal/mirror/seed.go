@@ -1,0 +1,75 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// DiskNeeded is the most that a first copy of a version takes: its files, and
+// their manifests and index. Text takes less, since it is stored compressed.
+func DiskNeeded(root trust.Root) units.Bytes {
+	const perEntry, workingSpace = 250, 64 << 20
+	return units.Bytes(root.Size + root.Size/100 + perEntry*root.Count + workingSpace)
+}
+
+// seeding reports whether the seed is still of use. After the first version it
+// is ignored, so the operator may delete it and leave the setting.
+func (m *Mirror) seeding() bool { return m.config.Seed != "" && m.version() == 0 }
+
+func (m *Mirror) checkSeed() error {
+	if !m.seeding() {
+		return nil
+	}
+	dir, err := os.OpenRoot(m.config.Seed)
+	if err != nil {
+		return fail.As(fail.ErrUsage, "--seed must be a readable folder: %w", err)
+	}
+	return dir.Close()
+}
+
+// seed takes what it can of the first target from the operator's existing copy.
+func (f *follower) seed(ctx context.Context, t *trip) error {
+	if !f.seeding() || t.seeded {
+		return nil
+	}
+	if !f.seedAnnounced {
+		f.seedAnnounced = true
+		f.log.Info("adopting an existing copy, which is only read", "seed", f.config.Seed, "version", t.target.Version,
+			"disk_needed", DiskNeeded(t.target.Root).String())
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer stop()
+	beside.Go(func() { f.keepHeld(ctx, t) })
+
+	before, err := f.survey(ctx, t.target)
+	if err != nil {
+		return err
+	}
+	t.fetched.Store(0)
+	t.total = before.missing
+	beside.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+			f.health.setProgress(t.progress())
+		}
+	})
+	if err := transfer.Adopt(ctx, f.store, t.target.Tree, f.config.Seed, &t.fetched); err != nil {
+		return fmt.Errorf("adopt %s: %w", f.config.Seed, err)
+	}
+	after, err := f.survey(ctx, t.target)
+	if err != nil {
+		return err
+	}
+	t.seeded = true
+	f.log.Info("adopted", "reused", units.Bytes(before.missing-after.missing).String(), "to_download", units.Bytes(after.missing).String())
+	return nil
+}

@@ -1,0 +1,156 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// headStart is how long, beyond a round trip, the second source's bare
+	// announcement waits for the first source's, which brings the nodes too.
+	headStart = 150 * time.Millisecond
+	// mirrorListRate is the most bytes a second, on average, spent on the mirror list.
+	mirrorListRate = 1000
+)
+
+// watch long-polls the source of the given rank, whichever that is at the time,
+// and posts what it hears on the board, until ctx ends.
+func (m *Mirror) watch(ctx context.Context, rank int) {
+	retry := backoff{longest: 2 * time.Second}
+	wait := time.Millisecond // the first answer brings the heartbeat, news or not
+	for ctx.Err() == nil {
+		source, watching, done := m.sources.pick(ctx, rank)
+		if source == nil {
+			<-watching.Done()
+			continue
+		}
+		before, start := m.board.State(), time.Now()
+		err := m.poll(watching, source, rank == 0, wait)
+		interrupted := watching.Err() != nil
+		done()
+
+		after := m.board.State()
+		switch news := after.Newest.Version > before.Newest.Version || after.Chain != before.Chain; {
+		case interrupted:
+		case err != nil:
+			if rank == 0 { // the first place passes to any source that works
+				m.health.report(listening, err)
+			}
+			m.sources.pool.Bench(source, err)
+			m.sources.rewatch()
+			retry.pause(ctx)
+		case wait == 0 && !news && time.Since(start) < time.Second:
+			retry.pause(ctx) // it answers without waiting, as a cache or a stopping server does
+		default:
+			retry.reset()
+			wait = 0
+		}
+	}
+}
+
+// poll asks one source for news, waiting up to wait, or by default if that is 0.
+func (m *Mirror) poll(ctx context.Context, source *wire.Client, withNodes bool, wait time.Duration) error {
+	known := m.board.State()
+	since := known.Newest.Version
+	a, err := source.Watch(ctx, wire.Watch{After: since, Nodes: withNodes, KeySeq: known.Chain.Seq(), Wait: wait})
+	if err != nil {
+		return err
+	}
+	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
+		return fmt.Errorf("%s: %w", source, err)
+	}
+	if err := m.announce(ctx, a, since, withNodes); err != nil {
+		return fmt.Errorf("%s announced a bad root: %w", source, err)
+	}
+	m.health.report(listening, nil)
+	// A source that lags a rotation still has the old key's heartbeat.
+	_ = m.board.PostHeartbeat(a.Heartbeat)
+	if held := m.board.State(); !a.MirrorsAt.IsZero() && (held.MirrorsNote == nil || bulletin.Supersedes(a.MirrorsAt, held.Mirrors.Time)) {
+		select {
+		case m.newerMirrorList <- source:
+		default:
+		}
+	}
+	return nil
+}
+
+// announce posts an announcement's root, if it is new. That starts this
+// mirror's sync and wakes the mirrors that it feeds, before any content is here.
+func (m *Mirror) announce(ctx context.Context, a wire.Announcement, since uint64, first bool) error {
+	// Only a claim to be newer is worth checking, or blaming the source for.
+	if claimed, err := trust.ParseRoot(a.Root); len(a.Root) == 0 || err == nil && claimed.Version <= since {
+		return nil
+	}
+	root, err := m.board.Chain().OpenRoot(a.Root)
+	if err != nil {
+		return err
+	}
+	if !first {
+		waiting, cancel := context.WithTimeout(ctx, headStart+m.sources.pool.RoundTrip())
+		defer cancel()
+		if _, err := m.board.Wait(waiting, func(s *bulletin.State) bool { return s.Newest.Version >= root.Version }); err == nil {
+			return nil
+		}
+	}
+	nodes, badNodes := m.keepNodes(root.Tree, a.Nodes)
+	_, err = m.board.PostRoot(a.Root, since, nodes)
+	return errors.Join(err, badNodes)
+}
+
+// keepNodes stores those of the announced records that the signed tree leads
+// to, and returns them. Anything else would let a source fill the disk.
+func (m *Mirror) keepNodes(tree object.ID, records []object.Record) (kept []object.Record, err error) {
+	reached := map[object.ID]bool{tree: true}
+	for _, record := range records {
+		if !reached[record.ID] {
+			continue
+		}
+		delete(reached, record.ID)
+		o, err := record.Verify()
+		if err != nil {
+			return kept, err
+		}
+		node, err := manifest.Decode(o.Plain)
+		if err != nil {
+			return kept, err
+		}
+		for ref := range node.Refs() {
+			if ref.Node {
+				reached[ref.ID] = true
+			}
+		}
+		_ = m.store.Put(o) // the sync meets a full disk too, and reports it
+		kept = append(kept, record)
+	}
+	return kept, nil
+}
+
+// followMirrorList fetches the signed mirror list from sources that have a newer one.
+func (m *Mirror) followMirrorList(ctx context.Context) {
+	for {
+		select {
+		case source := <-m.newerMirrorList:
+			if m.board.State().MirrorsNote != nil {
+				sleep(ctx, jitter(2*time.Second)) // lets the version announced with it go first
+			}
+			note, err := source.Mirrors(ctx)
+			if err == nil {
+				err = m.board.PostMirrors(note)
+			}
+			if err != nil {
+				m.log.Debug("the mirror list can't be had", "error", err)
+			}
+			sleep(ctx, time.Duration(len(note))*time.Second/mirrorListRate)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
