@@ -48,15 +48,18 @@ type Options struct {
 	Timeout time.Duration
 	// Logger gets warnings, such as of a stale heartbeat. Nil discards them.
 	Logger *slog.Logger
+	// ShareMemory gives all sessions one cache in memory, in place of one each.
+	ShareMemory bool
 }
 
 // Reader opens sessions on one repository. It is safe for concurrent use, also
 // beside other processes with the same state folder.
 type Reader struct {
-	opts  Options
-	state *state
-	cache *diskCache
-	pool  *fetch.Pool
+	opts   Options
+	state  *state
+	cache  *diskCache
+	pool   *fetch.Pool
+	shared *memory // nil unless sessions share one
 
 	// Errands are work that no caller waits for.
 	errands   sync.WaitGroup
@@ -89,6 +92,9 @@ func Open(o Options) (*Reader, error) {
 		state: state,
 		cache: newDiskCache(state.path("cache-1"), cacheCapacity),
 		pool:  fetch.NewPool(fetch.PoolOptions{Logger: o.Logger}),
+	}
+	if o.ShareMemory {
+		r.shared = newMemory()
 	}
 	r.errandCtx, r.stop = context.WithCancel(context.Background())
 	return r, nil

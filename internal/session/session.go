@@ -35,14 +35,25 @@ type Session struct {
 	holder  server // one of those, perhaps an origin node
 	hold    hold
 
+	*memory
+	cached atomic.Int64 // bytes put in the disk cache
+}
+
+type memory struct {
 	recent *recent
 	atHand *manifest.Cache // decodes from recent, and never waits for a server
-	cached atomic.Int64    // bytes put in the disk cache
+}
+
+func newMemory() *memory {
+	recent := newRecent(recentBytes)
+	return &memory{recent, manifest.NewCache(recent, decodedBytes)}
 }
 
 func (r *Reader) newSession(o offer, l lineup, holders []server) *Session {
-	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], recent: newRecent(recentBytes)}
-	s.atHand = manifest.NewCache(s.recent, decodedBytes)
+	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], memory: r.shared}
+	if s.memory == nil {
+		s.memory = newMemory()
+	}
 	s.hold.start(s, o.newestAt())
 	if l.named() {
 		l.feed(r.pool)
@@ -58,6 +69,9 @@ func (s *Session) Root() trust.SignedRoot { return s.root }
 // Tree returns the version's tree, which fetches each node as it is needed.
 // Resolve, List, Walk and Diff on the session take far fewer round trips.
 func (s *Session) Tree() manifest.Tree { return manifest.Tree{Nodes: s, Root: s.root.Tree} }
+
+// Received counts the bytes of content that the session's reader has fetched.
+func (s *Session) Received() uint64 { return s.reader.pool.Received() }
 
 // Close lets the version go. Later reads fail with fs.ErrClosed.
 func (s *Session) Close() error {

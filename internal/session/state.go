@@ -111,33 +111,46 @@ func (s *state) addKeyList(seq uint64, note []byte) error {
 	return nil
 }
 
-func (s *state) floor() (trust.SignedRoot, error) { return s.raise(trust.SignedRoot{}) }
-
-// raise makes a verified root the floor if it is higher. It returns the floor,
-// which is then durable.
-func (s *state) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
+// withFloor runs use on the floor, while no other process can change it.
+func (s *state) withFloor(use func(floor trust.SignedRoot) error) error {
 	lock := flock.New(s.path("floor.lock"))
 	if err := lock.Lock(); err != nil {
-		return trust.SignedRoot{}, fmt.Errorf("lock the floor: %w", err)
+		return fmt.Errorf("lock the floor: %w", err)
 	}
 	defer lock.Close()
 
-	path := s.path("floor")
 	var floor trust.SignedRoot
-	note, err := os.ReadFile(path)
+	note, err := os.ReadFile(s.path("floor"))
 	if err == nil {
 		floor, err = trust.ParseRoot(note)
 	}
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return floor, fmt.Errorf("can't read %s, which keeps this client from going back (delete it to start afresh): %w", path, err)
-	case root.Version == 0:
-		return floor, nil
-	case root.Version > floor.Version:
-		return root, durable.WriteFile(path, root.Note, 0o644)
-	case root.Version == floor.Version && root.Root != floor.Root:
-		return floor, fail.As(fail.ErrCorrupt, "two different roots are signed as version %d:\n%s\n%s", root.Version, floor.Note, root.Note)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("can't read %s, which keeps this client from going back (delete it to start afresh): %w", s.path("floor"), err)
 	}
-	// The process that wrote the floor may have died before it synced the name.
-	return floor, durable.SyncDir(s.dir)
+	return use(floor)
+}
+
+func (s *state) floor() (floor trust.SignedRoot, err error) {
+	err = s.withFloor(func(stored trust.SignedRoot) error {
+		floor = stored
+		return nil
+	})
+	return floor, err
+}
+
+// raise makes a verified root the floor if it is higher. It returns the floor,
+// which is then durable.
+func (s *state) raise(root trust.SignedRoot) (floor trust.SignedRoot, err error) {
+	err = s.withFloor(func(stored trust.SignedRoot) error {
+		switch floor = stored; {
+		case root.Version > floor.Version:
+			floor = root
+			return durable.WriteFile(s.path("floor"), root.Note, 0o644)
+		case root.Version == floor.Version && root.Root != floor.Root:
+			return fail.As(fail.ErrCorrupt, "two different roots are signed as version %d: %q and %q", root.Version, floor.Note, root.Note)
+		}
+		// The process that wrote the floor may have died before it synced the name.
+		return durable.SyncDir(s.dir)
+	})
+	return floor, err
 }

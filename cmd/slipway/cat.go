@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+)
+
+func init() { register(newCatCommand) }
+
+func newCatCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cat PATH...",
+		Short: "Print files from one version",
+		Long:  "Print files from one version. Every byte is verified before it is printed.",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	flags := addReadFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		paths, err := treePaths(args...)
+		if err != nil {
+			return err
+		}
+		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
+			if len(paths) > 1 {
+				if err := s.Prefetch(ctx, paths); err != nil {
+					return err
+				}
+			}
+			for i, path := range paths {
+				item, err := s.Resolve(ctx, path)
+				if err != nil {
+					return err
+				}
+				if item.Path = path; item.Kind != manifest.File {
+					return fmt.Errorf("%q is a folder", args[i])
+				}
+				file := s.Open(ctx, item)
+				_, err = file.CopyTo(cmd.OutOrStdout(), 0)
+				if _ = file.Close(); err != nil {
+					return fmt.Errorf("%q: %w", path, err)
+				}
+			}
+			return nil
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/progress"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/units"
+)
+
+func init() { register(newGetCommand) }
+
+func newGetCommand() *cobra.Command {
+	var dir, listFile string
+	var nul bool
+	cmd := &cobra.Command{
+		Use:   "get -o DIR [PATH...]",
+		Short: "Copy files or folders from one version",
+		Long: `Copy files or folders from one version to their own paths in DIR, and print the
+version. With no PATH and no list it copies the whole tree. It replaces files of
+the same name and deletes nothing; to keep a copy up to date, use checkout.`,
+	}
+	flags := addReadFlags(cmd)
+	cmd.Flags().StringVarP(&dir, "output", "o", "", "the `DIR` to write in")
+	cmd.Flags().StringVar(&listFile, "paths-from", "", "also copy the paths listed in this `file`; - is standard input")
+	cmd.Flags().BoolVarP(&nul, "null", "0", false, "the list is NUL-separated")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		listed := cmd.Flags().Changed("paths-from")
+		if dir == "" {
+			return fail.As(fail.ErrUsage, "give -o DIR, the folder to write in")
+		} else if len(args) == 0 && !listed {
+			args = []string{"."}
+		}
+		named, err := treePaths(args...)
+		if err != nil {
+			return err
+		}
+		paths := func(yield func(string, error) bool) {
+			for _, path := range named {
+				if !yield(path, nil) {
+					return
+				}
+			}
+			if listed {
+				pathlist.Read(listFile, cmd.InOrStdin(), nul)(yield)
+			}
+		}
+		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
+			var done atomic.Uint64
+			var hooks session.Hooks
+			if isTerminal(cmd.ErrOrStderr()) {
+				hooks.Done = func(manifest.Item, *unix.Stat_t) error { done.Add(1); return nil }
+			}
+			stop := progress.Show(cmd.ErrOrStderr(), func() string {
+				return fmt.Sprintf("%d paths written, %s received", done.Load(), units.Bytes(s.Received()))
+			})
+			err := s.Download(ctx, dir, s.Select(ctx, paths), hooks)
+			if stop(); err != nil {
+				return err
+			}
+			return printVersion(cmd, s, nil)
+		})
+	}
+	return cmd
+}
+
+func printVersion(cmd *cobra.Command, s *session.Session, urls []string) error {
+	return printResult(cmd, versionResult{s.Root().Version, urls}, strconv.FormatUint(s.Root().Version, 10))
+}

@@ -1,0 +1,189 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// readFlags are the flags of every command that reads a version.
+type readFlags struct {
+	version string
+	mirrors []string
+}
+
+func addReadFlags(cmd *cobra.Command) *readFlags {
+	f := new(readFlags)
+	cmd.Flags().StringVar(&f.version, "version", "", "read version `N` (or $SLIPWAY_VERSION; default: the newest on offer)")
+	cmd.Flags().StringArrayVar(&f.mirrors, "mirror", nil, "use only the server at this `URL`; repeat it for more, in order")
+	return f
+}
+
+// chosen returns the version that the user named, if any.
+func (f *readFlags) chosen(cmd *cobra.Command) (version uint64, named bool, err error) {
+	text, source := f.version, "--version"
+	if named = cmd.Flags().Changed("version"); !named {
+		source = "SLIPWAY_VERSION"
+		text, named = os.LookupEnv(source)
+	}
+	switch {
+	case !named:
+		return 0, false, nil
+	case text == "":
+		return 0, true, fail.As(fail.ErrUsage, `%s is set but empty: did "slipway pin" fail?`, source)
+	}
+	version, err = parseVersion(source, text)
+	return version, true, err
+}
+
+func parseVersion(source, text string) (uint64, error) {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fail.As(fail.ErrUsage, "%s: %q is not a version number", source, text)
+	}
+	return version, nil
+}
+
+func (f *readFlags) options() (session.Options, error) {
+	path, err := repoPath()
+	if err != nil {
+		return session.Options{}, err
+	}
+	repo, err := config.LoadRepo(path)
+	return session.Options{Repo: repo, StateDir: stateDir(), Mirrors: f.mirrors, Timeout: timeout(), Logger: newWarner()}, err
+}
+
+// newWarner returns the log of a command that a person runs: it leaves out the time.
+func newWarner() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}}))
+}
+
+func (f *readFlags) withReader(use func(*session.Reader) error) error {
+	options, err := f.options()
+	if err != nil {
+		return err
+	}
+	reader, err := session.Open(options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return use(reader)
+}
+
+// withSession runs use on the version that the user named, or else on the newest on offer.
+func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *session.Session) error) error {
+	version, named, err := f.chosen(cmd)
+	if err != nil {
+		return err
+	}
+	return f.withReader(func(r *session.Reader) (err error) {
+		var s *session.Session
+		if named {
+			s, err = r.At(cmd.Context(), version)
+		} else {
+			s, err = r.Pin(cmd.Context())
+		}
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		return use(cmd.Context(), s)
+	})
+}
+
+// treePaths cleans paths given as arguments.
+func treePaths(args ...string) ([]string, error) {
+	paths := make([]string, len(args))
+	for i, arg := range args {
+		var err error
+		if paths[i], err = pathlist.Clean(arg); err != nil {
+			return nil, fail.As(fail.ErrUsage, "%w", err)
+		}
+	}
+	return paths, nil
+}
+
+// lister prints a long result, a line for each row.
+type lister struct {
+	out      *bufio.Writer
+	json     *json.Encoder
+	terminal bool
+	nul      bool // rows end in NUL, and names are never quoted
+}
+
+// list runs produce with a lister on the command's output.
+func list(cmd *cobra.Command, nul bool, produce func(*lister) error) error {
+	l := &lister{out: bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), terminal: isTerminal(cmd.OutOrStdout()), nul: nul}
+	if shared.json {
+		l.json = json.NewEncoder(l.out)
+	}
+	return errors.Join(produce(l), l.out.Flush())
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// row prints value() under --json, and otherwise text().
+func (l *lister) row(value func() any, text func() string) error {
+	if l.json != nil {
+		return l.json.Encode(value())
+	}
+	end := "\n"
+	if l.nul {
+		end = "\x00"
+	}
+	_, err := fmt.Fprint(l.out, text(), end)
+	return err
+}
+
+// quote puts a name in double quotes, with escapes, if it could pass for
+// another line or drive a terminal.
+func (l *lister) quote(name string) string {
+	unsafe := strings.HasPrefix(name, `"`) || strings.ContainsFunc(name, unicode.IsControl)
+	if l.terminal {
+		unsafe = unsafe || !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) })
+	}
+	if unsafe && (l.terminal || !l.nul) {
+		return strconv.Quote(name)
+	}
+	return name
+}
+
+// exactBytes returns text's bytes if a JSON string would change them.
+func exactBytes(text string) []byte {
+	if utf8.ValidString(text) {
+		return nil
+	}
+	return []byte(text)
+}
+
+// versionResult is the JSON form of a command that prints a version.
+type versionResult struct {
+	Version uint64   `json:"version"`
+	URLs    []string `json:"urls,omitempty"`
+}

@@ -1,0 +1,68 @@
+// Package pinlist writes lists of version-pinned URLs in the forms that stock
+// package managers read. A path is escaped, so it can't add a line or a setting.
+package pinlist
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// Tool is a program that reads a list.
+type Tool string
+
+// The tools. Plain is one URL a line, for scripts.
+const (
+	Apt    Tool = "apt"
+	Dnf    Tool = "dnf"
+	Pacman Tool = "pacman"
+	Plain  Tool = "urls"
+)
+
+// ParseTool returns the tool of that name.
+func ParseTool(name string) (Tool, error) {
+	if !slices.Contains([]Tool{Apt, Dnf, Pacman, Plain}, Tool(name)) {
+		return "", fail.As(fail.ErrUsage, "there is no list for %q: choose apt, dnf, pacman or urls", name)
+	}
+	return Tool(name), nil
+}
+
+// FixedPart returns dir up to the first name that holds one of the tool's
+// variables, such as pacman's $repo.
+func (t Tool) FixedPart(dir string) string {
+	if before, _, variable := strings.Cut(dir, "$"); variable && (t == Dnf || t == Pacman) {
+		return before[:max(0, strings.LastIndexByte(before, '/'))]
+	}
+	return dir
+}
+
+// URLs returns, for each server, the URL of a folder in a version. Each ends in a slash.
+func URLs(servers []string, version uint64, dir string) (urls []string) {
+	suffix := fmt.Sprintf("/v/%d/", version)
+	for name := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
+		suffix += url.PathEscape(name) + "/"
+	}
+	for _, server := range servers {
+		urls = append(urls, server+suffix)
+	}
+	return urls
+}
+
+// Format returns the text of the tool's list, which it tries in this order.
+func (t Tool) Format(urls []string) string {
+	var text strings.Builder
+	for i, u := range urls {
+		switch t {
+		case Apt:
+			fmt.Fprintf(&text, "%s\tpriority:%d\n", u, i+1)
+		case Pacman:
+			fmt.Fprintf(&text, "Server = %s\n", strings.TrimSuffix(u, "/"))
+		default:
+			fmt.Fprintln(&text, u)
+		}
+	}
+	return text.String()
+}

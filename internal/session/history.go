@@ -1,0 +1,73 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// rootsAtOnce is how many versions History asks for together.
+const rootsAtOnce = 32
+
+// History yields the session's root and then the earlier ones that its servers
+// hold, newest first. It ends at rootsAtOnce in a row that none holds.
+func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
+	return func(yield func(trust.SignedRoot, error) bool) {
+		if !yield(s.root, nil) {
+			return
+		}
+		for next, found := s.root.Version-1, true; next > 0 && found; {
+			replies := make([]reply[trust.SignedRoot], min(next, rootsAtOnce))
+			var asking sync.WaitGroup
+			for i := range replies {
+				asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, next-uint64(i)) })
+			}
+			asking.Wait()
+			next, found = next-uint64(len(replies)), false
+			for _, r := range replies {
+				if r.err == nil && r.value.Version == 0 {
+					continue
+				}
+				if found = true; !yield(r.value, r.err) || r.err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// earlierRoot returns a zero root for a version that the servers say they lack.
+func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
+	l := s.servers
+	if !l.named() {
+		l.mirrors = l.mirrors[:min(len(l.mirrors), 2)] // most of the range may be expired
+	}
+	root, _, err := first(ctx, l.waves(), s.reader.askRoot(version))
+	said, _ := errors.AsType[refusals](err)
+	if slices.ContainsFunc(said, func(r reply[struct{}]) bool { return lacksVersion(r.err) && (l.named() || l.isOrigin(r.from)) }) {
+		return trust.SignedRoot{}, nil
+	} else if err != nil {
+		return root, fmt.Errorf("version %d: %w", version, err)
+	}
+	return root, nil
+}
+
+// ErrOvertaken says that the client has seen a higher version than a session's.
+var ErrOvertaken = fail.As(fail.ErrConflict, "this client has since seen a higher version")
+
+// WhileHighest runs do while no process can raise the floor above the session's
+// version, or returns ErrOvertaken if one has.
+func (s *Session) WhileHighest(do func() error) error {
+	return s.reader.state.withFloor(func(floor trust.SignedRoot) error {
+		if floor.Version > s.root.Version {
+			return ErrOvertaken
+		}
+		return do()
+	})
+}
