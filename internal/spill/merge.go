@@ -83,6 +83,9 @@ func readRun(run io.ReaderAt) func() (Pair, error) {
 			return Pair{}, err
 		}
 		k, v := lengths(header)
+		if max(k, v) > 64<<10 {
+			return Pair{}, errors.New("a sorted run is damaged")
+		}
 		body = slices.Grow(body[:0], int(k+v))[:k+v]
 		_, err := io.ReadFull(r, body)
 		if errors.Is(err, io.EOF) {

@@ -12,7 +12,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -36,7 +38,7 @@ type Sorter struct {
 // New returns a Sorter that keeps its runs in dir.
 func New(dir string) *Sorter { return &Sorter{dir: dir, runSize: runSize} }
 
-// Add copies a pair in.
+// Add copies in a pair whose key and value are each at most 64 KiB.
 func (s *Sorter) Add(key, value []byte) error {
 	s.adding.Lock()
 	s.buffer.add(key, value)
@@ -55,7 +57,27 @@ func (s *Sorter) Add(key, value []byte) error {
 		return err
 	}
 	s.runs = append(s.runs, run)
-	return errors.Join(os.Remove(run.Name()), full.writeTo(run))
+	return errors.Join(os.Remove(run.Name()), writeRun(run, full.all))
+}
+
+// Save writes the pairs to a file, and syncs its content, for [Load].
+func (s *Sorter) Save(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeRun(file, s.All()), file.Sync(), file.Close())
+}
+
+// Load returns a Sorter that holds the pairs of a saved one.
+func Load(path string) (*Sorter, error) {
+	run, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	s := New(filepath.Dir(path))
+	s.runs = append(s.runs, run)
+	return s, nil
 }
 
 // Close frees the runs.
@@ -69,6 +91,12 @@ func (s *Sorter) Close() {
 // A pair is stored as two 32-bit lengths, the key and the value.
 const headerSize = 8
 
+func (p Pair) append(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(p.Key)))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(p.Value)))
+	return append(append(dst, p.Key...), p.Value...)
+}
+
 func lengths(header []byte) (key, value uint32) {
 	return binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
 }
@@ -80,9 +108,7 @@ type buffer struct {
 
 func (b *buffer) add(key, value []byte) {
 	b.starts = append(b.starts, uint32(len(b.data)))
-	b.data = binary.LittleEndian.AppendUint32(b.data, uint32(len(key)))
-	b.data = binary.LittleEndian.AppendUint32(b.data, uint32(len(value)))
-	b.data = append(append(b.data, key...), value...)
+	b.data = Pair{key, value}.append(b.data)
 }
 
 func (b *buffer) pair(start uint32) Pair {
@@ -97,12 +123,25 @@ func (b *buffer) sort() {
 	})
 }
 
-func (b *buffer) writeTo(run io.Writer) error {
+// all sorts the buffer and yields its pairs.
+func (b *buffer) all(yield func(Pair, error) bool) {
 	b.sort()
-	w := bufio.NewWriterSize(run, 256<<10)
 	for _, start := range b.starts {
-		k, v := lengths(b.data[start:])
-		_, _ = w.Write(b.data[start : start+headerSize+k+v]) // Flush reports the error
+		if !yield(b.pair(start), nil) {
+			return
+		}
+	}
+}
+
+func writeRun(run io.Writer, pairs iter.Seq2[Pair, error]) error {
+	w := bufio.NewWriterSize(run, 64<<10)
+	for pair, err := range pairs {
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(pair.append(w.AvailableBuffer())); err != nil {
+			return err
+		}
 	}
 	return w.Flush()
 }

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/publish"
+)
+
+func init() { register(newPublishCommand) }
+
+type publishOptions struct {
+	requestOptions
+	prefix, pathsFrom, tar string
+	nul                    bool
+	base                   uint64
+	delete                 []string
+}
+
+func newPublishCommand() *cobra.Command {
+	var o publishOptions
+	cmd := &cobra.Command{
+		Use:   "publish [TREE | --tar FILE]",
+		Short: "Publish changes as a new version",
+		Long: `Publish sends what changed in TREE since it was last published or checked out,
+and prints the version's number once that is saved. A path that someone else has
+changed meanwhile is a conflict, and then nothing is published.
+
+A tar, or TREE with --base, is a change with no working copy. It may overwrite
+and delete only paths unchanged since version --base, and otherwise only adds.`,
+		Example: `  slipway publish tree -m "curl 8.9"
+  git diff -z --name-only --no-renames HEAD~ | slipway publish . --paths-from - -0
+  slipway publish --tar build.tar --base "$(slipway pin --origin)" --delete old.deb`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args) },
+	}
+	o.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&o.prefix, "prefix", "", "the repository's `folder` that paths are relative to (default: the one TREE was used with, or the root)")
+	flags.StringVar(&o.pathsFrom, "paths-from", "", "look only at the paths in this `file`, deleted ones too (- is standard input)")
+	flags.BoolVarP(&o.nul, "null", "0", false, "the paths are NUL-separated")
+	flags.StringVar(&o.tar, "tar", "", "publish this uncompressed tar `file` (- is standard input)")
+	flags.Uint64Var(&o.base, "base", 0, "the `version` that the change was made against")
+	flags.StringArrayVar(&o.delete, "delete", nil, "delete this `path`, in a change with no working copy (repeatable)")
+	cmd.MarkFlagsMutuallyExclusive("tar", "paths-from")
+	return cmd
+}
+
+func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error {
+	for _, flag := range []struct{ name, value string }{{"tar", o.tar}, {"paths-from", o.pathsFrom}} {
+		if given(flag.name) && flag.value == "" {
+			return fail.As(fail.ErrUsage, "--%s is empty", flag.name)
+		}
+	}
+	switch deletes := len(o.delete) > 0; {
+	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes:
+		return fail.As(fail.ErrUsage, "give either TREE or --tar FILE")
+	case given("paths-from") && !hasTree:
+		return fail.As(fail.ErrUsage, "--paths-from needs TREE")
+	case o.nul && !given("paths-from"):
+		return fail.As(fail.ErrUsage, "-0 needs --paths-from")
+	case deletes && hasTree && !given("base"):
+		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or give --base N")
+	case deletes && !given("base") && !o.request.Overwrite:
+		return fail.As(fail.ErrUsage, "--delete needs --base N, the version in which you saw the path")
+	}
+	return nil
+}
+
+func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
+	if err := o.check(cmd.Flags().Changed, len(args) == 1); err != nil {
+		return err
+	}
+	prefix, err := prefixFlag(cmd, o.prefix)
+	if err != nil {
+		return err
+	}
+	deletions, err := cleanArgs("--delete", o.delete)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(deletions, "") && (prefix == nil || *prefix == "") {
+		return fail.As(fail.ErrUsage, "--delete cannot name the root")
+	}
+	var paths iter.Seq2[string, error]
+	if o.pathsFrom != "" {
+		paths = pathlist.Read(o.pathsFrom, cmd.InOrStdin(), o.nul)
+	}
+	input := cmd.InOrStdin()
+	if o.tar != "" && o.tar != "-" {
+		file, err := os.Open(o.tar)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
+	}
+	o.request.Base = o.base
+	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error {
+		p.Prefix, p.Delete = prefix, deletions
+		switch {
+		case o.tar != "":
+			return p.Tar(ctx, input)
+		case len(args) == 0:
+			return p.DeleteOnly(ctx)
+		case cmd.Flags().Changed("base"):
+			return p.Overlay(ctx, args[0], paths)
+		}
+		return p.Tree(ctx, args[0], paths)
+	})
+}
+
+// prefixFlag is nil when --prefix was not given.
+func prefixFlag(cmd *cobra.Command, value string) (*string, error) {
+	if !cmd.Flags().Changed("prefix") {
+		return nil, nil
+	}
+	clean, err := cleanArgs("--prefix", []string{value})
+	if err != nil {
+		return nil, err
+	}
+	return &clean[0], nil
+}
+
+// cleanArgs cleans a flag's paths. An empty one is an unset shell variable more
+// often than it is the root, which is ".".
+func cleanArgs(flag string, values []string) (paths []string, _ error) {
+	for _, value := range values {
+		path, err := pathlist.Clean(value)
+		if value == "" {
+			err = errors.New(`the path is empty; the root is "."`)
+		}
+		if err != nil {
+			return nil, fail.As(fail.ErrUsage, "%s: %w", flag, err)
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/progress"
+	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// requestOptions are what publish and revert share.
+type requestOptions struct{ request control.Request }
+
+func (o *requestOptions) addFlags(cmd *cobra.Command) {
+	flags, r := cmd.Flags(), &o.request
+	flags.StringVarP(&r.Message, "message", "m", "", "the `text` that the log shows for this version")
+	flags.StringVar(&r.Name, "id", "", "a unique `name` for this change: the same one returns the same version")
+	flags.BoolVar(&r.DryRun, "dry-run", false, "list the changes and check for conflicts, but publish nothing")
+	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
+	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
+}
+
+// publish runs work with a publisher that reports to the user.
+func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, *publish.Publisher) error) error {
+	if name := o.request.Name; cmd.Flags().Changed("id") && (name == "" || len(name) > control.MaxName || !utf8.ValidString(name)) {
+		return fail.As(fail.ErrUsage, "--id must be 1 to %d bytes of UTF-8", control.MaxName)
+	}
+	if message := o.request.Message; len(message) > trust.MaxMessage || !utf8.ValidString(message) {
+		return fail.As(fail.ErrUsage, "the message must be at most %d bytes of UTF-8", trust.MaxMessage)
+	}
+	p, closePublisher, err := openPublisher()
+	if err != nil {
+		return err
+	}
+	defer closePublisher()
+	stop := progress.Show(cmd.ErrOrStderr(), p.Progress.String)
+	defer stop()
+	p.Request = o.request
+	p.Preview = func(c manifest.Change) error {
+		stop()
+		return printPlanned(cmd, c)
+	}
+	p.Report = func(outcome control.Outcome) error {
+		stop()
+		return printOutcome(cmd, outcome, o.request.DryRun)
+	}
+	return work(cmd.Context(), p)
+}
+
+func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
+	p := &publish.Publisher{Patience: timeout(), Logger: newLogger()}
+	if p.Repo, p.StateDir, err = repoAndState(); err != nil {
+		return nil, nil, err
+	}
+	key, err := keyPath()
+	if err != nil {
+		return nil, nil, err
+	}
+	origin, err := control.Open(p.Repo, key, timeout())
+	if err != nil {
+		return nil, nil, err
+	}
+	reader, err := session.Open(session.Options{Repo: p.Repo, StateDir: p.StateDir, Timeout: timeout()})
+	if err != nil {
+		return nil, nil, err
+	}
+	p.Origin, p.Floor = origin, reader
+	return p, func() { origin.Close(); reader.Close() }, nil
+}
+
+func repoAndState() (repo config.Repo, state string, _ error) {
+	path, err := repoPath()
+	if err != nil {
+		return repo, "", err
+	}
+	if repo, err = config.LoadRepo(path); err != nil {
+		return repo, "", err
+	}
+	state, err = session.StateDir(stateDir())
+	return repo, state, err
+}
+
+func printPlanned(cmd *cobra.Command, c manifest.Change) error {
+	action := "write"
+	if c.New.Kind == manifest.Absent {
+		action = "delete"
+	}
+	return printResult(cmd, struct {
+		Action string       `json:"action"`
+		Path   control.Path `json:"path"`
+	}{action, control.Path(c.Path)}, fmt.Sprintf("%-6s %q", action, c.Path))
+}
+
+func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {
+	text := strconv.FormatUint(o.Version, 10)
+	if dryRun {
+		text = fmt.Sprintf("would add %d, change %d and delete %d paths of version %d", o.Added, o.Changed, o.Deleted, o.Version)
+	}
+	o.Root = nil
+	return printResult(cmd, o, text)
+}

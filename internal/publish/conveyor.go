@@ -1,0 +1,165 @@
+package publish
+
+import (
+	"context"
+	"io"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// A tar has one reader, which copies the files into blocks and moves on while
+// other goroutines hash them. The blocks are reused, and their number bounds
+// how far it may run ahead.
+const (
+	blockSize  = 1 << 20
+	maxBlocks  = 128
+	maxMembers = 1024 // to a job, since some take no room
+)
+
+// A job is a run of small members that share a block, or one large file.
+type job struct {
+	members []member
+	blocks  chan []byte // their content, end to end
+}
+
+// A conveyor carries jobs from the reader to the hashers.
+type conveyor struct {
+	ctx  context.Context
+	jobs chan job
+	free chan []byte // blocks, nil if not yet made
+
+	// The job that the reader is filling.
+	members []member
+	block   []byte
+}
+
+func newConveyor(ctx context.Context) *conveyor {
+	c := &conveyor{ctx: ctx, jobs: make(chan job, maxBlocks), free: make(chan []byte, maxBlocks)}
+	for range maxBlocks {
+		c.free <- nil
+	}
+	return c
+}
+
+// add takes a member and its content.
+func (c *conveyor) add(m member, content io.Reader) (err error) {
+	if uint64(len(c.block))+m.Size > blockSize || len(c.members) == maxMembers {
+		if err := c.flush(); err != nil {
+			return err
+		}
+	}
+	if m.Size <= blockSize {
+		c.members = append(c.members, m)
+		c.block, err = c.fill(c.block, content, m.Size)
+		return err
+	}
+	large := job{[]member{m}, make(chan []byte, maxBlocks)}
+	err = send(c.ctx, c.jobs, large)
+	for left := m.Size; err == nil && left > 0; left -= min(left, blockSize) {
+		var block []byte
+		if block, err = c.fill(nil, content, min(left, blockSize)); err == nil {
+			large.blocks <- block
+		}
+	}
+	return err
+}
+
+// fill appends n bytes to a block, or to a free one.
+func (c *conveyor) fill(block []byte, content io.Reader, n uint64) (_ []byte, err error) {
+	if block == nil {
+		if block, _, err = receive(c.ctx, c.free); err != nil {
+			return nil, err
+		} else if block == nil {
+			block = make([]byte, 0, blockSize)
+		}
+	}
+	end := len(block) + int(n)
+	_, err = io.ReadFull(content, block[len(block):end])
+	return block[:end], err
+}
+
+// flush hands over the job being filled.
+func (c *conveyor) flush() error {
+	if len(c.members) == 0 {
+		return nil
+	}
+	j := job{c.members, make(chan []byte, 1)}
+	j.blocks <- c.block
+	c.members, c.block = nil, nil
+	return send(c.ctx, c.jobs, j)
+}
+
+// hash does jobs until there are no more.
+func (c *conveyor) hash(put putFunc, into *members, tally *workcopy.Tally) error {
+	for {
+		j, more, err := receive(c.ctx, c.jobs)
+		if !more {
+			return err
+		}
+		content := &blockReader{conveyor: c, blocks: j.blocks, tally: tally}
+		if err := content.advance(); err != nil {
+			return err
+		}
+		for _, m := range j.members {
+			if exec := m.Exec; m.Kind == manifest.File {
+				if m.Entry, err = manifest.BuildFile(io.LimitReader(content, int64(m.Size)), put); err != nil {
+					return err
+				}
+				m.Exec = exec
+			}
+			if err := into.add(m); err != nil {
+				return err
+			}
+		}
+		c.free <- content.block[:0]
+		tally.Paths.Add(uint64(len(j.members)))
+	}
+}
+
+// A blockReader reads a job's content, and frees each block but the last.
+type blockReader struct {
+	*conveyor
+	blocks      chan []byte
+	tally       *workcopy.Tally
+	block, rest []byte
+}
+
+func (r *blockReader) advance() (err error) {
+	if r.block != nil {
+		r.free <- r.block[:0]
+	}
+	r.block, _, err = receive(r.ctx, r.blocks)
+	r.rest = r.block
+	r.tally.Bytes.Add(uint64(len(r.block)))
+	return err
+}
+
+func (r *blockReader) Read(p []byte) (int, error) {
+	if len(r.rest) == 0 {
+		if err := r.advance(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, r.rest)
+	r.rest = r.rest[n:]
+	return n, nil
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) error {
+	select {
+	case to <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func receive[T any](ctx context.Context, from <-chan T) (value T, more bool, _ error) {
+	select {
+	case value, more = <-from:
+		return value, more, nil
+	case <-ctx.Done():
+		return value, false, context.Cause(ctx)
+	}
+}

@@ -1,0 +1,30 @@
+package publish
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// Progress is how far a publish has come. It may be read at any time.
+type Progress struct {
+	read       workcopy.Tally
+	sent       atomic.Uint64
+	committing atomic.Bool
+}
+
+func (p *Progress) restart() {
+	p.read.Reset()
+	p.committing.Store(false)
+}
+
+func (p *Progress) String() string {
+	line := fmt.Sprintf("%v read, %s sent", &p.read, humanize.Bytes(p.sent.Load()))
+	if p.committing.Load() {
+		line += "; the origin is saving the version"
+	}
+	return line
+}

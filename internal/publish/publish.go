@@ -1,0 +1,233 @@
+// Package publish turns a tree or a tar stream into a set of changes, uploads
+// the objects that the origin lacks, and sees the request through to a known
+// outcome.
+//
+// Invariants:
+//
+//   - Nothing is asked of the origin's log until the whole source has been read
+//     without fault, so bad input publishes nothing.
+//   - A request's id is on disk before the request is sent, and stays there
+//     until its outcome has been reported. The next run settles it first, so a
+//     change applies once however often it is retried.
+//   - One id only ever carries one set of changes.
+//   - The client's floor has reached a version before that version is reported.
+package publish
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// maxAttempts bounds how often the uploads are redone for a new leader.
+const maxAttempts = 10
+
+// Origin is the part of [control.Client] that a publisher uses.
+type Origin interface {
+	Begin(ctx context.Context) (control.Ticket, error)
+	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
+	Upload(ctx context.Context, request string, records []object.Record) error
+	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
+	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
+}
+
+// Floor is a client's memory of the highest version that it has seen.
+type Floor interface {
+	Floor() (trust.SignedRoot, error)
+	RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot, error)
+}
+
+// A Publisher makes one publish.
+type Publisher struct {
+	Origin   Origin
+	Floor    Floor
+	Repo     config.Repo
+	StateDir string
+	// Patience is how long to wait for another process that holds the same state.
+	Patience time.Duration
+	Logger   *slog.Logger
+
+	// Request gives the message, name and flags. The Publisher fills in the rest.
+	Request control.Request
+	// Prefix is the folder that the source's paths are relative to. Nil is the
+	// root, or the prefix that a working copy was used with before.
+	Prefix *string
+	// Delete names paths to delete, in a publish with no working copy.
+	Delete []string
+
+	// Preview sees each change of a dry run that would succeed.
+	Preview func(manifest.Change) error
+	// Report gets the outcome as soon as it is certain, before any tidying up.
+	Report func(control.Outcome) error
+
+	Progress Progress
+}
+
+type (
+	putFunc = func(object.Object) error
+	changes = iter.Seq2[manifest.Change, error]
+	// A source reads everything that is to be published. It takes one putFunc
+	// for each of its goroutines. It is called again when the leader changes.
+	source func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error
+)
+
+// A memory keeps a request on disk for as long as its outcome is unknown.
+type memory interface {
+	// remember saves a request. It returns the outcome of an earlier run
+	// instead, if that run has already made these changes.
+	remember(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error)
+	// forget drops the saved request, which has or hasn't had its effect.
+	forget(edits *workcopy.Edits, applied bool) error
+}
+
+// Revert undoes a version's changes.
+func (p *Publisher) Revert(ctx context.Context, version uint64) error {
+	p.Request.Revert = version
+	return p.DeleteOnly(ctx)
+}
+
+// DeleteOnly publishes a change that brings no files.
+func (p *Publisher) DeleteOnly(ctx context.Context) error {
+	return p.runOnce(ctx, func(context.Context, func() putFunc, *workcopy.Edits) error { return nil })
+}
+
+func (p *Publisher) run(ctx context.Context, read source, m memory) error {
+	if p.Prefix != nil {
+		p.Request.Scope = control.Path(*p.Prefix)
+	}
+	seen, err := p.Floor.Floor()
+	if err != nil {
+		return err
+	}
+	p.Request.Seen = seen.Note
+	for range maxAttempts {
+		if err = p.attempt(ctx, read, m); !errors.Is(err, control.ErrIncomplete) {
+			return err
+		}
+	}
+	return fail.As(fail.ErrUnavailable, "nothing was published: the origin lost the upload %d times: %v", maxAttempts, err)
+}
+
+// attempt fails with [control.ErrIncomplete] only once its request cannot land.
+func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
+	edits := workcopy.NewEdits(p.StateDir)
+	defer edits.Close()
+	ticket, outcome, err := p.prepare(ctx, read, m, edits)
+	if err == nil && outcome == nil {
+		outcome, err = p.send(ctx, ticket, edits)
+	}
+	switch {
+	case errors.Is(err, fail.ErrUnknownOutcome):
+		return err
+	case err != nil:
+		return errors.Join(err, m.forget(edits, false))
+	case p.Request.DryRun:
+		return p.preview(*outcome, edits)
+	}
+	if err := p.acknowledge(ctx, *outcome, ticket); err != nil {
+		return err
+	}
+	if err := m.forget(edits, !outcome.Repeated); err != nil {
+		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
+	}
+	return nil
+}
+
+// prepare reads the source, uploads it and saves the request, each step
+// overlapping the next. An outcome means that there is nothing left to send.
+func (p *Publisher) prepare(ctx context.Context, read source, m memory, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
+	p.Progress.restart()
+	work, ctx := errgroup.WithContext(ctx)
+	begin := sync.OnceValues(func() (control.Ticket, error) { return p.Origin.Begin(ctx) })
+	work.Go(func() (err error) {
+		ticket, err = begin()
+		return err
+	})
+	work.Go(func() error {
+		if p.Request.DryRun {
+			return read(ctx, func() putFunc { return func(object.Object) error { return nil } }, edits)
+		}
+		uploads := newUploader(ctx, work, p.Origin, begin, &p.Progress.sent)
+		if err := read(ctx, uploads.newLane, edits); err != nil {
+			return err
+		}
+		if err := uploads.flush(); err != nil {
+			return err
+		}
+		ticket, err := begin()
+		if err == nil {
+			earlier, err = m.remember(ctx, ticket, edits)
+		}
+		return err
+	})
+	err := work.Wait()
+	return ticket, earlier, err
+}
+
+func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	p.Progress.committing.Store(true)
+	request := p.Request
+	request.ID = ticket.ID
+	outcome, err := p.Origin.Publish(ctx, request, p.changes(edits))
+	if errors.Is(err, control.ErrIncomplete) {
+		// The leader before this one may have taken the request.
+		settled, landed, settleErr := p.Origin.Settle(ctx, ticket.ID)
+		if settleErr != nil {
+			return nil, unsettled(settleErr)
+		} else if landed {
+			outcome, err = settled, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if outcome.Repeated {
+		p.Logger.Warn("this --id was used before, so nothing new was published", "version", outcome.Version)
+	}
+	return &outcome, nil
+}
+
+func unsettled(err error) error {
+	if errors.Is(err, control.ErrDenied) {
+		return err
+	}
+	return fail.As(fail.ErrUnknownOutcome, "cannot learn whether the last publish was saved: %v", err)
+}
+
+func (p *Publisher) acknowledge(ctx context.Context, outcome control.Outcome, ticket control.Ticket) error {
+	note := outcome.Root
+	if note == nil { // the version has expired, so the head is above it
+		note = ticket.Root
+	}
+	if note != nil {
+		if _, err := p.Floor.RaiseFloor(ctx, note); err != nil {
+			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
+		}
+	}
+	return p.Report(outcome)
+}
+
+func (p *Publisher) preview(outcome control.Outcome, edits *workcopy.Edits) error {
+	for change, err := range p.changes(edits) {
+		if err == nil {
+			err = p.Preview(change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.Report(outcome)
+}

@@ -1,0 +1,154 @@
+package publish
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+const receiptFormat = 1
+
+// A receipt is the saved request of a publish that has no working copy. A later
+// run knows itself for a retry by having the same changes. While its own run
+// lives, a receipt's file is locked.
+type receipt struct {
+	Format  int       `json:"format"`
+	Request string    `json:"request"`
+	Changes object.ID `json:"changes"`
+	// Landed is set by a later run with other changes, for the retry yet to come.
+	Landed *control.Outcome `json:"landed,omitempty"`
+}
+
+// receiptMemory keeps a receipt in requests/PUBLISHER/ in the state folder.
+type receiptMemory struct {
+	*Publisher
+	own *flock.Flock
+}
+
+// runOnce publishes a source that has no record.
+func (p *Publisher) runOnce(ctx context.Context, read source) error {
+	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {
+		return err
+	}
+	m := &receiptMemory{Publisher: p}
+	defer m.unlock()
+	return p.run(ctx, read, m)
+}
+
+func (m *receiptMemory) remember(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	digest, err := m.digest(edits)
+	if err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(m.StateDir, "requests", workcopy.ShortHash(m.Repo.RootKey+"\x00"+ticket.Publisher))
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// The holder may be waiting for the origin for as long as we would.
+	turn, err := workcopy.Lock(ctx, filepath.Join(dir, "lock"), 2*m.Patience+time.Second)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	defer turn.Close()
+	if earlier, err := m.settleOrphans(ctx, dir, digest); earlier != nil || err != nil {
+		return earlier, err
+	}
+	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
+	if err := durable.WriteJSON(path, receipt{Format: receiptFormat, Request: ticket.ID, Changes: digest}); err != nil {
+		return nil, err
+	}
+	m.own = flock.New(path)
+	return nil, m.own.Lock()
+}
+
+// digest leaves out the message and the base, which a script works out afresh
+// when it retries.
+func (m *receiptMemory) digest(edits *workcopy.Edits) (object.ID, error) {
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%d %q\n", m.Request.Revert, m.Request.Name)
+	var encoded []byte
+	for change, err := range m.changes(edits) {
+		if err != nil {
+			return object.ID{}, err
+		}
+		encoded = manifest.AppendChange(encoded[:0], change)
+		hash.Write(encoded)
+	}
+	return object.ID(hash.Sum(nil)), nil
+}
+
+// settleOrphans settles the receipts whose runs are gone. If one with the given
+// digest has landed, it adopts that receipt and returns its outcome.
+func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest object.ID) (*control.Outcome, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".json" {
+			continue
+		}
+		lock := flock.New(filepath.Join(dir, file.Name()), flock.SetFlag(os.O_RDONLY))
+		var r receipt
+		orphan, err := lock.TryLock()
+		if orphan {
+			r, err = m.settleReceipt(ctx, lock.Path(), digest)
+		}
+		if err == nil && r.Landed != nil && r.Changes == digest {
+			m.own = lock
+			return r.Landed, nil
+		}
+		if _ = lock.Close(); err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest object.ID) (r receipt, _ error) {
+	if err := durable.ReadJSON(path, &r); err != nil || r.Landed != nil {
+		return r, err
+	} else if r.Format != receiptFormat {
+		return r, fmt.Errorf("%s has format %d, which this slipway cannot read", path, r.Format)
+	}
+	outcome, applied, err := m.Settle(ctx, r.Request)
+	switch {
+	case errors.Is(err, control.ErrForgotten) && r.Changes == digest:
+		return r, errors.Join(errors.New(`these changes may have been published long ago; check "slipway log", and run this again to publish them anew`), os.Remove(path))
+	case err != nil && !errors.Is(err, control.ErrForgotten):
+		return r, err
+	case !applied:
+		return r, os.Remove(path)
+	}
+	if r.Landed = &outcome; r.Changes == digest {
+		return r, nil
+	}
+	return r, durable.WriteJSON(path, r)
+}
+
+func (m *receiptMemory) forget(*workcopy.Edits, bool) error {
+	if m.own == nil {
+		return nil
+	}
+	defer m.unlock()
+	return errors.Join(os.Remove(m.own.Path()), durable.SyncDir(filepath.Dir(m.own.Path())))
+}
+
+func (m *receiptMemory) unlock() {
+	if m.own != nil {
+		_ = m.own.Close() // exiting unlocks it too
+		m.own = nil
+	}
+}

@@ -1,0 +1,163 @@
+package publish
+
+import (
+	"archive/tar"
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+var errCutOff = errors.New("the tar is cut off")
+
+// Tar publishes the members of an uncompressed tar. Of several with one name,
+// the last counts.
+func (p *Publisher) Tar(ctx context.Context, input io.Reader) error {
+	rewind := replayable(input)
+	return p.runOnce(ctx, func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error {
+		members := newMembers(p.StateDir)
+		defer members.close()
+		if err := readTar(ctx, rewind(), newPut, members, &p.Progress.read); err != nil {
+			return err
+		}
+		return members.resolve(into)
+	})
+}
+
+// unending has no end of file. Package tar takes one between members for the
+// end of the archive; this way only the real end marker is.
+type unending struct{ io.Reader }
+
+func (u unending) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = errCutOff
+	}
+	if n > 0 {
+		err = nil // the next call brings it again
+	}
+	return n, err
+}
+
+func readTar(ctx context.Context, r io.Reader, newPut func() putFunc, into *members, tally *workcopy.Tally) error {
+	hashers, ctx := errgroup.WithContext(ctx)
+	belt := newConveyor(ctx)
+	for range workcopy.Workers() {
+		put := newPut()
+		hashers.Go(func() error { return belt.hash(put, into, tally) })
+	}
+	// Nobody waits for the reader after a failure: it may be blocked on a pipe.
+	split := make(chan error, 1)
+	go func() {
+		defer close(belt.jobs)
+		err := splitTar(bufio.NewReaderSize(r, 128<<10), belt)
+		if err == nil {
+			err = belt.flush()
+		}
+		split <- err
+	}()
+	hashers.Go(func() error {
+		splitErr, _, err := receive(ctx, split)
+		return cmp.Or(err, splitErr)
+	})
+	return hashers.Wait()
+}
+
+// splitTar puts each member on the conveyor.
+func splitTar(r *bufio.Reader, belt *conveyor) error {
+	start, err := r.Peek(4)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for _, magic := range []string{"\x1f\x8b\x08", "\x28\xb5\x2f\xfd", "\xfd7zX"} {
+		if strings.HasPrefix(string(start), magic) {
+			return errors.New("the tar is compressed; pipe it through its decompressor to --tar -")
+		}
+	}
+	archive := tar.NewReader(unending{r})
+	place := "at its start"
+	for seq := uint64(0); ; seq++ {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return checkPadding(r)
+		} else if err != nil {
+			if seq > 0 {
+				place = fmt.Sprintf("after %q", place)
+			}
+			return fmt.Errorf("%w %s", err, place)
+		}
+		place = header.Name
+		m, err := describe(header)
+		if m.seq = seq; err == nil && m.path != "" {
+			err = belt.add(m, archive)
+		}
+		if cause := context.Cause(belt.ctx); cause != nil {
+			return cause
+		} else if err != nil {
+			return fmt.Errorf("tar member %.300q: %w", header.Name, err)
+		}
+	}
+}
+
+// checkPadding refuses data after the end marker, which would go unpublished.
+func checkPadding(r *bufio.Reader) error {
+	for {
+		switch b, err := r.ReadByte(); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case b != 0:
+			return errors.New("the tar has data after its end; were two joined together?")
+		}
+	}
+}
+
+// describe turns a header into a member, short of a file's content. The path
+// is empty for one that adds nothing.
+func describe(h *tar.Header) (m member, err error) {
+	if h.Typeflag == tar.TypeXGlobalHeader {
+		return m, nil
+	}
+	if m.path, err = pathlist.Clean(h.Name); err != nil {
+		return m, err
+	}
+	switch h.Typeflag {
+	case tar.TypeDir:
+		m.Kind = manifest.Dir
+		return m, nil
+	case tar.TypeReg, tar.TypeCont, tar.TypeGNUSparse:
+		m.Kind, m.Exec, m.Size = manifest.File, h.Mode&0o100 != 0, uint64(h.Size)
+		if m.Size > manifest.MaxFileSize {
+			return m, fmt.Errorf("holds %d bytes; the limit is 1 TiB", m.Size)
+		}
+	case tar.TypeSymlink:
+		m.Kind, m.Target = manifest.Symlink, h.Linkname
+		if m.Target == "" || len(m.Target) > manifest.MaxPath {
+			return m, fmt.Errorf("a symlink's target must be 1 to %d bytes", manifest.MaxPath)
+		}
+	case tar.TypeLink:
+		if m.Target, err = pathlist.Clean(h.Linkname); err != nil {
+			return m, fmt.Errorf("hard link: %w", err)
+		}
+	case tar.TypeFifo:
+		return m, errors.New("is a pipe; " + workcopy.OnlyKinds)
+	case tar.TypeChar, tar.TypeBlock:
+		return m, errors.New("is a device; " + workcopy.OnlyKinds)
+	default:
+		return m, fmt.Errorf("has type %q; %s", h.Typeflag, workcopy.OnlyKinds)
+	}
+	if m.path == "" {
+		return m, errors.New("stands for the root, but is not a directory")
+	}
+	return m, nil
+}

@@ -1,0 +1,211 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Version is the part of a [session.Session] that a checkout reads.
+type Version interface {
+	Root() trust.SignedRoot
+	Tree() manifest.Tree
+	DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error]
+	Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks session.Hooks) error
+}
+
+// Checkout brings the copy to a version, and keeps its local edits. If an edit
+// is in the way it changes nothing and returns a [fail.ErrConflict]. At and
+// beneath the paths to discard, the copy becomes exactly what the version holds.
+func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally *Tally) error {
+	top, err := v.Tree().Lookup(ctx, c.prefix)
+	if err != nil {
+		return err
+	} else if top.Kind != manifest.Dir {
+		return fail.As(fail.ErrNotFound, "%q is a %s in version %d, not a folder", c.prefix, top.Kind, v.Root().Version)
+	}
+	if err := c.forgetIfEmptied(); err != nil {
+		return err
+	}
+	steps, err := c.plan(ctx, v, top.Tree, discard, tally)
+	if err != nil {
+		return err
+	}
+	defer steps.Close()
+	if err := c.save(pending{Stage: writing}, steps); err != nil {
+		return err
+	}
+	results := c.NewEdits()
+	defer results.Close()
+	tally.Reset()
+	if err := c.write(ctx, v, steps, results, tally); err != nil {
+		return err
+	}
+	return c.enter(results, &base{v.Root().Version, top.Tree})
+}
+
+// forgetIfEmptied drops the record of a tree that has been wiped, which is a
+// fresh start and not a deletion of every file.
+func (c *Copy) forgetIfEmptied() error {
+	root, err := openRoot(c.tree)
+	if err != nil {
+		return err
+	}
+	defer root.release()
+	if names, err := root.names(make([]byte, 4<<10)); err != nil || len(names) > 0 || !exists(c.file(recordName)) {
+		return err
+	}
+	trash := c.file("trash")
+	if err := errors.Join(os.RemoveAll(trash), os.Rename(c.file(recordName), trash)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDir(c.dir), os.RemoveAll(trash))
+}
+
+// plan returns the steps from what the disk holds, as Old, to what it should.
+func (c *Copy) plan(ctx context.Context, v Version, tree object.ID, discard []string, tally *Tally) (*Edits, error) {
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return nil, err
+	}
+	defer rec.close()
+	incoming, err := c.incoming(ctx, rec, v, tree)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Close()
+	local, err := c.localEdits(ctx, rec, incoming, discard, tally)
+	if err != nil {
+		return nil, err
+	}
+	defer local.Close()
+	steps := c.NewEdits()
+	if err := reconcile(align(incoming, local), discard, steps.add); err != nil {
+		steps.Close()
+		return nil, err
+	}
+	return steps, nil
+}
+
+// incoming returns the changes from the record to a tree. They cost what has
+// changed while some server has the base, and a walk of the manifests otherwise.
+func (c *Copy) incoming(ctx context.Context, rec record, v Version, tree object.ID) (*Edits, error) {
+	from, err := rec.base()
+	if err != nil {
+		return nil, err
+	}
+	collect := func(find func(*cursor, *Edits) error) (*Edits, error) {
+		cursor, edits := rec.cursor(), c.NewEdits()
+		if err := errors.Join(find(cursor, edits), cursor.close()); err != nil {
+			edits.Close()
+			return nil, err
+		}
+		return edits, nil
+	}
+	if from.Version != 0 {
+		edits, err := collect(func(cursor *cursor, into *Edits) error { return sinceBase(ctx, rec, cursor, v, from.Tree, tree, into) })
+		if err == nil || ctx.Err() != nil {
+			return edits, err
+		}
+	}
+	return collect(func(cursor *cursor, into *Edits) error { return compareWhole(ctx, cursor, v, tree, into) })
+}
+
+// sinceBase looks only where the tree differs from the base, or the record may.
+func sinceBase(ctx context.Context, rec record, entries *cursor, v Version, from, to object.ID, into *Edits) (err error) {
+	for change, err := range v.DiffTrees(ctx, from, to) {
+		if err == nil {
+			err = addIncoming(into, change.Path, entries.get(change.Path), change.New)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	marks := rec.cursor()
+	defer func() { err = errors.Join(err, marks.close()) }()
+	for path := range marks.marks {
+		wanted, err := manifest.Tree{Nodes: v.Tree().Nodes, Root: to}.Lookup(ctx, path)
+		if _, absent := errors.AsType[*manifest.NoPathError](err); err == nil || absent {
+			err = addIncoming(into, path, entries.get(path), wanted)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compareWhole(ctx context.Context, entries *cursor, v Version, tree object.ID, into *Edits) error {
+	next, stop := iter.Pull2(entries.entries)
+	defer stop()
+	path, held, more := next()
+	dropUntil := func(end string) (err error) { // "" is the end of the tree
+		for ; err == nil && more && (end == "" || manifest.ComparePaths(path, end) < 0); path, held, more = next() {
+			err = addIncoming(into, path, held, manifest.Entry{})
+		}
+		return err
+	}
+	for change, err := range v.DiffTrees(ctx, object.ID{}, tree) {
+		if err == nil {
+			err = dropUntil(change.Path)
+		}
+		var old known
+		if more && path == change.Path {
+			old = held
+			path, held, more = next()
+		}
+		if err == nil {
+			err = addIncoming(into, change.Path, old, change.New)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return dropUntil("")
+}
+
+func addIncoming(into *Edits, path string, recorded known, wanted manifest.Entry) error {
+	if recorded.Same(wanted) {
+		return nil
+	}
+	if wanted.Kind == manifest.Dir { // a record says nothing of what a directory holds
+		wanted = manifest.Entry{Kind: manifest.Dir, Stamp: wanted.Stamp}
+	}
+	return into.add(Edit{manifest.Change{Path: path, Old: recorded.Entry, New: wanted}, recorded.seen})
+}
+
+// localEdits scans the paths of some edits and some more, with whatever lies
+// beneath them or stands in their way.
+func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more []string, tally *Tally) (*Edits, error) {
+	only := c.NewEdits()
+	defer only.Close()
+	outer := ""
+	for e, err := range around.all {
+		if err == nil && (outer == "" || !manifest.Within(e.Path, outer)) {
+			outer, err = e.Path, only.Add(manifest.Change{Path: e.Path})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range more {
+		if err := only.Add(manifest.Change{Path: path}); err != nil {
+			return nil, err
+		}
+	}
+	local := c.NewEdits()
+	if err := (Scan{Only: only, Into: local, Tally: tally, obstacles: true}).run(ctx, c.tree, rec); err != nil {
+		local.Close()
+		return nil, fmt.Errorf("look for local edits: %w", err)
+	}
+	return local, nil
+}

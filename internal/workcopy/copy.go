@@ -1,0 +1,213 @@
+// Package workcopy keeps the record of a working copy: what each path held
+// when it was last published or checked out. It finds what has changed since,
+// and brings the copy to another version.
+//
+// Invariants:
+//
+//   - The record lives in the state folder. Only a checkout writes to the tree.
+//   - The record holds its own entries, so it outlives every version.
+//   - One process at a time has a working copy open.
+//   - Whatever will alter the record is saved first, as the pending work, and
+//     [Copy.Resume] finishes that before anything else reads the record.
+//   - A file is taken as unchanged only on a fingerprint that was settled
+//     before the file was read.
+//   - No symlink in the tree is followed.
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// The state folder has copies/TREE/PREFIX/, each named by a hash, holding these.
+const (
+	formatVersion = 1
+	labelName     = "copy.json"
+	recordName    = "record"
+	pendingName   = "pending.json"
+)
+
+type label struct {
+	Format int          `json:"format"`
+	Tree   control.Path `json:"tree"`
+	Prefix control.Path `json:"prefix"`
+}
+
+// Options say which working copy to open.
+type Options struct {
+	Repo     config.Repo
+	StateDir string
+	Tree     string
+	// Prefix is the folder of the repository that Tree stands for. Nil means the
+	// one that Tree was used with before, or else the root.
+	Prefix *string
+	// Patience is how long to wait for another process to finish with the copy.
+	Patience time.Duration
+}
+
+// A Copy is an open working copy. It need not have a record yet.
+type Copy struct {
+	tree, prefix string
+	dir          string
+	lock         *flock.Flock
+}
+
+// Open locks a working copy. The caller must [Copy.Resume] before using it.
+func Open(ctx context.Context, o Options) (*Copy, error) {
+	tree, err := Locate(o.Tree, o.StateDir)
+	if err != nil {
+		return nil, err
+	}
+	home := filepath.Join(o.StateDir, "copies", ShortHash(o.Repo.RootKey+"\x00"+tree))
+	if err := durable.MkdirAll(home, 0o700); err != nil {
+		return nil, err
+	}
+	c := &Copy{tree: tree}
+	if c.lock, err = Lock(ctx, filepath.Join(home, "lock"), o.Patience); err != nil {
+		return nil, fmt.Errorf("working copy %q: %w", o.Tree, err)
+	}
+	if c.prefix, err = choosePrefix(home, o); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.dir = filepath.Join(home, ShortHash(c.prefix))
+	return c, nil
+}
+
+// Close lets the next process in.
+func (c *Copy) Close() { _ = c.lock.Close() } // exiting unlocks it too
+
+// Prefix is the folder of the repository that the copy stands for.
+func (c *Copy) Prefix() string { return c.prefix }
+
+func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
+
+// NewEdits returns an empty set that overflows into the state folder.
+func (c *Copy) NewEdits() *Edits { return NewEdits(filepath.Dir(c.dir)) }
+
+// Locate returns the real path of a tree, which must not hold the state folder.
+func Locate(tree, stateDir string) (string, error) {
+	if info, err := os.Stat(tree); err != nil {
+		return "", err
+	} else if !info.IsDir() {
+		return "", fail.As(fail.ErrUsage, "%q is not a directory", tree)
+	}
+	realTree, err := realPath(tree)
+	if err != nil {
+		return "", err
+	}
+	realState, err := realPath(stateDir)
+	if err == nil && (realTree == "/" || manifest.Within(realState, realTree)) {
+		err = fail.As(fail.ErrUsage, "the state folder %q is inside %q; give --state a folder elsewhere", stateDir, tree)
+	}
+	return realTree, err
+}
+
+// realPath resolves the symlinks in as much of a path as exists.
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		resolved, err = realPath(filepath.Dir(path))
+		resolved = filepath.Join(resolved, filepath.Base(path))
+	}
+	return resolved, err
+}
+
+// ShortHash makes a file name out of any text.
+func ShortHash(text string) string { return object.Sum([]byte(text)).String()[:32] }
+
+// Lock takes a lock file, waiting at most for patience.
+func Lock(ctx context.Context, path string, patience time.Duration) (*flock.Flock, error) {
+	lock := flock.New(path)
+	if locked, err := lock.TryLock(); locked || err != nil {
+		return lock, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := lock.TryLockContext(ctx, 5*time.Millisecond)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("still in use by another slipway after %v", patience)
+	}
+	return lock, err
+}
+
+func choosePrefix(home string, o Options) (string, error) {
+	copies, err := os.ReadDir(home)
+	if err != nil {
+		return "", err
+	}
+	var used []string
+	for _, entry := range copies {
+		dir := filepath.Join(home, entry.Name())
+		if !exists(filepath.Join(dir, recordName)) && !exists(filepath.Join(dir, pendingName)) {
+			continue
+		}
+		var l label
+		if err := durable.ReadJSON(filepath.Join(dir, labelName), &l); err != nil {
+			return "", err
+		}
+		if l.Format != formatVersion {
+			return "", fmt.Errorf("the record in %s has format %d, which this slipway cannot read", dir, l.Format)
+		}
+		used = append(used, string(l.Prefix))
+	}
+	switch {
+	case o.Prefix != nil:
+		return *o.Prefix, nil
+	case len(used) == 0 || slices.Contains(used, ""):
+		return "", nil
+	case len(used) == 1:
+		return used[0], nil
+	}
+	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, used)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}
+
+// GuardMassDelete refuses edits that delete over half of the recorded files
+// and symlinks. It reads no more of the record than twice what they delete.
+func (c *Copy) GuardMassDelete(edits *Edits) error {
+	deleted := edits.deleted.Load()
+	if deleted == 0 {
+		return nil
+	}
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return err
+	}
+	defer rec.close()
+	cursor, files := rec.cursor(), uint64(0)
+	for _, entry := range cursor.entries {
+		if entry.Kind != manifest.Dir {
+			files++
+		}
+		if files == 2*deleted {
+			return cursor.close()
+		}
+	}
+	return errors.Join(cursor.close(), fail.As(control.ErrMassDelete,
+		"this would delete %d of the %d files in %q; give --allow-mass-delete if that is meant", deleted, files, c.tree))
+}

@@ -1,0 +1,224 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A fingerprint is a file's change time, modification time, inode and size.
+// No user can set the change time, so a file whose fingerprint is the same
+// holds the same bytes, provided that the fingerprint had [fingerprint.settle]d.
+// The zero fingerprint vouches for nothing.
+type fingerprint [4]uint64
+
+func fingerprintOf(st *unix.Stat_t) fingerprint {
+	return fingerprint{uint64(st.Ctim.Nano()), uint64(st.Mtim.Nano()), st.Ino, uint64(st.Size)}
+}
+
+// A file system's clock moves in ticks, and two writes in one tick leave one
+// change time. These are upper bounds on a tick.
+const (
+	fineTick   = 15 * time.Millisecond   // the kernel's timer, at its slowest
+	coarseTick = 2*time.Second + fineTick // where times are whole seconds
+)
+
+// settlesIn is how long it will be until any write must change the fingerprint.
+// It reports false for a time in the future, of which nothing can be said.
+func (f fingerprint) settlesIn(now time.Time) (time.Duration, bool) {
+	changed, tick := time.Unix(0, int64(f[0])), fineTick
+	if changed.Nanosecond() == 0 {
+		tick = coarseTick
+	}
+	return changed.Add(tick).Sub(now), !changed.After(now.Add(tick))
+}
+
+// settle waits out the tick in which the file last changed, and returns the
+// fingerprint that may be relied on from then on.
+func (f fingerprint) settle() fingerprint {
+	wait, ok := f.settlesIn(time.Now())
+	if !ok {
+		return fingerprint{}
+	}
+	time.Sleep(wait)
+	return f
+}
+
+// A folder is an open directory of the tree. Everything on disk is reached one
+// name at a time from such a handle, so no symlink is ever followed.
+type folder struct {
+	root  string // the tree, for messages
+	path  string
+	fd    int // negative for a folder that is not on disk, which holds nothing
+	users atomic.Int32
+}
+
+func openRoot(root string) (*folder, error) {
+	fd, err := unix.Open(root, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %q: %w", root, err)
+	}
+	return (&folder{root: root, fd: fd}).retain(), nil
+}
+
+func (f *folder) retain() *folder { f.users.Add(1); return f }
+
+func (f *folder) release() {
+	if f.users.Add(-1) == 0 && f.fd >= 0 {
+		_ = unix.Close(f.fd) // it was only read
+	}
+}
+
+func (f *folder) errorf(name, format string, args ...any) error {
+	return fmt.Errorf("%q "+format, append([]any{filepath.Join(f.root, f.path, name)}, args...)...)
+}
+
+// missing returns a folder that stands for one no longer on disk.
+func (f *folder) missing(name string) *folder {
+	return &folder{root: f.root, path: manifest.Join(f.path, name), fd: -1}
+}
+
+func (f *folder) open(name string) (_ *folder, err error) {
+	sub := f.missing(name)
+	if sub.fd, err = unix.Openat(f.fd, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err != nil {
+		return nil, f.errorf(name, "cannot be read: %w", err)
+	}
+	return sub.retain(), nil
+}
+
+// parentOf opens the folder that holds p, and returns p's name in it. The
+// folder is a missing one if a file, a symlink or nothing stands in its way.
+func (f *folder) parentOf(p string) (*folder, string, error) {
+	dir, name := path.Split(p)
+	here := f.retain()
+	for step := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
+		next, err := here.open(step)
+		here.release()
+		if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+			return f.missing(path.Clean(dir)), name, nil
+		} else if err != nil {
+			return nil, "", err
+		}
+		here = next
+	}
+	return here, name, nil
+}
+
+// names returns the next few names in the folder, and none at its end.
+func (f *folder) names(buffer []byte) (names []string, _ error) {
+	for len(names) == 0 && f.fd >= 0 {
+		n, err := unix.ReadDirent(f.fd, buffer)
+		if err != nil {
+			return nil, f.errorf("", "cannot be read: %w", err)
+		} else if n == 0 {
+			break
+		}
+		_, _, names = unix.ParseDirent(buffer[:n], -1, names)
+	}
+	return names, nil
+}
+
+// stat says what name holds, short of a file's content, and refuses what a
+// tree cannot hold.
+func (f *folder) stat(name string) (known, error) {
+	k := known{Entry: manifest.Entry{Name: name}}
+	if f.fd < 0 {
+		return k, nil
+	}
+	var st unix.Stat_t
+	err := unix.Fstatat(f.fd, name, &st, unix.AT_SYMLINK_NOFOLLOW)
+	switch kind := st.Mode & unix.S_IFMT; {
+	case errors.Is(err, unix.ENOENT):
+		return k, nil
+	case err != nil:
+	case kind == unix.S_IFDIR:
+		k.Kind = manifest.Dir
+	case kind == unix.S_IFLNK:
+		var target [manifest.MaxPath]byte
+		var n int
+		n, err = unix.Readlinkat(f.fd, name, target[:])
+		k.Kind, k.Target = manifest.Symlink, string(target[:max(n, 0)])
+	case kind == unix.S_IFIFO:
+		return k, f.errorf(name, "is a pipe; %s", OnlyKinds)
+	case kind == unix.S_IFSOCK:
+		return k, f.errorf(name, "is a socket; %s", OnlyKinds)
+	case kind != unix.S_IFREG:
+		return k, f.errorf(name, "is a device; %s", OnlyKinds)
+	case st.Size > manifest.MaxFileSize:
+		return k, f.errorf(name, "holds %d bytes; the limit is 1 TiB", st.Size)
+	default:
+		k.Kind, k.Exec, k.Size, k.seen = manifest.File, st.Mode&0o100 != 0, uint64(st.Size), fingerprintOf(&st)
+	}
+	if err != nil {
+		return k, f.errorf(name, "cannot be read: %w", err)
+	}
+	return k, nil
+}
+
+// OnlyKinds explains the refusal of a special file.
+const OnlyKinds = "a tree holds only files, symlinks and directories"
+
+// read completes what stat said of a file, and passes its objects to put. It
+// fails unless the file stayed as it was from the stat to the end of the read.
+func (f *folder) read(ctx context.Context, file known, put func(object.Object) error) (known, error) {
+	settled := file.seen.settle()
+	// O_NONBLOCK is for a pipe that has taken the file's place.
+	fd, err := unix.Openat(f.fd, file.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return known{}, f.errorf(file.Name, "cannot be read: %w", err)
+	}
+	defer unix.Close(fd)
+	e, err := manifest.BuildFile(io.LimitReader(fileReader{ctx, f, file.Name, fd}, int64(file.Size)), put)
+	if err != nil {
+		return known{}, err
+	}
+	var after unix.Stat_t
+	if err := unix.Fstat(fd, &after); err != nil {
+		return known{}, f.errorf(file.Name, "cannot be read: %w", err)
+	}
+	if fingerprintOf(&after) != file.seen || e.Size != file.Size {
+		return known{}, f.errorf(file.Name, "changed while it was being read")
+	}
+	e.Exec = file.Exec
+	return known{e, settled}, nil
+}
+
+// fileReader spares each of millions of files the system calls of an os.File.
+type fileReader struct {
+	ctx  context.Context
+	in   *folder
+	name string
+	fd   int
+}
+
+func (r fileReader) Read(p []byte) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, err
+	}
+	switch n, err := unix.Read(r.fd, p); {
+	case errors.Is(err, unix.EINTR):
+		return 0, nil
+	case err != nil:
+		return 0, r.in.errorf(r.name, "cannot be read: %w", err)
+	case n == 0:
+		return 0, io.EOF
+	default:
+		return n, nil
+	}
+}
+
+// vouchesFor reports whether a file that stat has just described is k, unchanged.
+func (k known) vouchesFor(file known) bool {
+	return k.Kind == manifest.File && k.seen == file.seen && k.seen != fingerprint{} && k.Exec == file.Exec
+}

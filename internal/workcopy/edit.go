@@ -1,0 +1,194 @@
+package workcopy
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/spill"
+)
+
+// An Edit is a change to one path, relative to the working copy's root.
+type Edit struct {
+	manifest.Change
+	seen fingerprint // of the file on disk, if there is one
+}
+
+// touched reports whether the edit only notes a new fingerprint for a file
+// whose content is the same.
+func (e Edit) touched() bool { return e.New.Kind == manifest.File && e.Old.Same(e.New) }
+
+// Edits collects edits in any order, from any goroutine, and gives them back
+// in tree order. It holds a bounded number of them in memory.
+type Edits struct {
+	sorter           *spill.Sorter
+	edits, changes, deleted atomic.Uint64
+}
+
+// NewEdits returns an empty set that overflows into unnamed files in scratch.
+func NewEdits(scratch string) *Edits { return &Edits{sorter: spill.New(scratch)} }
+
+// Close frees the set.
+func (s *Edits) Close() { s.sorter.Close() }
+
+// Add adds a change.
+func (s *Edits) Add(c manifest.Change) error { return s.add(Edit{Change: c}) }
+
+func (s *Edits) add(e Edit) error {
+	s.edits.Add(1)
+	if !e.touched() {
+		s.changes.Add(1)
+	}
+	if e.New.Kind == manifest.Absent && e.Old.Kind != manifest.Dir {
+		s.deleted.Add(1)
+	}
+	var key, value [256]byte
+	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendKnown(value[:0], e.New, e.seen), e.Old))
+}
+
+// Empty reports whether there is nothing for a record to take.
+func (s *Edits) Empty() bool { return s.edits.Load() == 0 }
+
+// Changed reports whether there is anything for the origin to take.
+func (s *Edits) Changed() bool { return s.changes.Load() > 0 }
+
+// Changes yields the changes, with their paths put under prefix.
+func (s *Edits) Changes(prefix string) iter.Seq2[manifest.Change, error] {
+	return func(yield func(manifest.Change, error) bool) {
+		for e, err := range s.all {
+			e.Path = manifest.Join(prefix, e.Path)
+			if !e.touched() && !yield(e.Change, err) {
+				return
+			}
+		}
+	}
+}
+
+// all yields the edits. Of several to one path, it yields the first.
+func (s *Edits) all(yield func(Edit, error) bool) {
+	var previous []byte
+	for pair, err := range s.sorter.All() {
+		if err != nil {
+			yield(Edit{}, err)
+			return
+		}
+		if previous != nil && bytes.Equal(previous, pair.Key) {
+			continue
+		}
+		previous = append(previous[:0], pair.Key...)
+		if e, err := parseEdit(pair); !yield(e, err) || err != nil {
+			return
+		}
+	}
+}
+
+func parseEdit(pair spill.Pair) (Edit, error) {
+	now, rest, err := parseKnown(pair.Value)
+	if err != nil {
+		return Edit{}, err
+	}
+	old, _, err := manifest.ParseEntry(rest)
+	return Edit{manifest.Change{Path: KeyPath(pair.Key), Old: old, New: now.Entry}, now.seen}, err
+}
+
+// AppendKey appends a form of path whose byte order is tree order: each name
+// follows a NUL, which sorts before anything that a name may hold.
+func AppendKey(dst []byte, path string) []byte {
+	if path == "" {
+		return dst
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		dst = append(append(dst, 0), name...)
+	}
+	return dst
+}
+
+// KeyPath undoes [AppendKey].
+func KeyPath(key []byte) string {
+	return strings.ReplaceAll(string(key[min(1, len(key)):]), "\x00", "/")
+}
+
+// known is an entry, and the fingerprint under which the disk was seen to hold it.
+type known struct {
+	manifest.Entry
+	seen fingerprint
+}
+
+func appendKnown(dst []byte, e manifest.Entry, seen fingerprint) []byte {
+	for _, n := range seen {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return manifest.AppendEntry(dst, e)
+}
+
+func parseKnown(data []byte) (k known, rest string, err error) {
+	for i := range k.seen {
+		n, size := binary.Uvarint(data)
+		if size <= 0 {
+			return known{}, "", fail.As(fail.ErrCorrupt, "malformed fingerprint")
+		}
+		k.seen[i], data = n, data[size:]
+	}
+	k.Entry, rest, err = manifest.ParseEntry(string(data))
+	return k, rest, err
+}
+
+// A queue lets its reader look at the next edit before taking it.
+type queue struct {
+	head Edit
+	more bool
+	err  error // ends the queue
+	pull func() (Edit, error, bool)
+	stop func()
+}
+
+func newQueue(edits *Edits) *queue {
+	q := new(queue)
+	q.pull, q.stop = iter.Pull2(edits.all)
+	q.take()
+	return q
+}
+
+func (q *queue) take() Edit {
+	taken := q.head
+	q.head, q.err, q.more = q.pull()
+	q.more = q.more && q.err == nil
+	return taken
+}
+
+// within reports whether the next edit is at or beneath dir.
+func (q *queue) within(dir string) bool { return q.more && manifest.Within(q.head.Path, dir) }
+
+// A pairing is what two sets say about one path; nil is nothing.
+type pairing struct{ left, right *Edit }
+
+// align merges two sets by path.
+func align(left, right *Edits) iter.Seq2[pairing, error] {
+	return func(yield func(pairing, error) bool) {
+		l, r := newQueue(left), newQueue(right)
+		defer l.stop()
+		defer r.stop()
+		for (l.more || r.more) && l.err == nil && r.err == nil {
+			var p pairing
+			order := manifest.ComparePaths(l.head.Path, r.head.Path)
+			fromLeft, fromRight := l.more && (!r.more || order <= 0), r.more && (!l.more || order >= 0)
+			if fromLeft {
+				p.left = new(l.take())
+			}
+			if fromRight {
+				p.right = new(r.take())
+			}
+			if !yield(p, nil) {
+				return
+			}
+		}
+		if err := cmp.Or(l.err, r.err); err != nil {
+			yield(pairing{}, err)
+		}
+	}
+}

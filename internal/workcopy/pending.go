@@ -1,0 +1,142 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/spill"
+)
+
+// A stage says what the pending edits are, and names their file.
+type stage string
+
+const (
+	// publishing edits were sent, or were about to be, and may have landed.
+	publishing stage = "publishing"
+	// writing edits are a checkout's, which the disk may hold any part of.
+	writing stage = "writing"
+	// recording edits are on disk, and the record may hold any part of them.
+	recording stage = "recording"
+)
+
+type pending struct {
+	Stage   stage  `json:"stage"`
+	Request string `json:"request,omitempty"` // when publishing
+	Base    *base  `json:"base,omitempty"`    // when recording a finished checkout
+}
+
+// A Settler decides a request for good, and says whether it landed.
+type Settler func(ctx context.Context, request string) (landed bool, err error)
+
+// Resume finishes whatever an earlier run left pending.
+func (c *Copy) Resume(ctx context.Context, settle Settler) error {
+	var p pending
+	if err := durable.ReadJSON(c.file(pendingName), &p); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	sorter, err := spill.Load(c.file(string(p.Stage)))
+	if err != nil {
+		return err
+	}
+	edits := &Edits{sorter: sorter}
+	defer edits.Close()
+	switch p.Stage {
+	case writing:
+		return c.salvage(ctx, edits)
+	case recording:
+		return c.finish(edits.all, p.Base)
+	}
+	switch landed, err := settle(ctx, p.Request); {
+	case errors.Is(err, control.ErrForgotten):
+		return c.finish(doubted(edits), nil)
+	case err != nil:
+		return err
+	case landed:
+		return c.Landed(edits)
+	}
+	return c.Abandon()
+}
+
+// Sending saves a request and its edits. It comes before the request is sent.
+func (c *Copy) Sending(request string, edits *Edits) error {
+	return c.save(pending{Stage: publishing, Request: request}, edits)
+}
+
+// Landed enters the edits of the saved request in the record.
+func (c *Copy) Landed(edits *Edits) error { return c.finish(edits.all, nil) }
+
+// Abandon drops the pending work, which must have had no effect.
+func (c *Copy) Abandon() error {
+	if err := os.Remove(c.file(pendingName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	err := durable.SyncDir(c.dir) // before the edits' files go, or are used again
+	for _, s := range []stage{publishing, writing, recording} {
+		if err == nil {
+			err = os.RemoveAll(c.file(string(s)))
+		}
+	}
+	return err
+}
+
+func (c *Copy) save(p pending, edits *Edits) error {
+	if !exists(c.file(labelName)) {
+		if err := durable.MkdirAll(c.dir, 0o700); err != nil {
+			return err
+		}
+		if err := durable.WriteJSON(c.file(labelName), label{formatVersion, control.Path(c.tree), control.Path(c.prefix)}); err != nil {
+			return err
+		}
+	}
+	if err := edits.sorter.Save(c.file(string(p.Stage))); err != nil {
+		return err
+	}
+	return durable.WriteJSON(c.file(pendingName), p)
+}
+
+func (c *Copy) finish(edits iter.Seq2[Edit, error], newBase *base) error {
+	if err := updateRecord(c.file(recordName), edits, newBase); err != nil {
+		return err
+	}
+	return c.Abandon()
+}
+
+// enter records edits that the disk already holds.
+func (c *Copy) enter(edits *Edits, newBase *base) error {
+	if err := c.save(pending{Stage: recording, Base: newBase}, edits); err != nil {
+		return err
+	}
+	return c.finish(edits.all, newBase)
+}
+
+// doubted is for a request so old that nobody knows whether it landed. It gives
+// each changed path a past that no version has, so that the next publish passes
+// where the origin agrees with the disk, and is a conflict anywhere else.
+func doubted(edits *Edits) iter.Seq2[Edit, error] {
+	unknown := manifest.Entry{Kind: manifest.File, Size: 1, Sum: object.ID{1}}
+	return func(yield func(Edit, error) bool) {
+		for e, err := range edits.all {
+			switch {
+			case e.touched():
+			case e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir: // it may have entries beneath it
+				e.New, e.seen = manifest.Entry{Kind: manifest.Dir}, fingerprint{}
+			default:
+				e.Old, e.New, e.seen = manifest.Entry{}, unknown, fingerprint{}
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+}
