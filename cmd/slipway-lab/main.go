@@ -4,12 +4,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 )
 
 // commands holds a constructor for each command; each command's file adds its own.
@@ -31,7 +34,9 @@ func main() {
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "slipway-lab:", err)
+		if !errors.Is(err, network.ErrReported) {
+			fmt.Fprintln(os.Stderr, "slipway-lab:", err)
+		}
 		os.Exit(1)
 	}
 }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/units"
+)
+
+func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {
+	s, flags := &lag.Schedule{Kind: standin.Routine}, cmd.Flags()
+	flags.Var(&s.Kind, "change", "small, routine, or large with a small one right behind it")
+	flags.IntVar(&s.Count, "count", 100, "publishes to count")
+	flags.DurationVar(&s.Interval, "interval", lag.StandardInterval, "time from one publish being due to the next")
+	flags.IntVar(&s.Warmup, "warmup", 3, "routine publishes that go first and aren't counted")
+	flags.DurationVar(&s.Drain, "drain", 3*time.Minute, "how long to wait for mirrors after the last publish")
+	flags.BoolVar(&s.AwaitSlow, "await-slow", false, "wait for mirrors under 100 Mbit/s too")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if s.Count < 1 || s.Warmup < 0 || s.Interval < 0 {
+			return errors.New("--count must be at least 1, and --warmup and --interval can't be negative")
+		}
+		return nil
+	}
+	return s
+}
+
+func addBinaryFlags(cmd *cobra.Command, binary *string, poll *time.Duration) {
+	cmd.Flags().StringVar(binary, "binary", "slipway", "the slipway `program` to measure")
+	cmd.Flags().DurationVar(poll, "poll", 40*time.Millisecond, "the reader's pause between looks at a mirror that is behind")
+}
+
+func addLoadFlags(cmd *cobra.Command, o *load.Options) {
+	cmd.Flags().IntVar(&o.PerHour, "sessions", load.StandardRate, "client sessions an hour")
+	cmd.Flags().BoolVar(&o.OwnChoice, "own-choice", false, "let clients choose from the signed list of mirrors")
+}
+
+// addRepoFlags is for commands that measure servers which someone else started.
+func addRepoFlags(cmd *cobra.Command, repo, mirrors *string) {
+	cmd.Flags().StringVar(repo, "repo", os.Getenv("SLIPWAY_REPO"), "the repository's repo.toml `file`")
+	cmd.Flags().StringVar(mirrors, "mirrors", "mirrors.txt", "a `file` with a line \"URL MBIT\" for each mirror")
+}
+
+func addOutFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("out", "", "the `folder` for the report, raw samples and logs (default: a new temporary one)")
+}
+
+// reporting runs a measurement, then prints and saves whatever it measured.
+func reporting(cmd *cobra.Command, out string, measure func(out string, report *fleet.Report) error) (err error) {
+	if out == "" {
+		out, err = os.MkdirTemp("", "slipway-"+cmd.Name()+"-")
+	}
+	if err = cmp.Or(err, os.MkdirAll(out, 0o755)); err != nil {
+		return err
+	}
+	report := fleet.Report{Command: os.Args}
+	err = measure(out, &report)
+	fmt.Fprint(cmd.OutOrStdout(), report)
+	fmt.Fprintln(cmd.ErrOrStderr(), "results are in", out)
+	return errors.Join(err, report.Save(out), report.Err())
+}
+
+// runOnSite makes cmd build the standard fleet and run a system on it.
+func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fleet.Report) error) {
+	schedule, tree, out := addScheduleFlags(cmd), addScaleFlags(cmd, 500, 1e6), addOutFlag(cmd)
+	mirrors := cmd.Flags().Int("mirrors", 600, "mirrors in the fleet")
+	memory := units.Bytes(60e9)
+	cmd.Flags().Var(&memory, "memory", "the size of the tmpfs that holds all data")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *mirrors < 1 {
+			return errors.New("--mirrors must be at least 1")
+		}
+		ctx := cmd.Context()
+		return network.Isolate(ctx, memory, func(hub *network.Hub, scratch string) error {
+			return reporting(cmd, *out, func(out string, report *fleet.Report) error {
+				o := fleet.Options{Mirrors: *mirrors, Tree: tree(), Schedule: *schedule, Scratch: scratch, Out: out, Progress: cmd.ErrOrStderr()}
+				report.Seed = o.Tree.Seed
+				site, err := fleet.NewSite(ctx, hub, o)
+				if err != nil {
+					return err
+				}
+				return system(ctx, site, report)
+			})
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+)
+
+func init() { register(newFleetCommand) }
+
+func newFleetCommand() *cobra.Command {
+	var o fleet.Slipway
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Measure lag on the standard shaped fleet, on this machine (as root)",
+		Example: `  slipway-lab fleet --binary ./slipway --mirrors 60 --count 10
+  slipway-lab fleet --binary ./slipway --kill-every 5
+  slipway-lab fleet --binary ./slipway --change small --interval 1s --count 120`,
+		Args: cobra.NoArgs,
+	}
+	addBinaryFlags(cmd, &o.Binary, &o.Poll)
+	addLoadFlags(cmd, &o.Clients)
+	flags := cmd.Flags()
+	flags.IntVar(&o.Origins, "origins", 3, "origin nodes")
+	flags.DurationVar(&o.Retention, "retention", 20*time.Second, "how long superseded versions are kept")
+	flags.BoolVar(&o.Cold, "cold", false, "shape the links before seeding, not after")
+	flags.IntVar(&o.Strikes.Every, "kill-every", 0, "kill the origin's leader and a tenth of the relays during every `N`th publish")
+	flags.DurationVar(&o.Strikes.Within, "kill-within", time.Second, "the span after a publish is due in which they die")
+	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
+	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
+	runOnSite(cmd, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
+		o.MirrorEnv = append(o.MirrorEnv, "GOMAXPROCS="+*cores)
+		return o.Run(ctx, site, report)
+	})
+	return cmd
+}

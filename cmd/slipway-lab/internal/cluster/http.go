@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// Get returns the body of a successful GET. Headers are name and value in turn.
+func Get(ctx context.Context, client *http.Client, url string, headers ...string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
+		err = fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return body, err
+}
+
+// Latest returns the newest version that the server at url holds whole.
+func Latest(ctx context.Context, client *http.Client, url string) (uint64, error) {
+	body, err := Get(ctx, client, url+"/latest")
+	return parseVersion(string(body), err)
+}

@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// Role is a set of processes that do one job.
+type Role struct {
+	Name      string
+	Processes []*process.Process
+}
+
+// Cost is what the counted publishes took, from when the first was due until
+// the run ended.
+type Cost struct {
+	Seconds float64 `json:"seconds"`
+	// OriginBytes is all that left the origin's link, for mirrors and clients.
+	OriginBytes uint64 `json:"origin_bytes"`
+	// Copies is OriginBytes over the changes' payload.
+	Copies float64    `json:"origin_copies"`
+	Roles  []RoleCost `json:"roles"`
+	// MeanCores and PeakCores are the whole machine's, the peak over half a
+	// second. A peak near the number of cores means that the lag measures the CPU.
+	MeanCores float64 `json:"machine_mean_cores"`
+	PeakCores float64 `json:"machine_peak_cores"`
+	PeakData  uint64  `json:"peak_data_bytes"` // in the tmpfs
+}
+
+// RoleCost is the usage of one role's processes.
+type RoleCost struct {
+	Name       string  `json:"name"`
+	Processes  int     `json:"processes"`
+	CPUSeconds float64 `json:"cpu_seconds"` // of all together
+	MedianRSS  uint64  `json:"median_peak_rss"`
+	MaxRSS     uint64  `json:"max_peak_rss"`
+	Crashes    int     `json:"crashes"`
+}
+
+// meter is a sideshow that fills in the cost.
+func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
+	return func(ctx context.Context, r *lag.Record) error {
+		if !process.Sleep(ctx, time.Until(r.Publishes[s.Schedule.Warmup].Due)) {
+			return nil
+		}
+		start, before := time.Now(), usage(roles)
+		sentBefore, firstErr := s.Origin.Sent()
+		machineErr := cost.watchMachine(ctx, s.Scratch)
+		sentAfter, lastErr := s.Origin.Sent()
+
+		cost.Seconds, cost.OriginBytes, cost.Roles = time.Since(start).Seconds(), sentAfter-sentBefore, usage(roles)
+		for i := range cost.Roles {
+			cost.Roles[i].CPUSeconds -= before[i].CPUSeconds
+		}
+		var payload int64
+		for _, p := range r.Counted() {
+			payload += p.Size()
+		}
+		cost.Copies = float64(cost.OriginBytes) / float64(payload)
+		return errors.Join(firstErr, machineErr, lastErr)
+	}
+}
+
+func usage(roles []Role) (costs []RoleCost) {
+	for _, role := range roles {
+		cost := RoleCost{Name: role.Name, Processes: len(role.Processes)}
+		var peaks []uint64
+		for _, p := range role.Processes {
+			used := p.Usage()
+			cost.CPUSeconds += used.CPU.Seconds()
+			cost.Crashes += p.Crashes()
+			peaks = append(peaks, used.PeakRSS)
+		}
+		if slices.Sort(peaks); len(peaks) > 0 {
+			cost.MedianRSS, cost.MaxRSS = peaks[len(peaks)/2], peaks[len(peaks)-1]
+			costs = append(costs, cost)
+		}
+	}
+	lab := process.UsageOf(os.Getpid())
+	return append(costs, RoleCost{Name: "lab and clients", Processes: 1, CPUSeconds: lab.CPU.Seconds(), MedianRSS: lab.PeakRSS, MaxRSS: lab.PeakRSS})
+}
+
+// watchMachine samples the processors and the tmpfs until ctx ends.
+func (c *Cost) watchMachine(ctx context.Context, scratch string) error {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	var first, last float64
+	var start, lastAt time.Time
+	for ok := true; ok; ok = process.Sleep(ctx, 500*time.Millisecond) {
+		var disk unix.Statfs_t
+		stat, err := proc.Stat()
+		if err = errors.Join(err, unix.Statfs(scratch, &disk)); err != nil {
+			return err
+		}
+		c.PeakData = max(c.PeakData, (disk.Blocks-disk.Bfree)*uint64(disk.Bsize))
+		cpu, now := stat.CPUTotal, time.Now()
+		busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		if start.IsZero() {
+			first, start = busy, now
+		} else {
+			c.PeakCores = max(c.PeakCores, (busy-last)/now.Sub(lastAt).Seconds())
+			c.MeanCores = (busy - first) / now.Sub(start).Seconds()
+		}
+		last, lastAt = busy, now
+	}
+	return nil
+}
+
+func (c Cost) String() string {
+	text := fmt.Sprintf("origin sent %v in %.0f s: %.2f copies of each change\n", units.Bytes(c.OriginBytes), c.Seconds, c.Copies)
+	for _, r := range c.Roles {
+		text += fmt.Sprintf("%s (%d): %.2f cores in all; peak RSS %d MiB at the median, %d MiB at most\n",
+			r.Name, r.Processes, r.CPUSeconds/c.Seconds, r.MedianRSS>>20, r.MaxRSS>>20)
+	}
+	return text + fmt.Sprintf("machine: %.1f cores busy, %.1f at the peak; %v of data at the peak\n", c.MeanCores, c.PeakCores, units.Bytes(c.PeakData))
+}
+
+// Err reports servers that ended without being asked to.
+func (c Cost) Err() (err error) {
+	for _, r := range c.Roles {
+		if r.Crashes > 0 {
+			err = errors.Join(err, fmt.Errorf("%d processes among the %s crashed: see the logs", r.Crashes, r.Name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,79 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
+)
+
+// Report is the outcome of a run. It has only the parts that were measured.
+type Report struct {
+	Command []string       `json:"command"`
+	Seed    uint64         `json:"seed"`
+	Seeding *sample.Spread `json:"seeding,omitempty"` // until each fast mirror had its first version
+	Lag     *lag.Report    `json:"lag,omitempty"`
+	Load    *load.Report   `json:"load,omitempty"`
+	Cost    *Cost          `json:"cost,omitempty"`
+}
+
+// Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost
+// to the report even if the run is cut short.
+func (s *Site) Measure(ctx context.Context, report *Report, system lag.System, roles []Role, sideshows ...lag.Sideshow) error {
+	var cost Cost
+	record := lag.NewRecord(s.Schedule, s.Tree, s.Roster)
+	err := record.Run(ctx, system, s.Progress, append(sideshows, s.meter(&cost, roles))...)
+	if cost.Seconds > 0 {
+		report.Lag, report.Cost = new(record.Report()), &cost
+	}
+	return err
+}
+
+// Err reports why the run's figures don't count.
+func (r Report) Err() (err error) {
+	if r.Lag != nil {
+		err = r.Lag.Err()
+	}
+	if r.Load != nil {
+		err = errors.Join(err, r.Load.Err())
+	}
+	if r.Cost != nil {
+		err = errors.Join(err, r.Cost.Err())
+	}
+	return err
+}
+
+func (r Report) String() (text string) {
+	if r.Lag != nil {
+		text += r.Lag.String()
+	}
+	if r.Seeding != nil {
+		text += fmt.Sprintf("seeding from cold: %v\n", r.Seeding)
+	}
+	if r.Load != nil {
+		text += r.Load.String()
+	}
+	if r.Cost != nil {
+		text += r.Cost.String()
+	}
+	return text
+}
+
+// Save writes report.json, report.txt and the raw samples into dir.
+func (r Report) Save(dir string) error {
+	err := errors.Join(
+		sample.WriteJSON(filepath.Join(dir, "report.json"), r),
+		os.WriteFile(filepath.Join(dir, "report.txt"), []byte(r.String()), 0o644))
+	if r.Lag != nil {
+		err = errors.Join(err, r.Lag.WriteSamples(filepath.Join(dir, "lag.csv")))
+	}
+	if r.Load != nil {
+		err = errors.Join(err, r.Load.WriteSessions(filepath.Join(dir, "sessions.csv")))
+	}
+	return err
+}

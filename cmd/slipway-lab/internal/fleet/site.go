@@ -1,0 +1,87 @@
+// Package fleet runs the standard shaped fleet on one machine, for Slipway and
+// for its peers alike, and reports lag and cost.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/units"
+)
+
+const (
+	// MirrorPort is where each mirror listens, on its own host.
+	MirrorPort = 8080
+	originRate = 1000 * roster.Mbit
+	// setUpAtOnce bounds the commands that run together while a fleet is built.
+	setUpAtOnce = 16
+)
+
+// Options is what a run needs, whichever system it measures.
+type Options struct {
+	Mirrors  int
+	Tree     standin.State
+	Schedule lag.Schedule
+	Scratch  string    // a tmpfs, for all data
+	Out      string    // a folder for results and logs
+	Progress io.Writer // a line for each step and each publish
+}
+
+// Site is a fleet's hosts. The origin's nodes and the publisher share one, and
+// so one link. The lab's readers are in the hub, behind no link of their own.
+type Site struct {
+	Options
+	Origin *network.Host
+	Roster []roster.Mirror
+	Hosts  []*network.Host // parallel to Roster
+	Logs   string
+}
+
+// NewSite makes the hosts, with their links still unshaped.
+func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
+	s := &Site{Options: o, Roster: roster.Standard(o.Mirrors, o.Tree.Seed), Hosts: make([]*network.Host, o.Mirrors),
+		Logs: filepath.Join(o.Out, "logs")}
+	fmt.Fprintf(o.Progress, "seed %d; to look inside: nsenter -t %d -n -m, with data in %s\n", o.Tree.Seed, os.Getpid(), o.Scratch)
+	var err error
+	if s.Origin, err = hub.AddHost(ctx, 0); err != nil {
+		return nil, err
+	}
+	err = s.Each(ctx, func(ctx context.Context, i int) (err error) {
+		if s.Hosts[i], err = hub.AddHost(ctx, i+1); err == nil {
+			s.Roster[i].URL = "http://" + s.Addr(i)
+		}
+		return err
+	})
+	return s, errors.Join(err, os.MkdirAll(s.Logs, 0o755), os.WriteFile(filepath.Join(o.Out, "mirrors.txt"), roster.Format(s.Roster), 0o644))
+}
+
+// Addr returns the HOST:PORT of a mirror.
+func (s *Site) Addr(mirror int) string { return fmt.Sprintf("%s:%d", s.Hosts[mirror].Addr, MirrorPort) }
+
+// Each calls do for every mirror, several at a time, until one fails.
+func (s *Site) Each(ctx context.Context, do func(ctx context.Context, mirror int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setUpAtOnce)
+	for i := range s.Roster {
+		group.Go(func() error { return do(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// Shape limits every link to its rate.
+func (s *Site) Shape(ctx context.Context) error {
+	return errors.Join(s.Origin.Shape(ctx, originRate, originRate), s.Each(ctx, func(ctx context.Context, i int) error {
+		down := units.Rate(s.Roster[i].Mbit) * roster.Mbit
+		return s.Hosts[i].Shape(ctx, down, down/2)
+	}))
+}

@@ -1,0 +1,154 @@
+package lag
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+)
+
+// Schedule says what is published when.
+type Schedule struct {
+	Kind     standin.Kind // a large change has a small one due right behind it
+	Count    int
+	Interval time.Duration
+	// Warmup is how many routine publishes go first and aren't counted. They
+	// come at the standard interval.
+	Warmup int
+	// Drain is how long after the last publish a mirror may still serve it.
+	Drain time.Duration
+	// AwaitSlow makes the run wait for the slow classes too, within Drain.
+	AwaitSlow bool
+}
+
+// StandardInterval is the time between publishes in the headline measurement.
+const StandardInterval = 6 * time.Second
+
+// plan returns the publishes, due at offsets from the zero time.
+func (s Schedule) plan(state standin.State) (publishes []Publish) {
+	var due time.Time
+	add := func(kind standin.Kind) {
+		change := state.Next(kind)
+		publishes, state = append(publishes, Publish{Number: len(publishes), Change: change, Due: due}), change.After
+	}
+	for range s.Warmup {
+		add(standin.Routine)
+		due = due.Add(StandardInterval)
+	}
+	for range s.Count {
+		if add(s.Kind); s.Kind == standin.Large {
+			add(standin.Small)
+		}
+		due = due.Add(s.Interval)
+	}
+	return publishes
+}
+
+// A System is a way to get changes onto mirrors.
+type System interface {
+	// Prepare puts a change's files on the publisher's disk, ahead of time.
+	Prepare(ctx context.Context, p Publish) error
+	// Publish returns once the change is acknowledged. Calls come one at a time.
+	Publish(ctx context.Context, p Publish) (version uint64, err error)
+	// Follow keeps one mirror's progress in the record until ctx ends.
+	Follow(ctx context.Context, r *Record, mirror int) error
+}
+
+// A Sideshow runs beside the schedule from its start, until ctx ends.
+type Sideshow func(ctx context.Context, r *Record) error
+
+// Run publishes on schedule and follows every mirror, with a line of progress
+// for each publish. When it fails, the record holds what was measured until then.
+func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sideshows ...Sideshow) error {
+	const ahead = 2 // publishes that are prepared before their turn
+	for _, p := range r.Publishes[:min(ahead, len(r.Publishes))] {
+		if err := system.Prepare(ctx, p); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	for i := range r.Publishes {
+		r.Publishes[i].Due = start.Add(r.Publishes[i].Due.Sub(time.Time{}))
+	}
+
+	running, finish := context.WithCancel(ctx)
+	defer finish()
+	group, running := errgroup.WithContext(running)
+	for mirror := range r.Mirrors {
+		group.Go(func() error { return system.Follow(running, r, mirror) })
+	}
+	for _, sideshow := range sideshows {
+		group.Go(func() error { return sideshow(running, r) })
+	}
+	prepared := newProgress()
+	prepared.Reach(ahead, start)
+	group.Go(func() error {
+		for n := ahead; n < len(r.Publishes) && r.Origin.Await(running, n-ahead+1); n++ {
+			if err := system.Prepare(running, r.Publishes[n]); err != nil {
+				return err
+			}
+			prepared.Reach(n+1, time.Now())
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for n := 0; n < len(r.Publishes) && r.awaitMirrors(running, n+1, false); n++ {
+			fmt.Fprintln(progress, r.describe(n))
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for n := range r.Publishes {
+			p := &r.Publishes[n]
+			if !process.Sleep(running, time.Until(p.Due)) || !prepared.Await(running, n+1) {
+				return nil
+			}
+			version, err := system.Publish(running, *p)
+			if err != nil {
+				return fmt.Errorf("publish %d: %w", n, err)
+			}
+			p.Version = version
+			r.Origin.Reach(n+1, time.Now())
+		}
+		draining, cancel := context.WithTimeout(running, r.Schedule.Drain)
+		defer cancel()
+		r.awaitMirrors(draining, len(r.Publishes), r.Schedule.AwaitSlow)
+		finish()
+		return nil
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (r *Record) awaitMirrors(ctx context.Context, count int, slowToo bool) bool {
+	for i, m := range r.Mirrors {
+		if (slowToo || m.Fast()) && !r.Served[i].Await(ctx, count) {
+			return false
+		}
+	}
+	return r.Origin.Await(ctx, count)
+}
+
+// describe returns a line about a publish that the fast mirrors have all reached.
+func (r *Record) describe(n int) string {
+	p := r.Publishes[n]
+	var lags []sample.Seconds
+	for i, m := range r.Mirrors {
+		if s := r.sample(n, i); m.Fast() && !s.Down {
+			lags = append(lags, s.Lag)
+		}
+	}
+	label := fmt.Sprint("publish ", n-r.Schedule.Warmup+1)
+	if n < r.Schedule.Warmup {
+		label = "warm-up"
+	}
+	return fmt.Sprintf("%s (%s): acknowledged %v; fast mirrors %v", label, p.Kind, r.Origin.lag(n, p.Due), sample.Summarize(lags))
+}

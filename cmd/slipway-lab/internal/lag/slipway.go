@@ -1,0 +1,119 @@
+package lag
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+)
+
+// Slipway is the product as a [System]: its command line publishes, and a plain
+// HTTP reader watches each mirror.
+type Slipway struct {
+	Publisher cluster.CLI
+	Dir       string // where changes wait, as tar files
+	Head      uint64 // the version that the next change builds on
+	// Poll is the reader's pause between looks at a mirror that is behind. It
+	// grows to 3% of the lag so far, which bounds both the cost and the error.
+	Poll time.Duration
+}
+
+func (s *Slipway) tarPath(p Publish) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("change-%d.tar", p.Number))
+}
+
+// Prepare writes the change as a tar file.
+func (s *Slipway) Prepare(ctx context.Context, p Publish) error {
+	f, err := os.Create(s.tarPath(p))
+	if err != nil {
+		return err
+	}
+	return errors.Join(standin.WriteTar(ctx, f, slices.Values(p.Files())), f.Close())
+}
+
+// Publish runs the publish command, and again while its exit code says to.
+func (s *Slipway) Publish(ctx context.Context, p Publish) (version uint64, err error) {
+	const attempts, unavailable, unknownOutcome = 4, 6, 8
+	args := []string{"publish", "--tar", s.tarPath(p), "--base", strconv.FormatUint(s.Head, 10), "--id", rand.Text()}
+	for range attempts {
+		version, err = s.Publisher.Version(ctx, args...)
+		if code := cluster.ExitCode(err); code != unavailable && code != unknownOutcome {
+			break
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	if version <= s.Head {
+		return 0, fmt.Errorf("a change to version %d was acknowledged as version %d", s.Head, version)
+	}
+	s.Head = version
+	return version, os.Remove(s.tarPath(p))
+}
+
+// Follow asks a mirror for /latest while it lacks an acknowledged publish. A new
+// version counts once a random range of its payload has come back right.
+func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
+	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext}
+	defer transport.CloseIdleConnections()
+	client := &http.Client{Transport: transport, Timeout: 10 * time.Second}
+	url, served := r.Mirrors[mirror].URL, r.Served[mirror]
+
+	var highest uint64
+	for r.Origin.Await(ctx, served.Count()+1) {
+		// A random pause keeps the readers of all mirrors out of step.
+		pause := max(s.Poll, time.Since(r.Publishes[served.Count()].Due)*3/100)
+		process.Sleep(ctx, pause/2+mathrand.N(pause))
+		latest, err := cluster.Latest(ctx, client, url)
+		if err != nil {
+			continue
+		}
+		if latest < highest {
+			r.Wrong(fmt.Sprintf("%s went back from version %d to %d", url, highest, latest))
+		}
+		highest = latest
+		n, acknowledged := slices.BinarySearchFunc(r.Publishes[:r.Origin.Count()], latest, func(p Publish, v uint64) int {
+			return cmp.Compare(p.Version, v)
+		})
+		if !acknowledged || n < served.Count() {
+			continue
+		}
+		switch err := probe(ctx, client, url, r.Publishes[n]); {
+		case err == nil:
+			served.Reach(n+1, time.Now())
+		case errors.Is(err, errWrongBytes):
+			r.Wrong(err.Error())
+		}
+	}
+	return nil
+}
+
+var errWrongBytes = errors.New("wrong bytes")
+
+// probe reads one packet's worth, so that it waits in the mirror's queues as a
+// reader would without adding to them.
+func probe(ctx context.Context, client *http.Client, server string, p Publish) error {
+	f := p.Payload[mathrand.N(len(p.Payload))]
+	length := min(f.Size, 1000)
+	offset := mathrand.N(f.Size - length + 1)
+	url := fmt.Sprintf("%s/v/%d/%s", server, p.Version, f.Path)
+	got, err := cluster.Get(ctx, client, url, "Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	if err == nil && !bytes.Equal(got, f.Range(offset, length)) {
+		err = fmt.Errorf("%s: %w at offset %d", url, errWrongBytes, offset)
+	}
+	return err
+}

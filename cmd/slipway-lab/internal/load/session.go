@@ -1,0 +1,130 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/harborline/slipway/client"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+)
+
+// The broken promises.
+var (
+	errMixed    = errors.New("mixed versions")
+	errWentBack = errors.New("went back")
+)
+
+// session reads the index, then files that it names, on new connections.
+func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) error {
+	links := new(links)
+	defer func() { result.Bytes = links.close() }()
+	options := client.Options{StateDir: u.state, HTTPClient: &http.Client{Transport: &http.Transport{
+		DialContext: links.dial, MaxIdleConnsPerHost: 8,
+	}}}
+	if !r.OwnChoice {
+		for _, m := range p.mirrors {
+			options.Mirrors = append(options.Mirrors, m.URL)
+		}
+		options.Mirrors = append(options.Mirrors, r.origins...)
+	}
+	c, err := client.Open(r.Repo, options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	s, err := c.Pin(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if result.Version = s.Version(); result.Version < u.seen {
+		return fmt.Errorf("%w from version %d to %d", errWentBack, u.seen, result.Version)
+	}
+	u.seen = result.Version
+
+	index, err := s.ReadFile(standin.IndexPath)
+	if err != nil {
+		return err
+	}
+	tree, err := r.truth.check(result.Version, index)
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(p.seed, 0))
+	files := make([]standin.File, p.files, p.files+1)
+	for i := range files {
+		files[i] = tree.Popular(random)
+	}
+	files = append(files, tree.Serial()) // differs in every version, so any mix shows
+	if p.loses {
+		if err := readFiles(s, files[:p.files/2]); err != nil {
+			return err
+		}
+		links.loseBusiest()
+		files = files[p.files/2:]
+	}
+	return readFiles(s, files)
+}
+
+func readFiles(s *client.Session, files []standin.File) error {
+	var paths []string
+	for _, f := range files {
+		paths = append(paths, f.Path)
+	}
+	if err := s.Prefetch(paths...); err != nil {
+		return err
+	}
+	for _, f := range files {
+		content, err := s.ReadFile(f.Path)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(content, f.Bytes()) {
+			return fmt.Errorf("%w: %s is not the one that the index of version %d names", errMixed, f.Path, s.Version())
+		}
+	}
+	return nil
+}
+
+// truth knows what each version must hold, from the first index seen of it.
+type truth struct {
+	states   sync.Map // version to standin.State
+	expected *lru.Cache[standin.State, func() (*standin.Tree, uint32)]
+}
+
+func newTruth() *truth {
+	expected, _ := lru.New[standin.State, func() (*standin.Tree, uint32)](256) // fails only for a size below 1
+	return &truth{expected: expected}
+}
+
+// check returns the tree that an index describes, if the index is wholly that
+// tree's and the version has never been anything else.
+func (t *truth) check(version uint64, index []byte) (*standin.Tree, error) {
+	state, err := standin.ParseState(index)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errMixed, err)
+	}
+	if first, _ := t.states.LoadOrStore(version, state); first != state {
+		return nil, fmt.Errorf("%w: version %d has held two different trees", errMixed, version)
+	}
+	expected := sync.OnceValues(func() (*standin.Tree, uint32) {
+		tree := state.Tree()
+		return tree, crc32.ChecksumIEEE(tree.Index().Bytes())
+	})
+	if known, ok, _ := t.expected.PeekOrAdd(state, expected); ok {
+		expected = known
+	}
+	tree, sum := expected()
+	if crc32.ChecksumIEEE(index) != sum {
+		return nil, fmt.Errorf("%w: the index of version %d is not the one that its first line names", errMixed, version)
+	}
+	return tree, nil
+}

@@ -1,0 +1,58 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// scratchVariable tells the second process that it is the isolated one.
+const scratchVariable = "SLIPWAY_LAB_SCRATCH"
+
+// ErrReported is the failure of an isolated run, which has already said why.
+var ErrReported = errors.New("the isolated run failed")
+
+// Isolate runs the program again, with the same arguments, in new network and
+// mount namespaces. When that process reaches Isolate, run gets the hub and a
+// private tmpfs of at most the given size, both of which end with it.
+func Isolate(ctx context.Context, memory units.Bytes, run func(hub *Hub, scratch string) error) error {
+	if scratch := os.Getenv(scratchVariable); scratch != "" {
+		hub, err := NewHub(ctx)
+		if err != nil {
+			return err
+		}
+		if err := unix.Mount("slipway-lab", scratch, "tmpfs", 0, fmt.Sprintf("size=%d,nr_inodes=0", uint64(memory))); err != nil {
+			return fmt.Errorf("mount a tmpfs: %w", err)
+		}
+		return run(hub, scratch)
+	}
+
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp("", "slipway-lab-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(scratch)
+	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
+	cmd.Env = append(os.Environ(), scratchVariable+"="+scratch)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("enter new namespaces, which takes root: %w", err)
+	}
+	if err = cmd.Wait(); cmd.ProcessState.ExitCode() == 1 {
+		return ErrReported
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+)
+
+func init() { register(newLoadCommand) }
+
+func newLoadCommand() *cobra.Command {
+	var o load.Options
+	var mirrorsFile string
+	cmd := &cobra.Command{
+		Use:   "load",
+		Short: "Run checked client sessions against a running repository that holds a stand-in tree",
+		Args:  cobra.NoArgs,
+	}
+	addRepoFlags(cmd, &o.Repo, &mirrorsFile)
+	addLoadFlags(cmd, &o)
+	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "what the sessions follow from (default: random)")
+	length, out := cmd.Flags().Duration("for", 10*time.Minute, "how long to start sessions"), addOutFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if o.Mirrors, err = roster.Read(mirrorsFile); err != nil {
+			return err
+		}
+		if o.Dir, err = os.MkdirTemp("", "slipway-lab-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(o.Dir)
+		o.Seed = cmp.Or(o.Seed, rand.Uint64N(1e9))
+		starting, cancel := context.WithTimeout(cmd.Context(), *length)
+		defer cancel()
+		return reporting(cmd, *out, func(_ string, report *fleet.Report) error {
+			sessions, err := load.Run(starting, cmd.Context(), o)
+			report.Seed, report.Load = o.Seed, &sessions
+			return err
+		})
+	}
+	return cmd
+}
