@@ -50,6 +50,8 @@ func (c Config) Validate() error {
 		return fail.As(fail.ErrUsage, "give --repo FILE or set SLIPWAY_REPO")
 	case c.Data == "":
 		return fail.As(fail.ErrUsage, "give --data DIR, the folder for the mirror's copy")
+	case c.DiskLimit > 0 && c.DiskLimit < 1e6:
+		return fail.As(fail.ErrUsage, "a disk limit of %v holds nothing: give it a unit, as in 600GB", c.DiskLimit)
 	case c.Seed != "" && inside(c.Seed, c.Data):
 		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
 	}

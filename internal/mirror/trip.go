@@ -125,7 +125,7 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 	last, lastFetched := begun, t.fetched.Load()
 	for {
 		if sleep(ctx, reviewEvery); ctx.Err() != nil {
-			return nil
+			return ctx.Err()
 		}
 		now, fetched := time.Now(), t.fetched.Load()
 		weight := min(1, now.Sub(last).Seconds()/min(now.Sub(begun), rateMemory).Seconds())

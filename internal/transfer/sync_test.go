@@ -67,18 +67,22 @@ func (l *library) asked() []object.ID {
 	return slices.Concat(l.requests...)
 }
 
+func (l *library) put(o object.Object) error {
+	l.objects[o.ID] = o
+	return nil
+}
+
 func (l *library) publish(stamp int64, files map[string][]byte) object.ID {
-	put := func(o object.Object) error { l.objects[o.ID] = o; return nil }
 	changes := func(yield func(manifest.Change, error) bool) {
 		for _, path := range slices.SortedFunc(maps.Keys(files), manifest.ComparePaths) {
-			entry, err := manifest.BuildFile(bytes.NewReader(files[path]), put)
+			entry, err := manifest.BuildFile(bytes.NewReader(files[path]), l.put)
 			if !yield(manifest.Change{Path: path, New: entry}, err) {
 				return
 			}
 		}
 	}
 	tree := manifest.Tree{Nodes: manifest.NewCache(l, 1<<20), Root: l.head}
-	result, err := tree.Apply(l.Context(), changes, manifest.ApplyOptions{Stamp: stamp, Overwrite: true, Put: put})
+	result, err := tree.Apply(l.Context(), changes, manifest.ApplyOptions{Stamp: stamp, Overwrite: true, Put: l.put})
 	check(l.T, err)
 	maps.Copy(l.files, files)
 	l.head = result.Root.Tree

@@ -1,0 +1,199 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// upstream is an origin's public face, without consensus, for a test to script.
+type upstream struct {
+	*testing.T
+	*httptest.Server
+	repo      string // the path of repo.toml
+	retention time.Duration
+
+	store           *store.Store
+	board           *bulletin.Board
+	offline, online trust.Signer
+	head            trust.SignedRoot
+
+	// intercept, if set, may answer a request itself.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+	holds     sync.Map // versions named by a read
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newSigner(t *testing.T, name string) trust.Signer {
+	secret, _, err := trust.GenerateKey(name)
+	check(t, err)
+	return must(trust.NewSigner(secret))
+}
+
+func newUpstream(t *testing.T) *upstream {
+	u := &upstream{T: t, retention: 48 * time.Hour, offline: newSigner(t, "root"), online: newSigner(t, "online")}
+	u.store = must(store.Open(t.TempDir(), store.Options{}))
+	t.Cleanup(func() { u.store.Close() })
+	keys := must(u.offline.SignKeyList(trust.FirstKeyList("test", u.online.Public())))
+	repo := config.Repo{Name: "test", RootKey: u.offline.Public(), KeyList: string(keys)}
+	u.board = must(bulletin.Open(u.store, must(repo.Chain())))
+	reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
+	u.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intercept := u.intercept.Load(); intercept == nil || !(*intercept)(w, r) {
+			reader.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(u.Close)
+	repo.Origins, u.repo = []string{u.Listener.Addr().String()}, filepath.Join(t.TempDir(), "repo.toml")
+	check(t, repo.Save(u.repo))
+	return u
+}
+
+func (u *upstream) Ready() error        { return nil }
+func (u *upstream) Hold(version uint64) { u.holds.Store(version, true) }
+func (u *upstream) Status() wire.Status { return wire.Status{} }
+
+func (u *upstream) Latest(context.Context, bool) (uint64, error) { return u.board.State().Whole, nil }
+
+type files = map[string][]byte
+
+// publish makes the next version. Nil content deletes a file.
+func (u *upstream) publish(changed files) uint64 {
+	changes := func(yield func(manifest.Change, error) bool) {
+		for _, path := range slices.SortedFunc(maps.Keys(changed), manifest.ComparePaths) {
+			change := manifest.Change{Path: path}
+			if changed[path] != nil {
+				change.New = must(manifest.BuildFile(bytes.NewReader(changed[path]), u.store.Put))
+			}
+			if !yield(change, nil) {
+				return
+			}
+		}
+	}
+	root := trust.Root{Repository: "test", Version: u.head.Version + 1, Stamp: max(u.head.Stamp+1, 1e9), Retention: u.retention, Publisher: "test"}
+	if root.Version > 1 {
+		root.Parent = u.head.ID()
+	}
+	tree := manifest.Tree{Nodes: u.store.Nodes(), Root: u.head.Tree}
+	top := must(tree.Apply(u.Context(), changes, manifest.ApplyOptions{Stamp: root.Stamp, Overwrite: true, Put: u.store.Put})).Root
+	root.Tree, root.Size, root.Count = top.Tree, top.Size, top.Count
+	u.head = must(u.online.SignRoot(root))
+	check(u.T, u.store.Commit(u.head))
+	u.board.PostWhole(u.head)
+	return root.Version
+}
+
+func (u *upstream) rotate() {
+	u.online = newSigner(u.T, "online")
+	next := u.board.Chain().Latest().Rotate(u.online.Public(), u.head.Version)
+	check(u.T, u.board.PostKeyList(must(u.offline.SignKeyList(next))))
+}
+
+// refuse answers 503 to requests for the given paths, or for all if none is given.
+func (u *upstream) refuse(paths ...string) {
+	u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		refused := len(paths) == 0 || slices.Contains(paths, r.URL.Path)
+		if refused {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return refused
+	}))
+}
+
+// running is a mirror that is serving.
+type running struct {
+	*Mirror
+	t    *testing.T
+	url  string
+	stop func()
+}
+
+func (u *upstream) config() Config { return Config{Repo: u.repo, Data: u.TempDir()} }
+
+func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+func start(t *testing.T, c Config, sources ...string) *running {
+	m, err := Open(c, logTo(t))
+	check(t, err)
+	m.sources.advise(sources)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- m.Serve(ctx, listener) }()
+	r := &running{m, t, "http://" + listener.Addr().String(), sync.OnceFunc(func() {
+		cancel()
+		check(t, <-ended)
+		check(t, m.Close())
+	})}
+	t.Cleanup(r.stop)
+	return r
+}
+
+func (r *running) get(path string) (int, []byte) {
+	response := must(http.Get(r.url + path))
+	defer response.Body.Close()
+	return response.StatusCode, must(io.ReadAll(response.Body))
+}
+
+func (r *running) status() wire.Status { return must(wire.NewClient(r.url, nil).Status(r.t.Context())) }
+
+func (r *running) await(version uint64) {
+	r.t.Helper()
+	eventually(r.t, "version "+strconv.FormatUint(version, 10), func() bool { return r.version() >= version })
+}
+
+func (r *running) expect(path string, status int, body []byte) {
+	r.t.Helper()
+	if gotStatus, got := r.get(path); gotStatus != status || body != nil && !bytes.Equal(got, body) {
+		r.t.Fatalf("GET %s gave %d and %.60q", path, gotStatus, got)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting for %s", what)
+		}
+	}
+}
+
+func noise(seed byte, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
