@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strconv"
 	"unicode/utf8"
 
@@ -46,9 +47,9 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	stop := progress.Show(cmd.ErrOrStderr(), p.Progress.String)
 	defer stop()
 	p.Request = o.request
-	p.Preview = func(c manifest.Change) error {
+	p.Preview = func(changes iter.Seq2[manifest.Change, error]) error {
 		stop()
-		return printPlanned(cmd, c)
+		return list(cmd, false, func(l *lister) error { return printChanges(l, changes) })
 	}
 	p.Report = func(outcome control.Outcome) error {
 		stop()
@@ -58,7 +59,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 }
 
 func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
-	p := &publish.Publisher{Patience: timeout(), Logger: newLogger()}
+	p := &publish.Publisher{Patience: timeout(), Logger: newWarner()}
 	if p.Repo, p.StateDir, err = repoAndState(); err != nil {
 		return nil, nil, err
 	}
@@ -74,7 +75,7 @@ func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p.Origin, p.Floor = origin, reader
+	p.Origin, p.Reader = origin, reader
 	return p, func() { origin.Close(); reader.Close() }, nil
 }
 
@@ -90,15 +91,16 @@ func repoAndState() (repo config.Repo, state string, _ error) {
 	return repo, state, err
 }
 
-func printPlanned(cmd *cobra.Command, c manifest.Change) error {
-	action := "write"
-	if c.New.Kind == manifest.Absent {
-		action = "delete"
+func printChanges(l *lister, changes iter.Seq2[manifest.Change, error]) error {
+	for change, err := range changes {
+		if err == nil {
+			err = printChange(l, change)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return printResult(cmd, struct {
-		Action string       `json:"action"`
-		Path   control.Path `json:"path"`
-	}{action, control.Path(c.Path)}, fmt.Sprintf("%-6s %q", action, c.Path))
+	return nil
 }
 
 func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {

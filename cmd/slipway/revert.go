@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -21,9 +20,11 @@ func newRevertCommand() *cobra.Command {
 changed hold what they did before it. Paths changed since are conflicts.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			version, err := strconv.ParseUint(args[0], 10, 64)
-			if err != nil || version == 0 {
-				return fail.As(fail.ErrUsage, "%q is not a version number", args[0])
+			version, err := parseVersion("N", args[0])
+			if err != nil {
+				return err
+			} else if version == 0 {
+				return fail.As(fail.ErrNotFound, "there is no version 0")
 			}
 			return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error { return p.Revert(ctx, version) })
 		},

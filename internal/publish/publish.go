@@ -28,7 +28,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -44,16 +44,10 @@ type Origin interface {
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }
 
-// Floor is a client's memory of the highest version that it has seen.
-type Floor interface {
-	Floor() (trust.SignedRoot, error)
-	RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot, error)
-}
-
 // A Publisher makes one publish.
 type Publisher struct {
 	Origin   Origin
-	Floor    Floor
+	Reader   *session.Reader // keeps the floor
 	Repo     config.Repo
 	StateDir string
 	// Patience is how long to wait for another process that holds the same state.
@@ -68,8 +62,8 @@ type Publisher struct {
 	// Delete names paths to delete, in a publish with no working copy.
 	Delete []string
 
-	// Preview sees each change of a dry run that would succeed.
-	Preview func(manifest.Change) error
+	// Preview gets the changes of a dry run that would succeed.
+	Preview func(iter.Seq2[manifest.Change, error]) error
 	// Report gets the outcome as soon as it is certain, before any tidying up.
 	Report func(control.Outcome) error
 
@@ -108,7 +102,7 @@ func (p *Publisher) run(ctx context.Context, read source, m memory) error {
 	if p.Prefix != nil {
 		p.Request.Scope = control.Path(*p.Prefix)
 	}
-	seen, err := p.Floor.Floor()
+	seen, err := p.Reader.Floor()
 	if err != nil {
 		return err
 	}
@@ -135,7 +129,7 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	case err != nil:
 		return errors.Join(err, m.forget(edits, false))
 	case p.Request.DryRun:
-		return p.preview(*outcome, edits)
+		return p.preview(ctx, *outcome, p.changes(edits))
 	}
 	if err := p.acknowledge(ctx, *outcome, ticket); err != nil {
 		return err
@@ -213,20 +207,8 @@ func (p *Publisher) acknowledge(ctx context.Context, outcome control.Outcome, ti
 		note = ticket.Root
 	}
 	if note != nil {
-		if _, err := p.Floor.RaiseFloor(ctx, note); err != nil {
+		if _, err := p.Reader.RaiseFloor(ctx, note); err != nil {
 			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
-		}
-	}
-	return p.Report(outcome)
-}
-
-func (p *Publisher) preview(outcome control.Outcome, edits *workcopy.Edits) error {
-	for change, err := range p.changes(edits) {
-		if err == nil {
-			err = p.Preview(change)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return p.Report(outcome)

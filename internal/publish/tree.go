@@ -72,7 +72,7 @@ func (p *Publisher) Settle(ctx context.Context, request string) (control.Outcome
 	case err != nil:
 		return outcome, false, unsettled(err)
 	case landed && outcome.Root != nil:
-		_, err = p.Floor.RaiseFloor(ctx, outcome.Root)
+		_, err = p.Reader.RaiseFloor(ctx, outcome.Root)
 	}
 	if landed && outcome.Made {
 		p.Logger.Warn("an interrupted publish had been saved", "version", outcome.Version)

@@ -30,7 +30,7 @@ func fingerprintOf(st *unix.Stat_t) fingerprint {
 // A file system's clock moves in ticks, and two writes in one tick leave one
 // change time. These are upper bounds on a tick.
 const (
-	fineTick   = 15 * time.Millisecond   // the kernel's timer, at its slowest
+	fineTick   = 15 * time.Millisecond    // the kernel's timer, at its slowest
 	coarseTick = 2*time.Second + fineTick // where times are whole seconds
 )
 

@@ -26,7 +26,7 @@ func (e Edit) touched() bool { return e.New.Kind == manifest.File && e.Old.Same(
 // Edits collects edits in any order, from any goroutine, and gives them back
 // in tree order. It holds a bounded number of them in memory.
 type Edits struct {
-	sorter           *spill.Sorter
+	sorter                  *spill.Sorter
 	edits, changes, deleted atomic.Uint64
 }
 
