@@ -27,6 +27,9 @@ const (
 // File reads one file's verified bytes. It is safe for concurrent use. A read
 // that fails may be repeated.
 type File struct {
+	// MaxAhead bounds read-ahead, and so memory. Lower it before the first read.
+	MaxAhead uint64
+
 	session *Session
 	item    manifest.Item
 	ctx     context.Context
@@ -51,7 +54,7 @@ type arrival struct {
 
 // Open returns a reader of a file in this version. ctx bounds all its reads.
 func (s *Session) Open(ctx context.Context, file manifest.Item) *File {
-	f := &File{session: s, item: file, abandon: func() {}}
+	f := &File{MaxAhead: maxAhead, session: s, item: file, abandon: func() {}}
 	f.ctx, f.close = context.WithCancelCause(ctx)
 	return f
 }
@@ -118,7 +121,7 @@ func (f *File) await(offset, length uint64) (*arrival, error) {
 	if len(f.window) == 0 || offset < f.window[0].Offset || offset > f.next+keptBehind {
 		f.abandon()
 		f.fetching, f.abandon = context.WithCancel(f.ctx)
-		f.window, f.next, f.listed, f.ahead = nil, offset, 0, min(length, maxAhead)
+		f.window, f.next, f.listed, f.ahead = nil, offset, 0, min(length, f.MaxAhead)
 		if offset == 0 {
 			f.ahead = max(f.ahead, minAhead)
 		}
@@ -126,7 +129,7 @@ func (f *File) await(offset, length uint64) (*arrival, error) {
 			return nil, err
 		}
 	} else if offset+f.ahead-min(f.ahead/2, requestBytes) >= f.next && f.next < f.item.Size {
-		f.ahead = min(max(4*f.ahead, length, minAhead), maxAhead)
+		f.ahead = min(max(4*f.ahead, length, minAhead), f.MaxAhead)
 		if err := f.extend(offset + f.ahead); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,275 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// Inodes in slot 0.
+const (
+	topInode = fuse.FUSE_ROOT_ID + iota
+	versionsInode
+	latestInode
+)
+
+const (
+	rankBits = 40
+	rankMask = 1<<rankBits - 1
+	// The kernel keeps what lies inside a version for good, and asks every
+	// second whether the version itself is still there.
+	immutable  = 365 * 24 * time.Hour
+	revalidate = time.Second
+	// dots is how many offsets of a listing "." and ".." take.
+	dots = 2
+)
+
+// fileSystem answers the kernel. It leaves Open and OpenDir unimplemented,
+// which tells the kernel to skip them and to cache what it reads.
+type fileSystem struct {
+	fuse.RawFileSystem
+	ctx      context.Context
+	versions *versions
+	contents *contents
+	log      *slog.Logger
+	owner    fuse.Owner
+}
+
+func newFileSystem(ctx context.Context, v *versions, log *slog.Logger) *fileSystem {
+	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
+}
+
+func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+// inode is an entry of one version.
+type inode struct {
+	ranked
+	slot    uint64
+	session *session.Session
+	ranks   ranks
+	root    ranked
+}
+
+func (n inode) number() uint64 { return n.slot<<rankBits | n.rank }
+
+func (n inode) with(e ranked) inode {
+	n.ranked = e
+	return n
+}
+
+// versionRoot opens a version, and counts as a use that keeps it from expiring.
+func (f *fileSystem) versionRoot(version, slot uint64) (inode, error) {
+	s, err := f.versions.open(f.ctx, version)
+	if err != nil {
+		return inode{}, err
+	}
+	entry, err := s.Lstat(f.ctx, "")
+	if slot == 0 {
+		slot = f.versions.slot(version)
+	}
+	root := ranked{Entry: entry}
+	return inode{root, slot, s, ranks{f.ctx, s}, root}, err
+}
+
+func (f *fileSystem) inode(number uint64) (inode, error) {
+	slot := number >> rankBits
+	n, err := f.versionRoot(f.versions.number(slot), slot)
+	if err == nil {
+		n.ranked, err = n.ranks.at(n.root, number&rankMask)
+	}
+	return n, err
+}
+
+// status reports a failure. It is never ENOENT.
+func (f *fileSystem) status(err error) fuse.Status {
+	switch {
+	case err == nil:
+		return fuse.OK
+	case errors.Is(err, fail.ErrExpired):
+		return fuse.Status(syscall.ESTALE)
+	case f.ctx.Err() == nil:
+		f.log.Warn("a read failed", "error", err)
+	}
+	return fuse.EIO
+}
+
+func mode(e manifest.Entry) uint32 {
+	switch {
+	case e.Kind == manifest.Dir:
+		return syscall.S_IFDIR | 0o755
+	case e.Kind == manifest.Symlink:
+		return syscall.S_IFLNK | 0o777
+	case e.Exec:
+		return syscall.S_IFREG | 0o755
+	}
+	return syscall.S_IFREG | 0o644
+}
+
+func (f *fileSystem) attr(number uint64, e manifest.Entry) fuse.Attr {
+	size, stamp := uint64(len(e.Target)), uint64(e.Stamp)
+	if e.Kind == manifest.File {
+		size = e.Size
+	}
+	return fuse.Attr{
+		Ino: number, Mode: mode(e), Nlink: 1, Owner: f.owner,
+		Size: size, Blocks: (size + 511) / 512, Blksize: 128 << 10,
+		Atime: stamp, Mtime: stamp, Ctime: stamp,
+	}
+}
+
+func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entry) fuse.Status {
+	out.NodeId, out.Attr = number, f.attr(number, e)
+	out.SetAttrTimeout(immutable)
+	out.SetEntryTimeout(immutable)
+	if number&rankMask == 0 {
+		out.SetEntryTimeout(revalidate)
+	} else if number == versionsInode {
+		out.SetAttrTimeout(0)
+	}
+	return fuse.OK
+}
+
+// fixedEntries are the inodes of slot 0.
+var fixedEntries = map[uint64]manifest.Entry{
+	topInode:      {Kind: manifest.Dir},
+	versionsInode: {Kind: manifest.Dir, Name: "v"},
+	latestInode:   {Kind: manifest.Symlink, Name: "latest", Target: "v/" + strconv.FormatUint(math.MaxUint64, 10)}, // sized for any target
+}
+
+func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	switch in.NodeId {
+	case topInode:
+		for number, e := range fixedEntries {
+			if e.Name == name {
+				return f.describe(out, number, e)
+			}
+		}
+		return fuse.ENOENT
+	case versionsInode:
+		version, err := strconv.ParseUint(name, 10, 64)
+		if err != nil || name != strconv.FormatUint(version, 10) {
+			return fuse.ENOENT
+		}
+		root, err := f.versionRoot(version, 0)
+		if errors.Is(err, fail.ErrNotFound) {
+			return fuse.ENOENT
+		} else if err != nil {
+			return f.status(err)
+		}
+		return f.describe(out, root.number(), root.Entry)
+	}
+	dir, err := f.inode(in.NodeId)
+	if err != nil {
+		return f.status(err)
+	}
+	child, err := dir.ranks.child(dir.ranked, name)
+	if err != nil {
+		return f.status(err)
+	} else if child.Kind == manifest.Absent {
+		return fuse.ENOENT
+	}
+	return f.describe(out, dir.with(child).number(), child.Entry)
+}
+
+func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	e, fixed := fixedEntries[in.NodeId]
+	if !fixed {
+		n, err := f.inode(in.NodeId)
+		if e = n.Entry; err != nil {
+			return f.status(err)
+		}
+	}
+	out.Attr = f.attr(in.NodeId, e)
+	out.SetTimeout(immutable)
+	if in.NodeId == versionsInode { // a new time makes the kernel list it afresh
+		now := time.Now()
+		out.SetTimes(nil, &now, &now)
+		out.SetTimeout(0)
+	}
+	return fuse.OK
+}
+
+func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	if in.NodeId == latestInode {
+		version, err := f.versions.latest(f.ctx)
+		return strconv.AppendUint([]byte("v/"), version, 10), f.status(err)
+	}
+	n, err := f.inode(in.NodeId)
+	return []byte(n.Target), f.status(err)
+}
+
+func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	file, err := f.inode(in.NodeId)
+	if err != nil {
+		return nil, f.status(err)
+	}
+	n, err := f.contents.read(f.ctx, file, buf[:in.Size], in.Offset)
+	return fuse.ReadResultData(buf[:n]), f.status(err)
+}
+
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	out.Bsize, out.Frsize, out.NameLen = 4096, 4096, manifest.MaxName
+	return fuse.OK
+}
+
+func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.status(f.list(in.NodeId, in.Offset, func(d fuse.DirEntry, _ manifest.Entry) bool { return out.AddDirEntry(d) }))
+}
+
+func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.status(f.list(in.NodeId, in.Offset, func(d fuse.DirEntry, e manifest.Entry) bool {
+		entry := out.AddDirLookupEntry(d)
+		if entry != nil && e.Kind != manifest.Absent {
+			f.describe(entry, d.Ino, e)
+		}
+		return entry != nil
+	}))
+}
+
+// list passes add a directory's entries from an offset on, until it returns
+// false. An offset counts ranks from the directory's own, so it needs no state.
+// An Absent entry leaves the kernel to look the name up.
+func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifest.Entry) bool) error {
+	named := []fuse.DirEntry{{Name: ".", Ino: number, Mode: syscall.S_IFDIR, Off: 1}, {Name: "..", Mode: syscall.S_IFDIR, Off: dots}}
+	switch number {
+	case topInode:
+		for _, n := range []uint64{versionsInode, latestInode} {
+			named = append(named, fuse.DirEntry{Name: fixedEntries[n].Name, Ino: n, Mode: mode(fixedEntries[n]), Off: dots + n})
+		}
+	case versionsInode:
+		for _, version := range f.versions.listed() {
+			named = append(named, fuse.DirEntry{Name: strconv.FormatUint(version, 10), Mode: syscall.S_IFDIR, Off: dots + version})
+		}
+	}
+	for _, d := range named {
+		if d.Off > offset && !add(d, manifest.Entry{}) {
+			return nil
+		}
+	}
+	if number>>rankBits == 0 {
+		return nil
+	}
+	dir, err := f.inode(number)
+	if err != nil {
+		return err
+	}
+	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
+		if !add(fuse.DirEntry{Name: e.Name, Ino: dir.with(e).number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, e.Entry) {
+			return errEnough
+		}
+		return nil
+	})
+}

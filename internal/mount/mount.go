@@ -1,0 +1,104 @@
+// Package mount shows a repository as a read-only file system:
+//
+//	v/N/...   version N
+//	latest    a symlink to the newest version on offer
+//
+// Whoever resolves latest once, as an rsync daemon does for each connection,
+// reads one whole version. A failure is never reported as a missing file, since
+// rsync --delete would act on that.
+//
+// An inode number is a version's slot and an entry's rank in that version, so
+// the mount keeps nothing for each file, however many the kernel remembers.
+package mount
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/session"
+)
+
+// Options configures a mount.
+type Options struct {
+	Session session.Options
+	// Latest, unless 0, fixes the version that latest leads to.
+	Latest uint64
+	// AllowOther lets other users read the mount.
+	AllowOther bool
+	// Ready, if set, is called once the mount can be read.
+	Ready func()
+}
+
+// Run mounts the repository on dir until ctx ends or someone unmounts it.
+func Run(ctx context.Context, dir string, o Options) error {
+	o.Session.ShareMemory = true // versions share most of their manifests
+	if o.Session.Logger == nil {
+		o.Session.Logger = slog.New(slog.DiscardHandler)
+	}
+	reader, err := session.Open(o.Session)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	versions := newVersions(reader, o.Latest)
+	defer versions.close()
+	if _, err := versions.latest(ctx); err != nil {
+		return err
+	}
+
+	server, err := fuse.NewServer(newFileSystem(ctx, versions, o.Session.Logger), dir, &fuse.MountOptions{
+		Name:              "slipway",
+		FsName:            o.Session.Repo.Name,
+		Options:           []string{"ro"},
+		AllowOther:        o.AllowOther,
+		DirectMount:       true,
+		DisableXAttrs:     true,
+		DisableSplice:     true,
+		MaxWrite:          1 << 20, // bounds reads too
+		ExtraCapabilities: fuse.CAP_NO_OPENDIR_SUPPORT,
+		Logger:            slog.NewLogLogger(o.Session.Logger.Handler(), slog.LevelDebug),
+	})
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", dir, err)
+	}
+	unmounted := make(chan struct{})
+	go func() {
+		defer close(unmounted)
+		server.Serve()
+	}()
+	if err := server.WaitMount(); err != nil {
+		return fmt.Errorf("mount %s: %w", dir, err)
+	}
+	if o.Ready != nil {
+		o.Ready()
+	}
+	select {
+	case <-unmounted:
+		return nil
+	case <-ctx.Done():
+	}
+	// Unmounting fails while a reader is inside. Detaching doesn't; that reader
+	// gets errors from now on.
+	if err := detach(dir); err != nil {
+		return fmt.Errorf("unmount %s: %w", dir, err)
+	}
+	select {
+	case <-unmounted:
+	case <-time.After(time.Second):
+	}
+	return nil
+}
+
+func detach(dir string) error {
+	if os.Geteuid() == 0 {
+		return unix.Unmount(dir, unix.MNT_DETACH)
+	}
+	return exec.Command("fusermount3", "-u", "-z", "--", dir).Run()
+}
