@@ -58,6 +58,9 @@ func Decode(path string, v any) error {
 		return err
 	}
 	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) // inside multi-line strings too
+	if err := checkValues(path, text, reflect.TypeOf(v).Elem()); err != nil {
+		return err
+	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
@@ -71,16 +74,17 @@ func Decode(path string, v any) error {
 	if err != nil {
 		return fail.As(fail.ErrUsage, "%s: %w", path, err)
 	}
-	return checkBareNumbers(path, text, reflect.TypeOf(v).Elem())
+	return nil
 }
 
-// checkBareNumbers holds an unquoted number to the rules of its setting's type.
-// The decoder assigns it directly, which would make "retention = 48" mean 48 ns.
-func checkBareNumbers(path string, text []byte, settings reflect.Type) error {
+// checkValues holds each value to the UnmarshalText of its setting's type. The
+// decoder skips that whenever it can assign the value directly, which would
+// make "retention = 48" mean 48 ns.
+func checkValues(path string, text []byte, settings reflect.Type) error {
 	var parser unstable.Parser
 	for parser.Reset(text); settings.Kind() == reflect.Struct && parser.NextExpression(); {
 		setting := parser.Expression()
-		if setting.Kind != unstable.KeyValue || setting.Value().Kind != unstable.Integer {
+		if setting.Kind != unstable.KeyValue || setting.Value().Kind != unstable.Integer && setting.Value().Kind != unstable.String {
 			continue
 		}
 		keys := setting.Key()

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -75,8 +76,9 @@ func (OSTree) Update(ctx context.Context, n *Node, _ []string) (err error) {
 
 // Read reads a file of the node's newest commit.
 func (OSTree) Read(ctx context.Context, n *Node, path string, length int64) ([]byte, error) {
-	content, err := ostree(ctx, n, "cat", branch, path)
-	return []byte(content[:min(int64(len(content)), length)]), err
+	const script = `ostree cat --repo="$1" "$2" "$3" | head -c "$4"`
+	content, err := process.Command{Path: "sh", Args: []string{"-c", script, "sh", n.Dir, branch, path, fmt.Sprint(length)}}.Output(ctx)
+	return []byte(content), err
 }
 
 // Tidy keeps the newest three commits.
