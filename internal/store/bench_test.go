@@ -1,0 +1,172 @@
+package store
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+var (
+	benchFiles = flag.Int("files", 200_000, "files in the benchmarks' tree")
+	benchBytes = flag.Int("file-bytes", 1000, "bytes in each")
+)
+
+// bench is a store on the real disk, in $TMPDIR, with a tree of generated files.
+type bench struct {
+	*Store
+	path    string
+	version uint64
+	tree    object.ID
+}
+
+// content returns the bytes of a file in a given edition, reusing buf.
+func content(buf []byte, file, edition int) []byte {
+	binary.LittleEndian.PutUint64(buf, uint64(file))
+	binary.LittleEndian.PutUint64(buf[8:], uint64(edition))
+	return buf
+}
+
+func change(file int, o object.Object) manifest.Change {
+	name := fmt.Sprint(file % 10)
+	return manifest.Change{
+		Path: fmt.Sprintf("%03d/%03d/%02d/%s", file/100_000, file/1000%100, file/10%100, name),
+		New:  manifest.Entry{Name: name, Kind: manifest.File, Size: uint64(o.Size), Sum: o.ID},
+	}
+}
+
+func (s *bench) apply(b *testing.B, changes func(func(manifest.Change, error) bool)) {
+	s.version++
+	options := manifest.ApplyOptions{Stamp: int64(s.version), Overwrite: true, Put: s.Put}
+	result, err := manifest.Tree{Nodes: s.Nodes(), Root: s.tree}.Apply(ctx, changes, options)
+	check(b, err)
+	s.tree = result.Root.Tree
+}
+
+// load imports the tree as an origin node does: files first, then nodes, then the seal.
+func load(b *testing.B) (s *bench, put, seal time.Duration) {
+	s = &bench{path: b.TempDir()}
+	var err error
+	s.Store, err = Open(s.path, Options{})
+	check(b, err)
+	b.Cleanup(func() { check(b, s.Close()) })
+	began := time.Now()
+	var g errgroup.Group
+	var next atomic.Int64
+	for range min(8, runtime.GOMAXPROCS(0)) {
+		g.Go(func() error {
+			buf := make([]byte, *benchBytes)
+			for file := int(next.Add(1)) - 1; file < *benchFiles; file = int(next.Add(1)) - 1 {
+				o := object.New(content(buf, file, 0))
+				if _, err := s.Has(o.ID); err != nil {
+					return err
+				}
+				if err := s.Put(o); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	check(b, g.Wait())
+	put = time.Since(began)
+	s.apply(b, func(yield func(manifest.Change, error) bool) {
+		buf := make([]byte, *benchBytes)
+		for file := 0; file < *benchFiles && yield(change(file, object.New(content(buf, file, 0))), nil); file++ {
+		}
+	})
+	began = time.Now()
+	check(b, s.Commit(rootOf(b, s.version, s.tree)))
+	return s, put, time.Since(began)
+}
+
+// edit puts a small change, of 40 files in three places, and returns the time
+// that its Commit took.
+func (s *bench) edit(b *testing.B) time.Duration {
+	var changes []manifest.Change
+	for part := range 3 {
+		first := part**benchFiles/3 + rand.IntN(*benchFiles/3-14)
+		for file := first; file < first+14; file++ {
+			o := object.New(content(make([]byte, *benchBytes), file, int(s.version)))
+			check(b, s.Put(o))
+			changes = append(changes, change(file, o))
+		}
+	}
+	s.apply(b, sequence(changes))
+	root := rootOf(b, s.version, s.tree)
+	began := time.Now()
+	check(b, s.Commit(root))
+	return time.Since(began)
+}
+
+func ms(d time.Duration) float64 { return d.Seconds() * 1000 }
+
+// BenchmarkLife times each stage of a store's life on one tree. Run it with
+// -benchtime 1x.
+func BenchmarkLife(b *testing.B) {
+	const edits = 100
+	s, put, seal := load(b)
+	b.ReportMetric(put.Seconds(), "put-s")
+	b.ReportMetric(seal.Seconds(), "seal-s")
+
+	var commit, free time.Duration
+	for range edits {
+		commit += s.edit(b)
+	}
+	b.ReportMetric(ms(commit)/edits, "commit-ms")
+	for version := range uint64(edits) {
+		began := time.Now()
+		check(b, s.Expire(version+1))
+		check(b, s.Collect(ctx))
+		free += time.Since(began)
+	}
+	b.ReportMetric(ms(free)/edits, "free-ms")
+
+	kill(s.Store)
+	b.ReportMetric(ms(s.reopen(b)), "restart-ms")
+	b.ReportMetric(s.timeGets(b), "get-µs")
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+
+	began := time.Now()
+	check(b, s.Verify(ctx, func(Problem) {}))
+	b.ReportMetric(time.Since(began).Seconds(), "verify-s")
+
+	check(b, s.Close())
+	check(b, os.RemoveAll(s.path+"/index"))
+	b.ReportMetric(s.reopen(b).Seconds(), "rebuild-s")
+}
+
+func (s *bench) reopen(b *testing.B) time.Duration {
+	began := time.Now()
+	var err error
+	s.Store, err = Open(s.path, Options{})
+	check(b, err)
+	return time.Since(began)
+}
+
+// timeGets returns the microseconds that one goroutine takes to get a random file.
+func (s *bench) timeGets(b *testing.B) float64 {
+	ids := make([]object.ID, 200_000)
+	buf := make([]byte, *benchBytes)
+	for i := range ids {
+		ids[i] = object.Sum(content(buf, rand.IntN(*benchFiles), 0))
+	}
+	began := time.Now()
+	for _, id := range ids {
+		_, _ = s.Get(ctx, id) // a few have been replaced
+	}
+	return 1000 * ms(time.Since(began)) / float64(len(ids))
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// model says what a store must hold by keeping every tree whole in memory.
+type model struct {
+	fs       *vfs.MemFS
+	store    *Store
+	next     uint64
+	versions map[uint64]*tree
+	pins     map[string]*tree
+	readers  []reader
+	leases   map[string][]*tree // what was put or let go since each began
+}
+
+type reader struct {
+	tree    *tree
+	release func()
+}
+
+// drawTree draws from few names and contents, so that trees overlap and
+// content comes back.
+func drawTree(t *rapid.T) *tree {
+	content := files{}
+	for path, seed := range rapid.MapOfN(rapid.IntRange(0, 11), rapid.IntRange(0, 15), 0, 8).Draw(t, "files") {
+		content[fmt.Sprintf("d%d/e%d/f%d", path%2, path%3, path)] = noise(seed, 200*seed)
+	}
+	return build(t, content)
+}
+
+func (m *model) shield(tr *tree) {
+	for name := range m.leases {
+		m.leases[name] = append(m.leases[name], tr)
+	}
+}
+
+func (m *model) held() []*tree {
+	trees := slices.AppendSeq(slices.Collect(maps.Values(m.versions)), maps.Values(m.pins))
+	for _, r := range m.readers {
+		trees = append(trees, r.tree)
+	}
+	return trees
+}
+
+func (m *model) drawVersion(t *rapid.T) uint64 {
+	if len(m.versions) == 0 {
+		t.Skip("no versions")
+	}
+	return rapid.SampledFrom(slices.Sorted(maps.Keys(m.versions))).Draw(t, "version")
+}
+
+func drawName(t *rapid.T) string { return rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name") }
+
+func (m *model) Publish(t *rapid.T) {
+	tr := drawTree(t)
+	m.next++
+	publish(t, m.store, m.next, tr)
+	m.versions[m.next] = tr
+	m.shield(tr)
+}
+
+// CommitUnsent commits a tree without putting it: the store must refuse unless
+// it happens to have all of it.
+func (m *model) CommitUnsent(t *rapid.T) {
+	tr := drawTree(t)
+	m.next++
+	var missing *MissingError
+	if err := m.store.Commit(rootOf(t, m.next, tr.id)); !errors.As(err, &missing) {
+		check(t, err)
+		m.versions[m.next] = tr
+		return
+	}
+	for _, id := range missing.IDs {
+		_, err := m.store.Get(ctx, id)
+		wantErr(t, err, fail.ErrNotFound)
+	}
+}
+
+func (m *model) Upload(t *rapid.T) {
+	tr := drawTree(t)
+	check(t, putAll(m.store, tr))
+	if rapid.Bool().Draw(t, "seal") {
+		check(t, m.store.Seal(ctx, tr.id))
+	}
+	m.shield(tr)
+}
+
+func (m *model) Expire(t *rapid.T) {
+	version := m.drawVersion(t)
+	check(t, m.store.Expire(version))
+	m.shield(m.versions[version])
+	delete(m.versions, version)
+	_, _, err := m.store.Acquire(version)
+	wantErr(t, err, fail.ErrExpired)
+}
+
+func (m *model) Acquire(t *rapid.T) {
+	version := m.drawVersion(t)
+	_, release, err := m.store.Acquire(version)
+	check(t, err)
+	m.readers = append(m.readers, reader{m.versions[version], release})
+}
+
+func (m *model) EndRead(t *rapid.T) {
+	if len(m.readers) == 0 {
+		t.Skip("no readers")
+	}
+	m.readers[0].release()
+	m.readers = m.readers[1:]
+}
+
+func (m *model) Pin(t *rapid.T) {
+	name, tr := drawName(t), drawTree(t)
+	check(t, putAll(m.store, tr))
+	check(t, m.store.Pin(name, tr.id))
+	m.pins[name] = tr
+}
+
+func (m *model) Unpin(t *rapid.T) {
+	name := drawName(t)
+	check(t, m.store.Unpin(name))
+	if tr := m.pins[name]; tr != nil {
+		m.shield(tr)
+	}
+	delete(m.pins, name)
+}
+
+func (m *model) ToggleLease(t *rapid.T) {
+	name := drawName(t)
+	if _, open := m.leases[name]; open {
+		check(t, m.store.Release(name))
+		delete(m.leases, name)
+	} else {
+		check(t, m.store.Lease(name))
+		m.leases[name] = nil
+	}
+}
+
+func (m *model) Collect(t *rapid.T) {
+	check(t, m.store.Collect(ctx))
+	if len(m.leases) == 0 {
+		wantOnly(t, m.store, m.held()...)
+	}
+}
+
+func (m *model) Restart(t *rapid.T) {
+	m.readers = nil
+	switch how := rapid.SampledFrom([]string{"close", "kill", "power cut", "lose the index"}).Draw(t, "how"); how {
+	case "close":
+		check(t, m.store.Close())
+	case "lose the index":
+		check(t, m.store.Close())
+		check(t, m.fs.RemoveAll("/data/store/index"))
+	default:
+		check(t, m.store.Sync())
+		if kill(m.store); how == "power cut" {
+			seed := rapid.Uint64().Draw(t, "seed")
+			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, 0))})
+		}
+	}
+	m.store = open(t, tiny(m.fs))
+}
+
+func (m *model) Check(t *rapid.T) {
+	trees := m.held()
+	for _, shielded := range m.leases {
+		trees = append(trees, shielded...)
+	}
+	for _, tr := range trees {
+		wantReadable(t, m.store, tr)
+	}
+	pins := map[string]object.ID{}
+	for name, tr := range m.pins {
+		pins[name] = tr.id
+	}
+	if len(m.store.Versions()) != len(m.versions) || !maps.Equal(m.store.Pins(), pins) || !slices.Equal(m.store.Leases(), slices.Sorted(maps.Keys(m.leases))) {
+		t.Fatalf("the store has %d versions, pins %v and leases %v", len(m.store.Versions()), m.store.Pins(), m.store.Leases())
+	}
+}
+
+func TestAgainstModel(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{fs: vfs.NewCrashableMem(), versions: map[uint64]*tree{}, pins: map[string]*tree{}, leases: map[string][]*tree{}}
+		m.store = open(t, tiny(m.fs))
+		defer func() { kill(m.store) }()
+		t.Repeat(rapid.StateMachineActions(m))
+		for name := range m.leases {
+			check(t, m.store.Release(name))
+		}
+		check(t, m.store.Collect(ctx))
+		wantOnly(t, m.store, m.held()...)
+	})
+}
