@@ -8,13 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
-	"net/url"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +29,7 @@ const (
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
-	http    *http.Client
+	http    *http.Transport
 	origins []string
 	timeout time.Duration
 	leader  atomic.Pointer[string] // the node that last answered
@@ -53,18 +47,19 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	return NewClient(repo.Origins, secure, timeout), nil
+	c := NewClient(repo.Origins, secure, timeout)
+	c.http.Proxy = http.ProxyFromEnvironment
+	return c, nil
 }
 
-// NewClient is [Open] for a caller that holds its credential in memory.
+// NewClient is [Open] for an origin node, which reaches its peers with no proxy.
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
-	c := &Client{origins: origins, timeout: timeout, http: &http.Client{Transport: &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+	c := &Client{origins: origins, timeout: timeout, http: &http.Transport{
 		TLSClientConfig:     secure,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     64 << 10,
-	}}}
+	}}
 	c.leader.Store(&origins[0])
 	return c
 }
@@ -93,13 +88,7 @@ func (c *Client) retry(parent context.Context, call func(*attempt) error) error 
 	stalled := time.AfterFunc(c.timeout, cancel)
 	defer stalled.Stop()
 
-	var furthest atomic.Uint64
-	advanced := func(progress uint64) {
-		if progress > furthest.Load() { // doing the same work again isn't progress
-			furthest.Store(progress)
-			stalled.Reset(c.timeout)
-		}
-	}
+	advanced := func() { stalled.Reset(c.timeout) }
 	reason := errors.New("no answer")
 	silence, pause := firstSilence, firstPause
 	for ctx.Err() == nil {
@@ -163,77 +152,4 @@ func (r *round) heard(answered bool, leader string) {
 	if leader != "" {
 		r.queue = append([]string{leader}, r.queue...)
 	}
-}
-
-// An attempt is one call to one node.
-type attempt struct {
-	ctx      context.Context
-	http     *http.Client
-	node     string
-	silence  time.Duration
-	advanced func(progress uint64)
-
-	answered, silent bool
-}
-
-var errSilent = errors.New("the node stopped answering")
-
-func (a *attempt) post(path string, body io.Reader, out any) error {
-	ctx, cancel := context.WithCancelCause(a.ctx)
-	defer cancel(nil)
-	silent := time.AfterFunc(a.silence, func() { cancel(errSilent) })
-	defer silent.Stop()
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { connected.Store(true); silent.Reset(a.silence) },
-		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
-			silent.Reset(a.silence)
-			progress, _ := strconv.ParseUint(header.Get(progressHeader), 10, 64)
-			a.advanced(progress)
-			return nil
-		},
-	})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+config.ControlAddr(a.node)+path, body)
-	if err != nil {
-		return err
-	}
-	status, reply, err := a.exchange(request, silent)
-	if err != nil {
-		if rejected := rejection(err); rejected != nil {
-			return rejected
-		}
-		a.silent = errors.Is(context.Cause(ctx), errSilent)
-		if wrapped, ok := errors.AsType[*url.Error](err); ok {
-			err = wrapped.Err
-		}
-		return &RetryError{Reason: err.Error(), Proposed: connected.Load()}
-	}
-	a.answered = true
-	if status == http.StatusOK {
-		return json.Unmarshal(reply, out)
-	}
-	var failure Failure
-	if json.Unmarshal(reply, &failure) != nil {
-		return fmt.Errorf("%s answered %d to %s", a.node, status, path)
-	}
-	return failure.Err()
-}
-
-func (a *attempt) exchange(request *http.Request, silent *time.Timer) (status int, reply []byte, err error) {
-	response, err := a.http.Do(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	silent.Reset(5 * a.silence)
-	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
-	return response.StatusCode, reply, err
-}
-
-// rejection recognises a handshake that failed on a certificate, which no retry will mend.
-func rejection(err error) error {
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate") {
-		return fail.As(ErrDenied, "the origin does not accept this credential; is it for another repository? (%v)", op.Err)
-	}
-	return nil
 }

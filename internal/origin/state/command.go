@@ -8,13 +8,13 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // format is the version of the encoding of commands and snapshots.
 const format = 1
 
-// A Command is one entry of the log. Exactly one of its actions is set, except
-// that a Tick may ride with a Publish.
+// A Command is one entry of the log. Exactly one of its actions is set.
 type Command struct {
 	Format int `json:"format"`
 	// By is who asked. Its authority is checked when the command is applied.
@@ -56,16 +56,18 @@ type Draft struct {
 // Counts are the entries that a publish added, changed and deleted.
 type Counts [3]uint64
 
+// Outcome reports the counts with a version.
+func (c Counts) Outcome(root trust.SignedRoot) control.Outcome {
+	return control.Outcome{Version: root.Version, Root: root.Note, Added: c[0], Changed: c[1], Deleted: c[2]}
+}
+
 // A Tick counts time towards expiry, and extends the versions being read.
 type Tick struct {
-	// Elapsed is time that the leader measured since it applied beat Since. It
-	// counts only if no other beat came between, so none is counted twice, and
-	// none against a version that had not yet been superseded.
+	// Elapsed is time that the leader measured since it applied tick Since. It
+	// counts only if no other tick came between, so none is counted twice.
 	Since   uint64        `json:"since"`
 	Elapsed time.Duration `json:"elapsed"`
 	Holds   []uint64      `json:"holds,omitempty"`
-	// Expire lets due versions go. It is set when the holds are up to date.
-	Expire bool `json:"expire,omitempty"`
 }
 
 // Recover starts again from one surviving disk.

@@ -33,6 +33,17 @@ func (s *State) Authorize(by credential.Identity, role credential.Role) (control
 	return g.Grant, nil
 }
 
+// Granted returns the names that hold a key in a role.
+func (s *State) Granted(role credential.Role) map[string]bool {
+	names := map[string]bool{}
+	for _, g := range s.Grants {
+		if g.Role == role && !g.Revoked {
+			names[g.Name] = true
+		}
+	}
+	return names
+}
+
 func (s *State) grant(by credential.Identity, g control.Grant) error {
 	if _, err := s.Authorize(by, credential.Admin); err != nil {
 		return err
@@ -95,4 +106,21 @@ func Permit(g control.Grant, c manifest.Change) error {
 		return nil
 	}
 	return fail.As(control.ErrDenied, "publisher %q may not change %q: it is held to %q", g.Name, c.Path, g.Prefixes)
+}
+
+// Covers returns the folders that a publish to scope can change under a grant.
+func Covers(g control.Grant, scope control.Path) []control.Path {
+	var dirs []control.Path
+	for _, prefix := range g.Prefixes {
+		if manifest.Within(string(scope), string(prefix)) {
+			return []control.Path{scope}
+		}
+		if manifest.Within(string(prefix), string(scope)) {
+			dirs = append(dirs, prefix)
+		}
+	}
+	if len(dirs) == 0 {
+		return []control.Path{scope}
+	}
+	return dirs
 }

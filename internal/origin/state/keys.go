@@ -23,11 +23,15 @@ func (s *State) Founded() bool { return s.Secret != "" }
 
 // Keys returns what a rotation starts from.
 func (s *State) Keys() control.Keys {
-	keys := control.Keys{Head: s.Head().Version}
-	for seq := range s.chain.Seq() {
-		keys.Lists = append(keys.Lists, s.chain.Note(seq+1))
+	return control.Keys{Lists: Lists(s.chain), Head: s.Head().Version}
+}
+
+// Lists returns a chain's signed key lists, in order.
+func Lists(chain *trust.Chain) (lists [][]byte) {
+	for seq := range chain.Seq() {
+		lists = append(lists, chain.Note(seq+1))
 	}
-	return keys
+	return lists
 }
 
 // Extend adds to chain those of lists, which are in order, that it lacks.
@@ -43,12 +47,7 @@ func Extend(chain *trust.Chain, lists [][]byte) (_ *trust.Chain, err error) {
 }
 
 func holds(chain *trust.Chain, list []byte) bool {
-	for seq := range chain.Seq() {
-		if bytes.Equal(chain.Note(seq+1), list) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(Lists(chain), func(held []byte) bool { return bytes.Equal(held, list) })
 }
 
 func signerFor(chain *trust.Chain, secret string) (trust.Signer, error) {

@@ -25,10 +25,9 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 		return Result{Err: control.Decided{Err: r.Refusal.Err()}}, true
 	}
 	root, _ := s.Root(r.Version)
-	return Result{Settlement: control.Settlement{Landed: true, Outcome: control.Outcome{
-		Version: r.Version, Root: root.Note, Made: r.Made, Repeated: repeated,
-		Added: r.Counts[0], Changed: r.Counts[1], Deleted: r.Counts[2],
-	}}}, true
+	outcome := r.Counts.Outcome(root)
+	outcome.Version, outcome.Made, outcome.Repeated = r.Version, r.Made, repeated
+	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
 }
 
 func (s *State) publish(by credential.Identity, p Publish) Result {
@@ -104,6 +103,5 @@ func (s *State) addVersion(publisher string, d Draft) error {
 	}
 	s.roots = append(s.roots, signed)
 	s.Ledger.Add(signed.Version, signed.Retention)
-	s.Beat++
 	return nil
 }

@@ -33,7 +33,7 @@ type State struct {
 type stored struct {
 	Secret   string           `json:"secret"`
 	Ledger   retention.Ledger `json:"ledger"`
-	Beat     uint64           `json:"beat"`   // counts ticks and versions
+	Ticks    uint64           `json:"ticks"`
 	Grants   map[string]grant `json:"grants"` // by key
 	Requests requests         `json:"requests"`
 	Halt     string           `json:"halt,omitempty"` // why publishing has stopped
@@ -54,7 +54,7 @@ func New(chain *trust.Chain) *State {
 
 // Snapshot encodes the state. It holds the online key.
 func (s *State) Snapshot() ([]byte, error) {
-	snap := snapshot{Format: format, Lists: s.Keys().Lists, stored: s.stored}
+	snap := snapshot{Format: format, Lists: Lists(s.chain), stored: s.stored}
 	for _, root := range s.roots {
 		snap.Roots = append(snap.Roots, string(root.Note))
 	}
@@ -100,15 +100,14 @@ var ErrStale = errors.New("the head has moved")
 
 // Apply executes a committed command.
 func (s *State) Apply(c Command) Result {
-	if c.Tick != nil {
-		s.tick(*c.Tick)
-	}
 	var err error
 	switch {
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
+	case c.Tick != nil:
+		s.tick(*c.Tick)
 	case c.Found != "":
 		err = s.found(c.Found)
 	case c.Grant != nil:
@@ -146,16 +145,14 @@ func (s *State) Root(version uint64) (trust.SignedRoot, bool) {
 }
 
 func (s *State) tick(t Tick) {
-	if t.Since == s.Beat {
+	if t.Since == s.Ticks {
 		s.Ledger.Advance(t.Elapsed)
-		s.Beat++
+		s.Ticks++
 	}
 	for _, version := range t.Holds {
 		s.Ledger.Hold(version)
 	}
-	if t.Expire {
-		s.drop(s.Ledger.Due())
-	}
+	s.drop(s.Ledger.Due())
 }
 
 func (s *State) drop(versions []uint64) {

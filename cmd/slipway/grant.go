@@ -1,0 +1,54 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/credential"
+)
+
+func init() { register(newGrantCommand) }
+
+func newGrantCommand() *cobra.Command {
+	var prefixes []string
+	var file string
+	cmd := &cobra.Command{
+		Use:   "grant publisher|mirror NAME -o FILE",
+		Short: "Make a key for a publisher or a mirror",
+		Example: `  slipway grant publisher arm-builder --prefix packages/arm64 -o arm-builder.key
+  slipway grant mirror uni-oslo -o uni-oslo.key`,
+		Args:      cobra.ExactArgs(2),
+		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror)},
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+			role, name := args[0], args[1]
+			if err := a.Grant(cmd.Context(), credential.Role(role), name, prefixes, file); err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]string{"role": role, "name": name, "file": file}, fmt.Sprintf("granted %s %s: its key is in %s", role, name, file))
+		}),
+	}
+	cmd.Flags().StringArrayVar(&prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: the whole tree)")
+	cmd.Flags().StringVarP(&file, "output", "o", "", "the new `file` for the key")
+	_ = cmd.MarkFlagRequired("output")
+	return cmd
+}
+
+// asAdmin gives a command the origin, under --repo and the admin's --key.
+func asAdmin(run func(*cobra.Command, *admin.Admin, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		repo, repoErr := repoPath()
+		key, keyErr := keyPath()
+		if err := errors.Join(repoErr, keyErr); err != nil {
+			return err
+		}
+		a, err := admin.Open(repo, key, timeout())
+		if err != nil {
+			return err
+		}
+		defer a.Close()
+		return run(cmd, a, args)
+	}
+}

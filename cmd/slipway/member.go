@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+func init() { register(newMemberCommand) }
+
+func newMemberCommand() *cobra.Command {
+	var file string
+	add := &cobra.Command{
+		Use:   "add HOST:PORT -o FILE",
+		Short: "Admit a new origin node, and write its config",
+		Args:  cobra.ExactArgs(1),
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+			if err := a.AddMember(cmd.Context(), args[0], file); err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]string{"added": args[0], "file": file},
+				fmt.Sprintf("added %s: start it with the config in %s and an empty folder; it votes once it has caught up", args[0], file))
+		}),
+	}
+	add.Flags().StringVarP(&file, "output", "o", "", "the new `file` for the node's config")
+	_ = add.MarkFlagRequired("output")
+
+	remove := &cobra.Command{
+		Use:   "remove HOST:PORT",
+		Short: "Take an origin node out for good",
+		Args:  cobra.ExactArgs(1),
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+			if err := a.RemoveMember(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]string{"removed": args[0]},
+				fmt.Sprintf(`removed %s: stop it, and run "slipway rotate" if its disk may fall into other hands`, args[0]))
+		}),
+	}
+
+	cmd := &cobra.Command{
+		Use:   "member add|remove",
+		Short: "Change the origin's nodes",
+		Long: `Change the origin's nodes, one at a time. Both commands update repo.toml and the
+nodes' configs that lie beside it; copy those to where they are used.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return fail.As(fail.ErrUsage, `say "member add" or "member remove"`)
+		},
+	}
+	cmd.AddCommand(add, remove)
+	return cmd
+}

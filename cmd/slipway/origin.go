@@ -1,0 +1,53 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/origin"
+)
+
+func init() { register(newOriginCommand) }
+
+// originHeapLimit has the collector keep an origin node within 1 GiB.
+const originHeapLimit = 700 << 20
+
+func newOriginCommand() *cobra.Command {
+	var configFile, dir, listen string
+	cmd := &cobra.Command{
+		Use:   "origin --config FILE --data DIR",
+		Short: "Run one origin node",
+		Long: `Run one origin node. Public reads are plain HTTP on its PORT. Peers,
+publishers, mirrors' check-ins and admins use authenticated TLS on PORT+1.
+
+The same command restarts a node, whether its disk is current, old or empty.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			settings, err := origin.LoadConfig(configFile)
+			if err != nil {
+				return err
+			}
+			listeners, err := origin.Listen(cmp.Or(listen, settings.Address()))
+			if err != nil {
+				return err
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(originHeapLimit)
+			}
+			return origin.Run(cmd.Context(), settings, origin.Options{Dir: dir, Listeners: listeners, Logger: newLogger()})
+		},
+	}
+	addNodeFlags(cmd, &configFile, &dir)
+	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on, if not the node's public one")
+	return cmd
+}
+
+func addNodeFlags(cmd *cobra.Command, configFile, dir *string) {
+	cmd.Flags().StringVar(configFile, "config", "", "the node's origin-N.toml `file`")
+	cmd.Flags().StringVar(dir, "data", "", "the node's data `folder`")
+	_ = cmd.MarkFlagRequired("config")
+	_ = cmd.MarkFlagRequired("data")
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+)
+
+func init() { register(newRotateCommand) }
+
+func newRotateCommand() *cobra.Command {
+	var rootKey string
+	cmd := &cobra.Command{
+		Use:   "rotate [--root-key FILE]",
+		Short: "Replace the online signing key",
+		Long: `Replace the key that signs versions. The old key stays good for the versions up
+to the head, and for nothing after it. Clients and mirrors follow by themselves.`,
+		Args: cobra.NoArgs,
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
+			key, _ := keyPath() // asAdmin has read it
+			list, err := a.Rotate(cmd.Context(), rootKeyBeside(key, rootKey))
+			if err != nil {
+				return err
+			}
+			first := list.Current().First
+			return printResult(cmd, map[string]uint64{"key_list": list.Seq, "first_version": first},
+				fmt.Sprintf("key list %d is in force: the new key signs from version %d", list.Seq, first))
+		}),
+	}
+	cmd.Flags().StringVar(&rootKey, "root-key", "", "the offline key's `file` (default: root.key beside --key)")
+	return cmd
+}
+
+func rootKeyBeside(file, chosen string) string {
+	return cmp.Or(chosen, filepath.Join(filepath.Dir(file), admin.RootKeyFile))
+}

@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/config"
+)
+
+// An attempt is one call to one node.
+type attempt struct {
+	ctx      context.Context
+	http     *http.Transport
+	node     string
+	silence  time.Duration
+	advanced func()
+
+	answered, silent bool
+}
+
+var errSilent = errors.New("the node stopped answering")
+
+func (a *attempt) post(path string, body io.Reader, out any) error {
+	ctx, cancel := context.WithCancelCause(a.ctx)
+	defer cancel(nil)
+	silent := time.AfterFunc(a.silence, func() { cancel(errSilent) })
+	defer silent.Stop()
+	var progress string
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true); silent.Reset(a.silence) },
+		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			silent.Reset(a.silence)
+			now := header.Get(progressHeader)
+			if progress != "" && now != progress {
+				a.advanced()
+			}
+			progress = now
+			return nil
+		},
+	})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+config.ControlAddr(a.node)+path, body)
+	if err != nil {
+		return err
+	}
+	status, reply, err := a.exchange(request, silent)
+	if err != nil {
+		a.silent = errors.Is(context.Cause(ctx), errSilent)
+		return &RetryError{Reason: err.Error(), Proposed: connected.Load()}
+	}
+	a.answered = true
+	if status == http.StatusOK {
+		return json.Unmarshal(reply, out)
+	}
+	var failure Failure
+	if json.Unmarshal(reply, &failure) != nil {
+		return fmt.Errorf("%s answered %d to %s", a.node, status, path)
+	}
+	return failure.Err()
+}
+
+func (a *attempt) exchange(request *http.Request, silent *time.Timer) (status int, reply []byte, err error) {
+	response, err := a.http.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	silent.Reset(5 * a.silence)
+	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
+	return response.StatusCode, reply, err
+}

@@ -1,0 +1,108 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// catchUp names the use of the store by the fetch of many versions.
+const catchUp = "catch-up"
+
+func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index uint64, data []byte) error {
+	command, err := state.DecodeCommand(data)
+	tree := command.Tree()
+	if err != nil || tree.IsZero() {
+		return err
+	}
+	r.peers.prefer(from)
+	defer r.leases.use(tree.String())()
+	if err := r.fetchAndPin(ctx, tree, index); err != nil {
+		return err
+	}
+	r.leases.drop(tree.String())
+	return nil
+}
+
+func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, index uint64, snapshot []byte) error {
+	restored, err := state.Restore(r.first, snapshot)
+	if err != nil {
+		return err
+	}
+	r.peers.prefer(from)
+	return r.fetchVersions(ctx, restored.Roots(), index)
+}
+
+func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
+	r.peers.prefer(peers...)
+	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
+		return err
+	}
+	return r.reconcile()
+}
+
+// fetchVersions takes the newest first, as it holds most of the bytes and has
+// longest to live, and then the oldest, which expires next. If one does expire
+// on the way, what has arrived is kept for the next try.
+func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, index uint64) error {
+	defer r.leases.use(catchUp)()
+	held := r.heldVersions()
+	newest := max(len(roots)-1, 0)
+	for _, root := range slices.Concat(roots[newest:], roots[:newest]) {
+		if held[root.Version] || r.expiredHere(root.Version) {
+			continue
+		}
+		if err := r.fetchAndPin(ctx, root.Tree, index); err != nil {
+			return fmt.Errorf("fetch version %d: %w", root.Version, err)
+		}
+	}
+	r.leases.drop(catchUp)
+	return nil
+}
+
+func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64) error {
+	if err := r.fetchTree(ctx, tree); err != nil {
+		return err
+	}
+	unpin, err := r.pins.pin(tree, until)
+	unpin()
+	return err
+}
+
+// fetchTree makes a tree whole in the store. The caller is using a lease.
+func (r *replica) fetchTree(ctx context.Context, tree object.ID) error {
+	done := make(chan struct{})
+	for { // an entry often arrives while the fetch ahead of it still runs
+		other, busy := r.syncing.LoadOrStore(tree, done)
+		if !busy {
+			break
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer close(done)
+	defer r.syncing.Delete(tree)
+	return transfer.Sync(ctx, r.store, r.peers.pool, tree, transfer.SyncOptions{})
+}
+
+// fetchAhead gets a tree that the leader is about to propose, so that its entry
+// doesn't hold up the log.
+func (r *replica) fetchAhead(ctx context.Context, tree object.ID) error {
+	if whole, err := r.store.Whole(tree); whole || err != nil {
+		return err
+	}
+	defer r.leases.use(tree.String())()
+	if err := r.fetchTree(ctx, tree); err != nil {
+		return err
+	}
+	return r.store.Sync()
+}

@@ -1,0 +1,173 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	heartbeatEvery = 30 * time.Second
+	// announceEvery is how often the leader looks for news for the mirror list.
+	announceEvery = 500 * time.Millisecond
+	// A list that differs only in its mirrors' details is signed this rarely,
+	// because every client fetches each new one.
+	detailsEvery = 5 * time.Second
+)
+
+// A term is this node's time as leader.
+type term struct {
+	ctx      context.Context // ends with it
+	register *fleet.Register
+
+	announcing      sync.Mutex
+	beatAt, listsAt time.Time // when a heartbeat and a mirror list were last signed
+}
+
+// observe takes note of the node's standing in the cluster.
+func (n *node) observe() consensus.Status {
+	status := n.raft.Status()
+	n.standing.Store(&status)
+	n.peers.follow(status)
+	return status
+}
+
+// followStanding starts and ends the node's terms as leader.
+func (n *node) followStanding(ctx context.Context) {
+	var leading sync.WaitGroup
+	var led uint64 // the Raft term, while leading
+	resign := func() {}
+	for ctx.Err() == nil {
+		changed := n.raft.Changed()
+		status := n.observe()
+		if !status.Leading || status.Term != led {
+			resign()
+			n.term.Store(nil)
+			led = 0
+		}
+		if status.Leading && led == 0 {
+			leading.Wait()
+			termCtx, cancel := context.WithCancel(ctx)
+			led, resign = status.Term, cancel
+			leading.Go(func() { n.lead(termCtx) })
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	resign()
+	leading.Wait()
+}
+
+// lead does the leader's duties until ctx ends.
+func (n *node) lead(ctx context.Context) {
+	if !n.takeOffice(ctx) {
+		return
+	}
+	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now())}
+	n.term.Store(t)
+	defer n.term.CompareAndSwap(t, nil)
+	var ticking sync.WaitGroup
+	defer ticking.Wait()
+	ticking.Go(func() { n.countTime(ctx) })
+	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
+	every(ctx, announceEvery, func() { complain(ctx, n.announce(ctx, t)) })
+}
+
+// takeOffice gives a new cluster its online key. It first shows the log the newest
+// root on this disk, in case the log was lost and the store was not.
+func (n *node) takeOffice(ctx context.Context) bool {
+	complain := complainer(n.log, "can't take up the lead")
+	for ctx.Err() == nil {
+		err := n.witness(n.board.State().Newest.Note)
+		if err == nil && !view(n.replica, (*state.State).Founded) {
+			err = errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")
+			if n.config.OnlineKey != "" {
+				err = n.propose(state.Command{Found: n.config.OnlineKey}).Err
+			}
+		}
+		if complain(ctx, err); err == nil {
+			return true
+		}
+		sleep(ctx, announceEvery)
+	}
+	return false
+}
+
+// originURLs lists the voters with this node first, as it has each version soonest.
+func (n *node) originURLs() []string {
+	urls := []string{"http://" + n.config.Address()}
+	for _, m := range n.standing.Load().Members {
+		if m.Voter && m.ID != n.config.ID {
+			urls = append(urls, "http://"+fromPeer(m.Member).Address)
+		}
+	}
+	return urls
+}
+
+// announce signs a new heartbeat and a new mirror list, if they are due.
+func (n *node) announce(ctx context.Context, t *term) error {
+	t.announcing.Lock()
+	defer t.announcing.Unlock()
+	now, posted := time.Now(), n.board.State()
+	t.register.SetOrigins(n.originURLs())
+	list := trust.MirrorList{Repository: n.config.Repo.Name, Time: now, Origins: n.originURLs(), Mirrors: n.offered(t, posted.Mirrors.Mirrors, now)}
+	sameServers := slices.Equal(list.Origins, posted.Mirrors.Origins) &&
+		slices.EqualFunc(list.Mirrors, posted.Mirrors.Mirrors, func(a, b trust.Mirror) bool { return a.Name == b.Name && a.URL == b.URL })
+	listDue := posted.MirrorsNote == nil || !sameServers || now.Sub(t.listsAt) > detailsEvery && !slices.Equal(list.Mirrors, posted.Mirrors.Mirrors)
+	beatDue := (posted.HeartbeatNote == nil || now.Sub(t.beatAt) > heartbeatEvery) && n.halt() == ""
+	if !listDue && !beatDue {
+		return nil
+	}
+
+	// A deposed leader signs nothing, and a heartbeat's time is from before the quorum's word.
+	if err := n.confirm(ctx); err != nil {
+		return err
+	}
+	n.mu.RLock()
+	signer, beat := n.state.Signer(), trust.Heartbeat{Repository: list.Repository, Version: n.state.Head().Version, KeySeq: n.state.Chain().Seq(), Time: now}
+	n.mu.RUnlock()
+	var err error
+	if beatDue {
+		t.beatAt, err = now, signAndPost(beat, signer.SignHeartbeat, n.board.PostHeartbeat)
+	}
+	if listDue && err == nil {
+		// A list replaces only an earlier one, even if the last leader's clock ran a little ahead.
+		if ahead := posted.Mirrors.Time.Sub(now); ahead > -time.Second && ahead < time.Minute {
+			list.Time = posted.Mirrors.Time.Add(time.Second)
+		}
+		t.listsAt, err = now, signAndPost(list, signer.SignMirrors, n.board.PostMirrors)
+	}
+	return err
+}
+
+func signAndPost[T any](document T, sign func(T) ([]byte, error), post func([]byte) error) error {
+	note, err := sign(document)
+	if err != nil {
+		return err
+	}
+	return post(note)
+}
+
+// offered lists the mirrors for clients. Until all have had time to check in
+// with a new leader, those on the previous list stay.
+func (n *node) offered(t *term, previous []trust.Mirror, now time.Time) []trust.Mirror {
+	mirrors := t.register.Mirrors(now)
+	if !t.register.Settled(now) {
+		mirrors = append(mirrors, previous...)
+		slices.SortStableFunc(mirrors, func(a, b trust.Mirror) int { return strings.Compare(a.Name, b.Name) })
+		mirrors = slices.CompactFunc(mirrors, func(a, b trust.Mirror) bool { return a.Name == b.Name })
+	}
+	granted := view(n.replica, func(s *state.State) map[string]bool { return s.Granted(credential.Mirror) })
+	return slices.DeleteFunc(mirrors, func(m trust.Mirror) bool { return !granted[m.Name] })
+}

@@ -1,0 +1,141 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// What origin nodes ask of each other, besides the log's own messages.
+const (
+	// peerReads is the prefix under which the TLS port serves the public protocol.
+	peerReads = "/v1/peer/read"
+	// fetchAheadCall has a follower fetch a tree that the leader is about to propose.
+	fetchAheadCall control.Call[object.ID, control.None] = "/v1/peer/fetch"
+	// relayCall gives the leader a follower's holds, and gets what the leader has signed.
+	relayCall control.Call[[]uint64, relayed]        = "/v1/peer/relay"
+	fleetCall control.Call[control.None, fleet.View] = "/v1/peer/fleet"
+
+	peerTimeout = 3 * time.Second
+)
+
+type relayed struct {
+	Heartbeat []byte `json:"heartbeat,omitempty"`
+	Mirrors   []byte `json:"mirrors,omitempty"`
+}
+
+// peers reaches the other origin nodes.
+type peers struct {
+	self   uint64
+	secure *tls.Config
+	http   *http.Client
+	pool   *fetch.Pool
+
+	mu      sync.Mutex
+	sources []consensus.Member // best first
+	clients map[string]*control.Client
+}
+
+func newPeers(self uint64, secure *tls.Config, log *slog.Logger) *peers {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: peerTimeout}).DialContext,
+		TLSClientConfig:     secure,
+		TLSHandshakeTimeout: peerTimeout,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     time.Minute,
+		ReadBufferSize:      64 << 10,
+	}
+	return &peers{
+		self: self, secure: secure, http: &http.Client{Transport: transport},
+		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
+	}
+}
+
+// prefer makes these members the first to fetch from.
+func (p *peers) prefer(members ...consensus.Member) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.setSources(slices.Concat(members, p.sources))
+}
+
+// follow makes the members the only ones to fetch from, their leader first.
+func (p *peers) follow(status consensus.Status) {
+	members := []consensus.Member{status.Leader}
+	for _, m := range status.Members {
+		members = append(members, m.Member)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.setSources(members)
+}
+
+func (p *peers) setSources(members []consensus.Member) {
+	var distinct []consensus.Member
+	var sources []fetch.Source
+	reads := &http.Client{Transport: fetch.Transport(p.http.Transport, 0)}
+	for _, m := range members {
+		if m.ID != 0 && m.ID != p.self && !slices.Contains(distinct, m) {
+			distinct = append(distinct, m)
+			sources = append(sources, wire.NewClient("https://"+m.Addr+peerReads, reads))
+		}
+	}
+	if !slices.Equal(distinct, p.sources) {
+		p.sources = distinct
+		p.pool.SetSources(sources)
+	}
+}
+
+func (p *peers) client(m consensus.Member) *control.Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.clients[m.Addr] == nil {
+		p.clients[m.Addr] = control.NewClient([]string{fromPeer(m).Address}, p.secure, peerTimeout)
+	}
+	return p.clients[m.Addr]
+}
+
+func (p *peers) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.http.CloseIdleConnections()
+	for _, c := range p.clients {
+		c.Close()
+	}
+}
+
+// spread has the other members fetch a tree. It returns once enough of them for
+// a majority hold it, or all have answered; the rest go on until ctx ends.
+// Nothing depends on it but speed.
+func (p *peers) spread(ctx context.Context, members []consensus.MemberStatus, tree object.ID) {
+	counts := make(chan bool, len(members))
+	voters, asked := 0, 0
+	for _, m := range members {
+		if m.Voter {
+			voters++
+		}
+		if m.ID != p.self && m.Reachable && m.Proven {
+			asked++
+			go func() {
+				_, err := fetchAheadCall.Do(ctx, p.client(m.Member), tree)
+				counts <- err == nil && m.Voter
+			}()
+		}
+	}
+	for needed := voters / 2; needed > 0 && asked > 0; asked-- {
+		if <-counts {
+			needed--
+		}
+	}
+}

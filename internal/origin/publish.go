@@ -1,0 +1,198 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func (n *node) publish(ctx context.Context, from control.Caller, request control.Request, body io.Reader) (control.Outcome, error) {
+	t, grant, err := n.admit(ctx, from, credential.Publisher)
+	if err == nil {
+		err = n.checkRequest(request)
+	}
+	if err == nil {
+		err = n.witness(request.Seen)
+	}
+	if err != nil {
+		return control.Outcome{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	defer n.leases.use(uploadName(from, request.ID))()
+	defer reportProgress(from, n.work)()
+
+	p := &publication{node: n, by: from.Identity, grant: grant, Request: request}
+	defer p.close()
+	result := p.run(ctx, body)
+	if _, refused := errors.AsType[control.Decided](result.Err); result.Landed || refused || request.DryRun {
+		n.leases.drop(uploadName(from, request.ID))
+	} else if _, retry := errors.AsType[*control.RetryError](result.Err); result.Err != nil && !retry && t.ctx.Err() != nil {
+		result.Err = n.elsewhere(errors.New("this node no longer leads"))
+	}
+	if result.Outcome.Made && !result.Outcome.Repeated {
+		t.register.Published(result.Outcome.Version, time.Now())
+	}
+	return result.Outcome, result.Err
+}
+
+func (n *node) checkRequest(r control.Request) error {
+	err := errors.Join(state.CheckRequestID(r.ID), trust.Root{Repository: n.config.Repo.Name, Version: 1, Message: r.Message}.Validate())
+	if r.Scope != "" {
+		err = errors.Join(err, manifest.CheckPath(string(r.Scope)))
+	}
+	if len(r.Name) > control.MaxName {
+		err = errors.Join(err, fmt.Errorf("the publish's id is %d bytes long; the limit is %d", len(r.Name), control.MaxName))
+	}
+	if err != nil {
+		return fail.As(fail.ErrUsage, "%w", err)
+	}
+	return nil
+}
+
+// work changes while any publish is advancing, here or on its way to a peer.
+func (n *node) work() uint64 {
+	if n.preparing.Load() > 0 {
+		return uint64(time.Now().UnixNano())
+	}
+	return n.peerReads.Load() + n.head().Version
+}
+
+// A publication is one request on its way to the log.
+type publication struct {
+	control.Request
+	node  *node
+	by    credential.Identity
+	grant control.Grant
+
+	changes func(context.Context) changeSeq
+	base    *object.ID
+
+	mu      sync.Mutex
+	cleanup []func()
+}
+
+func (p *publication) onClose(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cleanup = append(p.cleanup, f)
+}
+
+func (p *publication) close() {
+	for _, f := range p.cleanup {
+		f()
+	}
+}
+
+func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
+	if result, known := p.decision(); known {
+		return result
+	}
+	if err := p.open(ctx, body); err != nil {
+		return state.Result{Err: err}
+	}
+	if p.DryRun {
+		return p.dryRun(ctx)
+	}
+	verdict, err := p.prepare(ctx)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+
+	select {
+	case p.node.serial <- struct{}{}:
+		defer func() { <-p.node.serial }()
+	case <-ctx.Done():
+		return state.Result{Err: ctx.Err()}
+	}
+	for {
+		if head := p.node.head(); head.Version != verdict.Head {
+			if result, known := p.decision(); known { // a retry overtook its original
+				return result
+			}
+			if verdict, err = p.judge(ctx, head); err == nil {
+				err = p.pin(verdict)
+			}
+			if err != nil {
+				return state.Result{Err: err}
+			}
+		}
+		if result := p.node.propose(state.Command{By: p.by, Publish: &verdict}); !errors.Is(result.Err, state.ErrStale) {
+			return result
+		}
+	}
+}
+
+func (p *publication) decision() (state.Result, bool) {
+	p.node.mu.RLock()
+	defer p.node.mu.RUnlock()
+	return p.node.state.Decision(p.by, p.ID, p.Name)
+}
+
+// prepare does all that can be done beside other publishes: it checks the files,
+// builds the tree on the present head, and has it made durable on a majority. If
+// the head then moves, only the manifests are made again.
+func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err error) {
+	n := p.node
+	group, checking := errgroup.WithContext(ctx)
+	if p.Revert == 0 {
+		group.Go(func() error {
+			defer n.busy()()
+			return checkFiles(checking, n.store, p.changes(checking))
+		})
+	}
+	group.Go(func() (err error) {
+		if verdict, err = p.judge(checking, n.head()); err != nil || verdict.Next == nil {
+			return err
+		}
+		group.Go(func() error { return p.pin(verdict) })
+		// Under ctx, so that the slower peers carry on after the majority is done.
+		n.peers.spread(ctx, n.raft.Status().Members, verdict.Next.Tree)
+		return nil
+	})
+	err = group.Wait()
+	return verdict, err
+}
+
+// busy counts local work as progress until its result is called.
+func (n *node) busy() (done func()) {
+	n.preparing.Add(1)
+	return func() { n.preparing.Add(-1) }
+}
+
+func (p *publication) pin(verdict state.Publish) error {
+	if verdict.Next == nil {
+		return nil
+	}
+	defer p.node.busy()()
+	release, err := p.node.pins.pin(verdict.Next.Tree, 0)
+	p.onClose(release)
+	return err
+}
+
+func (p *publication) dryRun(ctx context.Context) state.Result {
+	if err := p.node.confirm(ctx); err != nil {
+		return state.Result{Err: err}
+	}
+	head := p.node.head()
+	verdict, err := p.judge(ctx, head)
+	if verdict.Refusal != nil {
+		err = verdict.Refusal.Err()
+	}
+	outcome := verdict.Counts.Outcome(head)
+	return state.Result{Err: err, Settlement: control.Settlement{Outcome: outcome}}
+}

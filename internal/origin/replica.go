@@ -1,0 +1,199 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A replica is the log's state machine: the agreed state, and the store and the
+// bulletin board that follow it.
+type replica struct {
+	store  *store.Store
+	board  *bulletin.Board
+	peers  *peers
+	leases *leases
+	pins   *pins
+	log    *slog.Logger
+	first  *trust.Chain // as far as key list 1
+
+	mu    sync.RWMutex
+	state *state.State
+	// madeAt is, for each retained version, a log index at or after its entry.
+	madeAt map[uint64]uint64
+	// expiredThrough is the last index of an entry whose version has expired.
+	expiredThrough atomic.Uint64
+
+	reconciling sync.Mutex
+	trouble     atomic.Pointer[error] // why the store is behind the state
+	syncing     sync.Map              // tree ID -> channel closed when its fetch ends
+}
+
+func newReplica(c Config, objects *store.Store, peers *peers, log *slog.Logger) (*replica, error) {
+	first, err := c.Repo.Chain()
+	if err != nil {
+		return nil, err
+	}
+	board, err := bulletin.Open(objects, first)
+	if err != nil {
+		return nil, err
+	}
+	leases, err := openLeases(objects, time.Duration(c.Retention))
+	if err != nil {
+		return nil, err
+	}
+	return &replica{
+		store: objects, board: board, peers: peers, log: log, first: first,
+		leases: leases, pins: newPins(objects),
+		state: state.New(first), madeAt: map[uint64]uint64{},
+	}, nil
+}
+
+// view returns what read makes of the state.
+func view[T any](r *replica, read func(*state.State) T) T {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return read(r.state)
+}
+
+func (r *replica) head() trust.SignedRoot { return view(r, (*state.State).Head) }
+
+func (r *replica) Apply(index uint64, data []byte) (any, error) {
+	command, err := state.DecodeCommand(data)
+	if err != nil {
+		return nil, err
+	}
+	var result state.Result
+	r.change(index, func() { result = r.state.Apply(command) })
+	return result, nil
+}
+
+func (r *replica) Snapshot() ([]byte, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.state.Snapshot()
+}
+
+func (r *replica) Restore(index uint64, snapshot []byte) error {
+	restored, err := state.Restore(r.first, snapshot)
+	if err == nil {
+		r.change(index, func() { r.state = restored })
+	}
+	return err
+}
+
+// change edits the state as of a log index, and has the store follow. If the
+// store can't, the trees stay pinned and housekeeping tries again.
+func (r *replica) change(index uint64, edit func()) {
+	r.mu.Lock()
+	before, keys := r.state.Roots(), r.state.Chain()
+	edit()
+	after := r.state.Roots()
+	same := keys == r.state.Chain() && slices.EqualFunc(before, after, func(a, b trust.SignedRoot) bool { return a.Version == b.Version })
+	if !same {
+		r.trackEntries(index, after)
+	}
+	r.mu.Unlock()
+	if !same {
+		_ = r.reconcile() // it is kept in r.trouble
+	}
+}
+
+func (r *replica) trackEntries(index uint64, retained []trust.SignedRoot) {
+	for _, root := range retained {
+		if _, known := r.madeAt[root.Version]; !known {
+			r.madeAt[root.Version] = index
+		}
+	}
+	for version, made := range r.madeAt {
+		if _, kept := r.state.Root(version); !kept {
+			r.expiredThrough.Store(max(made, r.expiredThrough.Load()))
+			delete(r.madeAt, version)
+		}
+	}
+}
+
+// reconcile brings the board and the store in line with the state. While the
+// log is replayed the store is ahead of the state, and is left so.
+func (r *replica) reconcile() (err error) {
+	r.reconciling.Lock()
+	defer r.reconciling.Unlock()
+	defer func() { r.trouble.Store(&err) }()
+	r.mu.RLock()
+	roots, head, chain := r.state.Roots(), r.state.Head(), r.state.Chain()
+	r.mu.RUnlock()
+
+	for seq := r.board.Chain().Seq() + 1; seq <= chain.Seq(); seq++ {
+		if err := r.board.PostKeyList(chain.Note(seq)); err != nil {
+			return fmt.Errorf("key list %d: %w", seq, err)
+		}
+	}
+	// The head is durable on a majority, so mirrors needn't wait for this disk.
+	if head.Version > r.board.State().Newest.Version {
+		if _, err := r.board.PostRoot(head.Note, 0, nil); err != nil {
+			return fmt.Errorf("announce version %d: %w", head.Version, err)
+		}
+	}
+
+	extra := r.heldVersions()
+	for _, root := range roots {
+		if !extra[root.Version] && err == nil {
+			err = r.commit(root)
+		}
+		delete(extra, root.Version)
+	}
+	if newest, ok := r.store.Newest(); ok {
+		r.board.PostWhole(newest)
+	}
+	for version := range extra { // on a full disk too: this makes room
+		if version < min(head.Version, r.board.State().Whole) {
+			err = errors.Join(err, r.store.Expire(version))
+		}
+	}
+	return err
+}
+
+func (r *replica) heldVersions() map[uint64]bool {
+	held := map[uint64]bool{}
+	for _, root := range r.store.Versions() {
+		held[root.Version] = true
+	}
+	return held
+}
+
+func (r *replica) commit(root trust.SignedRoot) error {
+	if r.expiredHere(root.Version) {
+		return nil
+	}
+	if err := r.store.Commit(root); err != nil {
+		return fmt.Errorf("store version %d: %w", root.Version, err)
+	}
+	return nil
+}
+
+// expiredHere reports whether the store let a version go before the log was replayed.
+func (r *replica) expiredHere(version uint64) bool {
+	_, release, err := r.store.Acquire(version)
+	if err == nil {
+		release()
+	}
+	return errors.Is(err, fail.ErrExpired)
+}
+
+// behind returns why the store does not match the state, if it doesn't.
+func (r *replica) behind() error {
+	if err := r.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

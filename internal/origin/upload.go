@@ -1,0 +1,106 @@
+package origin
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (control.Ticket, error) {
+	grant, err := n.admitConfirmed(ctx, from, credential.Publisher)
+	if err != nil {
+		return control.Ticket{}, err
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	head := n.state.Head()
+	return control.Ticket{
+		ID: n.state.NewRequestID(), Version: head.Version, Root: head.Note, Publisher: grant.Name, Prefixes: grant.Prefixes,
+	}, n.state.MayPublish(from.Identity)
+}
+
+// uploadName names a request's use of the store.
+func uploadName(from control.Caller, request string) string { return from.Name + "/" + request }
+
+// receive admits one call of an upload, and shields the objects that it touches.
+func (n *node) receive(ctx context.Context, from control.Caller, request string) (pause func(), err error) {
+	if _, _, err = n.admit(ctx, from, credential.Publisher); err == nil {
+		err = state.CheckRequestID(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.leases.use(uploadName(from, request)), nil
+}
+
+func (n *node) held(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
+	pause, err := n.receive(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	defer pause()
+	held := make([]bool, len(ids))
+	for i, id := range ids {
+		if held[i], err = n.store.Has(id); err != nil {
+			return nil, err
+		}
+		from.Progress.Add(1)
+	}
+	return held, nil
+}
+
+func (n *node) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
+	pause, err := n.receive(ctx, from, request)
+	if err != nil {
+		return err
+	}
+	defer pause()
+	for record, err := range records {
+		if err != nil {
+			return err
+		}
+		o, err := record.Verify()
+		if err == nil {
+			err = n.store.Put(o)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
+	pause, err := n.receive(ctx, from, request)
+	if err != nil {
+		return control.Settlement{}, err
+	}
+	defer pause()
+	result := n.propose(state.Command{By: from.Identity, Settle: request})
+	if result.Landed { // otherwise the next run may want what was uploaded
+		n.leases.drop(uploadName(from, request))
+	}
+	return result.Settlement, result.Err
+}
+
+// reportProgress tells a caller whenever work has changed, until stop is called.
+func reportProgress(to control.Caller, work func() uint64) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	last := work()
+	watching.Go(func() {
+		every(ctx, 200*time.Millisecond, func() {
+			if now := work(); now != last {
+				last = now
+				to.Progress.Add(1)
+			}
+		})
+	})
+	return func() { cancel(); watching.Wait() }
+}

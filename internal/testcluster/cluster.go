@@ -1,0 +1,124 @@
+// Package testcluster runs a real origin inside a test's process: real sockets,
+// disks and Raft, on free loopback ports.
+package testcluster
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+)
+
+// Timeout is how long the cluster's clients keep trying. It is long only so
+// that a busy machine fails no test.
+const Timeout = time.Minute
+
+// Options describes a cluster. The zero value is one node with the usual retention.
+type Options struct {
+	Nodes     int
+	Retention time.Duration
+}
+
+// A Cluster is a running origin. It stops when the test ends.
+type Cluster struct {
+	Dir      string // holds what init writes
+	RepoFile string
+	AdminKey string // a file
+	RootKey  string // a file
+	Repo     config.Repo
+	Nodes    []*Node
+	Admin    *admin.Admin
+
+	t testing.TB
+}
+
+// Start returns a cluster that is ready for a publish.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	dir := t.TempDir()
+	c := &Cluster{
+		t: t, Dir: dir, RepoFile: filepath.Join(dir, admin.RepoFile),
+		AdminKey: filepath.Join(dir, admin.AdminKeyFile), RootKey: filepath.Join(dir, admin.RootKeyFile),
+	}
+	var addresses []string
+	for range max(o.Nodes, 1) {
+		addresses = append(addresses, c.newNode().Address)
+	}
+	c.must(admin.Init(dir, "test", addresses, cmp.Or(o.Retention, admin.DefaultRetention)))
+	var err error
+	c.Repo, err = config.LoadRepo(c.RepoFile)
+	c.must(err)
+	c.Admin, err = admin.Open(c.RepoFile, c.AdminKey, Timeout)
+	c.must(err)
+	t.Cleanup(c.Admin.Close)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Leader()
+	for _, n := range c.Nodes {
+		n.AwaitVersion(0)
+	}
+	return c
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Client returns a client that uses the credential in keyFile.
+func (c *Cluster) Client(keyFile string) *control.Client {
+	c.t.Helper()
+	client, err := control.Open(c.Repo, keyFile, Timeout)
+	c.must(err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// Grant makes a credential, and returns its file.
+func (c *Cluster) Grant(role credential.Role, name string, prefixes ...string) string {
+	c.t.Helper()
+	file := filepath.Join(c.t.TempDir(), name+".key")
+	c.must(c.Admin.Grant(c.t.Context(), role, name, prefixes, file))
+	return file
+}
+
+// Leader waits for a node to lead, and returns it.
+func (c *Cluster) Leader() *Node {
+	c.t.Helper()
+	status, err := admin.ReadStatus(c.t.Context(), c.Repo, Timeout)
+	c.must(err)
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Address == status.Name })]
+}
+
+// AddMember admits a new node and starts it.
+func (c *Cluster) AddMember() *Node {
+	c.t.Helper()
+	n := c.newNode()
+	c.must(c.Admin.AddMember(c.t.Context(), n.Address, n.ConfigFile))
+	c.Repo.Origins = append(c.Repo.Origins, n.Address)
+	n.Start()
+	return n
+}
+
+// Eventually waits until unmet returns nil.
+func Eventually(t testing.TB, unmet func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(10 * time.Millisecond) {
+		err := unmet()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", Timeout, err)
+		}
+	}
+}

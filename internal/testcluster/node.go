@@ -1,0 +1,100 @@
+package testcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// A Node is one origin node, running or not.
+type Node struct {
+	Address    string // the public HOST:PORT
+	URL        string
+	ConfigFile string
+	Dir        string // its disk
+	MarkDir    string // what a restart of its machine would erase
+
+	cluster *Cluster
+	held    *origin.Listeners // from choosing the ports to the first start
+	stop    func()
+}
+
+func (c *Cluster) newNode() *Node {
+	c.t.Helper()
+	// Below the ports that the kernel hands out, so that a stopped node's stay free.
+	const lowest, span, tries = 10000, 10000, 100
+	var listeners origin.Listeners
+	err := errors.New("no port tried")
+	for try := 0; err != nil && try < tries; try++ {
+		listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", lowest+2*rand.N(span/2)))
+	}
+	c.must(err)
+	address, i := listeners.Public.Addr().String(), len(c.Nodes)
+	n := &Node{
+		Address: address, URL: "http://" + address, ConfigFile: filepath.Join(c.Dir, admin.NodeFile(i)),
+		Dir: filepath.Join(c.Dir, fmt.Sprint("origin-", i)), MarkDir: filepath.Join(c.Dir, fmt.Sprint("mark-", i)),
+		cluster: c, held: &listeners, stop: listeners.Close,
+	}
+	c.Nodes = append(c.Nodes, n)
+	c.t.Cleanup(n.Stop)
+	return n
+}
+
+// Start starts a stopped node, and doesn't wait for it.
+func (n *Node) Start() {
+	c := n.cluster
+	c.t.Helper()
+	settings, err := origin.LoadConfig(n.ConfigFile)
+	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
+	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	if n.held != nil {
+		options.Listeners, n.held = *n.held, nil
+	} else {
+		options.Listeners, err = origin.Listen(n.Address)
+		c.must(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := origin.Run(ctx, settings, options); err != nil {
+			c.t.Errorf("origin node %s: %v", n.Address, err)
+		}
+	})
+	n.stop = func() { cancel(); running.Wait() }
+}
+
+// Stop stops the node, if it is running.
+func (n *Node) Stop() { n.stop() }
+
+// Wipe stops the node and empties its disk.
+func (n *Node) Wipe() {
+	n.Stop()
+	n.cluster.must(os.RemoveAll(n.Dir))
+}
+
+// Reader returns a client for the node's public port.
+func (n *Node) Reader() *wire.Client { return wire.NewClient(n.URL, http.DefaultClient) }
+
+// AwaitVersion waits until the node answers readers with version or a later one.
+func (n *Node) AwaitVersion(version uint64) {
+	t := n.cluster.t
+	t.Helper()
+	Eventually(t, func() error {
+		status, err := n.Reader().Status(t.Context())
+		if err == nil && (status.Version < version || !slices.ContainsFunc(status.Members, func(m wire.Member) bool { return m.Address == n.Address && m.Healthy })) {
+			err = fmt.Errorf("%s is at version %d, not %d, or is not proven: %q", n.Address, status.Version, version, status.Problems)
+		}
+		return err
+	})
+}
