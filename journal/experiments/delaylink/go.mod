@@ -1,0 +1,3 @@
+module delaylink
+
+go 1.26
