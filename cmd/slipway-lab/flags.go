@@ -23,12 +23,13 @@ func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {
 	flags.Var(&s.Kind, "change", "small, routine, or large with a small one right behind it")
 	flags.IntVar(&s.Count, "count", 100, "publishes to count")
 	flags.DurationVar(&s.Interval, "interval", lag.StandardInterval, "time from one publish being due to the next")
-	flags.IntVar(&s.Warmup, "warmup", 3, "routine publishes that go first and aren't counted")
+	flags.IntVar(&s.Warmup, "warm-up", 3, "routine publishes that go first and aren't counted")
+	flags.DurationVar(&s.Settle, "settle", 0, "a pause before the first publish")
 	flags.DurationVar(&s.Drain, "drain", 3*time.Minute, "how long to wait for mirrors after the last publish")
 	flags.BoolVar(&s.AwaitSlow, "await-slow", false, "wait for mirrors under 100 Mbit/s too")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if s.Count < 1 || s.Warmup < 0 || s.Interval < 0 {
-			return errors.New("--count must be at least 1, and --warmup and --interval can't be negative")
+			return errors.New("--count must be at least 1, and --warm-up and --interval can't be negative")
 		}
 		return nil
 	}

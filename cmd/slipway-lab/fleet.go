@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,12 +27,16 @@ func newFleetCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Origins, "origins", 3, "origin nodes")
 	flags.DurationVar(&o.Retention, "retention", 20*time.Second, "how long superseded versions are kept")
-	flags.BoolVar(&o.Cold, "cold", false, "shape the links before seeding, not after")
+	flags.BoolVar(&o.SeedUnshaped, "seed-unshaped", false, "shape the links after seeding, not before")
 	flags.IntVar(&o.Strikes.Every, "kill-every", 0, "kill the origin's leader and a tenth of the relays during every `N`th publish")
 	flags.DurationVar(&o.Strikes.Within, "kill-within", time.Second, "the span after a publish is due in which they die")
+	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
 	runOnSite(cmd, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
+		if o.Strikes.Stall = *signal == "STOP"; !o.Strikes.Stall && *signal != "KILL" {
+			return errors.New("--kill-signal must be KILL or STOP")
+		}
 		o.MirrorEnv = append(o.MirrorEnv, "GOMAXPROCS="+*cores)
 		return o.Run(ctx, site, report)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -27,12 +28,12 @@ type Slipway struct {
 	Origins   int
 	Retention time.Duration
 	MirrorEnv []string // NAME=VALUE
-	// Cold shapes the links before the mirrors start, and begins the schedule
-	// once the fast ones have a version.
-	Cold    bool
-	Poll    time.Duration
-	Clients load.Options // the rate and the choice of mirrors; the rest is filled in
-	Strikes Strikes
+	// SeedUnshaped gives every mirror its first version before the links are
+	// shaped. Otherwise mirrors only ever see their real links.
+	SeedUnshaped bool
+	Poll         time.Duration
+	Clients      load.Options // the rate and the choice of mirrors; the rest is filled in
+	Strikes      Strikes
 }
 
 // Run starts the servers, seeds the mirrors, and measures the schedule.
@@ -58,13 +59,13 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		return err
 	}
 
-	if o.Cold {
+	if !o.SeedUnshaped {
 		err = site.Shape(ctx)
 	}
 	if err == nil {
 		report.Seeding, err = o.seed(ctx, site, mirrors, first)
 	}
-	if err == nil && !o.Cold {
+	if err == nil && o.SeedUnshaped {
 		err = site.Shape(ctx)
 	}
 	if err != nil {
@@ -80,7 +81,11 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		return err
 	}
 	system := &lag.Slipway{Publisher: c.CLI, Dir: site.Scratch, Head: first, Poll: o.Poll}
-	return site.Measure(ctx, report, system, roles(site, c, mirrors), clients, o.Strikes.sideshow(site, c, mirrors))
+	if err := site.Measure(ctx, report, system, roles(site, c, mirrors), clients, o.Strikes.sideshow(site, c, mirrors)); err != nil {
+		return err
+	}
+	status, err := c.Run(ctx, "status", "--json")
+	return errors.Join(err, os.WriteFile(filepath.Join(site.Out, "status.json"), []byte(status), 0o644))
 }
 
 // addMirrors tells each mirror its address and whether to relay, and no more.
@@ -107,7 +112,8 @@ func (o Slipway) seed(ctx context.Context, site *Site, mirrors []*cluster.Server
 	var times []sample.Seconds
 	start := time.Now()
 	err := site.Each(ctx, func(_ context.Context, i int) error {
-		if err := mirrors[i].Start(); err != nil || o.Cold && !site.Roster[i].Fast() {
+		awaited := site.Roster[i].Fast() || o.SeedUnshaped || site.Schedule.AwaitSlow
+		if err := mirrors[i].Start(); err != nil || !awaited {
 			return err
 		}
 		group.Go(func() error {

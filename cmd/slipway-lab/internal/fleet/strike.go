@@ -20,6 +20,7 @@ type Strikes struct {
 	// Within is the span after a publish is due in which its strike falls, at
 	// random, so that strikes meet the upload, the commit and the spread alike.
 	Within time.Duration
+	Stall  bool // pause the relays instead, so that their connections stay open
 }
 
 func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) lag.Sideshow {
@@ -50,12 +51,17 @@ func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Ser
 			r.Strike(n, chosen, time.Now().Add(outage))
 			var killing sync.WaitGroup
 			for _, victim := range victims {
-				killing.Go(victim.Kill)
+				if s.Stall && victim != leader {
+					victim.Pause()
+				} else {
+					killing.Go(victim.Kill)
+				}
 			}
-			fmt.Fprintf(site.Progress, "killed %s and %d relays, %.2f s into a publish\n", leader.Name, len(chosen), time.Since(r.Publishes[n].Due).Seconds())
+			fmt.Fprintf(site.Progress, "struck %s and %d relays, %.2f s into a publish\n", leader.Name, len(chosen), time.Since(r.Publishes[n].Due).Seconds())
 			process.Sleep(ctx, outage)
 			killing.Wait()
 			for _, victim := range victims {
+				victim.Resume()
 				err = errors.Join(err, victim.Start())
 			}
 			if err != nil {

@@ -18,6 +18,7 @@ type Schedule struct {
 	Kind     standin.Kind // a large change has a small one due right behind it
 	Count    int
 	Interval time.Duration
+	Settle   time.Duration // a pause before the first publish
 	// Warmup is how many routine publishes go first and aren't counted. They
 	// come at the standard interval.
 	Warmup int
@@ -72,7 +73,7 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 			return err
 		}
 	}
-	start := time.Now()
+	start := time.Now().Add(r.Schedule.Settle)
 	for i := range r.Publishes {
 		r.Publishes[i].Due = start.Add(r.Publishes[i].Due.Sub(time.Time{}))
 	}
