@@ -102,6 +102,8 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 		for n := 0; n < len(r.Publishes) && r.awaitMirrors(running, n+1, false); n++ {
 			fmt.Fprintln(progress, r.describe(n))
 		}
+		r.awaitMirrors(running, len(r.Publishes), r.Schedule.AwaitSlow)
+		finish()
 		return nil
 	})
 	group.Go(func() error {
@@ -117,9 +119,7 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 			p.Version = version
 			r.Origin.Reach(n+1, time.Now())
 		}
-		draining, cancel := context.WithTimeout(running, r.Schedule.Drain)
-		defer cancel()
-		r.awaitMirrors(draining, len(r.Publishes), r.Schedule.AwaitSlow)
+		process.Sleep(running, r.Schedule.Drain)
 		finish()
 		return nil
 	})
