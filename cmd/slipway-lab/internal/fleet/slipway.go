@@ -84,8 +84,11 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 	if err := site.Measure(ctx, report, system, roles(site, c, mirrors), clients, o.Strikes.sideshow(site, c, mirrors)); err != nil {
 		return err
 	}
-	status, err := c.Run(ctx, "status", "--json")
-	return errors.Join(err, os.WriteFile(filepath.Join(site.Out, "status.json"), []byte(status), 0o644))
+	status, err := c.Run(ctx, "status", "--json", "--timeout", "3s")
+	if err != nil { // the measurement stands without it
+		fmt.Fprintln(site.Progress, err)
+	}
+	return os.WriteFile(filepath.Join(site.Out, "status.json"), []byte(status), 0o644)
 }
 
 // addMirrors tells each mirror its address and whether to relay, and no more.
