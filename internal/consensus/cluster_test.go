@@ -23,13 +23,16 @@ import (
 type list struct {
 	mu      sync.Mutex
 	entries []string
+	forget  atomic.Bool // so that a benchmark's snapshots stay small
 	fetch   func(ctx context.Context, data string) error
 }
 
 func (l *list) Apply(_ uint64, data []byte) (any, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.entries = append(l.entries, string(data))
+	if !l.forget.Load() {
+		l.entries = append(l.entries, string(data))
+	}
 	return len(l.entries), nil
 }
 
@@ -63,6 +66,7 @@ type machine struct {
 	Member
 	dir, markDir string
 	node         atomic.Pointer[Node]
+	wire         *wire
 	state        *list
 	fetch        func(ctx context.Context, data string) error
 }
@@ -108,6 +112,8 @@ func (c *cluster) addMachine() *machine {
 			return id, err == nil
 		}).ServeHTTP(w, r)
 	}))
+	m.wire = &wire{Listener: server.Listener}
+	server.Listener = m.wire
 	server.EnableHTTP2 = c.http2
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()

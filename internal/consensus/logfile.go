@@ -157,7 +157,7 @@ func (l *logFile) write(w replica.Write) error {
 	if w.Whole {
 		return l.replace(w.Image)
 	}
-	if _, err := l.file.Write(appendRecord(nil, w.Append)); err != nil || !w.Urgent() {
+	if _, err := l.file.Write(appendRecord(nil, w.Append)); err != nil {
 		return err
 	}
 	return l.file.Sync()

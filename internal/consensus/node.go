@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -177,7 +178,9 @@ func (n *Node) tick() {
 func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.status
+	status := n.status
+	status.Members = slices.Clone(status.Members)
+	return status
 }
 
 // Changed returns a channel that is closed when anything in Status but Commit

@@ -81,15 +81,24 @@ func (r *Replica) campaignAlone() bool {
 	return r.role != raft.StateFollower
 }
 
-// yieldTo drops this node's round of pre-votes if a better rival's crosses it.
-// Otherwise both would stand, and split the vote.
-func (r *Replica) yieldTo(rival *pb.Message) {
-	last := r.lastIndex()
-	mine := []uint64{value(r.log.Term(last)), last, rival.GetFrom()}
-	theirs := []uint64{rival.GetLogTerm(), rival.GetIndex(), r.id}
-	if r.role == raft.StatePreCandidate && slices.Compare(theirs, mine) > 0 {
-		r.election.grants = nil
+// considerCandidate takes a request for a vote or a pre-vote.
+func (r *Replica) considerCandidate(m *pb.Message) {
+	// Raft would repeat a vote. But it never asks twice, so this is a duplicate, or
+	// a candidate that has forgotten the term and may have led it already.
+	repeated := m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term && m.GetFrom() == r.hard.Vote
+	if repeated || r.diskTrouble() != nil {
+		return
 	}
+	last := r.lastIndex()
+	mine := []uint64{value(r.log.Term(last)), last, m.GetFrom()}
+	theirs := []uint64{m.GetLogTerm(), m.GetIndex(), r.id}
+	switch better := slices.Compare(mine, theirs) > 0; {
+	case r.role == raft.StatePreCandidate && !better:
+		r.election.grants = nil // if both went on, they would split the vote
+	case r.role == raft.StateCandidate && better && m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term:
+		r.election.due = min(r.election.due, r.now+retryTicks) // it is split: try again before the rival does
+	}
+	r.step(m)
 }
 
 // countVote holds grants back until they make a quorum, and then steps them all.
@@ -114,8 +123,8 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 		if i < 0 {
 			return claim{}
 		}
-		// An unproven candidate may have led this very term in a boot that it has
-		// forgotten, and its voters would vote for it again. So it needs everyone.
+		// An unproven candidate needs everyone. Where a proven majority could elect
+		// it, they can elect one of their own, which is sure to have its objects.
 		return claim{upTo: 1, proven: grants[i].proven && r.proven()}
 	}
 	// Its own vote comes once that is on disk, and must be among them.

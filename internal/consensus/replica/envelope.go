@@ -30,6 +30,7 @@ type Header struct {
 	Proven             bool
 	Leads              bool
 	Failing            bool // the sender can't write its log
+	Starved            bool // it has lately failed to fetch the objects of the leader's entries
 	Dismissal          bool // the receiver has been removed
 }
 

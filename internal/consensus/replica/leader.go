@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	starvedTicks       = 50  // for which a failed fetch counts against the leader
 	lostSnapshotTicks  = 30  // before a snapshot that nobody is working on is sent again
 	staleSnapshotTicks = 600 // before the first that is being worked on is replaced by a newer
 )
@@ -19,6 +20,7 @@ const (
 type reign struct {
 	began     int64
 	fit       int64  // when it was last able to take proposals
+	fed       int64  // when a quorum was last able to fetch its objects
 	settled   bool   // it has applied an entry of its own term
 	reseating uint64 // the index of its last change of membership
 	followers map[uint64]*follower
@@ -116,19 +118,18 @@ func (r *Replica) tickLeader() {
 	if r.leading() && r.machine.err == nil {
 		r.reign.fit = r.now
 	}
-	inTouch := r.quorum(func(id uint64) claim {
-		if id == r.id {
-			return claim{1, r.proven()}
-		}
-		if r.now-r.reign.follower(id).replied > silenceTicks {
-			return claim{}
-		}
-		return claim{1, r.peer(id).proven}
-	})
+	inTouch := func(p *peer) bool { return r.now-r.reign.follower(p.id).replied <= silenceTicks }
+	if r.hasQuorumOf(func(p *peer) bool { return inTouch(p) && !p.last.Starved }) {
+		r.reign.fed = r.now
+	}
 	switch {
-	case inTouch == 0:
+	case !r.hasQuorumOf(inTouch):
 		r.stepDown()
-	case r.diskTrouble() != nil, r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor():
+	case r.diskTrouble() != nil,
+		r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor(),
+		// It may have lost the only copy of an entry's objects, and then only another
+		// leader can go on. The wait is longer than any one failure counts.
+		r.now-r.reign.fed > starvedTicks+silenceTicks:
 		r.election.restUntil = r.now + silenceTicks
 		r.stepDown()
 	}
@@ -139,14 +140,27 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// hasSuccessor reports whether a leader that has long been unable to take
-// proposals is itself the cause, and a proven voter with the whole log could.
+// hasQuorumOf reports whether this node and the peers that pass a test are a quorum.
+func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
+	return r.quorum(func(id uint64) claim {
+		if id == r.id {
+			return claim{1, r.proven()}
+		}
+		if p := r.peer(id); test(p) {
+			return claim{1, p.proven}
+		}
+		return claim{}
+	}) > 0
+}
+
+// hasSuccessor reports whether a voter with the whole log would make a better
+// leader than this one, which has long been unable to take proposals. One that
+// knows of more commits may know that the objects a laggard waits for have expired.
 func (r *Replica) hasSuccessor() bool {
-	if r.proof.stage != named && r.machine.err == nil {
-		return false
-	}
-	for _, s := range r.seats() {
-		if f := r.reign.follower(s.ID); s.Voter && s.ID != r.id && f.proven && f.upTo == r.lastIndex() {
+	unwell := !r.proven() || r.machine.err != nil
+	for _, p := range r.peers {
+		f := r.reign.follower(p.id)
+		if r.isVoter(p.id) && f.upTo == r.lastIndex() && (unwell && f.proven || p.last.Commit > r.hard.Commit) {
 			return true
 		}
 	}

@@ -59,6 +59,9 @@ func (r *Replica) runMachine() bool {
 	next := m.queue[0]
 	data, ok := payload(next.entry)
 	switch {
+	case next.entry.GetIndex() > r.disk.commit:
+		// Applying it may free objects. A node that then forgot the commit would
+		// offer laggards the earlier entries, whose objects they could never get.
 	case next.entry != nil && !ok:
 		r.finishEntry(next.entry, nil)
 		return true

@@ -142,5 +142,6 @@ func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 		Term: r.hard.Term, Commit: r.hard.Commit, CommitTerm: value(r.log.Term(r.hard.Commit)),
 		Snapshot: r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
 		Proven:   r.proven(), Leads: r.reign != nil, Failing: r.diskTrouble() != nil,
+		Starved: r.gate.err != nil && r.now-r.gate.since < starvedTicks,
 	}}
 }

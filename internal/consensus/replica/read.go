@@ -35,11 +35,14 @@ func (r *Replica) Read(done func()) (cancel func()) {
 	}
 }
 
-func (s *reads) answer(state raft.ReadState) {
-	if len(state.RequestCtx) != 8 {
+// answerReads takes the leader's answer to a question. The question names its
+// boot, because raft may answer after its asker has restarted.
+func (r *Replica) answerReads(state raft.ReadState) {
+	s, question := &r.reads, state.RequestCtx
+	if len(question) != 16 || binary.LittleEndian.Uint64(question) != r.boot {
 		return
 	}
-	number := binary.LittleEndian.Uint64(state.RequestCtx)
+	number := binary.LittleEndian.Uint64(question[8:])
 	for _, w := range s.waiting {
 		if w.number <= number && w.index == 0 {
 			w.index = state.Index
@@ -59,7 +62,7 @@ func (r *Replica) runReads() {
 	inFlight := s.asked != 0 && s.askedOf == r.leader && r.now-s.askedAt < 2
 	if unanswered && !inFlight && (r.leading() || r.reign == nil && r.leader != 0) {
 		s.asked, s.askedAt, s.askedOf = s.begun, r.now, r.leader
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, s.asked))
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.boot), s.asked))
 		r.drain()
 	}
 	for len(s.waiting) > 0 && r.proven() && s.waiting[0].index != 0 && s.waiting[0].index <= r.machine.applied {

@@ -91,7 +91,7 @@ func New(cfg Config, host Host) (*Replica, error) {
 		log:    raft.NewMemoryStorage(), hard: cfg.Disk.HardState, replayGoal: cfg.Disk.Commit,
 		// What was read may have come from a cache that a failed sync never wrote
 		// out, so the first write replaces it all.
-		disk: disk{rewrite: true, saved: cfg.Disk.Position()},
+		disk: disk{rewrite: true, saved: cfg.Disk.Position(), commit: cfg.Disk.Commit},
 	}
 	if cfg.Marked {
 		r.proof.stage = proven
@@ -156,10 +156,7 @@ func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
 	case pb.MsgHeartbeat:
 		r.step(m)
 	case pb.MsgVote, pb.MsgPreVote:
-		if r.diskTrouble() == nil {
-			r.yieldTo(m)
-			r.step(m)
-		}
+		r.considerCandidate(m)
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 		r.countVote(wasProven, m)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
@@ -207,7 +204,7 @@ func (r *Replica) drain() {
 			}
 		}
 		for _, state := range ready.ReadStates {
-			r.reads.answer(state)
+			r.answerReads(state)
 		}
 		if r.hard.Term != before || r.role != wasRole {
 			r.changeRole()
@@ -229,7 +226,7 @@ func (r *Replica) changeRole() {
 		r.abandonProposals(r.hard.Commit, errLeadershipLost)
 	}
 	if r.role == raft.StateLeader {
-		r.reign = &reign{began: r.now, fit: r.now, followers: map[uint64]*follower{}}
+		r.reign = &reign{began: r.now, fit: r.now, fed: r.now, followers: map[uint64]*follower{}}
 	}
 }
 

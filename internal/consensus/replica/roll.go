@@ -251,5 +251,15 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 		r.stepDown()
 		return &NotLeaderError{}
 	}
-	return r.proposeSeats(seats, removed, done)
+	// The caller may switch the node off as soon as it is told. But a node that
+	// restarts without knowing that the removal committed would wait for it for
+	// ever. One more entry puts that knowledge on a majority's disks.
+	return r.proposeSeats(seats, removed, func(_ any, err error) {
+		if err == nil && (r.reign == nil || r.propose(new(pb.Entry), done) != nil) {
+			err = fail.As(fail.ErrUnknownOutcome, "%w", errLeadershipLost)
+		}
+		if err != nil {
+			done(nil, err)
+		}
+	})
 }

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A Write is one step of saving. If Marked, the host first sets the mark to
+// A Write is one step of saving, and is synced. If Marked, the host first sets the mark to
 // {From, To}, then writes, then sets it to {To, To}.
 type Write struct {
 	Image
@@ -17,15 +17,12 @@ type Write struct {
 	From, To Position // the disk's, before and after
 }
 
-// Urgent reports whether the write must be synced. The commit index alone need
-// not be.
-func (w Write) Urgent() bool { return w.Whole || len(w.Entries) > 0 || w.From != w.To }
-
 // disk tracks what has yet to be saved. All that gathers during one write goes
 // into the next.
 type disk struct {
 	attempt
 	saved   Position
+	commit  uint64 // as saved
 	dirty   bool
 	rewrite bool
 	from    uint64  // the first entry to save; zero for none
@@ -117,7 +114,7 @@ func (r *Replica) runDisk() {
 			r.abandonProposals(0, err)
 			return
 		}
-		d.saved = w.To
+		d.saved, d.commit = w.To, w.Commit
 		r.deliver(replies)
 		if w.Marked && !r.proven() {
 			r.proof.stage = proven

@@ -38,6 +38,7 @@ func (r *Replica) Status() Status {
 		ID: r.id, Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
 		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 	}
+	s.Proven = s.Proven && !s.Removed
 	if r.leader != 0 {
 		s.Leader = r.member(r.leader)
 	}

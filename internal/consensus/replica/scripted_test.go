@@ -1,0 +1,407 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const second = time.Second
+
+// found starts a cluster, and returns its nodes, all proven, with the leader first.
+func (w *world) found() []*node {
+	w.heal(10 * second)
+	w.wait(tick)
+	nodes := w.members()
+	leader := slices.Index(nodes, w.leader())
+	nodes[0], nodes[leader] = nodes[leader], nodes[0]
+	return nodes
+}
+
+// withhold keeps matching envelopes off the wire, in place of any earlier test.
+// release delivers those that it has kept.
+func (w *world) withhold(match func(from, to *node, kind pb.MessageType) bool) (release func()) {
+	var kept []func()
+	w.intercept = func(to uint64, e Envelope) bool {
+		if e.Message == nil || !match(w.nodes[e.From-1], w.nodes[to-1], e.Message.GetType()) {
+			return false
+		}
+		kept = append(kept, func() { w.deliver(to, e) })
+		return true
+	}
+	return func() {
+		for _, deliver := range kept {
+			deliver()
+		}
+	}
+}
+
+func (n *node) restartEmpty() {
+	n.wipe()
+	n.start()
+}
+
+// run plays a script on several seeds. With stockLoses, it also checks that the
+// script is a real threat: Raft without the rule must lose a committed entry.
+func run(t *testing.T, size int, stockLoses bool, script func(*world)) {
+	t.Parallel()
+	problems, _ := forSeeds(10, size, script)
+	report(t, problems)
+	if !stockLoses {
+		return
+	}
+	problems, _ = forSeeds(10, size, func(w *world) {
+		w.stock = true
+		script(w)
+	})
+	if !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "lost:") }) {
+		t.Errorf("stock Raft lost nothing: %q", problems)
+	}
+}
+
+func (w *world) expectWaiting(n *node, words string) {
+	if got := n.replica.Status().Waiting; !w.stock && !strings.Contains(got, words) {
+		violated("node %d says %q, want %q", n.ID, got, words)
+	}
+}
+
+func TestOldDiskAndLaggardElectNobody(t *testing.T) {
+	run(t, 3, true, func(w *world) {
+		n := w.found()
+		leader, laggard, restored := n[0], n[1], n[2]
+		restored.backUp()
+		laggard.crash()
+		w.commit(second)
+		leader.crash()
+		restored.rollBack(restored.backups[0])
+		restored.start()
+		laggard.start()
+		w.wait(10 * second)
+		w.expectWaiting(laggard, "waiting for "+describe(leader.Member))
+		w.heal(5 * second)
+	})
+}
+
+// Hearing from the leader once is no proof, and neither is a second start.
+func TestEmptyNodeDoesNotElectALaggard(t *testing.T) {
+	run(t, 3, true, func(w *world) {
+		n := w.found()
+		leader, laggard, empty := n[0], n[1], n[2]
+		w.withhold(func(_, to *node, kind pb.MessageType) bool { return to == laggard && kind == pb.MsgApp })
+		w.commit(second)
+		w.withhold(func(from, _ *node, kind pb.MessageType) bool {
+			return from == leader && (kind == pb.MsgApp || kind == pb.MsgSnap)
+		})
+		empty.restartEmpty()
+		w.wait(second)
+		empty.crash()
+		empty.start()
+		leader.crash()
+		w.intercept = nil
+		w.wait(10 * second)
+		w.heal(5 * second)
+	})
+}
+
+// B votes for C, forgets it, and rejoins the old leader A, whom D and E still
+// confirm. Then D elects C. {A, B, E} and {C, D, E} must not both commit.
+func TestForgottenVoteDoesNotMakeTwoQuorums(t *testing.T) {
+	run(t, 5, true, func(w *world) {
+		n := w.found()
+		a, b, c, d, e := n[0], n[1], n[2], n[3], n[4]
+		a.paused, e.paused = true, true
+		w.isolate(a, e)
+		w.withhold(func(from, _ *node, kind pb.MessageType) bool { return kind == pb.MsgPreVote && from != c })
+		w.await(10*second, "C to stand", func() bool { return c.replica.hard.Vote == c.ID && c.replica.hard.Term > a.replica.hard.Term })
+		d.crash() // with the request on its way
+		c.replica.election.due += 1000
+		w.wait(tick)
+		c.paused = true
+
+		clear(w.cut)
+		w.isolate(c)
+		b.restartEmpty()
+		d.start()
+		a.resume()
+		e.resume()
+		w.withhold(func(_, to *node, kind pb.MessageType) bool {
+			return kind == pb.MsgPreVote || to == d && kind == pb.MsgApp
+		})
+		acknowledged := a.propose()
+		w.wait(second)
+		if *acknowledged && !w.stock {
+			violated("B's acknowledgement counted")
+		}
+
+		clear(w.cut)
+		w.isolate(c, d)
+		c.resume()
+		w.wait(2 * second)
+		last := c.replica.lastIndex()
+		c.replica.send(c.replica.peer(d.ID), d.replica.boot, &pb.Message{
+			Type: pb.MsgVote.Enum(), From: &c.ID, To: &d.ID, Term: new(c.replica.hard.Term), Index: &last, LogTerm: new(value(c.replica.log.Term(last))),
+		})
+		w.await(second, "C to lead", func() bool { return c.replica.reign != nil })
+		clear(w.cut)
+		w.isolate(a, b)
+		w.wait(5 * second)
+		w.heal(10 * second)
+	})
+}
+
+// B acknowledges x, forgets it, and hears C, D and E. A commits x with C and
+// B's old acknowledgement, and forgets it too. {B, D, E} must elect nobody.
+func TestHearingEveryMemberIsNoProof(t *testing.T) {
+	run(t, 5, true, func(w *world) {
+		n := w.found()
+		a, b, c, d, e := n[0], n[1], n[2], n[3], n[4]
+		release := w.withhold(func(from, _ *node, kind pb.MessageType) bool { return kind == pb.MsgAppResp && from == b })
+		w.isolate(d, e)
+		acknowledged := a.propose()
+		w.wait(tick)
+		clear(w.cut)
+		w.isolate(a)
+		b.restartEmpty()
+		w.wait(3 * tick)
+		release()
+		w.await(tick, "x to commit", func() bool { return *acknowledged })
+		a.restartEmpty()
+		clear(w.cut)
+		w.intercept = nil
+		w.isolate(c)
+		w.wait(10 * second)
+		w.expectWaiting(d, "waiting for "+describe(c.Member))
+		w.heal(5 * second)
+	})
+}
+
+func TestTermIsNeverLedTwice(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		old, candidate := n[0], n[1]
+		candidate.backUp()
+		old.crash()
+		w.withhold(func(from, _ *node, kind pb.MessageType) bool {
+			return kind == pb.MsgApp || kind == pb.MsgPreVote && from != candidate
+		})
+		w.await(5*second, "a new leader", func() bool { return candidate.replica.reign != nil })
+		candidate.rollBack(candidate.backups[0])
+		candidate.start()
+		old.start()
+		w.wait(5 * second)
+		w.heal(5 * second)
+	})
+}
+
+func TestRestartsResume(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			run(t, size, false, func(w *world) {
+				for _, n := range w.found() { // rolling, the leader first
+					n.reboot()
+					w.heal(5 * second)
+				}
+				for i, n := range w.found() { // all at once, a minority empty
+					if n.reboot(); i < size/2 {
+						n.wipe()
+					}
+				}
+				w.heal(5 * second)
+				for _, n := range w.nodes {
+					n.crash()
+				}
+				for _, n := range w.nodes[:size/2+1] { // with their marks, a majority is enough
+					n.start()
+				}
+				w.commit(5 * second)
+			})
+		})
+	}
+}
+
+func TestMarkCoversTermAndVote(t *testing.T) {
+	disk := Image{HardState: HardState{Term: 3, Vote: 2}, Entries: []*pb.Entry{{Index: new(uint64(1)), Term: new(uint64(2))}}}
+	mark := Mark{disk.Position(), disk.Position()}
+	if !mark.Matches(disk) {
+		t.Error("a disk does not match its own mark")
+	}
+	for _, older := range []Image{
+		{HardState: HardState{Term: 2, Vote: 2}, Entries: disk.Entries},
+		{HardState: HardState{Term: 3}, Entries: disk.Entries},
+		{HardState: disk.HardState},
+		{},
+	} {
+		if mark.Matches(older) || (Mark{}).Matches(older) {
+			t.Errorf("%+v passes for current", older.Position())
+		}
+	}
+}
+
+// The founder's old disk says that it is the only member.
+func TestOldMembershipDoesNotActAlone(t *testing.T) {
+	run(t, 1, true, func(w *world) {
+		founder := w.found()[0]
+		founder.backUp()
+		for range 2 {
+			joiner := w.addNode()
+			joiner.start()
+			must(founder.replica.AddMember(joiner.Member, nil))
+			w.await(5*second, "its vote", func() bool { return founder.replica.isVoter(joiner.ID) })
+		}
+		w.commit(second)
+		founder.rollBack(founder.backups[0])
+		w.isolate(founder)
+		founder.start()
+		w.wait(5 * second)
+		w.expectWaiting(founder, "waiting for node 2")
+		w.heal(5 * second)
+	})
+}
+
+func TestRemovalMustLeaveAQuorum(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[1].crash()
+		w.wait(2 * second)
+		if err := n[0].replica.RemoveMember(n[2].ID, nil); err == nil {
+			violated("removed the only other live voter")
+		}
+		var removed bool
+		must(n[0].replica.RemoveMember(n[1].ID, func(_ any, err error) { removed = err == nil }))
+		w.await(second, "the removal", func() bool { return removed })
+		n[0].reboot()
+		n[2].reboot()
+		n[0].start()
+		n[2].start()
+		w.commit(5 * second)
+		n[1].start()
+		w.await(second, "it to be told", func() bool { return n[1].replica.Status().Removed })
+	})
+}
+
+func TestLongFetchIsNeitherRestartedNorInTheWay(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		term, before := n[0].replica.hard.Term, n[1].fetches
+		w.loss, w.repeats = 0.02, 0.1
+		n[1].stuckFetch, n[2].stuckFetch = true, true
+		first, next := n[0].propose(), n[0].propose()
+		w.wait(2 * time.Minute)
+		passed := n[1].read()
+		w.await(time.Second, "a read", func() bool { return *passed })
+		if *first || n[1].fetches != before+1 || n[1].replica.hard.Term != term {
+			violated("acknowledged %t, after %d fetches, in term %d", *first, n[1].fetches-before, n[1].replica.hard.Term)
+		}
+		n[1].stuckFetch = false
+		w.await(2*time.Second, "both entries", func() bool { return *first && *next })
+	})
+}
+
+func TestFetchGivesWayToASnapshot(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		w.retained = 2
+		n := w.found()
+		n[1].stuckFetch = true
+		for range 5 {
+			w.commit(second)
+		}
+		w.await(5*second, "a snapshot", func() bool { return w.snapshots > 0 })
+		w.wait(30 * second)
+		if w.snapshots > 2 {
+			violated("the snapshot's fetch began %d times", w.snapshots)
+		}
+		w.heal(10 * second)
+	})
+}
+
+func TestLeaderThatLostTheOnlyCopyGivesWay(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		leader := w.found()[0]
+		leader.propose()
+		delete(leader.objects, w.proposed)
+		w.await(time.Minute, "another leader", func() bool { return w.leader() != nil && w.leader() != leader })
+		w.heal(5 * second)
+	})
+}
+
+func TestLogStaysBounded(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[1].crash()
+		for range 300 {
+			w.commit(second)
+			w.wait(tick)
+			if inMemory, onDisk := len(n[0].replica.entriesFrom(0)), len(n[0].disk.Entries); max(inMemory, onDisk) > 40 {
+				violated("%d entries in memory and %d on disk", inMemory, onDisk)
+			}
+		}
+		w.heal(5 * second)
+	})
+}
+
+func TestPublishingResumesWithinFiveSeconds(t *testing.T) {
+	losses := map[string]func(*node){
+		"killed": func(n *node) {
+			n.crash()
+			for _, o := range n.nodes {
+				o.soon(n.delay, func() { o.replica.Disconnected(n.ID) })
+			}
+		},
+		"cut off":   func(n *node) { n.isolate(n) },
+		"disk full": func(n *node) { n.diskFails = true },
+		"deaf": func(n *node) {
+			for _, o := range n.nodes {
+				n.cut[[2]uint64{o.ID, n.ID}] = true
+			}
+		},
+	}
+	for name, lose := range losses {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				took := make(chan time.Duration, *seeds)
+				problems, _ := forSeeds(*seeds, size, func(w *world) {
+					nodes := w.found()
+					w.delay = 20 * time.Millisecond
+					w.wait(w.upTo(second))
+					for _, n := range nodes[:size/2] {
+						lose(n)
+					}
+					start := w.now
+					w.commit(5 * second)
+					took <- w.now - start
+				})
+				report(t, problems)
+				var times []time.Duration
+				for len(took) > 0 {
+					times = append(times, <-took)
+				}
+				if slices.Sort(times); len(times) > 0 {
+					t.Logf("median %v, longest %v", times[len(times)/2], times[len(times)-1])
+				}
+			})
+		}
+	}
+}
+
+// A loaded machine: every disk takes seconds, and processes freeze for up to one.
+func TestSlownessDoesNotDeposeTheLeader(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		leader := w.found()[0]
+		term := leader.replica.hard.Term
+		for range 30 {
+			n := pick(w, w.nodes...)
+			n.slowDisk, n.paused = 3*second, true
+			leader.propose()
+			w.wait(w.upTo(second))
+			n.resume()
+			w.wait(3 * tick)
+		}
+		if w.leader() != leader || leader.replica.hard.Term != term {
+			violated("the leader changed")
+		}
+	})
+}

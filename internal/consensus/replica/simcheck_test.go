@@ -1,0 +1,80 @@
+package replica
+
+// A history is what has happened anywhere in a world, which no node may contradict.
+type history struct {
+	terms   map[uint64]uint64 // of committed entries, by index
+	hashes  map[uint64]uint64 // of the state machine, by index
+	leaders map[uint64]uint64 // boot ids, by term
+	applied map[uint64]bool   // objects
+	expired map[uint64]bool   // objects
+
+	newestCommit, commitTerm uint64 // the term is that of the first node to know
+	newestApplied            uint64
+	proposed                 uint64 // objects are numbered in order
+	newestAcknowledged       uint64
+
+	acknowledged, reads, snapshots, faults, reseatings int
+}
+
+func newHistory() history {
+	return history{
+		terms: map[uint64]uint64{}, hashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
+		applied: map[uint64]bool{}, expired: map[uint64]bool{},
+	}
+}
+
+// agree records a fact, and reports whether it is the one recorded before, if any was.
+func agree(facts map[uint64]uint64, key, fact uint64) bool {
+	before, known := facts[key]
+	facts[key] = fact
+	return !known || before == fact
+}
+
+func (h *history) checkState(index, hash uint64) {
+	if !agree(h.hashes, index, hash) {
+		violated("lost: state machines differ at entry %d", index)
+	}
+	h.newestApplied = max(h.newestApplied, index)
+}
+
+func (h *history) acknowledge(object uint64, applied version) {
+	if applied.Object != object {
+		violated("proposal %d was given the result of %d", object, applied.Object)
+	}
+	h.newestAcknowledged = max(h.newestAcknowledged, object)
+	h.acknowledged++
+}
+
+func (n *node) requireObject(doing string, object uint64) {
+	if !n.objects[object] && !n.expired[object] {
+		violated("node %d %s entry %d without its object", n.ID, doing, object)
+	}
+}
+
+// check holds a replica against the history, after each call into it.
+func (n *node) check() {
+	r := n.replica
+	for n.checked = max(n.checked, r.firstIndex()-1); n.checked < r.hard.Commit; n.checked++ {
+		if index := n.checked + 1; !agree(n.terms, index, value(r.log.Term(index))) {
+			violated("lost: node %d commits another entry %d", n.ID, index)
+		}
+	}
+	if r.hard.Commit > n.newestCommit {
+		n.newestCommit, n.commitTerm = r.hard.Commit, r.hard.Term
+	}
+	if r.reign != nil {
+		if !agree(n.leaders, r.hard.Term, r.boot) {
+			violated("term %d has two leaders", r.hard.Term)
+		}
+		if r.hard.Term >= n.commitTerm && !r.holds(n.newestCommit, n.terms[n.newestCommit]) {
+			violated("lost: node %d leads term %d without committed entry %d", n.ID, r.hard.Term, n.newestCommit)
+		}
+	}
+	if r.proven() && !r.Replaying() && r.machine.err == nil && !n.stock {
+		n.rolledBack = false
+		if k := len(n.state.Retained); k > 0 {
+			n.requireObject("is proven with", n.state.Retained[0].Object)
+			n.requireObject("is proven with", n.state.Retained[k-1].Object)
+		}
+	}
+}

@@ -1,0 +1,316 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A node is a simulated machine, and the Host of the replica that runs on it.
+// Each entry is a number, which also names the one object that the entry needs.
+type node struct {
+	*world
+	Member
+	troubles
+
+	replica *Replica // nil while down
+	stops   int
+	checked uint64 // the commit index up to which it agrees with the history
+	state   state
+	paused  bool
+	backlog []func() // what happened while it was paused
+
+	disk       Image
+	synced     Image  // what a power cut leaves of disk
+	writing    *Write // under way
+	objects    map[uint64]bool
+	mark       *Mark
+	backups    []backup
+	rolledBack bool // and not yet proven again
+	owedProof  bool // it was proven when it stopped, and has lost nothing
+	fetches    int
+}
+
+type troubles struct {
+	slowDisk, slowFetch time.Duration
+	stuckFetch          bool
+	diskFails           bool
+	applyFails          bool
+}
+
+type backup struct {
+	disk    Image
+	objects map[uint64]bool
+}
+
+// state is the state machine: a hash of all its entries, and the last few.
+type state struct {
+	Hash     uint64
+	Retained []version
+}
+
+type version struct{ Index, Object uint64 }
+
+var errInjected = errors.New("injected failure")
+
+func (n *node) start() {
+	if n.replica != nil {
+		return
+	}
+	marked := n.mark != nil && n.mark.Matches(n.disk)
+	if !marked {
+		n.mark = nil
+	}
+	if n.owedProof && !marked && !n.stock {
+		violated("node %d only crashed, but its mark does not match", n.ID)
+	}
+	n.logf("start %d: marked %t, at %+v", n.ID, marked, n.disk.Position())
+	n.state, n.checked = state{}, 0
+	r := value(New(Config{
+		ID: n.ID, Boot: n.random.Uint64() | 1, Members: n.listed, Disk: n.disk,
+		Marked: marked || n.stock, KeepEntries: 16,
+	}, n))
+	n.replica = r
+	period := tick - tick/20 + n.upTo(tick/10)
+	var ticker func()
+	ticker = func() {
+		if n.replica == r {
+			n.after(period, ticker)
+			if !n.paused {
+				n.call(r, r.Tick)
+			}
+		}
+	}
+	n.after(n.upTo(tick), ticker)
+}
+
+// call runs f on behalf of a replica, if that still runs, and checks the result.
+func (n *node) call(r *Replica, f func()) {
+	switch {
+	case r == nil || n.replica != r:
+	case n.paused:
+		n.backlog = append(n.backlog, func() { n.call(r, f) })
+	default:
+		f()
+		n.check()
+	}
+}
+
+// soon runs f within limit, unless the node stops first.
+func (n *node) soon(limit time.Duration, f func()) {
+	stops := n.stops
+	n.after(n.upTo(limit), func() {
+		if n.stops == stops {
+			n.call(n.replica, f)
+		}
+	})
+}
+
+func (n *node) resume() {
+	backlog := n.backlog
+	n.paused, n.backlog = false, nil
+	for _, f := range backlog {
+		f()
+	}
+}
+
+// crash kills the process. A write under way may or may not have happened.
+func (n *node) crash() {
+	if n.replica == nil {
+		return
+	}
+	n.logf("crash %d", n.ID)
+	n.owedProof = n.replica.proven() && n.replica.disk.err == nil && n.mark != nil
+	if n.writing != nil && n.chance(0.5) {
+		n.write(*n.writing)
+	}
+	n.replica, n.writing, n.paused, n.backlog = nil, nil, false, nil
+	n.stops++
+}
+
+// reboot cuts the power, which takes the mark and what was not synced.
+func (n *node) reboot() {
+	n.crash()
+	n.logf("reboot %d", n.ID)
+	n.mark, n.owedProof, n.disk = nil, false, n.synced
+}
+
+func (n *node) backUp() { n.backups = append(n.backups, backup{n.disk, maps.Clone(n.objects)}) }
+
+// rollBack swaps the disk for an older one. The mark stays.
+func (n *node) rollBack(to backup) {
+	n.crash()
+	n.logf("roll back %d to %+v", n.ID, to.disk.Position())
+	n.disk, n.synced, n.objects = to.disk, to.disk, map[uint64]bool{}
+	maps.Copy(n.objects, to.objects)
+	n.rolledBack, n.owedProof = true, false
+}
+
+func (n *node) wipe() { n.rollBack(backup{}) }
+
+func (n *node) write(w Write) {
+	if w.Whole {
+		n.disk = Image{}
+	}
+	n.disk.Entries = slices.Clip(n.disk.Entries) // backups share it
+	must(n.disk.Add(w.Image))
+	if n.disk.Position() != w.To {
+		violated("node %d's disk is at %+v, not %+v", n.ID, n.disk.Position(), w.To)
+	}
+}
+
+// propose does what a publisher's request does. It reports the acknowledgement.
+func (n *node) propose() (acknowledged *bool) {
+	acknowledged = new(bool)
+	n.proposed++
+	object := n.proposed
+	n.call(n.replica, func() {
+		n.objects[object] = true
+		_ = n.replica.Propose(binary.LittleEndian.AppendUint64(nil, object), func(result any, err error) {
+			if *acknowledged = err == nil; err == nil {
+				n.acknowledge(object, result.(version))
+			}
+		})
+	})
+	return acknowledged
+}
+
+func (n *node) read() (passed *bool) {
+	passed = new(bool)
+	r, floor := n.replica, n.newestApplied
+	n.call(r, func() {
+		r.Read(func() {
+			if *passed = true; r.machine.applied < floor {
+				violated("stale read: node %d answered at %d after %d was applied", n.ID, r.machine.applied, floor)
+			}
+			n.reads++
+		})
+	})
+	return passed
+}
+
+func (n *node) Send(to Member, e Envelope) { n.carry(to.ID, e) }
+
+func (n *node) Save(w Write, done func(error)) {
+	if n.writing != nil {
+		violated("node %d has two writes under way", n.ID)
+	}
+	if !w.Whole {
+		for _, e := range w.Entries {
+			if data, ok := payload(e); ok {
+				n.requireObject("stores", binary.LittleEndian.Uint64(data))
+			}
+		}
+	}
+	if w.Marked {
+		n.mark = &Mark{w.From, w.To}
+	}
+	n.writing = &w
+	n.soon(2*time.Millisecond+n.slowDisk, func() {
+		n.writing = nil
+		if n.diskFails {
+			if n.chance(0.3) {
+				n.write(w) // as far as the cache
+			}
+			done(errInjected)
+			return
+		}
+		n.write(w)
+		n.synced = n.disk
+		if w.Marked {
+			n.mark = &Mark{w.To, w.To}
+		}
+		done(nil)
+	})
+}
+
+func (n *node) Apply(index uint64, data []byte, done func(any, error)) {
+	n.soon(time.Millisecond+n.slowDisk/4, func() {
+		if n.applyFails {
+			done(nil, errInjected)
+			return
+		}
+		v, s := version{index, binary.LittleEndian.Uint64(data)}, &n.state
+		s.Hash, s.Retained = s.Hash*1000003+v.Object, append(s.Retained, v)
+		n.checkState(index, s.Hash)
+		n.applied[v.Object] = true
+		if len(s.Retained) > n.retained {
+			gone := s.Retained[0]
+			s.Retained, n.expired[gone.Object] = s.Retained[1:], true
+			delete(n.objects, gone.Object)
+			n.replica.Compact(gone.Index)
+		}
+		done(v, nil)
+	})
+}
+
+func (n *node) Snapshot(done func([]byte, error)) {
+	n.soon(time.Millisecond+n.slowDisk/4, func() { done(json.Marshal(n.state)) })
+}
+
+func (n *node) Restore(_ uint64, snapshot []byte, done func(error)) {
+	n.soon(time.Millisecond+n.slowDisk/4, func() {
+		if n.applyFails {
+			done(errInjected)
+			return
+		}
+		n.state = state{}
+		done(json.Unmarshal(snapshot, &n.state))
+	})
+}
+
+// Fetch copies objects from whoever can be reached. For an entry whose object
+// has expired it waits for ever, so the replica has to cancel it.
+func (n *node) Fetch(f Fetch, done func(error)) func() {
+	n.fetches++
+	wanted := n.state
+	switch f.Kind {
+	case FetchEntry:
+		wanted = state{Retained: []version{{Object: binary.LittleEndian.Uint64(f.Data)}}}
+	case FetchSnapshot:
+		wanted = state{}
+		must(json.Unmarshal(f.Data, &wanted))
+		n.snapshots++
+	}
+	var cancelled bool
+	var try func()
+	try = func() {
+		if cancelled {
+			done(errInjected)
+			return
+		}
+		if n.stuckFetch {
+			n.soon(3*tick, try)
+			return
+		}
+		complete := true
+		for _, v := range wanted.Retained {
+			complete = n.copyObject(v.Object) && complete
+		}
+		switch {
+		case complete:
+			done(nil)
+		case f.Kind == FetchEntry && n.chance(0.9):
+			n.soon(3*tick, try)
+		default:
+			done(errInjected)
+		}
+	}
+	n.soon(time.Millisecond+n.slowFetch, try)
+	return func() { cancelled = true }
+}
+
+func (n *node) copyObject(object uint64) bool {
+	for _, source := range n.nodes {
+		if n.objects[object] {
+			break
+		}
+		if source.replica != nil && source.objects[object] && !n.cut[[2]uint64{source.ID, n.ID}] {
+			n.objects[object] = true
+		}
+	}
+	return n.objects[object]
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/slipway/internal/consensus/replica"
+)
+
+// A wire is a listener whose connections can be made to swallow everything
+// without closing, as they do when a router forgets them.
+type wire struct {
+	net.Listener
+	era atomic.Int64 // connections from an earlier one are dead
+}
+
+type wireConn struct {
+	net.Conn
+	wire *wire
+	era  int64
+}
+
+func (w *wire) Accept() (net.Conn, error) {
+	conn, err := w.Listener.Accept()
+	return wireConn{conn, w, w.era.Load()}, err
+}
+
+func (c wireConn) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || c.era == c.wire.era.Load() {
+			return n, err
+		}
+	}
+}
+
+func TestDeadConnectionsAreReplaced(t *testing.T) {
+	t.Parallel()
+	for _, http2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("http2=", http2), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, http2)
+			c.start(c.machines...)
+			c.commit("a")
+			c.expect("a")
+			for _, m := range c.machines {
+				m.wire.era.Add(1)
+			}
+			c.expect("a")
+		})
+	}
+}
+
+func TestHandlerRefusesStrangers(t *testing.T) {
+	c := startCluster(t, 1)
+	m := c.machines[0]
+	peer := c.config(&machine{Member: Member{ID: 2}}).Client
+	stranger := &http.Client{Transport: peer.Transport.(signingTransport).RoundTripper}
+	defer stranger.CloseIdleConnections()
+	for _, test := range []struct {
+		client *http.Client
+		query  string
+		want   int
+	}{
+		{stranger, "cluster=test&to=1", http.StatusForbidden},
+		{peer, "cluster=other&to=1", http.StatusConflict},
+		{peer, "cluster=test&to=3", http.StatusConflict},
+	} {
+		resp, err := test.client.Post("https://"+m.Addr+Path+"?"+test.query, "", strings.NewReader("junk"))
+		c.must(err)
+		resp.Body.Close()
+		if resp.StatusCode != test.want {
+			t.Errorf("%s got %s, want %d", test.query, resp.Status, test.want)
+		}
+	}
+	c.commit("a")
+}
+
+func TestOversizedEnvelopeIsRefusedUnread(t *testing.T) {
+	var buffer bytes.Buffer
+	_, err := readEnvelope(strings.NewReader("\xff\xff\xff\xffand so on"), &buffer)
+	if err == nil || !strings.Contains(err.Error(), "over the limit") || buffer.Cap() > 0 {
+		t.Errorf("got %v, with %d bytes taken", err, buffer.Cap())
+	}
+}
+
+func FuzzParseEnvelope(f *testing.F) {
+	greeting := replica.Envelope{Header: replica.Header{From: 1, FromBoot: 7, Proven: true}, Addr: "a:1"}
+	f.Add(greeting.Append(nil))
+	greeting.Message = &pb.Message{Type: pb.MsgApp.Enum(), From: new(uint64(1)), Entries: entries(1, 2, 1)}
+	f.Add(greeting.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		e, err := replica.ParseEnvelope(b)
+		if err != nil {
+			return
+		}
+		again, err := replica.ParseEnvelope(e.Append(nil))
+		if err != nil || again.Header != e.Header || again.Addr != e.Addr || !proto.Equal(again.Message, e.Message) {
+			t.Errorf("%+v came back as %+v, %v", e, again, err)
+		}
+	})
+}
