@@ -26,8 +26,15 @@ type Register struct {
 	started time.Time
 	origins []string
 	members map[string]*member // by name
+	byURL   map[string]*member
+	probes  map[string]booking // by the URL of the server booked
 	spreads []*spread          // of the latest versions, oldest first
 	common  uint64             // the newest version that half the fleet has had for behindAfter
+
+	plan      *plan
+	planned   time.Time // when the plan was last checked against the fleet
+	reshaped  time.Time // when much of it last changed
+	inherited bool      // some mirror was placed by an earlier leader
 }
 
 type member struct {
@@ -35,11 +42,17 @@ type member struct {
 	name string
 	seen time.Time
 	told uint64
+
+	planned  standing             // as the current plan took it
+	lent     time.Time            // last measured against
+	troubled time.Time            // last complained
+	shuns    map[string]time.Time // its complaints, by URL
+	accusers map[string]time.Time // complaints about it, by name
 }
 
 // NewRegister starts an empty register. origins are the origin nodes' public URLs.
 func NewRegister(origins []string, now time.Time) *Register {
-	return &Register{started: now, origins: origins, members: map[string]*member{}}
+	return &Register{started: now, origins: origins, members: map[string]*member{}, byURL: map[string]*member{}, probes: map[string]booking{}}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -62,19 +75,34 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	defer r.mu.Unlock()
 	m := r.members[name]
 	if m == nil {
-		m = &member{name: name}
+		m = &member{name: name, shuns: map[string]time.Time{}, accusers: map[string]time.Time{}}
 		r.members[name] = m
+		r.inherited = r.inherited || report.Parent != ""
+	}
+	if report.URL != m.URL {
+		delete(r.byURL, m.URL)
+	}
+	if report.URL != "" {
+		r.byURL[report.URL] = m
 	}
 	r.recordArrival(m.told, report, now)
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
-	return Advice{Told: m.told, Next: checkInEvery}, nil
+	r.complain(m, now)
+	return r.advise(m, now), nil
 }
 
 // Forget drops a mirror whose key has been revoked.
 func (r *Register) Forget(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.members, name)
+	if m := r.members[name]; m != nil {
+		r.drop(m)
+	}
+}
+
+func (r *Register) drop(m *member) {
+	delete(r.members, m.name)
+	delete(r.byURL, m.URL)
 }
 
 // Settled reports whether every running mirror has had time to check in. Until
@@ -87,7 +115,7 @@ func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
 	defer r.mu.Unlock()
 	r.age(now)
 	for _, m := range r.sorted() {
-		if m.URL != "" && m.alive(now) {
+		if m.URL != "" && m.alive(now) && !m.suspended(now) {
 			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.Link.Up, Relay: m.Relay, Fresh: m.Version > 0 && !r.behind(m)})
 		}
 	}
@@ -105,9 +133,9 @@ func (r *Register) sorted() []*member {
 
 // age applies the passing of time.
 func (r *Register) age(now time.Time) {
-	for name, m := range r.members {
-		if now.Sub(m.seen) > forgetAfter {
-			delete(r.members, name)
+	for _, m := range r.members {
+		if m.forgive(now); now.Sub(m.seen) > forgetAfter {
+			r.drop(m)
 		}
 	}
 	for _, s := range r.spreads {

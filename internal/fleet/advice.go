@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// replanEvery bounds the work of planning when the fleet keeps changing.
+const replanEvery = time.Second
+
+// advise tells a mirror that has just reported where to fetch from.
+func (r *Register) advise(m *member, now time.Time) Advice {
+	advice := Advice{Told: m.told, Next: checkInEvery, Probe: r.bookProbe(m, now)}
+	if m.Measure {
+		advice.Next = probeRetry
+	}
+	// A new leader has heard from few mirrors, and a plan for those alone would
+	// tear up a tree that works.
+	if !r.Settled(now) && m.Parent != "" && r.inherited {
+		return advice
+	}
+	if r.plan == nil || now.Sub(r.planned) > replanEvery {
+		r.replan(now)
+	}
+	s := r.plan.seats[m.name]
+	if s == nil {
+		s = r.seatFor(m, now)
+		r.plan.place(s)
+		r.plan.pickBackups(s)
+	}
+	advice.Sources = r.plan.sources(s, r.origins)
+	if now.Sub(r.reshaped) < checkInEvery {
+		advice.Next = min(advice.Next, checkInEvery/3)
+	}
+	return advice
+}
+
+// standing is everything about a mirror that a plan depends on.
+type standing struct {
+	url     string
+	link    Link
+	relay   bool
+	behind  bool
+	shunned int
+}
+
+func (r *Register) standingOf(m *member, now time.Time) standing {
+	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.Link.Up, assumedLink.Up)}
+	relay := m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
+	return standing{m.URL, link, relay, r.behind(m), len(m.shuns)}
+}
+
+// replan makes a new plan if anything that the last one depends on has changed.
+func (r *Register) replan(now time.Time) {
+	r.planned = now
+	r.age(now)
+	changes, alive := 0, 0
+	for _, m := range r.members {
+		var current standing
+		if m.alive(now) {
+			current = r.standingOf(m, now)
+			alive++
+		}
+		if current != m.planned {
+			m.planned = current
+			changes++
+		}
+	}
+	if r.plan != nil && changes == 0 && alive == len(r.plan.seats) {
+		return
+	}
+	if changes > alive/50 {
+		r.reshaped = now
+	}
+	seats := make([]*seat, 0, alive)
+	for _, m := range r.members {
+		if m.alive(now) {
+			seats = append(seats, r.seatFor(m, now))
+		}
+	}
+	r.plan = newPlan(seats)
+}
+
+func (r *Register) seatFor(m *member, now time.Time) *seat {
+	st := r.standingOf(m, now)
+	s := &seat{
+		name: m.name, url: m.URL, down: float64(st.link.Down), behind: st.behind,
+		shuns:     func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
+		oldParent: m.Parent,
+	}
+	if st.relay {
+		s.budget = relayShare * float64(st.link.Up)
+	}
+	if r.plan != nil && r.plan.seats[m.name] != nil {
+		old := r.plan.seats[m.name]
+		if s.oldDepth = old.depth; old.parent != nil {
+			s.oldParent = old.parent.url
+		}
+	} else {
+		s.oldDepth = r.reportedDepth(m)
+	}
+	return s
+}
+
+// reportedDepth follows the parents that mirrors report, up to the origin.
+func (r *Register) reportedDepth(m *member) int {
+	const deepest = 32 // reports may form a cycle
+	for depth := 1; m != nil && depth < deepest; depth, m = depth+1, r.byURL[m.Parent] {
+		if slices.Contains(r.origins, m.Parent) {
+			return depth
+		}
+	}
+	return deepest
+}

@@ -1,0 +1,209 @@
+package fleet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+const mbit = 1e6 / 8
+
+var origins = []string{"http://leader", "http://follower-1", "http://follower-2"}
+
+// world runs mirrors' check-ins against a register, on a simulated clock.
+type world struct {
+	t        *testing.T
+	now      time.Time
+	register *Register
+	random   *rand.Rand
+	mirrors  []*mirror
+	byURL    map[string]*mirror
+}
+
+type mirror struct {
+	Report
+	name    string
+	real    Link
+	sources []string
+	due     time.Time
+	dead    bool
+}
+
+// standardFleet is 25% at 1,000 Mbit/s, 45% at 100, 25% at 10 and 5% at 1, with
+// uplinks of half that. Four in five of the fast ones relay.
+func standardFleet(t *testing.T, size int) *world {
+	w := &world{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)), byURL: map[string]*mirror{}}
+	w.register = NewRegister(origins, w.now)
+	for i := range size {
+		down := units.Rate(mbit)
+		for share, speed := range map[int]units.Rate{25: 1000 * mbit, 70: 100 * mbit, 95: 10 * mbit} {
+			if i*100 < share*size {
+				down = max(down, speed)
+			}
+		}
+		m := &mirror{name: fmt.Sprint("m", w.random.Uint32()), real: Link{down, down / 2}}
+		m.Report = Report{URL: "http://" + m.name, Relay: down >= 100*mbit && i%5 != 0, Measure: true}
+		w.mirrors, w.byURL[m.URL] = append(w.mirrors, m), m
+	}
+	w.random.Shuffle(size, func(i, j int) { w.mirrors[i], w.mirrors[j] = w.mirrors[j], w.mirrors[i] })
+	w.run(time.Duration(30+size/12) * time.Second)
+	return w
+}
+
+func (w *world) run(length time.Duration) {
+	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(250 * time.Millisecond) {
+		for _, m := range w.mirrors {
+			if !m.dead && !m.due.After(w.now) {
+				w.checkIn(m)
+			}
+		}
+	}
+}
+
+func (w *world) checkIn(m *mirror) Advice {
+	advice, err := w.register.CheckIn(m.name, m.Report, w.now)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	m.Trouble, m.due = nil, w.now.Add(advice.Next/2+time.Duration(w.random.Int64N(int64(advice.Next/2))))
+	if len(advice.Sources) > 0 {
+		m.sources, m.Parent = advice.Sources, advice.Sources[0]
+	}
+	if advice.Probe != "" {
+		other := Link{1000 * mbit, 1000 * mbit}
+		if reference := w.byURL[advice.Probe]; reference != nil {
+			other = reference.real
+		}
+		noisy := func(rate units.Rate) units.Rate { return rate / 100 * units.Rate(88+w.random.IntN(9)) }
+		m.Link = Link{noisy(min(m.real.Down, other.Up)), noisy(min(m.real.Up, other.Down))}
+		m.Measure, m.due = false, w.now.Add(500*time.Millisecond)
+	}
+	return advice
+}
+
+func (w *world) children(url string) []*mirror {
+	return slices.DeleteFunc(slices.Clone(w.mirrors), func(m *mirror) bool { return m.dead || m.Parent != url })
+}
+
+// checkTree checks the tree that the mirrors are really using.
+func (w *world) checkTree(maxDepth int, minRate units.Rate) {
+	w.t.Helper()
+	if fed := len(w.children(origins[0])); fed != originFanOut {
+		w.t.Errorf("the origin feeds %d mirrors", fed)
+	}
+	for _, m := range w.mirrors {
+		if m.dead {
+			continue
+		}
+		if m.Measure || len(m.sources) < 1+backups {
+			w.t.Fatalf("%s is unmeasured, or has only %q", m.name, m.sources)
+		}
+		depth := 1
+		for parent := w.byURL[m.Parent]; parent != nil; parent = w.byURL[parent.Parent] {
+			if depth++; parent.dead || !parent.Relay || depth > maxDepth+1 || m.real.Down >= 100*mbit && depth > maxDepth {
+				w.t.Fatalf("%s is at depth %d under %+v", m.name, depth, parent)
+			}
+		}
+		var load units.Rate
+		for _, child := range w.children(m.URL) {
+			load += min(child.real.Down, minRate)
+		}
+		if load > m.real.Up {
+			w.t.Fatalf("%s must send %v on a link of %v", m.name, load, m.real.Up)
+		}
+	}
+}
+
+func (w *world) parents() (urls []string) {
+	for _, m := range w.mirrors {
+		urls = append(urls, m.Parent)
+	}
+	return urls
+}
+
+func (w *world) moved(before []string) (moved int) {
+	for i, parent := range w.parents() {
+		moved += rank(parent != before[i])
+	}
+	return moved
+}
+
+func TestFastMirrorsAreFedAtFullSpeedInAFewHops(t *testing.T) {
+	for size, depth := range map[int]int{60: 3, 600: 5} {
+		standardFleet(t, size).checkTree(depth, 100*mbit)
+	}
+}
+
+func TestTheTreeHealsWhenATenthOfTheRelaysDie(t *testing.T) {
+	w := standardFleet(t, 300)
+	for i, m := range w.mirrors {
+		m.dead = m.Relay && i%10 == 0
+	}
+	w.run(45 * time.Second)
+	w.checkTree(5, 85*mbit)
+}
+
+func TestANewLeaderKeepsTheTree(t *testing.T) {
+	w := standardFleet(t, 300)
+	before := w.parents()
+	w.register = NewRegister(origins, w.now)
+	for range 40 {
+		w.run(time.Second)
+		w.checkTree(5, 100*mbit)
+	}
+	if moved := w.moved(before); moved > 300/4 {
+		t.Errorf("%d mirrors got a new parent", moved)
+	}
+}
+
+func TestComplaints(t *testing.T) {
+	w := standardFleet(t, 100)
+	accused := w.children(origins[0])[0]
+	children := w.children(accused.URL)
+	listed := func() bool { return len(w.register.Mirrors(w.now)) == len(w.mirrors) }
+
+	children[0].Trouble = []string{accused.URL}
+	w.run(25 * time.Second)
+	if slices.Contains(children[0].sources, accused.URL) || len(w.children(accused.URL)) == 0 || !listed() {
+		t.Error("one complaint should move only the mirror that made it")
+	}
+	children[1].Trouble, children[2].Trouble = []string{accused.URL}, []string{accused.URL}
+	w.run(25 * time.Second)
+	if len(w.children(accused.URL)) > 0 || listed() {
+		t.Error("three complaints should suspend a relay")
+	}
+	if w.run(grudge + 15*time.Second); !listed() {
+		t.Error("a suspension should end")
+	}
+}
+
+func TestAMirrorThatIsBehindFeedsNobodyWhoIsCurrent(t *testing.T) {
+	w := standardFleet(t, 100)
+	stale := w.children(origins[0])[0]
+	w.register.Published(1, w.now)
+	for _, m := range w.mirrors {
+		m.Version = uint64(rank(m != stale))
+	}
+	w.run(time.Minute)
+	if fed := len(w.children(stale.URL)); fed > 0 || stale.Parent == origins[0] {
+		t.Errorf("it is under %s and feeds %d", stale.Parent, fed)
+	}
+	view := w.register.View(w.now)
+	if i := slices.IndexFunc(view.Mirrors, func(m MirrorView) bool { return m.Lag > 0 }); view.Mirrors[i].Name != stale.name || view.Spreads[0].Reached != 99 {
+		t.Errorf("the view shows %+v and %+v", view.Mirrors[i], view.Spreads)
+	}
+}
+
+func TestARolledBackMirrorIsToldWhatItOnceHad(t *testing.T) {
+	w := standardFleet(t, 1)
+	for _, version := range []uint64{7, 3} {
+		w.mirrors[0].Version = version
+		if told := w.checkIn(w.mirrors[0]).Told; told != 7 {
+			t.Errorf("at version %d it was told %d", version, told)
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package fleet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+)
+
+const (
+	// originFanOut is how many mirrors the origin feeds. With what failovers
+	// add, it sends under five copies.
+	originFanOut = 4
+	// relayShare is the part of a relay's uplink that the plan may fill. The
+	// rest is for its clients and for others' failovers.
+	relayShare = 0.88
+	// backups is how many sources a mirror gets besides its parent.
+	backups = 2
+
+	// The tree is shaped to deliver typicalChange bytes soonest, if each hop
+	// adds hopDelay seconds.
+	typicalChange = 10e6
+	hopDelay      = 0.06
+)
+
+// assumedLink stands in for a link until it is measured: 100 Mbit/s down, and
+// room for three such children.
+var assumedLink = Link{Down: 12.5e6, Up: 43e6}
+
+// seat is a mirror's place in a plan.
+type seat struct {
+	name, url string
+	down      float64 // bytes a second
+	budget    float64 // what it may send to other mirrors; zero for a leaf
+	behind    bool    // catching up, so it feeds only others that are
+	shuns     func(url string) bool
+	oldParent string
+	oldDepth  int
+
+	parent  *seat // nil under the origin
+	branch  *seat // its ancestor under the origin
+	depth   int   // 1 under the origin
+	load    float64
+	awaited float64 // the demand of former children that are not placed yet
+	standby int     // mirrors that have it as a backup
+	backups []*seat
+}
+
+// plan is a tree rooted at the origin. Relays forward each object as it arrives,
+// so a change flows down it as one stream: the last mirror has it after one
+// transfer time plus a delay for each hop.
+type plan struct {
+	stream float64 // the rate at which a fast mirror is fed
+	seats  map[string]*seat
+	byURL  map[string]*seat
+	relays []*seat // placed ones, strongest first
+	top    []*seat // fed by the origin
+}
+
+// newPlan seats the strongest relays nearest the origin. Where places are
+// equally good, a mirror keeps the parent that it has.
+func newPlan(seats []*seat) *plan {
+	median := medianDownlink(seats)
+	slices.SortFunc(seats, func(a, b *seat) int {
+		return cmp.Or(
+			cmp.Compare(rank(a.behind), rank(b.behind)),
+			cmp.Compare(class(b.budget), class(a.budget)),
+			cmp.Compare(class(min(b.down, median)), class(min(a.down, median))),
+			cmp.Compare(a.oldDepth, b.oldDepth),
+			strings.Compare(a.name, b.name),
+		)
+	})
+	p := &plan{stream: streamRate(median, seats), seats: map[string]*seat{}, byURL: map[string]*seat{}}
+	for _, s := range seats {
+		if s.url != "" {
+			p.byURL[s.url] = s
+		}
+	}
+	for _, s := range seats {
+		if old := p.byURL[s.oldParent]; old != nil {
+			old.awaited += p.demand(s)
+		}
+	}
+	for _, s := range seats {
+		if old := p.byURL[s.oldParent]; old != nil {
+			old.awaited -= p.demand(s)
+		}
+		p.place(s)
+	}
+	for _, s := range seats {
+		p.pickBackups(s)
+	}
+	return p
+}
+
+func rank(last bool) int {
+	if last {
+		return 1
+	}
+	return 0
+}
+
+// class rounds a rate to a power of two, so that noise in measuring it doesn't
+// reorder the tree.
+func class(rate float64) int { return int(math.Log2(rate + 1)) }
+
+func medianDownlink(seats []*seat) float64 {
+	if len(seats) == 0 {
+		return float64(assumedLink.Down)
+	}
+	downs := make([]float64, len(seats))
+	for i, s := range seats {
+		downs[i] = s.down
+	}
+	slices.Sort(downs)
+	return downs[len(downs)/2]
+}
+
+// streamRate weighs the two costs of a tree: a faster stream leaves room for
+// fewer children each, and so takes more hops. It never aims above the median
+// downlink. seats are in the order of placing.
+func streamRate(median float64, seats []*seat) float64 {
+	best, bestTime := median, math.Inf(1)
+	for rate := median; rate > median/100; rate *= 0.95 {
+		if time := typicalChange/rate + hopDelay*hopsAt(rate, seats); time < bestTime {
+			best, bestTime = rate, time
+		}
+	}
+	return best
+}
+
+// hopsAt is the depth of a tree that feeds the fast mirrors at the given rate.
+func hopsAt(rate float64, seats []*seat) float64 {
+	hops, free, below := 1.0, originFanOut, 0
+	for _, s := range seats {
+		if s.down < rate/2 {
+			continue
+		}
+		if free == 0 {
+			if hops, free, below = hops+1, below, 0; free == 0 {
+				return math.Inf(1)
+			}
+		}
+		free--
+		below += int(s.budget / rate)
+	}
+	return hops
+}
+
+func (p *plan) demand(s *seat) float64 { return min(s.down, p.stream) }
+
+// place gives s a parent among the relays placed so far, so no cycle can form.
+func (p *plan) place(s *seat) {
+	if s.behind || len(p.top) >= originFanOut {
+		s.parent = p.bestParent(s)
+	}
+	if s.parent == nil {
+		s.depth, s.branch = 1, s
+		p.top = append(p.top, s)
+	} else {
+		s.depth, s.branch = s.parent.depth+1, s.parent.branch
+		s.parent.load += p.demand(s)
+	}
+	p.seats[s.name] = s
+	if s.budget > 0 {
+		p.relays = append(p.relays, s)
+	}
+}
+
+func (p *plan) bestParent(s *seat) *seat {
+	demand := p.demand(s)
+	slow := demand < p.stream/2 // a hop more or less is nothing to it
+	return p.cheapest(s, func(r *seat) cost {
+		if !p.keepsUp(r, s) || r.load+demand > r.budget {
+			return cost{1, 0, demand / min(r.down, r.budget*demand/(r.load+demand))} // how many times too slow
+		}
+		depth, fullness := float64(r.depth), (r.load+r.awaited+demand)/r.budget
+		if slow {
+			depth = 0
+		}
+		if r.url == s.oldParent {
+			fullness = -1
+		}
+		return cost{0, depth, fullness}
+	})
+}
+
+// pickBackups chooses strong relays that a failure above s would not reach.
+func (p *plan) pickBackups(s *seat) {
+	for range backups {
+		r := p.cheapest(s, func(r *seat) cost {
+			if r == s.parent || r.under(s) || slices.Contains(s.backups, r) {
+				return cost{math.Inf(1)}
+			}
+			weak := !p.keepsUp(r, s) || r.budget < p.demand(s)
+			related := r.branch == s.branch || len(s.backups) > 0 && r.branch == s.backups[0].branch
+			// A relay far below gets its bytes too late, and perhaps by way of s.
+			late := max(0, r.depth-s.depth-1)
+			return cost{float64(2*rank(weak) + rank(related)), float64(late), (r.load + p.stream*float64(r.standby+1)) / r.budget}
+		})
+		if r == nil {
+			return
+		}
+		r.standby++
+		s.backups = append(s.backups, r)
+	}
+}
+
+// keepsUp reports whether r receives about as fast as s would take from it.
+func (p *plan) keepsUp(r, s *seat) bool { return r.down >= 0.75*p.demand(s) }
+
+func (s *seat) under(ancestor *seat) bool {
+	for s != nil && s != ancestor {
+		s = s.parent
+	}
+	return s != nil
+}
+
+// cost is compared from its first term on. An infinite one rules a relay out.
+type cost [3]float64
+
+// cheapest returns the relay that may feed s at the lowest cost, or nil.
+func (p *plan) cheapest(s *seat, costOf func(*seat) cost) (best *seat) {
+	lowest := cost{math.Inf(1)}
+	for _, r := range p.relays {
+		if r.behind && !s.behind {
+			continue
+		}
+		if c := costOf(r); slices.Compare(c[:], lowest[:]) < 0 && !s.shuns(r.url) {
+			best, lowest = r, c
+		}
+	}
+	return best
+}
+
+// sources lists where s should fetch from. The first origin node leads.
+func (p *plan) sources(s *seat, origins []string) []string {
+	var urls []string
+	if s.parent != nil {
+		urls = append(urls, s.parent.url)
+	} else if len(origins) > 0 {
+		urls = append(urls, origins[0])
+		if followers := origins[1:]; len(followers) > 0 {
+			urls = append(urls, followers[slices.Index(p.top, s)%len(followers)])
+		}
+	}
+	for _, r := range s.backups {
+		urls = append(urls, r.url)
+	}
+	return urls
+}

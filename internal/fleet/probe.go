@@ -1,0 +1,58 @@
+package fleet
+
+import (
+	"maps"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+const (
+	// A mirror measures its link against a server that nobody else is measuring
+	// against: the origin, or a relay already found to be at least this fast.
+	referenceRate units.Rate = 300e6 / 8
+	// maxProbes is how many measurements run at once in the whole fleet.
+	maxProbes = 16
+	// probeLease is how long a server stays booked if the mirror never reports back.
+	probeLease = 15 * time.Second
+	// probeRetry is how soon a mirror that wants to measure asks again.
+	probeRetry = 2 * time.Second
+)
+
+type booking struct {
+	mirror string
+	until  time.Time
+}
+
+// bookProbe ends m's last booking and, if it asks, books a free server for it.
+func (r *Register) bookProbe(m *member, now time.Time) string {
+	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
+	if !m.Measure || len(r.probes) >= maxProbes {
+		return ""
+	}
+	var best *member
+	relayWaits := false
+	for _, other := range r.members {
+		if !other.Relay || other.URL == "" || !other.alive(now) {
+			continue
+		}
+		relayWaits = relayWaits || other.Measure
+		_, booked := r.probes[other.URL]
+		fit := !other.Measure && !other.suspended(now) && min(other.Link.Up, other.Link.Down) >= referenceRate
+		if fit && !booked && m.shuns[other.URL].IsZero() && (best == nil || other.lent.Before(best.lent)) {
+			best = other
+		}
+	}
+	var url string
+	switch {
+	case best != nil:
+		url, best.lent = best.URL, now
+	// Relays go first at the origin, since each may become a reference itself.
+	case len(r.origins) > 0 && r.probes[r.origins[0]] == booking{} && (m.Relay || !relayWaits):
+		url = r.origins[0]
+	default:
+		return ""
+	}
+	r.probes[url] = booking{m.name, now.Add(probeLease)}
+	return url
+}
