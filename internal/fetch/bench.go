@@ -70,6 +70,20 @@ func (p *Pool) bench(m *member, cause error) {
 	m.benchedUntil = now.Add(m.lastBench)
 }
 
+// Failing names the sources that have lied, or been benched twice with no good
+// answer between. Once proves little: a source may only have been kept waiting
+// by its own.
+func (p *Pool) Failing() (names []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.members {
+		if m.lastBench > shortBench {
+			names = append(names, m.String())
+		}
+	}
+	return names
+}
+
 // commend notes that a source answered a request in full.
 func (p *Pool) commend(m *member) {
 	p.mu.Lock()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/harborline/slipway/internal/units"
 )
 
 // replanEvery bounds the work of planning when the fleet keeps changing.
@@ -20,7 +22,7 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 	if !r.Settled(now) && m.Parent != "" && r.inherited {
 		return advice
 	}
-	if r.plan == nil || now.Sub(r.planned) > replanEvery {
+	if now.Sub(r.planned) > replanEvery {
 		r.replan(now)
 	}
 	s := r.plan.seats[m.name]
@@ -29,7 +31,7 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		r.plan.place(s)
 		r.plan.pickBackups(s)
 	}
-	advice.Sources = r.plan.sources(s, r.origins)
+	advice.Sources, advice.Rate = r.plan.sources(s, r.origins), units.Rate(r.plan.demand(s))
 	if now.Sub(r.reshaped) < checkInEvery {
 		advice.Next = min(advice.Next, checkInEvery/3)
 	}
@@ -67,7 +69,7 @@ func (r *Register) replan(now time.Time) {
 			changes++
 		}
 	}
-	if r.plan != nil && changes == 0 && alive == len(r.plan.seats) {
+	if changes == 0 && alive == len(r.plan.seats) {
 		return
 	}
 	if changes > alive/50 {
@@ -92,8 +94,7 @@ func (r *Register) seatFor(m *member, now time.Time) *seat {
 	if st.relay {
 		s.budget = relayShare * float64(st.link.Up)
 	}
-	if r.plan != nil && r.plan.seats[m.name] != nil {
-		old := r.plan.seats[m.name]
+	if old := r.plan.seats[m.name]; old != nil {
 		if s.oldDepth = old.depth; old.parent != nil {
 			s.oldParent = old.parent.url
 		}

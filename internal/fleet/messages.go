@@ -47,6 +47,8 @@ type Advice struct {
 	// Sources are the URLs to fetch from, best first. If there are none, the
 	// mirror keeps those that it has.
 	Sources []string `json:"sources,omitempty"`
+	// Rate is how fast the plan expects the mirror to receive.
+	Rate units.Rate `json:"rate,omitempty"`
 	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`
 	// Next is the longest that it should wait before checking in again.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -24,6 +25,18 @@ type booking struct {
 	until  time.Time
 }
 
+// idler reports whether a measurement against a would disturb fewer mirrors
+// than one against b.
+func (r *Register) idler(a, b *member) bool {
+	depth := func(m *member) int {
+		if s := r.plan.seats[m.name]; s != nil {
+			return s.depth
+		}
+		return 0
+	}
+	return cmp.Or(depth(b)-depth(a), a.lent.Compare(b.lent)) < 0
+}
+
 // bookProbe ends m's last booking and, if it asks, books a free server for it.
 func (r *Register) bookProbe(m *member, now time.Time) string {
 	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
@@ -39,7 +52,7 @@ func (r *Register) bookProbe(m *member, now time.Time) string {
 		relayWaits = relayWaits || other.Measure
 		_, booked := r.probes[other.URL]
 		fit := !other.Measure && !other.suspended(now) && min(other.Link.Up, other.Link.Down) >= referenceRate
-		if fit && !booked && m.shuns[other.URL].IsZero() && (best == nil || other.lent.Before(best.lent)) {
+		if fit && !booked && m.shuns[other.URL].IsZero() && (best == nil || r.idler(other, best)) {
 			best = other
 		}
 	}

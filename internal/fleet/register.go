@@ -52,7 +52,7 @@ type member struct {
 
 // NewRegister starts an empty register. origins are the origin nodes' public URLs.
 func NewRegister(origins []string, now time.Time) *Register {
-	return &Register{started: now, origins: origins, members: map[string]*member{}, byURL: map[string]*member{}, probes: map[string]booking{}}
+	return &Register{plan: newPlan(nil), started: now, origins: origins, members: map[string]*member{}, byURL: map[string]*member{}, probes: map[string]booking{}}
 }
 
 // SetOrigins follows a change in the origin's membership.

@@ -28,9 +28,11 @@ type membership struct {
 	advised  chan struct{} // closed once the first advice has come, or is late
 	settle   func()
 	switched chan struct{}
+	place    placement
 
 	mu         sync.Mutex
 	switchedAt time.Time
+	pace       pace
 }
 
 func newMembership(origin *control.Client) *membership {
@@ -75,7 +77,10 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
-			m.heed(advice)
+			m.heed(advice.Told)
+			if m.takePlace(ctx, advice); advice.Probe != "" {
+				continue // frees the server for the next mirror
+			}
 		}
 		f.settle()
 
@@ -90,15 +95,17 @@ func (m *Mirror) checkIns(ctx context.Context) {
 }
 
 func (m *Mirror) report() fleet.Report {
-	state, status := m.board.State(), m.health.status()
+	state, status, place := m.board.State(), m.health.status(), &m.fleet.place
 	m.fleet.mu.Lock()
 	held := time.Since(m.fleet.switchedAt)
 	m.fleet.mu.Unlock()
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.Advertise != "" && !m.config.NoRelay,
 		Version: state.Whole, Held: held, Root: state.Newest.Note, Stopped: status.DiskFull,
-		Link:   fleet.Link{Down: m.config.DownloadLimit, Up: m.config.UploadLimit},
-		Parent: m.sources.ranked()[0].String(),
+		Link: place.link(m.limits()), Measure: place.wantsMeasuring(m.fleet.lagging()), Trouble: m.sources.pool.Failing(),
+	}
+	if len(place.Sources) > 0 {
+		report.Parent = place.Sources[0]
 	}
 	if status.Progress != nil {
 		report.Left = status.Progress.BytesLeft
@@ -106,14 +113,12 @@ func (m *Mirror) report() fleet.Report {
 	return report
 }
 
-func (m *Mirror) heed(advice fleet.Advice) {
-	if told := m.fleet.told.Load(); advice.Told > told {
-		m.fleet.told.Store(advice.Told)
+// heed takes note of the highest version that the origin has had reported.
+func (m *Mirror) heed(told uint64) {
+	if told > m.fleet.told.Load() {
+		m.fleet.told.Store(told)
 		if _, err := m.offer(); err != nil {
 			m.log.Warn("the disk is older than this mirror's last report", "cause", err)
 		}
-	}
-	if len(advice.Sources) > 0 {
-		m.sources.advise(advice.Sources)
 	}
 }

@@ -36,6 +36,9 @@ type follower struct {
 // follow fetches and switches to newer versions until ctx ends.
 func (m *Mirror) follow(ctx context.Context) {
 	f := m.newFollower()
+	if m.fleet != nil && m.version() == 0 {
+		m.fleet.awaitFirstAdvice(ctx) // so as not to begin a whole copy at the origin
+	}
 	for {
 		if f.trip == nil {
 			state, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Newest.Version > s.Whole })
@@ -99,8 +102,9 @@ func (f *follower) switched(t *trip) {
 	f.keeper.switched(t.target)
 	if f.fleet != nil {
 		f.fleet.noteSwitch()
+		f.fleet.notePace(t.fetched.Load(), time.Since(t.started))
 	}
-	f.sources.rewatch()
+	f.reviewSources()
 	f.trip = nil
 	f.retry.reset()
 
@@ -134,7 +138,7 @@ func (f *follower) recover(ctx context.Context, cause error) {
 	t, full := f.trip, errors.Is(cause, store.ErrFull)
 	t.rate = 0
 	f.health.setProgress(t.progress())
-	f.sources.rewatch()
+	f.reviewSources()
 	f.retry.longest = 2 * time.Second
 	if full {
 		f.retry.longest = max(time.Second, retention.TickEvery(t.target.Retention))

@@ -11,6 +11,7 @@ import (
 // whose version ends the key.
 const (
 	ownerKey     = "mirror/repository/1"
+	placementKey = "mirror/placement/1"
 	retentionKey = "mirror/retention/1"
 	targetKey    = "mirror/target/1"
 )

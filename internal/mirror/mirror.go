@@ -83,6 +83,13 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.keeper, err = openKeeper(m.store); err != nil {
 		return err
 	}
+	if m.fleet != nil {
+		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
+			return err
+		}
+		m.sources.advise(m.fleet.place.Sources)
+	}
+	m.reviewSources()
 	return m.checkSeed()
 }
 

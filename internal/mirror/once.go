@@ -22,7 +22,8 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, e
 		return 0, err
 	}
 	head, err := m.Head(ctx, timeout)
-	if err == nil {
+	if err == nil && head.Version > m.version() {
+		m.findRelays(ctx)
 		err = m.reach(ctx, head.Version, timeout)
 	}
 	if err != nil {
@@ -32,6 +33,17 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, e
 		err = transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
 	}
 	return m.version(), errors.Join(err, m.tidy(ctx, time.Since(started)), m.board.Save())
+}
+
+// findRelays draws sources from the origin's mirror list, if that can be had.
+func (m *Mirror) findRelays(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, origin := range m.sources.origins {
+		if m.takeMirrorList(ctx, origin) > 0 {
+			return
+		}
+	}
 }
 
 // tidy counts the time that a run took, and frees what nobody is owed.

@@ -5,27 +5,36 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// watched is how many of its sources a mirror listens to for new versions. With
-// two, no single source can keep one from it.
-const watched = 2
+const (
+	// watched is how many of its sources a mirror listens to for new versions.
+	// With two, no single source can keep one from it.
+	watched = 2
+	// drawnSources is how many relays a mirror picks for itself if it has no advice.
+	drawnSources = 3
+)
 
 // sources are the servers that a mirror fetches from: those that the origin
-// advises, in its order, and then the origin's own nodes as the last resort.
+// advises, in its order; relays drawn from the signed list, if that leaves too
+// few that work; and the origin's own nodes as the last resort.
 type sources struct {
 	pool    *fetch.Pool
 	http    *http.Client
 	origins []*wire.Client
 	close   func()
 
-	mu      sync.Mutex
-	watches [watched]struct {
+	mu             sync.Mutex
+	advised, drawn []string
+	watches        [watched]struct {
 		source string
 		cancel context.CancelFunc
 	}
@@ -33,8 +42,7 @@ type sources struct {
 
 func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger) *sources {
 	s := &sources{pool: fetch.NewPool(fetch.PoolOptions{Logger: log})}
-	direct := wire.NewHTTPClient()
-	s.http, s.close = &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}, direct.CloseIdleConnections
+	s.http, s.close = newHTTPClient(downloadLimit)
 	for _, i := range rand.Perm(len(originURLs)) { // spreads the fleet over the nodes
 		s.origins = append(s.origins, wire.NewClient(originURLs[i], s.http))
 	}
@@ -42,17 +50,60 @@ func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger)
 	return s
 }
 
+func newHTTPClient(downloadLimit units.Rate) (client *http.Client, closeIdle func()) {
+	direct := wire.NewHTTPClient()
+	return &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}, direct.CloseIdleConnections
+}
+
 // advise puts the given servers ahead of the origin, in place of any before.
 func (s *sources) advise(urls []string) {
-	var advised, origins []fetch.Source
-	for _, url := range urls {
-		advised = append(advised, wire.NewClient(url, s.http))
+	s.mu.Lock()
+	s.advised, s.drawn = urls, nil
+	s.arrange()
+	s.mu.Unlock()
+	s.rewatch()
+}
+
+// refill draws relays from the list to stand in for sources that are missing or
+// failing, and moves the watches to the best of them all.
+func (s *sources) refill(listed []trust.Mirror, self string) {
+	defer s.rewatch()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	failing := s.pool.Failing()
+	fails := func(url string) bool { return slices.Contains(failing, url) }
+	relays := slices.DeleteFunc(slices.Clone(listed), func(m trust.Mirror) bool {
+		return !m.Relay || m.URL == self || fails(m.URL) || slices.Contains(s.advised, m.URL)
+	})
+	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
+		return !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
+	})
+	wanted := drawnSources
+	if len(s.advised) > 0 {
+		wanted = min(watched, len(s.advised)) - len(slices.DeleteFunc(slices.Clone(s.advised), fails))
+	}
+	for _, url := range fleet.Draw(relays, drawnSources, rand.ExpFloat64) {
+		if len(s.drawn) < wanted && !slices.Contains(s.drawn, url) {
+			s.drawn = append(s.drawn, url)
+		}
+	}
+	s.arrange()
+}
+
+func (s *sources) arrange() {
+	var preferred, origins []fetch.Source
+	for _, url := range slices.Concat(s.advised, s.drawn) {
+		preferred = append(preferred, wire.NewClient(url, s.http))
 	}
 	for _, origin := range s.origins {
 		origins = append(origins, origin)
 	}
-	s.pool.SetSources(advised, origins...)
-	s.rewatch()
+	s.pool.SetSources(preferred, origins...)
+}
+
+// reviewSources follows a failure, a switch or a new mirror list.
+func (m *Mirror) reviewSources() {
+	m.sources.refill(m.board.State().Mirrors.Mirrors, string(m.config.Advertise))
 }
 
 // ranked returns the sources, best first as things stand.

@@ -134,6 +134,9 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 			f.health.reportSync(nil)
 		}
 		last, lastFetched = now, fetched
+		if f.fleet != nil && now.Sub(begun) >= longPace {
+			f.fleet.notePace(uint64(t.rate*longPace.Seconds()), longPace)
+		}
 
 		var err error
 		if now.Sub(begun) >= settlingTime {

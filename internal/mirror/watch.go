@@ -16,7 +16,7 @@ import (
 const (
 	// headStart is how long, beyond a round trip, the second source's bare
 	// announcement waits for the first source's, which brings the nodes too.
-	headStart = 150 * time.Millisecond
+	headStart = 250 * time.Millisecond
 	// mirrorListRate is the most bytes a second, on average, spent on the mirror list.
 	mirrorListRate = 1000
 )
@@ -45,7 +45,7 @@ func (m *Mirror) watch(ctx context.Context, rank int) {
 				m.health.report(listening, err)
 			}
 			m.sources.pool.Bench(source, err)
-			m.sources.rewatch()
+			m.reviewSources()
 			retry.pause(ctx)
 		case wait == 0 && !news && time.Since(start) < time.Second:
 			retry.pause(ctx) // it answers without waiting, as a cache or a stopping server does
@@ -141,16 +141,22 @@ func (m *Mirror) followMirrorList(ctx context.Context) {
 			if m.board.State().MirrorsNote != nil {
 				sleep(ctx, jitter(2*time.Second)) // lets the version announced with it go first
 			}
-			note, err := source.Mirrors(ctx)
-			if err == nil {
-				err = m.board.PostMirrors(note)
-			}
-			if err != nil {
-				m.log.Debug("the mirror list can't be had", "error", err)
-			}
-			sleep(ctx, time.Duration(len(note))*time.Second/mirrorListRate)
+			sleep(ctx, time.Duration(m.takeMirrorList(ctx, source))*time.Second/mirrorListRate)
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// takeMirrorList fetches a source's mirror list, and returns its size.
+func (m *Mirror) takeMirrorList(ctx context.Context, source *wire.Client) int {
+	note, err := source.Mirrors(ctx)
+	if err == nil {
+		err = m.board.PostMirrors(note)
+	}
+	if err != nil {
+		m.log.Debug("the mirror list can't be had", "error", err)
+	}
+	m.reviewSources()
+	return len(note)
 }
