@@ -2,11 +2,9 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
@@ -54,22 +52,15 @@ func (k rootKey) succeed(chain *trust.Chain, next func(key string) trust.KeyList
 }
 
 func (k rootKey) remember(chain *trust.Chain) error {
-	data, err := json.Marshal(listsFile{listsFormat, state.Lists(chain)})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(k.listsFile, data, 0o644)
+	return durable.WriteJSON(k.listsFile, listsFile{listsFormat, state.Lists(chain)})
 }
 
 // recall extends chain with the lists that were remembered.
 func (k rootKey) recall(chain *trust.Chain) (*trust.Chain, error) {
-	data, err := os.ReadFile(k.listsFile)
+	var file listsFile
+	err := durable.ReadJSON(k.listsFile, &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return chain, nil
-	}
-	var file listsFile
-	if err == nil {
-		err = json.Unmarshal(data, &file)
 	}
 	if err == nil && file.Format != listsFormat {
 		err = fmt.Errorf("unknown format %d", file.Format)

@@ -113,11 +113,11 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	}
 	for heard := 0; heard < len(asked); heard++ {
 		switch a := <-answers; {
+		case a.led():
+			return a.Status, a.err
 		case a.err != nil && best.Role == "":
 			err = fmt.Errorf("no origin node answers: %w", a.err)
 		case a.err != nil:
-		case a.led():
-			return a.Status, nil
 		default:
 			best, err = a.Status, errors.New("the origin has no leader")
 			for _, m := range a.Members {

@@ -4,8 +4,8 @@ package testcluster
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -92,11 +92,17 @@ func (c *Cluster) Grant(role credential.Role, name string, prefixes ...string) s
 }
 
 // Leader waits for a node to lead, and returns it.
-func (c *Cluster) Leader() *Node {
+func (c *Cluster) Leader() (leader *Node) {
 	c.t.Helper()
-	status, err := admin.ReadStatus(c.t.Context(), c.Repo, Timeout)
-	c.must(err)
-	return c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Address == status.Name })]
+	Eventually(c.t, func() error {
+		for _, leader = range c.Nodes {
+			if self, _, err := leader.status(); err == nil && self.Leader && self.Healthy {
+				return nil
+			}
+		}
+		return errors.New("no node leads")
+	})
+	return leader
 }
 
 // AddMember admits a new node and starts it.

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/admin"
@@ -86,14 +85,26 @@ func (n *Node) Wipe() {
 // Reader returns a client for the node's public port.
 func (n *Node) Reader() *wire.Client { return wire.NewClient(n.URL, http.DefaultClient) }
 
+// status returns the node's status, and its own place among the members.
+func (n *Node) status() (self wire.Member, status wire.Status, err error) {
+	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), Timeout)
+	defer cancel()
+	status, err = n.Reader().Status(ctx)
+	for _, m := range status.Members {
+		if m.Address == n.Address {
+			self = m
+		}
+	}
+	return self, status, err
+}
+
 // AwaitVersion waits until the node answers readers with version or a later one.
 func (n *Node) AwaitVersion(version uint64) {
-	t := n.cluster.t
-	t.Helper()
-	Eventually(t, func() error {
-		status, err := n.Reader().Status(t.Context())
-		if err == nil && (status.Version < version || !slices.ContainsFunc(status.Members, func(m wire.Member) bool { return m.Address == n.Address && m.Healthy })) {
-			err = fmt.Errorf("%s is at version %d, not %d, or is not proven: %q", n.Address, status.Version, version, status.Problems)
+	n.cluster.t.Helper()
+	Eventually(n.cluster.t, func() error {
+		self, status, err := n.status()
+		if err == nil && (status.Version < version || !self.Healthy) {
+			err = fmt.Errorf("%s is %q at version %d, not %d: %q", n.Address, self.State, status.Version, version, status.Problems)
 		}
 		return err
 	})
