@@ -122,18 +122,21 @@ func (f *follower) keepHeld(ctx context.Context, t *trip) {
 // reviews watches over a transfer until ctx ends or the plan should change.
 func (f *follower) reviews(ctx context.Context, t *trip) error {
 	begun := time.Now()
-	last, lastFetched := begun, t.fetched.Load()
+	last, lastFetched, lastReceived := begun, t.fetched.Load(), f.sources.pool.Received()
 	for {
 		if sleep(ctx, reviewEvery); ctx.Err() != nil {
 			return ctx.Err()
 		}
-		now, fetched := time.Now(), t.fetched.Load()
+		now, fetched, received := time.Now(), t.fetched.Load(), f.sources.pool.Received()
+		// Content outruns the wire where it is compressed, and lags it while the
+		// link is busy with manifests.
+		moved := max(fetched-lastFetched, received-lastReceived)
 		weight := min(1, now.Sub(last).Seconds()/min(now.Sub(begun), rateMemory).Seconds())
-		t.rate += weight * (float64(fetched-lastFetched)/now.Sub(last).Seconds() - t.rate)
+		t.rate += weight * (float64(moved)/now.Sub(last).Seconds() - t.rate)
 		if fetched > lastFetched && now.Sub(begun) >= settlingTime {
 			f.health.reportSync(nil)
 		}
-		last, lastFetched = now, fetched
+		last, lastFetched, lastReceived = now, fetched, received
 		if f.fleet != nil && now.Sub(begun) >= longPace {
 			f.fleet.notePace(uint64(t.rate*longPace.Seconds()), longPace)
 		}

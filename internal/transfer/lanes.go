@@ -8,8 +8,11 @@ import (
 
 const (
 	minLanes = 4
-	// maxLanes full batches cover 1 Gbit/s at a round trip of 300 ms three times over.
-	maxLanes = 32
+	// maxLanes fill 1 Gbit/s at a round trip of 300 ms, with batches of small files.
+	maxLanes = 48
+	// growth is the lanes added for each batch that shows a need for more. A new
+	// connection takes ten round trips to get going, so they are added in bunches.
+	growth = 3
 	// A lane idles for a round trip between batches. One whose batch lasts fewer
 	// than this many round trips is limited by distance and not by the link.
 	busyRoundTrips = 16
@@ -49,9 +52,11 @@ func (l *lanes) leave(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case took < busy && l.count < maxLanes:
-		l.count++
-		l.free <- struct{}{}
+	case took < busy:
+		for range min(growth, maxLanes-l.count) {
+			l.count++
+			l.free <- struct{}{}
+		}
 	case took > 2*busy && l.count > minLanes:
 		l.count--
 		return

@@ -19,8 +19,8 @@ const (
 	// batchBytes and fetch.MaxBatch bound one request for blobs.
 	batchBytes = 4 << 20
 	// maxSteps bounds how far the walker runs ahead of the sealer: at most
-	// 65,536 blobs and as many nodes, at about 100 bytes each.
-	maxSteps = 64
+	// 131,072 blobs and as many nodes, at about 100 bytes each.
+	maxSteps = 128
 )
 
 // step is a stretch of the walk: a batch of blobs, and the nodes that are
