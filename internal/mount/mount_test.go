@@ -1,0 +1,140 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func must[T any](value T, err error) T { return testrepo.Must(value, err) }
+
+func sampleTree() testrepo.Files {
+	tree := testrepo.Files{
+		"big": testrepo.Binary(1, 3<<20), "empty": "", "void": testrepo.Folder,
+		"bin/run": "#!/bin/sh", "link": "-> bin/run", "odd\xff\n": "odd",
+	}
+	for i := range 1500 {
+		tree[fmt.Sprintf("wide/%d", i)] = fmt.Sprint(i)
+		tree[fmt.Sprintf("wide/%d.d/%d/f", i%200, i%3)] = "nested"
+	}
+	return tree
+}
+
+func TestRanksAreTreeOrder(t *testing.T) {
+	repo := testrepo.New(t)
+	tree := repo.Tree(repo.Publish(sampleTree()))
+	r, root := ranks{t.Context(), tree.Nodes}, ranked{Entry: manifest.Entry{Kind: manifest.Dir, Tree: tree.Root}}
+	dirs, rank := map[string]ranked{".": root}, uint64(0)
+	for item, err := range tree.Walk(t.Context(), "") {
+		rank++
+		want := ranked{must(item, err).Entry, rank}
+		dirs[item.Path] = want
+		if byRank, byName := must(r.at(root, rank)), must(r.child(dirs[filepath.Dir(item.Path)], item.Name)); byRank != want || byName != want {
+			t.Fatalf("%q has rank %d; got %+v and %+v", item.Path, rank, byRank, byName)
+		}
+	}
+	if must(r.at(root, rank+1)).Kind != manifest.Absent || must(r.child(dirs["wide"], "none")).Kind != manifest.Absent {
+		t.Error("found what isn't there")
+	}
+}
+
+func mounted(t *testing.T, repo *testrepo.Repo) string {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	device.Close()
+	dir, ready, ended := t.TempDir(), make(chan struct{}), make(chan error)
+	ctx, stop := context.WithCancel(context.Background())
+	o := Options{Session: session.Options{Repo: repo.Config, StateDir: t.TempDir(), Timeout: time.Nanosecond}, Ready: func() { close(ready) }}
+	go func() { ended <- Run(ctx, dir, o) }()
+	select {
+	case <-ready:
+	case err := <-ended:
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if stop(); <-ended != nil || len(must(os.ReadDir(dir))) != 0 {
+			t.Error("it is still mounted")
+		}
+	})
+	return dir
+}
+
+func TestMountShowsWholeVersions(t *testing.T) {
+	repo := testrepo.New(t)
+	want := sampleTree()
+	root := repo.Publish(want)
+	dir := mounted(t, repo)
+	pinned := must(filepath.EvalSymlinks(dir + "/latest"))
+	repo.Publish(testrepo.Files{"big": "small now", "wide": testrepo.Deleted})
+
+	seen := uint64(0)
+	err := filepath.Walk(pinned, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || path == pinned {
+			return err
+		}
+		seen++
+		name := path[len(pinned)+1:]
+		got := want[name]
+		if info.Mode().IsRegular() {
+			got = string(must(os.ReadFile(path)))
+		} else if !info.IsDir() {
+			got = "-> " + must(os.Readlink(path))
+		}
+		if got != want[name] || info.ModTime().Unix() != root.Stamp || name == "bin/run" && info.Mode() != 0o755 {
+			t.Errorf("%q has %d bytes, mode %v and time %v", name, len(got), info.Mode(), info.ModTime())
+		}
+		return nil
+	})
+	if err != nil || seen != root.Count {
+		t.Errorf("saw %d of %d entries: %v", seen, root.Count, err)
+	}
+	if n := repo.Origin.Requests("/objects"); n > 1200 {
+		t.Errorf("%d requests: small files weren't fetched together", n)
+	}
+
+	must(os.ReadDir(dir + "/v"))
+	time.Sleep(latestFor)
+	if got := must(os.ReadFile(dir + "/latest/big")); string(got) != "small now" {
+		t.Errorf("latest has %d bytes", len(got))
+	}
+	if got := must(filepath.Glob(dir + "/v/*")); !slices.Equal(got, []string{dir + "/v/1", dir + "/v/2"}) {
+		t.Errorf("listed %q", got)
+	}
+	if err := os.WriteFile(pinned+"/empty", nil, 0o600); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("a write gave %v", err)
+	}
+}
+
+func TestOnlyAbsenceIsENOENT(t *testing.T) {
+	repo := testrepo.New(t)
+	repo.Publish(testrepo.Files{"d/f": "1"})
+	repo.Publish(testrepo.Files{"d/f": "2"})
+	repo.Origin.Expire(1)
+	dir := mounted(t, repo)
+	want := func(path string, errno syscall.Errno) {
+		t.Helper()
+		if _, err := os.ReadFile(dir + path); !errors.Is(err, errno) {
+			t.Errorf("%s: got %v, want %v", path, err, errno)
+		}
+	}
+	want("/v/2/none", syscall.ENOENT)
+	want("/v/3/d/f", syscall.ENOENT)
+	want("/v/02/d/f", syscall.ENOENT)
+	want("/v/1/d/f", syscall.ESTALE)
+	repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusNotFound) })
+	want("/v/2/d/f", syscall.EIO)
+}
