@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // BenchmarkPropose times 256-byte entries on three nodes, over loopback TLS,
@@ -34,5 +35,20 @@ func BenchmarkPropose(b *testing.B) {
 			}
 			b.StopTimer()
 		})
+	}
+}
+
+// BenchmarkProposeUntilAllApply also waits for both followers to apply each entry.
+func BenchmarkProposeUntilAllApply(b *testing.B) {
+	c := newCluster(b, 3, true)
+	c.start(c.machines...)
+	c.awaitProven(c.machines...)
+	for b.Loop() {
+		leader, others := c.commit(string(make([]byte, 256)))
+		for _, m := range others {
+			for m.status().Applied < leader.status().Applied {
+				time.Sleep(100 * time.Microsecond)
+			}
+		}
 	}
 }

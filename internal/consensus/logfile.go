@@ -144,11 +144,13 @@ func (l *logFile) replace(image replica.Image) error {
 		l.file = nil
 	}
 	data := appendRecord(appendText(appendText(nil, logFormat), l.owner), image.Append)
-	if err := durable.WriteFile(l.path, data, 0o600); err != nil {
+	err := l.spending(func() error { return durable.WriteFile(l.path, data, 0o600) })
+	if err != nil {
 		return err
 	}
-	var err error
-	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
+	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0); err == nil {
+		l.reserve(int64(len(data)))
+	}
 	return err
 }
 

@@ -201,14 +201,14 @@ func (n *Node) Propose(ctx context.Context, data []byte) (any, error) {
 	return n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.Propose(data, done) })
 }
 
-// AddMember, on the leader, admits m without a vote. It gets one by itself once
+// AddMember has the leader admit m without a vote. It gets one by itself once
 // it has started, caught up and been proven. Adding a member again is harmless.
 func (n *Node) AddMember(ctx context.Context, m Member) error {
 	_, err := n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.AddMember(m, done) })
 	return err
 }
 
-// RemoveMember, on the leader, takes a node out for good, unless that would
+// RemoveMember has the leader take a node out for good, unless that would
 // leave no quorum. Asked to remove itself, a leader steps down and returns a
 // [*NotLeaderError], so that the next one does it.
 func (n *Node) RemoveMember(ctx context.Context, id uint64) error {

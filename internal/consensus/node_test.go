@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -131,6 +132,32 @@ func TestFailedWriteIsNotAcknowledged(t *testing.T) {
 	c.reboot(m)
 	c.start(m)
 	c.expect("a", "b")
+}
+
+func TestLogStaysWritableOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	small := t.TempDir()
+	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=12m"); err != nil {
+		t.Skipf("can't mount a small file system: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(small, syscall.MNT_DETACH) })
+	c := newCluster(t, 1, true)
+	m := c.machines[0]
+	m.dir = filepath.Join(small, "raft")
+	var want []string
+	for round := range 4 {
+		c.start(m) // which writes the log anew
+		c.commit(fmt.Sprint("before ", round))
+		err := os.WriteFile(filepath.Join(small, fmt.Sprint(round)), make([]byte, 12<<20), 0o600)
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("filling the disk gave %v", err)
+		}
+		large := strings.Repeat("x", 20<<10)
+		c.commit(large)
+		want = append(want, fmt.Sprint("before ", round), large)
+		c.expect(want...)
+		c.stop(m)
+	}
 }
 
 func TestEntryWaitsForItsObjects(t *testing.T) {

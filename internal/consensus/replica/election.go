@@ -22,8 +22,8 @@ type grant struct {
 	proven  bool
 }
 
-// within returns a tick that is 1 to n from now.
-func (r *Replica) within(n int64) int64 { return r.now + 1 + r.random.Int64N(n) }
+// soon returns a random one of the next few ticks.
+func (r *Replica) soon() int64 { return r.now + 1 + r.random.Int64N(retryTicks) }
 
 // noteContact restarts the timer if m came from the leader or won this node's vote.
 func (r *Replica) noteContact(m *pb.Message) {
@@ -33,10 +33,10 @@ func (r *Replica) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.contact, r.election.failures = r.now, 0
-		r.election.due = r.within(retryTicks) + silenceTicks
+		r.election.due = r.soon() + silenceTicks
 	case pb.MsgVote:
 		if r.hard.Vote == m.GetFrom() {
-			r.election.due = r.within(retryTicks) + silenceTicks
+			r.election.due = r.soon() + silenceTicks
 		}
 	}
 }
@@ -47,7 +47,7 @@ func (r *Replica) suspect(id uint64) {
 	if r.reign == nil && id == r.leader && id != 0 {
 		must(r.raft.ForgetLeader())
 		r.drain()
-		r.election.due = r.within(retryTicks)
+		r.election.due = r.soon()
 	}
 }
 
@@ -55,7 +55,7 @@ func (r *Replica) suspect(id uint64) {
 // two syncs, on disks that may be very slow.
 func (r *Replica) awaitVotes() {
 	r.election.failures = min(r.election.failures+1, 8)
-	r.election.due = r.within(retryTicks) + 2*retryTicks*r.election.failures
+	r.election.due = r.soon() + 2*retryTicks*r.election.failures
 }
 
 func (r *Replica) tickElection() {
@@ -66,7 +66,7 @@ func (r *Replica) tickElection() {
 		return
 	}
 	if r.election.due != 0 || r.random.IntN(2) == 0 { // nodes that start together don't stand together
-		r.election.due = r.within(retryTicks)
+		r.election.due = r.soon()
 		must(r.raft.Campaign())
 	}
 }

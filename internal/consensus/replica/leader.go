@@ -173,7 +173,7 @@ func (r *Replica) stepDown() {
 	for range 2 {
 		r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
-	r.election.due = r.within(retryTicks)
+	r.election.due = r.soon()
 }
 
 // tendLaggards sees that each follower that needs a snapshot has a useful one.

@@ -233,7 +233,8 @@ func (r *Replica) changeRole() {
 // settle starts whatever work has become possible. Every entry point ends with it.
 func (r *Replica) settle() {
 	r.drain()
-	for r.runMachine() || r.govern() || r.campaignAlone() {
+	for again := true; again; {
+		again = r.runMachine() || r.govern() || r.campaignAlone()
 	}
 	r.runGate()
 	r.runProof()
