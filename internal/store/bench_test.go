@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -45,7 +46,7 @@ func change(file int, o object.Object) manifest.Change {
 	}
 }
 
-func (s *bench) apply(b *testing.B, changes func(func(manifest.Change, error) bool)) {
+func (s *bench) apply(b fataler, changes func(func(manifest.Change, error) bool)) {
 	s.version++
 	options := manifest.ApplyOptions{Stamp: int64(s.version), Overwrite: true, Put: s.Put}
 	result, err := manifest.Tree{Nodes: s.Nodes(), Root: s.tree}.Apply(ctx, changes, options)
@@ -82,7 +83,10 @@ func load(b *testing.B) (s *bench, put, seal time.Duration) {
 	put = time.Since(began)
 	s.apply(b, func(yield func(manifest.Change, error) bool) {
 		buf := make([]byte, *benchBytes)
-		for file := 0; file < *benchFiles && yield(change(file, object.New(content(buf, file, 0))), nil); file++ {
+		for file := range *benchFiles {
+			if !yield(change(file, object.New(content(buf, file, 0))), nil) {
+				return
+			}
 		}
 	})
 	began = time.Now()
@@ -134,7 +138,7 @@ func BenchmarkLife(b *testing.B) {
 
 	kill(s.Store)
 	b.ReportMetric(ms(s.reopen(b)), "restart-ms")
-	b.ReportMetric(s.timeGets(b), "get-µs")
+	b.ReportMetric(s.timeGets(), "get-µs")
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
@@ -158,7 +162,7 @@ func (s *bench) reopen(b *testing.B) time.Duration {
 }
 
 // timeGets returns the microseconds that one goroutine takes to get a random file.
-func (s *bench) timeGets(b *testing.B) float64 {
+func (s *bench) timeGets() float64 {
 	ids := make([]object.ID, 200_000)
 	buf := make([]byte, *benchBytes)
 	for i := range ids {
@@ -169,4 +173,15 @@ func (s *bench) timeGets(b *testing.B) float64 {
 		_, _ = s.Get(ctx, id) // a few have been replaced
 	}
 	return 1000 * ms(time.Since(began)) / float64(len(ids))
+}
+
+// BenchmarkChurn measures disk use and rewriting with 576 versions retained, of
+// 3,000. Run it with -benchtime 1x.
+func BenchmarkChurn(b *testing.B) {
+	fs := &faultFS{MemFS: vfs.NewMem()}
+	s := open(b, Options{FS: fs})
+	defer kill(s)
+	worst, put := churn(b, s, func() int64 { return fs.used("/") }, 20_000, 10_000, 40, 3000)
+	b.ReportMetric(worst, "disk/distinct")
+	b.ReportMetric(float64(fs.written)/float64(put), "written/put")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
 )
 
 // replayLimit is how many bytes may be put between checkpoints, and so about how
@@ -33,7 +34,7 @@ func (s *Store) checkpoint() error {
 
 func (s *Store) checkpointLocked() error {
 	if s.index.Damaged() {
-		return errors.Join(s.syncAll(), s.index.Forget())
+		return index.ErrDamaged
 	}
 	// Rescued objects move, and a checkpoint must not name their old places.
 	if s.anyTainted() {
@@ -178,9 +179,12 @@ func (s *Store) backlog(times int) bool {
 	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
 }
 
+// mergeIndex is never urgent, so it waits for room.
 func (s *Store) mergeIndex() {
+	if s.reserve.starved.Load() {
+		return
+	}
 	if err := s.index.Merge(); err != nil {
 		s.log.Warn("store index merge failed", "error", err)
-		s.nudge()
 	}
 }

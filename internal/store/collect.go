@@ -31,12 +31,16 @@ func (s *Store) Collect(ctx context.Context) error { return s.collect(ctx, math.
 // collect leaves alone objects that were never referenced, unless their pack has
 // been quiet since before the given epoch.
 func (s *Store) collect(ctx context.Context, quiet uint32) error {
+	if err := s.rebuildIfDamaged(); err != nil {
+		return err
+	}
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
+	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage())
 	// An uncounted tree protects nothing, so nothing is known to be garbage.
 	if err == nil && len(s.uncounted()) == 0 {
@@ -44,7 +48,13 @@ func (s *Store) collect(ctx context.Context, quiet uint32) error {
 			err = s.sweep(ctx, quiet)
 		}
 	}
-	return errors.Join(err, s.compact(ctx))
+	err = errors.Join(err, s.compact(ctx))
+	// Replay cannot tell when an object was put, so after a crash the open leases
+	// shield all that follows the checkpoint. A full store cannot afford that.
+	if err == nil && s.reserve.starved.Load() && s.packs.unindexed.Load() > 0 {
+		err = s.checkpoint()
+	}
+	return err
 }
 
 // uncount takes the reference away from each tree that is no longer held.
@@ -86,6 +96,7 @@ func (s *Store) dropRef(item index.Item) {
 // freeGarbage frees the listed objects and whatever that lets go, depth first.
 func (s *Store) freeGarbage(ctx context.Context) error {
 	var deferred []object.ID
+	var full bool
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -111,8 +122,9 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 			deferred = append(deferred, id)
 		}
 		// If there is no room for a checkpoint, freeing more is the way to get some.
-		if !s.reserve.starved.Load() {
-			if err := s.pace(); err != nil && !errors.Is(err, ErrFull) {
+		if !full {
+			err := s.pace()
+			if full = errors.Is(err, ErrFull); err != nil && !full {
 				return err
 			}
 		}
@@ -131,6 +143,12 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	var children []child
 	wasSealed := found.Sealed
 	if wasSealed {
+		s.mu.Lock()
+		shielded = found.Seen >= s.horizon()
+		s.mu.Unlock()
+		if shielded {
+			return true, nil // not worth reading yet
+		}
 		if children, err = s.storedChildren(ctx, id); err != nil {
 			return false, err
 		}
@@ -194,12 +212,13 @@ func (s *Store) sweep(ctx context.Context, quiet uint32) error {
 			s.mu.Unlock()
 			return nil
 		})
-		if err == nil {
-			err = s.freeGarbage(ctx)
-		} else if !errors.Is(err, index.ErrDamaged) {
-			err = errors.Join(err, s.inspect(ctx, p))
-		}
 		if err != nil {
+			s.mu.Lock()
+			p.Flawed = true // compaction finds out what is wrong with it
+			s.mu.Unlock()
+			return err
+		}
+		if err := s.freeGarbage(ctx); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// Dead bytes may reach this share of the live ones before packs are rewritten,
 	// or the smaller share when the store is full.
-	tolerance, toleranceWhenFull = 0.15, 0.01
+	tolerance, toleranceWhenFull = 0.10, 0.01
 	// maxSmallPacks bounds the short packs that restarts leave behind.
 	maxSmallPacks = 32
 )
@@ -42,10 +43,16 @@ func (s *Store) compact(ctx context.Context) error {
 			}
 			moved = 0
 		}
-		if p := s.packs.get(victim.Number); p != nil {
-			if _, err := s.evacuate(ctx, p); err != nil {
-				return errors.Join(explain("compact", err), s.removeDead())
-			}
+		p := s.packs.get(victim.Number)
+		if p == nil {
+			continue
+		}
+		_, err := s.evacuate(ctx, p)
+		if errors.Is(err, ErrFull) && s.removeDead() == nil {
+			_, err = s.evacuate(ctx, p)
+		}
+		if err != nil {
+			return errors.Join(explain("compact", err), s.removeDead())
 		}
 		moved += victim.Live
 	}
@@ -88,20 +95,21 @@ func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err erro
 		return 0, nil
 	}
 	var failed error
-	_, _ = s.scan(p, func(item pack.Item) error { // inspect deals with a failed read
+	_, readErr := s.scan(p, func(item pack.Item) error {
 		failed = cmp.Or(ctx.Err(), s.move(item))
 		return failed
 	})
 	if failed != nil || objects() == 0 {
 		return objects(), failed
 	}
-	if err := s.inspect(ctx, p); err != nil {
-		return objects(), err
+	if disk.IsBusy(readErr) {
+		return objects(), readErr
 	}
+	err = s.inspect(ctx, p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.drained = true
-	return p.Objects, nil
+	p.drained = err == nil
+	return p.Objects, err
 }
 
 // move copies a frame to the survivors' pack if its object still lives there.
@@ -133,6 +141,5 @@ func (s *Store) removeDead() error {
 	if !some {
 		return nil
 	}
-	defer s.mergeIndex()
 	return s.checkpoint()
 }

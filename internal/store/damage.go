@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
@@ -86,14 +87,17 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 	if err != nil || now.Place != read.Place {
 		return err != nil
 	}
-	if now.Damaged != damaged {
-		e := now.Entry
-		e.Damaged = damaged
-		s.set(now.Item, e)
-		if p := s.packs.get(e.Pack); damaged && p != nil && !p.Flawed {
-			p.Flawed = true
-			s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
-		}
+	if now.Damaged == damaged {
+		return true
+	}
+	e := now.Entry
+	e.Damaged = damaged
+	s.set(now.Item, e)
+	p := s.packs.get(e.Pack)
+	if p.drained = p.drained && damaged; damaged && !p.reported {
+		p.Flawed, p.reported = true, true
+		s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
+		s.nudge() // compaction checks the rest of the pack
 	}
 	return true
 }
@@ -102,17 +106,18 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 // longer say, so it takes a pass through the index.
 func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
 	suspect := map[uint32]bool{}
-	s.mu.Lock()
 	for _, p := range packs {
-		suspect[p.Number], p.drained = true, false
+		suspect[p.Number] = true
 	}
-	s.mu.Unlock()
 	buf := make([]byte, object.MaxSize+object.MaxHeaderSize)
 	return s.index.Each(func(item index.Item) error {
 		if !suspect[item.Pack] {
 			return nil
 		}
 		r, err := s.readFrame(item, buf)
+		if disk.IsBusy(err) {
+			return err
+		}
 		if err == nil {
 			_, err = r.Verify()
 		}

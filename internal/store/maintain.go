@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,10 +43,7 @@ func (s *Store) keepTidy(ctx context.Context) error {
 	var quiet, lastTick uint32
 	var lastErr string
 	for {
-		err := s.rebuildIfDamaged()
-		if err == nil {
-			err = s.collect(ctx, quiet)
-		}
+		err := s.collect(ctx, quiet)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
@@ -70,11 +68,25 @@ func (s *Store) keepTidy(ctx context.Context) error {
 			s.epoch++
 			quiet, lastTick = lastTick, s.epoch
 			s.mu.Unlock()
-			if err := s.Sync(); err != nil && !errors.Is(err, ErrClosed) {
+			if err := s.settle(); err != nil && !errors.Is(err, ErrClosed) {
 				s.log.Warn("store sync failed", "error", err)
 			}
 		}
 	}
+}
+
+// settle syncs stray writes, and saves a checkpoint if a restart would otherwise
+// have much to read.
+func (s *Store) settle() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	if s.packs.unindexed.Load() < replayLimit/8 && s.index.Pending() < s.tableLimit/8 {
+		return s.syncAll()
+	}
+	defer s.mergeIndex()
+	return s.checkpoint()
 }
 
 // repairing reports whether healing what is listed as damaged has uncovered
@@ -94,6 +106,9 @@ func (s *Store) rebuildIfDamaged() error {
 	defer s.gate.Unlock()
 	if s.closed.Load() {
 		return ErrClosed
+	}
+	if !s.index.Damaged() && !s.rebuilding.Load() {
+		return nil // another caller came first
 	}
 	return s.rebuild()
 }
@@ -160,7 +175,8 @@ func (s *Store) isSound(p *packFile, each func(pack.Item) error) bool {
 	_, statErr := p.file.Size()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.Flawed = p.Flawed || statErr != nil
+	p.Flawed = p.Flawed || errors.Is(statErr, fs.ErrNotExist)
+	p.drained = false // what could not be read last time may be readable now
 	return intact || p.Objects == 0
 }
 

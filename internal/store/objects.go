@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
@@ -135,7 +136,10 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 			return object.Record{}, errors.Join(err, s.usable())
 		}
 		if !found.Exists() {
-			return object.Record{}, s.absent(id)
+			if err := s.absent(found); err != nil {
+				return object.Record{}, err
+			}
+			continue
 		}
 		r, err := s.readFrame(found.Item, buf)
 		if err == nil && verify != nil {
@@ -149,6 +153,9 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 		}
 		if err := s.usable(); err != nil {
 			return object.Record{}, err
+		}
+		if disk.IsBusy(err) {
+			return object.Record{}, fail.As(fail.ErrUnavailable, "read object %s: %w", id, err)
 		}
 		if moved := !s.setDamaged(found.Item, true); !moved {
 			return object.Record{}, fail.As(fail.ErrCorrupt, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
@@ -172,11 +179,16 @@ func (s *Store) readFrame(item index.Item, buf []byte) (object.Record, error) {
 	return r, err
 }
 
-// absent explains a miss in the index.
-func (s *Store) absent(id object.ID) error {
+// absent explains a miss in the index. It returns nil if the object has since
+// appeared, as it does when a rebuild ends.
+func (s *Store) absent(miss index.Found) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
+	if now, err := s.index.Refresh(miss); err != nil || now.Exists() {
+		return err
+	}
+	id := miss.ID
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, wanted := s.damage.wanted[id]; wanted {

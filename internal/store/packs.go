@@ -31,13 +31,14 @@ type packState struct {
 // packFile is a pack in use. Its fields change under [Store.mu].
 type packFile struct {
 	packState
-	file    *disk.File
-	synced  int64  // the bytes known to be durable
-	open    bool   // a lane may append to it
-	tainted bool   // a sync failed, so it can never be trusted past synced
-	drained bool   // compaction has moved all that it could read
-	seen    uint32 // no loose object in it was seen later
-	swept   bool   // it has gained no loose object since it was last searched for them
+	file     *disk.File
+	synced   int64  // the bytes known to be durable
+	open     bool   // a lane may append to it
+	tainted  bool   // a sync failed, so it can never be trusted past synced
+	drained  bool   // compaction has moved all that it could read
+	reported bool   // damage in it has been logged
+	seen     uint32 // no loose object in it was seen later
+	swept    bool   // it has gained no loose object since it was last searched for them
 }
 
 // packTable lists the packs. Only get may be called without [Store.mu].

@@ -39,7 +39,7 @@ func (s *Store) diskBytes() int64 { return s.packs.bytes.Load() + s.index.Size()
 
 // fillReserve keeps room to rewrite one pack, and the catalog beside it.
 func (s *Store) fillReserve() error {
-	need := s.packSize()
+	need := s.packSize() + s.catalog.Size()
 	if s.reserve.size.Load() >= need {
 		return nil
 	}

@@ -179,6 +179,9 @@ func (s *Store) Close() error {
 	if !s.shut() {
 		return nil
 	}
+	if s.index.Damaged() || s.rebuilding.Load() {
+		return errors.Join(s.syncAll(), s.index.Forget(), s.release())
+	}
 	return errors.Join(s.checkpoint(), s.release())
 }
 

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/store/disk"
 )
@@ -37,18 +38,19 @@ type Catalog struct {
 
 	writing  sync.Mutex
 	log      *disk.File // nil when the next write must start a new log
-	size     int64
-	limit    int64 // the size at which the log is rewritten
+	end      int64
 	unsynced bool
 
 	mu     sync.RWMutex
 	values map[string][]byte // changed under both locks
+	size   atomic.Int64
 }
 
 // Open reads the catalog in dir, or starts an empty one. It writes nothing, so
 // it works on a full disk. damaged counts the lines that it had to skip.
 func Open(dir disk.Dir) (c *Catalog, damaged int, err error) {
-	c = &Catalog{dir: dir, values: map[string][]byte{formatKey: []byte(format)}}
+	c = &Catalog{dir: dir, values: map[string][]byte{}}
+	c.assign(formatKey, []byte(format))
 	data, err := dir.ReadFile(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, 0, nil
@@ -58,7 +60,7 @@ func Open(dir disk.Dir) (c *Catalog, damaged int, err error) {
 	}
 	for line := range bytes.FieldsSeq(data) {
 		if key, value, ok := parseLine(line); ok {
-			assign(c.values, key, value)
+			c.assign(key, value)
 		} else {
 			damaged++
 		}
@@ -101,23 +103,23 @@ func (c *Catalog) SetLazily(key string, value []byte) error { return c.set(key, 
 func (c *Catalog) set(key string, value []byte, sync bool) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.log == nil || c.size > c.limit {
+	if c.log == nil || c.end > 2*c.Size()+slack {
 		if err := c.rewrite(); err != nil {
 			return err
 		}
 	}
 	lines := appendLines(nil, key, value)
-	_, err := c.log.WriteAt(lines, c.size)
+	_, err := c.log.WriteAt(lines, c.end)
 	if err == nil && sync {
 		err = c.log.Sync()
 	}
 	if c.unsynced = err != nil || !sync; err != nil {
 		return errors.Join(err, c.abandonLog())
 	}
-	c.size += int64(len(lines))
+	c.end += int64(len(lines))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	assign(c.values, key, bytes.Clone(value))
+	c.assign(key, bytes.Clone(value))
 	return nil
 }
 
@@ -138,6 +140,9 @@ func (c *Catalog) Sync() error {
 	return nil
 }
 
+// Size returns about how many bytes a rewrite of the log takes.
+func (c *Catalog) Size() int64 { return c.size.Load() }
+
 // Close releases the file without syncing it.
 func (c *Catalog) Close() error {
 	c.writing.Lock()
@@ -157,7 +162,7 @@ func (c *Catalog) rewrite() error {
 	if err != nil {
 		return err
 	}
-	c.log, c.size, c.limit, c.unsynced = log, int64(len(data)), 2*int64(len(data))+slack, false
+	c.log, c.end, c.unsynced = log, int64(len(data)), false
 	return nil
 }
 
@@ -169,12 +174,19 @@ func (c *Catalog) abandonLog() error {
 	return log.Close()
 }
 
-func assign(values map[string][]byte, key string, value []byte) {
-	if len(value) == 0 {
-		delete(values, key)
-	} else {
-		values[key] = value
+func (c *Catalog) assign(key string, value []byte) {
+	if old, ok := c.values[key]; ok {
+		c.size.Add(-linesSize(key, old))
+		delete(c.values, key)
 	}
+	if len(value) > 0 {
+		c.size.Add(linesSize(key, value))
+		c.values[key] = value
+	}
+}
+
+func linesSize(key string, value []byte) int64 {
+	return 2 * int64(base64.StdEncoding.EncodedLen(2+len(key)+len(value)+disk.ChecksumSize)+2)
 }
 
 // appendLines gives each copy two newlines of its own, so that no single byte

@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"sync"
 	"syscall"
 
@@ -35,7 +36,10 @@ func (d Dir) Make() error {
 	if err := d.FS.MkdirAll(d.Path, 0o755); err != nil {
 		return err
 	}
-	return parent.Sync()
+	if err := parent.Sync(); err != nil {
+		return errors.Join(err, d.FS.Remove(d.Path)) // or the next try would take it for done
+	}
+	return nil
 }
 
 // Sync makes the creations, renames and removals in the directory durable.
@@ -68,6 +72,7 @@ func (d Dir) ReadFile(name string) ([]byte, error) {
 	if err != nil || size == 0 {
 		return nil, err
 	}
+	f.Distrust(0)
 	data := make([]byte, size)
 	_, err = f.ReadAt(data, 0)
 	return data, err
@@ -98,6 +103,12 @@ func (d Dir) Replace(name string, data []byte) (*File, error) {
 // IsFull reports whether err means that the disk or a quota has no room.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsBusy reports whether err says nothing of the file, only that the process or
+// the system is short of descriptors or memory.
+func IsBusy(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // File is a file that many goroutines use and any may close. After Close its
@@ -139,6 +150,16 @@ func (f *File) Sync() error {
 	}
 	defer f.mu.RUnlock()
 	return f.open.SyncData()
+}
+
+// Distrust makes reads from an offset on see what a sync would leave on the disk.
+// After a failed sync Linux keeps the unwritten pages as if they were written,
+// even for the next process.
+func (f *File) Distrust(from int64) {
+	if f.acquire() == nil {
+		defer f.mu.RUnlock()
+		evict(f.open.Fd(), from-from%int64(os.Getpagesize()))
+	}
 }
 
 // Size returns the length of the file that now has this one's name.

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/harborline/slipway/internal/store/disk"
+)
+
+func openWith(t *testing.T, log []byte) (*Catalog, error) {
+	t.Helper()
+	dir := disk.Dir{FS: vfs.NewMem(), Path: "/"}
+	if _, err := dir.Replace(FileName, log); err != nil {
+		t.Fatal(err)
+	}
+	c, _, err := Open(dir)
+	return c, err
+}
+
+func TestAnyOneDamagedByteLosesNothing(t *testing.T) {
+	c, _ := openWith(t, nil)
+	err := errors.Join(c.Set("k/\xff\n", []byte("old")), c.Set("k/gone", []byte("x")), c.SetLazily("k/gone", nil), c.Set("k/\xff\n", []byte("\x00new\n")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	log, _ := c.dir.ReadFile(FileName)
+	for i := range log {
+		for _, b := range []byte{log[i] ^ 1, 0, '\n'} {
+			damaged := bytes.Clone(log)
+			damaged[i] = b
+			c, err := openWith(t, damaged)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if diff := cmp.Diff(map[string][]byte{"\xff\n": []byte("\x00new\n")}, c.Under("k/")); diff != "" {
+				t.Fatalf("byte %d as %#x: %s", i, b, diff)
+			}
+		}
+	}
+}
+
+func TestLogStaysBounded(t *testing.T) {
+	c, _ := openWith(t, nil)
+	for i := range 1000 {
+		if err := c.Set("k", bytes.Repeat([]byte{byte(i)}, 4000)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	log, _ := c.dir.ReadFile(FileName)
+	if again, _ := openWith(t, log); len(log) > 2*slack || !bytes.Equal(again.Get("k"), c.Get("k")) {
+		t.Fatalf("the log has %d bytes, or the wrong value", len(log))
+	}
+}
+
+func TestLaterFormatIsRefused(t *testing.T) {
+	if _, err := openWith(t, appendLines(nil, formatKey, []byte("2"))); err == nil || !strings.Contains(err.Error(), `format "2"`) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func FuzzLine(f *testing.F) {
+	f.Add(bytes.Fields(appendLines(nil, "key", []byte("value")))[0], "key")
+	f.Fuzz(func(t *testing.T, data []byte, key string) {
+		parseLine(data)
+		lines := bytes.Fields(appendLines(nil, key, data))
+		if gotKey, value, ok := parseLine(lines[1]); len(lines) != 2 || !ok || gotKey != key || !bytes.Equal(value, data) {
+			t.Fatalf("%q=%q came back as %q=%q", key, data, gotKey, value)
+		}
+	})
+}

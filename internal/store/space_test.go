@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fill publishes under one lease until the store refuses, and returns the trees
+// that it took and the one that it did not.
+func fill(t fataler, s *Store) (taken []*tree, refused *tree) {
+	for n := 1; ; n++ {
+		tr := release(t, n)
+		err := s.Lease("sync")
+		if err == nil {
+			err = putAll(s, tr)
+		}
+		if err == nil {
+			err = s.Commit(rootOf(t, uint64(n), tr.id))
+		}
+		if err != nil {
+			wantErr(t, err, ErrFull)
+			return taken, tr
+		}
+		check(t, s.Release("sync"))
+		taken = append(taken, tr)
+	}
+}
+
+func TestFullStoreServesAndRecovers(t *testing.T) {
+	t.Parallel()
+	const room = 1 << 20
+	for name, limit := range map[string]func(*faultFS, *Options){
+		"disk":  func(fs *faultFS, _ *Options) { fs.capacity = room },
+		"limit": func(_ *faultFS, o *Options) { o.DiskLimit = room },
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				fs := &faultFS{MemFS: vfs.NewMem()}
+				o := Options{FS: fs, minPack: 64 << 10}
+				limit(fs, &o)
+				s := open(t, o)
+				taken, refused := fill(t, s)
+				if fs.capacity > 0 {
+					fs.capacity = fs.used("/") // another program takes the last bytes
+				}
+				if restart {
+					check(t, s.Collect(ctx))
+					kill(s)
+					s = open(t, o)
+					wantErr(t, putAll(s, build(t, files{"big": noise(0, room/4)})), ErrFull)
+				}
+				defer kill(s)
+				for _, tr := range taken {
+					wantReadable(t, s, tr)
+				}
+				if !s.Stats().Full {
+					t.Fatal("Stats does not say that the store is full")
+				}
+
+				// Expiring every other version leaves no pack empty, and the lease is still open.
+				var kept []*tree
+				for i, tr := range taken {
+					if i%2 == 0 {
+						check(t, s.Expire(uint64(i+1)))
+					} else {
+						kept = append(kept, tr)
+					}
+				}
+				check(t, s.Collect(ctx))
+				publish(t, s, uint64(len(taken)+1), refused)
+				check(t, errors.Join(s.Release("sync"), s.Collect(ctx)))
+				wantOnly(t, s, append(kept, refused)...)
+			})
+		}
+	}
+}
+
+func TestDeadPacksGoWithNoRoomForACheckpoint(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	s, kept := open(t, roomy(fs)), release(t, 1)
+	defer kill(s)
+	publish(t, s, 1, kept)
+	publish(t, s, 2, build(t, files{"big": noise(1, 100_000), "bigger": noise(2, 200_000)}))
+	check(t, errors.Join(s.Expire(2), fs.Remove("/data/store/reserve")))
+	fs.capacity = fs.used("/")
+	check(t, s.Collect(ctx))
+	if used := fs.used("/"); used > 50_000 {
+		t.Fatalf("%d bytes are still in use", used)
+	}
+	wantOnly(t, s, kept)
+}
