@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -25,6 +27,9 @@ import (
 // maxChangeBytes bounds one publish's change stream, which is spooled to disk.
 // It is room for 20 million changes with paths of 600 bytes.
 const maxChangeBytes = 16 << 30
+
+// nodesAtOnce is how many new manifest nodes are compressed and stored while the next are built.
+const nodesAtOnce = 8
 
 type changeSeq = iter.Seq2[manifest.Change, error]
 
@@ -112,11 +117,16 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
 		Admit: func(c manifest.Change) error { return state.Permit(p.grant, c) },
 	}
+	storing, applying := errgroup.WithContext(ctx)
+	storing.SetLimit(nodesAtOnce)
 	if !p.DryRun {
-		options.Put = func(node object.Object) error { return n.store.Put(node.Compress()) }
+		options.Put = func(node object.Object) error {
+			storing.Go(func() error { return n.store.Put(node.Compress()) })
+			return nil
+		}
 	}
-	result, err := tree.Apply(ctx, p.permitted(ctx), options)
-	if err == nil {
+	result, err := tree.Apply(applying, p.permitted(applying), options)
+	if err = cmp.Or(storing.Wait(), err); err == nil {
 		err = p.guardDeletes(ctx, tree, result.Deleted)
 	}
 	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) {

@@ -155,12 +155,25 @@ func (r *replica) reconcile() (err error) {
 	if newest, ok := r.store.Newest(); ok {
 		r.board.PostWhole(newest)
 	}
+	if missed := lastExpired(roots); err == nil && missed > 0 && !r.expiredHere(missed) {
+		extra[missed] = true // so that versions which this node never held are known to be gone
+	}
 	for version := range extra { // on a full disk too: this makes room
 		if version < min(head.Version, r.board.State().Whole) {
 			err = errors.Join(err, r.store.Expire(version))
 		}
 	}
 	return err
+}
+
+// lastExpired returns the highest number below the head that is not retained.
+func lastExpired(roots []trust.SignedRoot) (version uint64) {
+	for i, root := range roots {
+		if i == 0 || roots[i-1].Version != root.Version-1 {
+			version = root.Version - 1
+		}
+	}
+	return version
 }
 
 func (r *replica) heldVersions() map[uint64]bool {

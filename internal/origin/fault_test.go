@@ -1,0 +1,332 @@
+package origin_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func follower(c *testcluster.Cluster) *testcluster.Node {
+	if c.Leader() == c.Nodes[0] {
+		return c.Nodes[1]
+	}
+	return c.Nodes[0]
+}
+
+// backUp copies a node's disk, and returns a function that puts the copy back.
+func backUp(t *testing.T, n *testcluster.Node) (restore func()) {
+	saved := t.TempDir()
+	n.Stop()
+	check(t, os.CopyFS(saved, os.DirFS(n.Dir)))
+	n.Start()
+	return func() {
+		n.Wipe()
+		check(t, os.CopyFS(n.Dir, os.DirFS(saved)))
+	}
+}
+
+func TestPublishesLandOnceThroughTheLossOfLeaders(t *testing.T) {
+	c := start(t, 3)
+	client := c.Client(c.AdminKey)
+	var mu sync.Mutex
+	acknowledged := files{}
+	count := func() int { mu.Lock(); defer mu.Unlock(); return len(acknowledged) }
+	var publishing sync.WaitGroup
+	var stop atomic.Bool
+	for p := range 3 {
+		publishing.Go(func() {
+			for i := 0; !stop.Load(); i++ {
+				path := fmt.Sprintf("%d/%d", p, i)
+				if outcome, err := (change{Files: files{path: path}}).Send(t.Context(), client); err != nil || !outcome.Made {
+					t.Errorf("%s: %+v, %v", path, outcome, err)
+					return
+				}
+				mu.Lock()
+				acknowledged[path] = path
+				mu.Unlock()
+			}
+		})
+	}
+	for range 3 {
+		leader := c.Leader()
+		leader.Stop()
+		target := count() + 6
+		testcluster.Eventually(t, func() error {
+			if count() < target {
+				return errors.New("publishing has not resumed")
+			}
+			return nil
+		})
+		leader.Start()
+	}
+	stop.Store(true)
+	publishing.Wait()
+	if head := c.Publish(nil); head != uint64(count()) {
+		t.Fatalf("%d publishes made %d versions", count(), head)
+	}
+	for _, n := range c.Nodes {
+		wantFiles(t, n, uint64(count()), acknowledged)
+	}
+}
+
+func TestAnOldOrEmptyDiskHealsAndAnswersNothingBefore(t *testing.T) {
+	c := start(t, 3)
+	history := []files{{"f": noise(1, 600_000)}, {"f": "two"}, {"f": noise(3, 600_000)}}
+	c.Publish(history[0])
+	patient := c.Leader()
+	restore := backUp(t, patient)
+	c.Publish(history[1])
+	c.Publish(history[2])
+
+	for _, spoil := range []func(){restore, patient.Wipe} {
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		spoil()
+		patient.Start()
+		testcluster.Eventually(t, func() error {
+			status, err := patient.Reader().Status(t.Context())
+			if err == nil && len(status.Problems) == 0 {
+				err = errors.New("the node doesn't say what it waits for")
+			}
+			return err
+		})
+		for _, path := range []string{"/latest", "/v/1/f", "/healthz"} {
+			if status, body := get(patient.URL + path); status != http.StatusServiceUnavailable {
+				t.Fatalf("unproven, %s gave %d %.80q", path, status, body)
+			}
+		}
+		for _, n := range c.Nodes {
+			if n != patient {
+				n.Start()
+			}
+		}
+		patient.AwaitVersion(3)
+		for i, want := range history {
+			wantFiles(t, patient, uint64(i+1), want)
+		}
+	}
+}
+
+func awaitStatus(t *testing.T, url string, want int) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		if status, body := get(url); status != want {
+			return fmt.Errorf("%s: %d %.80q", url, status, body)
+		}
+		return nil
+	})
+}
+
+func TestALaggardCatchesUpAfterWhatItMissedIsCollected(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: time.Second})
+	c.Publish(files{"f": "one"})
+	laggard := follower(c)
+	laggard.Stop()
+	c.Publish(files{"f": "two"})
+	superseded := time.Now()
+	c.Publish(files{"f": "three"})
+	for _, n := range c.Nodes {
+		if n != laggard {
+			awaitStatus(t, n.URL+"/v/2/f", http.StatusGone)
+			if kept := time.Since(superseded); kept < time.Second {
+				t.Errorf("version 2 was kept for %v", kept)
+			}
+			awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("two")).String(), http.StatusNotFound)
+		}
+	}
+	laggard.Start()
+	wantFiles(t, laggard, 3, files{"f": "three"})
+	awaitStatus(t, laggard.URL+"/v/1/f", http.StatusGone)
+	awaitStatus(t, laggard.URL+"/v/2/f", http.StatusGone)
+	_, err := change{Request: request{Base: 2}, Files: files{"g": "g"}}.Send(t.Context(), c.Client(c.AdminKey))
+	wantError(t, err, fail.ErrExpired)
+}
+
+func TestReadsOnAFollowerHoldAVersion(t *testing.T) {
+	t.Parallel()
+	const retention = 3 * time.Second
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: retention})
+	reader := follower(c)
+	c.Publish(files{"f": "one"})
+	superseded := time.Now()
+	c.Publish(files{"f": "two"})
+	awaitStatus(t, reader.URL+"/v/1/f", http.StatusGone) // which reads it all the while
+	if kept := time.Since(superseded); kept < retention*3/2 {
+		t.Errorf("a version that was being read was kept for only %v", kept)
+	}
+}
+
+func TestMembersCanAllBeReplaced(t *testing.T) {
+	c := start(t, 1)
+	want := files{"f": noise(1, 600_000)}
+	c.Publish(want)
+	founder := c.Nodes[0]
+	for range 2 {
+		wantFiles(t, c.AddMember(), 1, want)
+	}
+	wantError(t, c.Admin.AddMember(t.Context(), founder.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
+	check(t, c.Admin.RemoveMember(t.Context(), founder.Address))
+	founder.Stop()
+	want["g"] = "g"
+	c.Publish(want)
+
+	// The rewritten config lets a newcomer heal without the founder.
+	c.Nodes[1].Wipe()
+	c.Nodes[1].Start()
+	wantFiles(t, c.Nodes[1], 2, want)
+	if repo, err := config.LoadRepo(c.RepoFile); err != nil || !slices.Equal(slices.Sorted(slices.Values(repo.Origins)), slices.Sorted(slices.Values(c.Repo.Origins[1:]))) {
+		t.Errorf("repo.toml lists %v: %v", repo.Origins, err)
+	}
+}
+
+// openHead verifies a node's head, heartbeat and mirror list as a client that
+// has only repo.toml would.
+func openHead(t *testing.T, c *testcluster.Cluster, n *testcluster.Node, keySeq uint64) (root trust.SignedRoot) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		chain, err := c.Repo.Chain()
+		check(t, err)
+		for chain.Seq() < keySeq {
+			list, err := n.Reader().KeyList(t.Context(), chain.Seq()+1)
+			if err != nil {
+				return err
+			}
+			chain, err = chain.Extend(list)
+			check(t, err)
+		}
+		head, headErr := n.Reader().Head(t.Context(), true)
+		list, listErr := n.Reader().Mirrors(t.Context())
+		_, beatErr := chain.OpenHeartbeat(head.Heartbeat)
+		_, mirrorsErr := chain.OpenMirrors(list)
+		root, err = chain.OpenRoot(head.Root)
+		return errors.Join(err, headErr, listErr, beatErr, mirrorsErr)
+	})
+	return root
+}
+
+func TestRotateTwiceWhileANodeSleeps(t *testing.T) {
+	c := start(t, 3)
+	sleeper := follower(c)
+	sleeper.Stop()
+	_, err := c.Admin.Rotate(t.Context(), c.AdminKey)
+	wantError(t, err, nil)
+	for i := range uint64(2) {
+		c.Publish(files{"f": fmt.Sprint(i)})
+		list, err := c.Admin.Rotate(t.Context(), c.RootKey)
+		if err != nil || list.Current().First != i+2 {
+			t.Fatal(list, err)
+		}
+	}
+	c.Publish(files{"f": "last"})
+	sleeper.Start()
+	for _, n := range c.Nodes {
+		if root := openHead(t, c, n, 3); root.Version != 3 {
+			t.Errorf("%s has version %d", n.Address, root.Version)
+		}
+	}
+}
+
+func TestRecoverFromAnOldDisk(t *testing.T) {
+	c := start(t, 3)
+	ctx, survivor := t.Context(), c.Nodes[0]
+	c.Publish(files{"kept": "k"})
+	survivor.AwaitVersion(1)
+	restore := backUp(t, survivor)
+	_, err := c.Admin.Rotate(ctx, c.RootKey) // the disk misses this too
+	check(t, err)
+	c.Publish(files{"lost": "l"})
+	restore()
+	recovery := admin.Recovery{ConfigFile: survivor.ConfigFile, DataDir: survivor.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+	c.Publish(nil)
+	_, err = recovery.Run(ctx)
+	wantError(t, err, fail.ErrUsage) // the other two are still a quorum
+
+	c.Nodes[1].Wipe()
+	c.Nodes[2].Wipe()
+	for epoch := range uint64(2) { // the same disk again gets new numbers again
+		restore()
+		recovered, err := recovery.Run(ctx)
+		if err != nil || recovered.From != 1 || recovered.Version != (epoch+1)*trust.EpochSize+1 {
+			t.Fatalf("%+v, %v", recovered, err)
+		}
+	}
+	survivor.Start()
+	head := c.Publish(files{"new": "n"})
+	newcomer := c.AddMember()
+	wantFiles(t, newcomer, head, files{"kept": "k", "lost": "", "new": "n"})
+	wantFiles(t, newcomer, 1, files{"kept": "k"})
+	if root := openHead(t, c, newcomer, 4); root.Version != 2*trust.EpochSize+2 {
+		t.Errorf("the head is %d", root.Version)
+	}
+}
+
+func TestAnOriginThatLostAVersionStops(t *testing.T) {
+	c := start(t, 1)
+	ctx, node := t.Context(), c.Nodes[0]
+	mirror := c.Client(c.Grant(credential.Mirror, "m"))
+	c.Publish(files{"f": "one"})
+	restore := backUp(t, node)
+	lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
+	check(t, err)
+	restore()
+	node.Start()
+	_, err = mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: lost.Root})
+	check(t, err)
+	if _, err = (change{Files: files{"h": "other"}}).Send(ctx, c.Client(c.AdminKey)); err == nil || !strings.Contains(err.Error(), "recover") {
+		t.Fatalf("publishing gave %v", err)
+	}
+	wantFiles(t, node, 1, files{"f": "one"})
+}
+
+func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
+	c := start(t, 3)
+	ctx := t.Context()
+	version := c.Publish(files{"f": "one"})
+	for _, name := range []string{"good", "gone"} {
+		_, err := c.Client(c.Grant(credential.Mirror, name)).CheckIn(ctx, fleet.Report{URL: "http://127.0.0.1:1/" + name, Version: version})
+		check(t, err)
+	}
+	if status, err := admin.AwaitFleet(ctx, c.Repo, version, testcluster.Timeout); err != nil || len(status.Mirrors) != 2 {
+		t.Fatalf("%+v, %v", status, err)
+	}
+	_, err := admin.AwaitFleet(ctx, c.Repo, version+1, 0)
+	wantError(t, err, fail.ErrUnavailable)
+	check(t, c.Admin.Revoke(ctx, "gone"))
+	wantList := func(n *testcluster.Node, firstOrigin string) {
+		testcluster.Eventually(t, func() error {
+			chain, _ := c.Repo.Chain()
+			note, _ := n.Reader().Mirrors(ctx)
+			list, err := chain.OpenMirrors(note)
+			if err == nil && (len(list.Mirrors) != 1 || list.Mirrors[0].Name != "good" || list.Origins[0] != firstOrigin) {
+				err = fmt.Errorf("%s lists %+v", n.Address, list)
+			}
+			return err
+		})
+	}
+	old := c.Leader()
+	for _, n := range c.Nodes {
+		wantList(n, old.URL)
+	}
+	old.Stop()
+	wantList(c.Leader(), c.Leader().URL)
+}

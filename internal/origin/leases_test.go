@@ -1,0 +1,59 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
+	dir := t.TempDir()
+	var s *store.Store
+	var l *leases
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	open := func() {
+		var err error
+		s, err = store.Open(dir, store.Options{})
+		must(err)
+		l, err = openLeases(s, 48*time.Hour)
+		must(err)
+	}
+	upload := func(name string) (pause func()) {
+		pause = l.use(name)
+		must(s.Put(object.New([]byte(name))))
+		return pause
+	}
+	wantAfter := func(wait time.Duration, name string, kept bool) {
+		t.Helper()
+		must(l.rotate(time.Now().Add(wait)))
+		must(s.Collect(t.Context()))
+		if _, err := s.Get(t.Context(), object.Sum([]byte(name))); (err == nil) != kept {
+			t.Fatalf("%s after %v: %v", name, wait, err)
+		}
+	}
+
+	open()
+	defer func() { s.Close() }()
+	pause := upload("slow")
+	wantAfter(100*time.Hour, "slow", true)
+	pause()
+	wantAfter(59*time.Minute, "slow", true)
+	wantAfter(61*time.Minute, "slow", false)
+
+	upload("refused")()
+	l.drop("refused")
+	wantAfter(0, "refused", false)
+
+	upload("cut off")
+	must(s.Close())
+	open()
+	wantAfter(59*time.Minute, "cut off", true)
+	wantAfter(61*time.Minute, "cut off", false)
+}
