@@ -3,11 +3,9 @@ package bulletin
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -26,7 +24,7 @@ const saveInterval = time.Minute
 // Open returns the Board saved in s. chain is the one from repo.toml.
 func Open(s Store, chain *trust.Chain) (*Board, error) {
 	for {
-		note, err := saved(s, keyListKey(chain.Seq()+1))
+		note, err := s.Meta(keyListKey(chain.Seq() + 1))
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +45,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 		heartbeatKey: b.PostHeartbeat,
 		mirrorsKey:   b.PostMirrors,
 	} {
-		note, err := saved(s, key)
+		note, err := s.Meta(key)
 		if err != nil {
 			return nil, err
 		}
@@ -57,20 +55,11 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	return b, nil
 }
 
-// saved returns a key's value, or nil if it has none.
-func saved(s Store, key string) ([]byte, error) {
-	value, err := s.Meta(key)
-	if err != nil && !errors.Is(err, fail.ErrNotFound) {
-		return nil, fmt.Errorf("read %s: %w", key, err)
-	}
-	return value, nil
-}
-
 // Save makes the newest root, heartbeat and mirror list durable.
 func (b *Board) Save() error {
 	s := b.State()
 	for key, note := range map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote} {
-		if old, _ := saved(b.store, key); note == nil || bytes.Equal(old, note) {
+		if old, _ := b.store.Meta(key); note == nil || bytes.Equal(old, note) {
 			continue
 		}
 		if err := b.store.SetMeta(key, note); err != nil {

@@ -34,12 +34,15 @@ func accepts(r *http.Request, coding string) bool {
 	return false
 }
 
-// encoded marks a body as compressed. Its ETag turns weak: it still names the
-// file's content, but no longer these bytes, so nobody resumes from it.
+// weak gives the ETag of a compressed file. It still names the content, but no
+// longer these bytes, so nobody resumes from it.
+func weak(etag string) string { return "W/" + etag }
+
+// encoded marks a body as compressed.
 func encoded(h http.Header, coding string) {
 	h.Set("Content-Encoding", coding)
 	if etag := h.Get("Etag"); etag != "" {
-		h.Set("Etag", "W/"+etag)
+		h.Set("Etag", weak(etag))
 	}
 }
 

@@ -89,10 +89,7 @@ func (s *Server) chunk(ctx context.Context, c manifest.Chunk) (object.Object, er
 // eachChunk calls use with the verified chunks that overlap a span of the file,
 // and with the offset of each. A chunk counts against the server's memory until
 // use returns.
-func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, c *content, from, to uint64, use func(o object.Object, offset uint64) error) error {
-	if !c.whole.ID.IsZero() {
-		return use(c.whole, 0)
-	}
+func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to uint64, use func(o object.Object, offset uint64) error) error {
 	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, from) {
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -60,12 +59,7 @@ func (s *Server) head(w *reply, r *http.Request, _ string) error {
 	}
 	release()
 	state := s.Board.State()
-	body, err := json.Marshal(wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()})
-	if err != nil {
-		return err
-	}
-	w.speakProtocol()
-	return w.send(jsonType, append(body, '\n'))
+	return s.sendJSON(w, r, wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()})
 }
 
 func (s *Server) watch(w *reply, r *http.Request, _ string) error {

@@ -2,14 +2,10 @@ package serve
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -44,18 +40,26 @@ func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
 	if c.text {
 		h["Content-Type"], h["Vary"] = plainText, varyOnEncoding
 	}
-	if strings.Count(r.Header.Get("Range"), ",") >= maxRanges || r.Method != http.MethodGet {
-		r.Header.Del("Range")
-	}
 	body := &fileBody{server: s, ctx: ctx, file: file, content: c}
-	if conditional(r.Header) {
-		// Ranges and validators are of the file itself, so this is never compressed.
-		return body.serveContent(w, r, modified)
+	if wantsRanges(r) {
+		// Ranges are of the file itself, so they are never compressed.
+		return body.serveRanges(w, r, modified)
 	}
-	if c.text && c.compressible && r.Method == http.MethodGet {
-		if sent, err := body.serveCompressed(w, r); sent {
-			return err
+	coding := body.coding(r)
+	if conditional(r.Header) {
+		if coding != "" {
+			h.Set("Etag", weak(c.etag[0]))
 		}
+		// Given no content, this only weighs the conditions.
+		r.Header.Del("Range")
+		if http.ServeContent(w, r, "", modified, strings.NewReader("")); w.status != http.StatusOK {
+			return nil
+		}
+		h.Del("Content-Length")
+		h["Etag"] = c.etag
+	}
+	if sent, err := body.serveCompressed(w, r, coding); sent {
+		return err
 	}
 	h["Content-Length"] = c.length
 	if r.Method == http.MethodHead {
@@ -64,9 +68,14 @@ func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
 	return body.writeSpan(w, 0, file.Size)
 }
 
+// wantsRanges is false for a Range that RFC 9110 says to ignore.
+func wantsRanges(r *http.Request) bool {
+	ranges := r.Header["Range"]
+	return ranges != nil && r.Method == http.MethodGet && strings.HasPrefix(ranges[0], "bytes=") && strings.Count(ranges[0], ",") < maxRanges
+}
+
 func conditional(h http.Header) bool {
-	return h["Range"] != nil || h["If-Modified-Since"] != nil || h["If-None-Match"] != nil ||
-		h["If-Match"] != nil || h["If-Unmodified-Since"] != nil
+	return h["If-Modified-Since"] != nil || h["If-None-Match"] != nil || h["If-Match"] != nil || h["If-Unmodified-Since"] != nil
 }
 
 // fileBody writes a file's verified bytes.
@@ -84,102 +93,46 @@ func (b *fileBody) writeSpan(w io.Writer, from, to uint64) error {
 		return err
 	}
 	return buffered(w, func(w *bufio.Writer) error {
-		return b.server.eachChunk(b.ctx, b.file, b.content, from, to, func(o object.Object, offset uint64) error {
+		return b.server.eachChunk(b.ctx, b.file, from, to, func(o object.Object, offset uint64) error {
 			_, err := w.Write(o.Plain[max(from, offset)-offset : min(to-offset, uint64(o.Size))])
 			return err
 		})
 	})
 }
 
-// serveCompressed sends the file in a coding that the client accepts, and
-// reports whether there was one.
-func (b *fileBody) serveCompressed(w *reply, r *http.Request) (sent bool, err error) {
-	zstd := accepts(r, "zstd")
-	switch whole := b.content.whole; {
-	case zstd && whole.Codec == object.Zstd:
-		encoded(w.Header(), "zstd")
-		w.Header().Set("Content-Length", strconv.Itoa(len(whole.Data)))
-		_, err = w.Write(whole.Data)
-		return true, err
+// coding chooses how to compress the file, if at all. HEAD describes the plain
+// file, since tools use it to learn the size.
+func (b *fileBody) coding(r *http.Request) string {
+	switch c := b.content; {
+	case !c.text || !c.compressible || r.Method != http.MethodGet || r.Header["If-Match"] != nil:
+		return ""
+	case c.whole.Codec == object.Zstd && accepts(r, "zstd"):
+		return "zstd"
 	case !r.ProtoAtLeast(1, 1):
-		// Without a length or chunks, a response that was cut off looks complete.
+		return "" // with neither a length nor chunks, a cut-off response looks complete
+	case accepts(r, "zstd"):
+		return "zstd"
+	case b.file.Size >= minGzip && accepts(r, "gzip"):
+		return "gzip"
+	}
+	return ""
+}
+
+// serveCompressed sends the file in a coding, and reports whether it did.
+func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (sent bool, err error) {
+	switch coding {
+	case "":
 		return false, nil
-	case zstd:
-		encoded(w.Header(), "zstd")
-		return true, buffered(w, func(w *bufio.Writer) error {
-			return b.server.eachChunk(b.ctx, b.file, b.content, 0, b.file.Size, func(o object.Object, _ uint64) error {
-				return writeFrame(w, o)
-			})
+	case "gzip":
+		return b.server.gzipped(w, r, func(w io.Writer) error { return b.writeSpan(w, 0, b.file.Size) })
+	}
+	encoded(w.Header(), coding)
+	if whole := b.content.whole; whole.Codec == object.Zstd {
+		return true, w.send(plainText, whole.Data)
+	}
+	return true, buffered(w, func(w *bufio.Writer) error {
+		return b.server.eachChunk(b.ctx, b.file, 0, b.file.Size, func(o object.Object, _ uint64) error {
+			return writeFrame(w, o)
 		})
-	case b.file.Size < minGzip:
-		return false, nil
-	}
-	return b.server.gzipped(w, r, func(w io.Writer) error { return b.writeSpan(w, 0, b.file.Size) })
-}
-
-// serveContent leaves ranges and conditionals to net/http.
-func (b *fileBody) serveContent(w *reply, r *http.Request, modified time.Time) error {
-	// Several ranges are read by a goroutine that can outlive ServeContent.
-	reader := &seekableBody{fileBody: b}
-	http.ServeContent(spanWriter{w}, r, "", modified, reader)
-	return reader.close()
-}
-
-// spanWriter takes a single range straight from a seekableBody, a chunk at a
-// time, where net/http would copy it through a small buffer.
-type spanWriter struct{ *reply }
-
-func (w spanWriter) ReadFrom(r io.Reader) (int64, error) {
-	if limited, ok := r.(*io.LimitedReader); ok {
-		if body, ok := limited.R.(*seekableBody); ok {
-			return limited.N, body.copyTo(w.reply, limited.N)
-		}
-	}
-	return io.Copy(w.reply, r)
-}
-
-var errFinished = errors.New("the response is over")
-
-// seekableBody is a fileBody as an io.ReadSeeker. It remembers its first failure,
-// which http.ServeContent would drop.
-type seekableBody struct {
-	*fileBody
-	mu     sync.Mutex
-	offset int64
-	err    error
-}
-
-func (b *seekableBody) Seek(offset int64, whence int) (int64, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: b.offset, io.SeekEnd: int64(b.file.Size)}[whence]
-	return b.offset, nil
-}
-
-func (b *seekableBody) Read(p []byte) (int, error) {
-	into := bytes.NewBuffer(p[:0])
-	if err := b.copyTo(into, int64(len(p))); err != nil || into.Len() > 0 {
-		return into.Len(), err
-	}
-	return 0, io.EOF
-}
-
-// copyTo writes the next n bytes, or as many as there are.
-func (b *seekableBody) copyTo(w io.Writer, n int64) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if end := min(b.offset+n, int64(b.file.Size)); b.err == nil && b.offset < end {
-		b.err = b.writeSpan(w, uint64(b.offset), uint64(end))
-		b.offset = end
-	}
-	return b.err
-}
-
-// close stops further reads, and returns the first failure.
-func (b *seekableBody) close() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	err := b.err
-	b.err = errFinished
-	return err
+	})
 }

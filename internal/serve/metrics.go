@@ -85,11 +85,18 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 	out.add("sync_left_bytes", "Bytes that the version being fetched still lacks.", float64(progress.BytesLeft))
 	out.add("sync_cannot_keep_up", "1 if the tree changes faster than the link carries.", flag(progress.CannotKeepUp))
 	out.add("sync_disk_full", "1 if syncing has stopped for want of room.", flag(st.DiskFull))
+	stats := s.Store.Stats()
+	out.add("store_objects", "Objects stored.", float64(stats.Objects))
+	out.add("store_live_bytes", "Bytes of the objects, as stored.", float64(stats.LiveBytes))
+	out.add("store_disk_bytes", "Bytes on disk, with the index and what awaits compaction.", float64(stats.DiskBytes))
 	out.add("store_versions", "Versions retained.", float64(st.Retained))
 	out.add("store_damaged_objects", "Objects that failed a check and await repair.", float64(st.Damaged))
 	out.add("http_sent_bytes_total", "Bytes sent, headers included.", float64(st.SentBytes))
 	out.add("http_connections", "Open connections.", float64(s.limits.connections.Load()))
 	for _, m := range st.Members {
+		if m.Name == st.Name {
+			out.add("origin_leading", "1 if this node leads.", flag(m.Leader))
+		}
 		out.add("origin_member_healthy", "1 if the member counts towards a quorum.", flag(m.Healthy), "member", m.Name)
 		out.add("origin_member_leader", "1 if the member leads.", flag(m.Leader), "member", m.Name)
 	}

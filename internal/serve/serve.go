@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
@@ -54,7 +55,7 @@ type Store interface {
 	Nodes() manifest.Loader
 	Acquire(version uint64) (root trust.SignedRoot, release func(), err error)
 	Versions() []trust.SignedRoot
-	Damaged() (ids []object.ID, changed <-chan struct{})
+	Stats() store.Stats
 }
 
 // Config describes a Server. Store, Board and Node are required.
@@ -135,6 +136,7 @@ var routes = []route{
 	{"/latest", "latest", http.MethodGet, (*Server).latest},
 	{"/latest/", "unpinned", http.MethodGet, (*Server).unpinned},
 	{wire.PathStatus, "status", http.MethodGet, (*Server).statusJSON},
+	{wire.PathFleet, "fleet", http.MethodGet, (*Server).fleetJSON},
 	{"/healthz", "healthz", http.MethodGet, (*Server).healthz},
 	{"/metrics", "metrics", http.MethodGet, (*Server).scrape},
 	{"/", "page", http.MethodGet, (*Server).homePage},

@@ -47,19 +47,35 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if versions := s.Store.Versions(); len(versions) > 0 {
 		st.Oldest, st.Retained = versions[0].Version, len(versions)
 	}
-	damaged, _ := s.Store.Damaged()
-	st.Damaged, st.SentBytes = len(damaged), s.Sent().Bytes
+	stats := s.Store.Stats()
+	st.Damaged, st.DiskBytes, st.DiskFull = stats.Damaged, uint64(stats.DiskBytes), st.DiskFull || stats.Full
+	st.SentBytes = s.Sent().Bytes
 	return st, root
 }
 
 func (s *Server) statusJSON(w *reply, r *http.Request, _ string) error {
 	st, _ := s.status(r.Context())
-	body, err := json.MarshalIndent(st, "", "  ")
+	return s.sendJSON(w, r, st)
+}
+
+func (s *Server) fleetJSON(w *reply, r *http.Request, _ string) error {
+	if s.Fleet == nil {
+		return refusal{http.StatusNotFound, "only an origin node knows the fleet"}
+	}
+	view, err := s.fleetView()
+	if err != nil {
+		return unavailable{err}
+	}
+	return s.sendJSON(w, r, view)
+}
+
+func (s *Server) sendJSON(w *reply, r *http.Request, v any) error {
+	body, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
 	w.speakProtocol()
-	return w.send(jsonType, append(body, '\n'))
+	return s.sendText(w, r, jsonType, append(body, '\n'))
 }
 
 // fleetCache keeps strangers' page loads from becoming work for the leader.

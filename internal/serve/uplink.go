@@ -31,15 +31,18 @@ const (
 // get equal shares however many connections each has, and a lone class gets it
 // all. That keeps relaying from starving the server's own clients.
 type uplink struct {
-	limiter *rate.Limiter // nil if there is no limit
-	turns   [trafficClasses]sync.Mutex
-	step    int // bytes a turn
+	limiter *rate.Limiter                 // nil if there is no limit
+	turns   [trafficClasses]chan struct{} // each a first-come, first-served lock
+	step    int                           // bytes a turn
 	meter   meter
 }
 
 func newUplink(limit units.Rate) *uplink {
 	u := &uplink{meter: meter{start: time.Now()}}
 	if limit > 0 {
+		for class := range u.turns {
+			u.turns[class] = make(chan struct{}, 1)
+		}
 		u.step = int(min(max(limit/100, 512), 64<<10))
 		// The burst makes up for a sleep that overran.
 		u.limiter = rate.NewLimiter(rate.Limit(limit), max(u.step, int(min(limit/50, 1<<30))))
@@ -53,8 +56,8 @@ func (u *uplink) admit(class trafficClass, want int) int {
 		return want
 	}
 	n := min(want, u.step)
-	u.turns[class].Lock()
-	defer u.turns[class].Unlock()
+	u.turns[class] <- struct{}{}
+	defer func() { <-u.turns[class] }()
 	time.Sleep(u.limiter.ReserveN(time.Now(), n).Delay())
 	return n
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -35,7 +36,7 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 	switch {
 	case errors.Is(err, fail.ErrExpired):
 		err = refusal{http.StatusGone, fmt.Sprintf("version %d has expired", version)}
-	case err != nil:
+	case errors.Is(err, store.ErrNotHeld):
 		err = refusal{http.StatusConflict, fmt.Sprintf("this server doesn't hold version %d; another may", version)}
 	}
 	return root, release, err

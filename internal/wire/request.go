@@ -26,7 +26,7 @@ var errStalled = errors.New("the server stopped sending")
 // It speaks HTTP/1.1 only, since one HTTP/2 window would cap a distant link.
 func NewHTTPClient() *http.Client {
 	t := http.DefaultTransport.(*http.Transport).Clone()
-	t.MaxIdleConnsPerHost = 32
+	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 64
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2

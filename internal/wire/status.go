@@ -31,7 +31,8 @@ type Status struct {
 	Retained    int       `json:"retained"`
 	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
 	// Damaged counts the objects that failed a check and await repair.
-	Damaged int `json:"damaged"`
+	Damaged   int    `json:"damaged"`
+	DiskBytes uint64 `json:"disk_bytes"`
 	// SentBytes counts what was sent since the process started.
 	SentBytes uint64 `json:"sent_bytes"`
 }

@@ -23,6 +23,7 @@ const (
 	PathHeartbeat = "/heartbeat"
 	PathMirrors   = "/mirrors"
 	PathStatus    = "/status"
+	PathFleet     = "/fleet"
 	PathHead      = "/head"
 	PathWatch     = "/watch"
 	PathObjects   = "/objects"

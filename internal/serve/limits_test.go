@@ -1,0 +1,127 @@
+package serve
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// eventually waits for the server to reach a state that nothing announces.
+func eventually(t *testing.T, reached func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !reached(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the state was never reached")
+		}
+	}
+}
+
+func TestConnectionsPastTheLimitAreSentElsewhere(t *testing.T) {
+	const limit = 8
+	s := newSite(t, func(c *Config) { c.MaxConnections = limit })
+	dial := func() net.Conn { return must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))) }
+	var watchers []net.Conn
+	for range limit {
+		watchers = append(watchers, dial())
+		fmt.Fprint(watchers[len(watchers)-1], "GET /watch HTTP/1.1\r\nHost: test\r\n\r\n")
+	}
+	extra := dial()
+	defer extra.Close()
+	resp, err := http.ReadResponse(bufio.NewReader(extra), nil)
+	check(err)
+	if check(resp.Body.Close()); resp.StatusCode != http.StatusServiceUnavailable || resp.ContentLength != 0 {
+		t.Errorf("got %s with %d bytes", resp.Status, resp.ContentLength)
+	}
+	for _, c := range watchers {
+		check(c.Close())
+	}
+	eventually(t, func() bool { return s.server.limits.connections.Load() == 0 })
+	s.want(s.do("/status"), 200)
+}
+
+func TestStoppingEndsLongPolls(t *testing.T) {
+	s := newSite(t)
+	ended := make(chan error)
+	go func() { _, err := s.client.Watch(t.Context(), wire.Watch{}); ended <- err }()
+	eventually(t, func() bool { return s.server.limits.connections.Load() == 1 })
+	s.stop()
+	if err := <-ended; !errors.Is(err, fail.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			defer far.Close()
+			c := &conn{Conn: near, limits: newLimits(8), uplink: newUplink(0)}
+			pause, patience := writePatience-writeCheck-time.Second, writePatience
+			if crowded {
+				c.limits.connections.Store(8)
+				pause, patience = writeCheck-time.Second, writeCheck
+			}
+			const taken = 100
+			go func() {
+				for range taken {
+					time.Sleep(pause)
+					must(far.Read(make([]byte, 1)))
+				}
+			}()
+			start := time.Now()
+			n, err := c.Write(make([]byte, 2*taken))
+			if silence := time.Since(start) - taken*pause; n != taken || !errors.Is(err, os.ErrDeadlineExceeded) || silence < patience || silence > patience+writeCheck {
+				t.Errorf("crowded %v: cut after %d bytes and %v of silence: %v", crowded, n, silence, err)
+			}
+		})
+	}
+}
+
+func TestRelayingLeavesClientsHalfOfTheUploadLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, seconds = 1_000_000, 10
+		u := newUplink(limit)
+		var sent [trafficClasses]atomic.Int64
+		var writers sync.WaitGroup
+		end := time.Now().Add(seconds * time.Second)
+		for class, connections := range map[trafficClass]int{relaying: 50, clients: 1} {
+			for range connections {
+				writers.Go(func() {
+					near, far := net.Pipe()
+					defer far.Close()
+					go func() { _, _ = io.Copy(io.Discard, far) }()
+					c := &conn{Conn: near, limits: newLimits(8), uplink: u}
+					c.class.Store(int32(class))
+					for must(c.Write(make([]byte, 10_000))); time.Now().Before(end); must(c.Write(make([]byte, 10_000))) {
+						sent[class].Add(10_000)
+					}
+				})
+			}
+		}
+		writers.Wait()
+		for _, class := range []trafficClass{clients, relaying} {
+			if share := float64(sent[class].Load()) / (limit * seconds); share < 0.49 || share > 0.51 {
+				t.Errorf("class %d got %.3f of the limit", class, share)
+			}
+		}
+		if got := u.meter.read(time.Now()); got.Peak < limit || got.Peak > limit*1.03 || got.Bytes < limit*seconds {
+			t.Errorf("measured %+v", got)
+		}
+		if got := u.meter.read(time.Now().Add(time.Hour)); got.Peak != 0 || got.Rate != 0 {
+			t.Errorf("an hour later, measured %+v", got)
+		}
+	})
+}

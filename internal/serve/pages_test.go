@@ -1,0 +1,123 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const markup = `"><script>alert(1)</script>`
+
+func (s *site) wantText(path string, wanted ...string) {
+	s.t.Helper()
+	body := s.want(s.do(path), 200).body
+	for _, text := range wanted {
+		if !strings.Contains(body, text) {
+			s.t.Errorf("%s lacks %q", path, text)
+		}
+	}
+	if strings.Contains(body, "<script") && path != "/metrics" || strings.Contains(body, `="javascript:`) || strings.Contains(body, `href="/`) {
+		s.t.Errorf("%s has a script, or a link that would lose a proxy's prefix", path)
+	}
+}
+
+func withFleet(view fleet.View, err error) func(*Config) {
+	return func(c *Config) { c.Fleet = func(context.Context) (fleet.View, error) { return view, err } }
+}
+
+func TestStatusSaysHowFarBehindAndWhy(t *testing.T) {
+	s := newSite(t)
+	s.wantText("/", "No version on offer")
+	s.publish(files{"a": "1"})
+	s.wantText("/", "Serving version 1", "It is the newest")
+
+	ahead := s.head.Root
+	ahead.Version = 9
+	must(s.board.PostRoot(must(s.signer.SignRoot(ahead)).Note, 0, nil))
+	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", Version: 9, KeySeq: 1, Time: time.Now().Add(-5 * time.Hour)}))))
+	s.status.Store(&wire.Status{Role: "mirror", DiskFull: true, Progress: &wire.Progress{Target: 9, BytesLeft: 3e9, SecondsLeft: 7200, CannotKeepUp: true}})
+	s.wantText("/", "Serving version 1", "The newest is 9", "3.0 GB left", "about 2 h", "can't keep up", "disk limit", "last heard from 5 h ago")
+	s.wantText("/metrics", "slipway_version 1\n", "slipway_newest_known_version 9\n", "slipway_sync_disk_full 1\n", `slipway_http_requests_total{code="200",route="page"} 3`)
+	got := must(s.client.Status(t.Context()))
+	if got.Version != 1 || got.NewestKnown != 9 || got.LagSeconds <= 0 || got.PublishedAt.Unix() != s.head.Stamp || got.Progress.Target != 9 || got.SentBytes == 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestEverybodysTextStaysText(t *testing.T) {
+	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: markup, URL: "javascript:alert(1)", Parent: markup}}}, nil))
+	s.status.Store(&wire.Status{Role: "origin", Name: markup, Problems: []string{markup}, Sources: []string{markup}, Members: []wire.Member{{Name: markup, State: markup}}})
+	name := strings.ReplaceAll(markup, "/", "")
+	s.publish(files{name + "/" + name: "-> " + markup, "bad\xff\u202ebytes": "x"}, markup)
+	for _, path := range []string{"/", "/versions", "/changes/1", "/v/1/", "/v/1/" + escapePath(name) + "/"} {
+		s.wantText(path, "&lt;script&gt;")
+	}
+	s.wantText("/v/1/", `bad\xff\u202ebytes`, `href="./bad%FF%E2%80%AEbytes"`)
+	s.wantText("/metrics", `slipway_fleet_mirrors{state="silent"} 1`)
+}
+
+func TestChangesAreListedUpToALimit(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"kept": "1", "edited": "1", "dropped": "1"})
+	s.publish(files{"edited": "2", "dropped": deleted, "new": folder})
+	s.wantText("/changes/2", `deleted<td class="wide path"><a href="../v/1/dropped">`, `changed<td class="wide path"><a href="../v/2/edited">`, `added<td`)
+	many := files{}
+	for i := range changesShown + 1 {
+		many[fmt.Sprint("f", i)] = ""
+	}
+	s.publish(many)
+	s.wantText("/changes/3", "the first 1000", "slipway diff 2 3")
+	check(s.store.Expire(2))
+	s.wantText("/changes/3", "versions in between", "slipway diff 1 3")
+	check(s.store.Expire(1))
+	s.wantText("/changes/3", "no earlier version")
+}
+
+func TestTheFleetShowsItsWorstMirrorsFirst(t *testing.T) {
+	view := fleet.View{Settled: true, Spreads: []fleet.SpreadView{
+		{Version: 1, Reached: 600, Median: time.Second, P90: 10 * time.Second, Slowest: time.Minute}, {Version: 2},
+	}}
+	for i := range 600 {
+		view.Mirrors = append(view.Mirrors, fleet.MirrorView{Name: fmt.Sprint("m", i), Version: 2, Alive: true})
+	}
+	view.Mirrors[300].Lag, view.Mirrors[400].Lag, view.Mirrors[500].Alive = time.Second, time.Hour, false
+	var worst []string
+	for _, m := range summarize(view, nil).Worst[:3] {
+		worst = append(worst, m.Name)
+	}
+	if got := strings.Join(worst, " "); got != "m500 m400 m300" {
+		t.Errorf("got %s", got)
+	}
+	newSite(t, withFleet(view, nil)).wantText("/", "600 mirrors", "597 current", "2 behind", "1 silent", "The other 588", "half in 1 s, 90% in 10 s, the slowest in 60 s")
+	newSite(t, withFleet(view, nil)).wantText("/fleet", `"name":"m599"`)
+	leaderless := newSite(t, withFleet(fleet.View{}, errors.New("there is no leader")))
+	leaderless.wantText("/", "there is no leader")
+	leaderless.want(leaderless.do("/fleet"), 503, "Slipway-Reason: there is no leader")
+}
+
+func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
+	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: "m"}}, Spreads: []fleet.SpreadView{{Reached: 1}, {}}}, nil))
+	s.status.Store(&wire.Status{Name: "origin-0", Members: []wire.Member{{Name: "origin-0"}}})
+	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", KeySeq: 1, Time: time.Now()}))))
+	s.do("/status")
+	metrics, docs := s.do("/metrics").body, string(must(os.ReadFile("../../docs/monitoring.md")))
+	for _, name := range regexp.MustCompile(`slipway_\w+`).FindAllString(docs+string(must(os.ReadFile("../../packaging/prometheus/alerts.yml"))), -1) {
+		if !regexp.MustCompile(`\b` + name + `\b`).MatchString(metrics) {
+			t.Errorf("there is no metric %s", name)
+		}
+	}
+	for _, match := range regexp.MustCompile(`# TYPE (slipway_\w+)`).FindAllStringSubmatch(metrics, -1) {
+		if !strings.Contains(docs, match[1]) {
+			t.Errorf("docs/monitoring.md lacks %s", match[1])
+		}
+	}
+}
