@@ -1,50 +1,12 @@
 package manifest
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"errors"
-	"io"
 	"iter"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 )
-
-// BuildFile cuts a file into objects, passes each to put after the ones it
-// points to, and returns the file's entry.
-func BuildFile(r io.Reader, put func(object.Object) error) (Entry, error) {
-	file := Entry{Kind: File, Sum: emptySum}
-	list := builder{chunkList: true, put: put}
-	whole := sha256.New()
-	var first []byte // joins whole only if a second chunk comes: most files are hashed once
-	chunks := 0
-	err := object.Split(r, func(data []byte) error {
-		if file.Size += uint64(len(data)); file.Size > MaxFileSize {
-			return errors.New("the file is over the limit of 1 TiB")
-		}
-		chunk := object.New(bytes.Clone(data))
-		if chunks++; chunks == 1 {
-			first, file.Sum = chunk.Plain, chunk.ID
-		} else {
-			whole.Write(first)
-			whole.Write(data)
-			first = nil
-		}
-		if err := put(chunk); err != nil {
-			return err
-		}
-		list.addLink(0, Link{ID: chunk.ID, Size: uint64(len(data))})
-		return list.err
-	})
-	if err != nil || chunks <= 1 {
-		return file, err
-	}
-	top, err := list.finish()
-	file.Sum, file.Tree = object.ID(whole.Sum(nil)), top.ID
-	return file, err
-}
 
 // Chunk is an object and the part of a file that it holds.
 type Chunk struct {

@@ -43,7 +43,9 @@ func (o Object) Compress() Object {
 	if middle := o.Size / 2; o.Size > 2*sample && compress.Estimate(o.Plain[middle:middle+sample]) < 0.1 {
 		return o
 	}
-	if data := encoder().EncodeAll(o.Plain, make([]byte, 0, o.Size)); len(data) <= o.Size-o.Size/16 {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	if data := encoder.EncodeAll(o.Plain, make([]byte, 0, o.Size)); len(data) <= o.Size-o.Size/16 {
 		o.Codec, o.Data = Zstd, data
 	}
 	return o
@@ -71,9 +73,11 @@ func (r Record) Verify() (Object, error) {
 	return Object{r, plain}, nil
 }
 
-var encoder = sync.OnceValue(func() *zstd.Encoder {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
-})
+// encoders keeps each encoder's tables in one core's cache. A shared encoder
+// takes its tables in rotation, which costs over twice the time.
+var encoders = sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
+}}
 
 var decoder = sync.OnceValue(func() *zstd.Decoder {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
