@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 )
 
@@ -75,9 +76,11 @@ func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
 
 	var highest uint64
 	for r.Origin.Await(ctx, served.Count()+1) {
+		next := r.Publishes[served.Count()]
+		waited := time.Since(next.Due)
+		pause := max(s.Poll, waited*3/100, time.Millisecond)
 		// A random pause keeps the readers of all mirrors out of step.
-		pause := max(s.Poll, time.Since(r.Publishes[served.Count()].Due)*3/100)
-		process.Sleep(ctx, pause/2+mathrand.N(pause))
+		process.Sleep(ctx, max(pause/2+mathrand.N(pause), soonest(next, r.Mirrors[mirror])-waited))
 		latest, err := cluster.Latest(ctx, client, url)
 		if err != nil {
 			continue
@@ -100,6 +103,15 @@ func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
 		}
 	}
 	return nil
+}
+
+// soonest returns a lag that the mirror's link can't beat, so that the reader
+// needn't look before then. It leaves a tenth for the link's burst.
+func soonest(p Publish, m roster.Mirror) time.Duration {
+	if p.Kind == standin.Small { // its text compresses
+		return 0
+	}
+	return time.Duration(0.9 * float64(p.Size()) / float64(roster.Mbit) / float64(m.Mbit) * float64(time.Second))
 }
 
 var errWrongBytes = errors.New("wrong bytes")
