@@ -140,7 +140,7 @@ func askNode(ctx context.Context, url string) (s Status, err error) {
 		return s, err
 	}
 	s.listed = bytes.Count(list, []byte("\nmirror "))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/fleet", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+wire.PathFleet, nil)
 	if err != nil {
 		return s, err
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/harborline/slipway/internal/config"
 )
 
+const maxReply = 16 << 20
+
 // An attempt is one call to one node.
 type attempt struct {
 	ctx      context.Context
@@ -63,6 +65,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	var failure Failure
 	if json.Unmarshal(reply, &failure) != nil {
 		return fmt.Errorf("%s answered %d to %s", a.node, status, path)
+	}
+	if failure.Kind == "" && !failure.Decided { // the node's own trouble, such as a full disk
+		return fmt.Errorf("origin node %s: %w", a.node, failure.Err())
 	}
 	return failure.Err()
 }

@@ -5,9 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -18,21 +16,12 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
-const (
-	// firstSilence is how long a node may say nothing before the next is tried.
-	// It grows with each round, for links that are slower than that.
-	firstSilence = 2 * time.Second
-	maxReply     = 16 << 20
-	firstPause   = 20 * time.Millisecond
-	longestPause = 250 * time.Millisecond
-)
-
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
 	http    *http.Transport
 	origins []string
 	timeout time.Duration
-	leader  atomic.Pointer[string] // the node that last answered
+	leader  atomic.Pointer[string] // nil until one is found
 	inDoubt sync.Map               // ids of requests that were sent whole and not answered
 }
 
@@ -60,7 +49,9 @@ func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Cli
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     64 << 10,
 	}}
-	c.leader.Store(&origins[0])
+	if len(origins) == 1 {
+		c.leader.Store(&origins[0])
+	}
 	return c
 }
 
@@ -80,76 +71,34 @@ func (c *Client) do(ctx context.Context, path string, body func() io.Reader, out
 	return c.retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
 }
 
-// retry runs call against one node after another until it gives anything but
-// a RetryError, or nothing has advanced for the client's timeout.
+// retry runs call against the leader until it gives anything but a RetryError,
+// or nothing has advanced for the client's timeout.
 func (c *Client) retry(parent context.Context, call func(*attempt) error) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	stalled := time.AfterFunc(c.timeout, cancel)
 	defer stalled.Stop()
-
-	advanced := func() { stalled.Reset(c.timeout) }
-	reason := errors.New("no answer")
-	silence, pause := firstSilence, firstPause
+	s := &search{client: c, began: time.Now(), reason: errors.New("no answer")}
 	for ctx.Err() == nil {
-		for nodes := c.newRound(); ctx.Err() == nil; {
-			node, ok := nodes.next()
-			if !ok {
-				break
-			}
-			try := &attempt{ctx: ctx, http: c.http, node: node, silence: silence, advanced: advanced}
-			err := call(try)
-			retry, again := errors.AsType[*RetryError](err)
-			if !again {
-				c.leader.Store(&node)
-				return err
-			}
-			// What a node says tells more than another's refused connection.
-			if ctx.Err() == nil && (try.answered || !nodes.answered) {
-				reason = fmt.Errorf("%s: %w", node, err)
-			}
-			nodes.heard(try.answered, retry.Leader)
-			if try.silent {
-				silence += firstSilence / 4
-			}
+		node := c.leader.Load()
+		if node == nil {
+			c.leader.CompareAndSwap(nil, s.find(ctx))
+			continue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause/2 + rand.N(pause)):
-			pause = min(2*pause, longestPause)
+		try := s.attempt(ctx, *node)
+		try.advanced = func() { stalled.Reset(c.timeout) }
+		err := call(try)
+		if _, again := errors.AsType[*RetryError](err); !again {
+			return err
+		}
+		if ctx.Err() == nil {
+			c.leader.CompareAndSwap(node, nil)
+			s.note(try, err)
+			s.pause(ctx)
 		}
 	}
 	if parent.Err() != nil {
 		return parent.Err()
 	}
-	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", c.timeout, reason)
-}
-
-// A round tries each node once, the likeliest leader first.
-type round struct {
-	queue    []string
-	tried    map[string]bool
-	answered bool
-}
-
-func (c *Client) newRound() *round {
-	return &round{queue: append([]string{*c.leader.Load()}, c.origins...), tried: map[string]bool{}}
-}
-
-func (r *round) next() (string, bool) {
-	for len(r.queue) > 0 {
-		node := r.queue[0]
-		if r.queue = r.queue[1:]; !r.tried[node] {
-			r.tried[node] = true
-			return node, true
-		}
-	}
-	return "", false
-}
-
-func (r *round) heard(answered bool, leader string) {
-	r.answered = r.answered || answered
-	if leader != "" {
-		r.queue = append([]string{leader}, r.queue...)
-	}
+	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", c.timeout, s.reason)
 }

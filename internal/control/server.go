@@ -57,6 +57,9 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 		stop := startPulses(w, from.Progress)
 		reply, err := serve(r, from)
 		stop()
+		if err != nil && r.Context().Err() != nil {
+			err = &RetryError{Reason: "the node is stopping", Proposed: true}
+		}
 		status := http.StatusOK
 		if err != nil {
 			reply, status = Describe(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 // routes is everything on the TLS port.
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
+	control.Leads.Handle(mux, n.leads)
 	control.Begin.Handle(mux, n.begin)
 	control.HandleMissing(mux, n.held)
 	control.HandleUpload(mux, n.upload)
@@ -66,6 +66,13 @@ func peerID(r *http.Request) (uint64, bool) {
 }
 
 var errNotLeader = errors.New("this node does not lead")
+
+func (n *node) leads(context.Context, control.Caller, control.None) (control.None, error) {
+	if n.term.Load() == nil {
+		return control.None{}, n.elsewhere(errNotLeader)
+	}
+	return control.None{}, nil
+}
 
 // admit lets a caller act in a role on the leader.
 func (n *node) admit(ctx context.Context, from control.Caller, role credential.Role) (*term, control.Grant, error) {
@@ -134,76 +141,6 @@ func (n *node) propose(command state.Command) state.Result {
 		return state.Result{Err: n.elsewhere(err)}
 	}
 	return result.(state.Result)
-}
-
-// administer serves a call that is one command from the admin.
-func administer[In any](n *node, mux *http.ServeMux, call control.Call[In, control.None], build func(In) state.Command) {
-	call.Handle(mux, func(ctx context.Context, from control.Caller, in In) (control.None, error) {
-		t, _, err := n.admit(ctx, from, credential.Admin)
-		if err != nil {
-			return control.None{}, err
-		}
-		command := build(in)
-		command.By = from.Identity
-		if err := n.propose(command).Err; err != nil {
-			return control.None{}, err
-		}
-		t.register.Forget(command.Revoke)
-		return control.None{}, n.announce(ctx, t)
-	})
-}
-
-func (n *node) readKeys(ctx context.Context, from control.Caller, _ control.None) (control.Keys, error) {
-	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
-		return control.Keys{}, err
-	}
-	return view(n.replica, (*state.State).Keys), nil
-}
-
-func (n *node) members() (members []control.Member) {
-	for _, m := range n.raft.Status().Members {
-		members = append(members, fromPeer(m.Member))
-	}
-	return members
-}
-
-func (n *node) readCluster(ctx context.Context, from control.Caller, _ control.None) (control.Cluster, error) {
-	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
-		return control.Cluster{}, err
-	}
-	return control.Cluster{Name: n.config.Cluster, Members: n.members(), Retention: time.Duration(n.config.Retention)}, nil
-}
-
-func (n *node) addMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
-	return n.changeMembers(ctx, from, func(members []control.Member) error {
-		if slices.Contains(members, m) {
-			return nil
-		}
-		if err := checkMember(m, members); err != nil {
-			return err
-		}
-		return n.raft.AddMember(ctx, toPeer(m))
-	})
-}
-
-func (n *node) removeMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
-	return n.changeMembers(ctx, from, func(members []control.Member) error {
-		if !slices.Contains(members, m) {
-			return nil
-		}
-		return n.raft.RemoveMember(ctx, m.ID)
-	})
-}
-
-func (n *node) changeMembers(ctx context.Context, from control.Caller, change func([]control.Member) error) (control.None, error) {
-	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
-		return control.None{}, err
-	}
-	err := change(n.members())
-	if errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
-		err = n.elsewhere(err)
-	}
-	return control.None{}, err
 }
 
 func (n *node) checkIn(ctx context.Context, from control.Caller, report fleet.Report) (fleet.Advice, error) {

@@ -43,7 +43,7 @@ func backUp(t *testing.T, n *testcluster.Node) (restore func()) {
 	}
 }
 
-func TestPublishesLandOnceThroughTheLossOfLeaders(t *testing.T) {
+func TestPublishesLandOnceThroughRotationsAndTheLossOfLeaders(t *testing.T) {
 	c := start(t, 3)
 	client := c.Client(c.AdminKey)
 	var mu sync.Mutex
@@ -66,6 +66,8 @@ func TestPublishesLandOnceThroughTheLossOfLeaders(t *testing.T) {
 		})
 	}
 	for range 3 {
+		_, err := c.Admin.Rotate(t.Context(), c.RootKey) // the publishes never let up
+		check(t, err)
 		leader := c.Leader()
 		leader.Stop()
 		target := count() + 6

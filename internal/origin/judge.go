@@ -127,7 +127,7 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	}
 	result, err := tree.Apply(applying, p.permitted(applying), options)
 	if err = cmp.Or(storing.Wait(), err); err == nil {
-		err = p.guardDeletes(ctx, tree, result.Deleted)
+		err = p.guardDeletes(ctx, head.Root, result.Deleted)
 	}
 	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) {
 		refusal, _ := control.Describe(err)
@@ -169,15 +169,19 @@ func (p *publication) permitted(ctx context.Context) changeSeq {
 
 // guardDeletes refuses a publish that deletes over half of what it covers. A
 // revert names what it undoes, so it is no accident.
-func (p *publication) guardDeletes(ctx context.Context, tree manifest.Tree, deleted uint64) error {
+func (p *publication) guardDeletes(ctx context.Context, head trust.Root, deleted uint64) error {
 	if deleted == 0 || p.AllowMassDelete || p.Revert != 0 {
 		return nil
 	}
+	tree := manifest.Tree{Nodes: p.node.store.Nodes(), Root: head.Tree}
 	var covered uint64
 	for _, dir := range state.Covers(p.grant, p.Scope) {
 		entry, err := tree.Lookup(ctx, string(dir))
 		if _, absent := errors.AsType[*manifest.NoPathError](err); err != nil && !absent {
 			return err
+		}
+		if dir == "" { // the top folder has no entry to hold its count
+			entry.Count = head.Count
 		}
 		covered += entry.Count
 	}

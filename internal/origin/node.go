@@ -78,9 +78,10 @@ type node struct {
 	raft    *consensus.Node
 	running context.Context // ends when the node stops
 
-	toPeers   *serve.Server // the other nodes' own reader, which the public can't crowd
-	peerReads atomic.Uint64 // counts its answers
-	serial    chan struct{} // held while a publish is judged against the head and committed
+	toPeers   *serve.Server          // the other nodes' own reader, which the public can't crowd
+	peerReads atomic.Uint64          // counts its answers
+	serial    chan struct{}          // held while a publish is judged against the head and committed
+	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	holds     holds
 	// preparing counts publishes at work on this node's own disk.
 	preparing atomic.Int64

@@ -113,12 +113,11 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 		return state.Result{Err: err}
 	}
 
-	select {
-	case p.node.serial <- struct{}{}:
-		defer func() { <-p.node.serial }()
-	case <-ctx.Done():
-		return state.Result{Err: ctx.Err()}
+	endTurn, err := p.node.takeTurn(ctx)
+	if err != nil {
+		return state.Result{Err: err}
 	}
+	defer endTurn()
 	for {
 		if head := p.node.head(); head.Version != verdict.Head {
 			if result, known := p.decision(); known { // a retry overtook its original
@@ -134,6 +133,16 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 		if result := p.node.propose(state.Command{By: p.by, Publish: &verdict}); !errors.Is(result.Err, state.ErrStale) {
 			return result
 		}
+	}
+}
+
+// takeTurn waits for the serial point.
+func (n *node) takeTurn(ctx context.Context) (end func(), err error) {
+	select {
+	case n.serial <- struct{}{}:
+		return sync.OnceFunc(func() { <-n.serial }), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

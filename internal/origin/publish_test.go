@@ -230,6 +230,26 @@ func TestCredentialsAreHeldToTheirGrants(t *testing.T) {
 	}
 }
 
+func TestDeletingOverHalfNeedsTheFlag(t *testing.T) {
+	c := start(t, 1)
+	base, client := c.Publish(files{"a": "1", "b": "2", "c": "3", "d/e": "4", "d/f": "5"}), c.Client(c.AdminKey)
+	for _, d := range []struct {
+		scope control.Path
+		paths []string
+		want  error
+	}{
+		{"", []string{"a"}, nil},
+		{"", []string{"d"}, nil}, // three of six
+		{"", []string{"a", "d"}, control.ErrMassDelete},
+		{"d", []string{"d/e"}, nil},
+		{"d", []string{"d/e", "d/f"}, control.ErrMassDelete},
+	} {
+		if _, err := (change{Request: request{Base: base, Scope: d.scope, DryRun: true}, Delete: d.paths}).Send(t.Context(), client); !errors.Is(err, d.want) {
+			t.Errorf("%+v: %v", d, err)
+		}
+	}
+}
+
 func TestBadPublishesLandNothing(t *testing.T) {
 	c := start(t, 1)
 	ctx, client := t.Context(), c.Client(c.AdminKey)

@@ -1,0 +1,186 @@
+package control
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+type publishFunc = func(context.Context, Caller, Request, io.Reader) (Outcome, error)
+
+type fixture struct {
+	*testing.T
+	admin *credential.Credential
+}
+
+func newFixture(t *testing.T) fixture {
+	t.Parallel()
+	return fixture{t, must(credential.NewAuthority())}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// public returns the address whose control port is l.
+func public(l net.Listener) string {
+	return "127.0.0.1:" + strconv.Itoa(l.Addr().(*net.TCPAddr).Port-1)
+}
+
+// node starts a server that leads unless it has a leader to name.
+func (f fixture) node(leader string, publish publishFunc) string {
+	mux := http.NewServeMux()
+	Leads.Handle(mux, func(context.Context, Caller, None) (None, error) {
+		if leader != "" {
+			return None{}, &RetryError{Reason: "follower", Leader: leader}
+		}
+		return None{}, nil
+	})
+	HandlePublish(mux, func(ctx context.Context, from Caller, r Request, body io.Reader) (Outcome, error) {
+		if _, err := io.Copy(io.Discard, body); err != nil {
+			return Outcome{}, err
+		}
+		return publish(ctx, from, r, body)
+	})
+	server := httptest.NewUnstartedServer(mux)
+	server.TLS = must(must(f.admin.Issue(credential.Origin, "1")).ServerTLS(f.admin.CertificatePEM()))
+	server.StartTLS()
+	f.Cleanup(server.Close)
+	return public(server.Listener)
+}
+
+// frozen returns a node that takes connections and never says a word.
+func (f fixture) frozen() string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	f.Cleanup(func() { l.Close() })
+	return public(l)
+}
+
+func (f fixture) client(timeout time.Duration, nodes ...string) *Client {
+	c := NewClient(nodes, must(f.admin.ClientTLS(f.admin.CertificatePEM())), timeout)
+	f.Cleanup(c.Close)
+	return c
+}
+
+// answers gives each of errs in turn, and then the last for ever.
+func answers(errs ...error) publishFunc {
+	var calls atomic.Int64
+	return func(context.Context, Caller, Request, io.Reader) (Outcome, error) {
+		return Outcome{Version: 7}, errs[min(int(calls.Add(1)), len(errs))-1]
+	}
+}
+
+func TestFindsALeaderThatIsNotListed(t *testing.T) {
+	f := newFixture(t)
+	client := f.client(time.Minute, f.frozen(), f.node(f.node("", answers(nil)), nil))
+	if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 7 {
+		t.Errorf("%+v, %v", outcome, err)
+	}
+}
+
+func TestAnOutcomeIsUnknownOnlyIfACopyMayStillLand(t *testing.T) {
+	turnedAway, proposed := &RetryError{Reason: "no leader"}, &RetryError{Reason: "deposed", Proposed: true}
+	conflict := Decided{&manifest.ConflictError{Paths: []string{"a\xff"}, Total: 1}}
+	for name, c := range map[string]struct {
+		answers []error
+		want    error
+	}{
+		"never proposed":             {[]error{turnedAway}, fail.ErrUnavailable},
+		"proposed, then no leader":   {[]error{proposed, turnedAway}, fail.ErrUnknownOutcome},
+		"proposed, then landed":      {[]error{proposed, nil}, nil},
+		"proposed, then in conflict": {[]error{proposed, conflict}, fail.ErrConflict},
+		"proposed, then locked out":  {[]error{proposed, ErrDenied}, fail.ErrUnknownOutcome},
+		"locked out":                 {[]error{ErrDenied}, ErrDenied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, err := f.client(3*time.Second, f.node("", answers(c.answers...))).Publish(t.Context(), Request{ID: "1"}, nil)
+			if !errors.Is(err, c.want) || errors.Is(err, fail.ErrUnknownOutcome) != errors.Is(c.want, fail.ErrUnknownOutcome) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+func TestDoubtOutlastsAnUploadToTheNextLeader(t *testing.T) {
+	f := newFixture(t)
+	client := f.client(time.Minute, f.node("", answers(&RetryError{Proposed: true}, ErrIncomplete, errors.New("disk full"))))
+	for _, want := range []error{ErrIncomplete, fail.ErrUnknownOutcome} {
+		if _, err := client.Publish(t.Context(), Request{ID: "1"}, nil); !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestTheTimeoutRunsOnlyWithoutProgress(t *testing.T) {
+	const timeout = 3 * time.Second
+	for step, want := range map[uint64]error{1: nil, 0: fail.ErrUnknownOutcome} {
+		t.Run(strconv.FormatUint(step, 10), func(t *testing.T) {
+			f := newFixture(t)
+			node := f.node("", func(ctx context.Context, from Caller, _ Request, _ io.Reader) (Outcome, error) {
+				for began := time.Now(); ctx.Err() == nil && (step == 0 || time.Since(began) < timeout*3/2); time.Sleep(pulse / 4) {
+					from.Progress.Add(step)
+				}
+				return Outcome{}, ctx.Err()
+			})
+			if _, err := f.client(timeout, node).Publish(t.Context(), Request{}, nil); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
+}
+
+func FuzzPath(f *testing.F) {
+	f.Add("a b/%2F\xff\n\"+")
+	f.Fuzz(func(t *testing.T, path string) {
+		var got Path
+		if err := json.Unmarshal(must(json.Marshal(Path(path))), &got); err != nil || string(got) != path {
+			t.Errorf("%q came back as %q: %v", path, got, err)
+		}
+	})
+}
+
+func FuzzBodies(f *testing.F) {
+	f.Add([]byte("{\"id\":\"0.a\"}\n\x00\x04\x01a\x00\x00"))
+	f.Add(object.New([]byte("a")).Append(nil))
+	mux := http.NewServeMux()
+	HandlePublish(mux, func(_ context.Context, _ Caller, _ Request, body io.Reader) (_ Outcome, err error) {
+		for _, err = range Stream(bufio.NewReader(body), manifest.ReadChange) { //nolint:revive // the last error is all that counts
+		}
+		return Outcome{}, err
+	})
+	HandleMissing(mux, func(_ context.Context, _ Caller, _ string, ids []object.ID) ([]bool, error) {
+		return make([]bool, len(ids)), nil
+	})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, path := range []string{publishPath, missingPath} {
+			reply := httptest.NewRecorder()
+			mux.ServeHTTP(withDeadlines{reply}, httptest.NewRequest(http.MethodPost, "https://origin"+path, bytes.NewReader(body)))
+			if !json.Valid(reply.Body.Bytes()) {
+				t.Errorf("%s gave %d %q", path, reply.Code, reply.Body)
+			}
+		}
+	})
+}
+
+type withDeadlines struct{ http.ResponseWriter }
+
+func (withDeadlines) SetReadDeadline(time.Time) error { return nil }
