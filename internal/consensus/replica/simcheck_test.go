@@ -51,15 +51,39 @@ func (n *node) requireObject(doing string, object uint64) {
 	}
 }
 
+// hadQuorum reports whether a new commit could have had a quorum. Too small a
+// one loses an entry only in a rare history, so this catches it long before.
+func (n *node) hadQuorum(index uint64, seats []seat) bool {
+	var voters, held, proven int
+	for _, s := range seats {
+		if o := n.nodes[s.ID-1]; s.Voter {
+			voters++
+			if o.everHeld >= index {
+				held++
+			}
+			if o.heldProven >= index {
+				proven++
+			}
+		}
+	}
+	return held == voters || proven > voters/2
+}
+
 // check holds a replica against the history, after each call into it.
-func (n *node) check() {
+func (n *node) check(seatsBefore []seat) {
 	r := n.replica
 	for n.checked = max(n.checked, r.firstIndex()-1); n.checked < r.hard.Commit; n.checked++ {
 		if index := n.checked + 1; !agree(n.terms, index, value(r.log.Term(index))) {
 			violated("lost: node %d commits another entry %d", n.ID, index)
 		}
 	}
+	if n.everHeld = max(n.everHeld, r.lastIndex()); r.proven() {
+		n.heldProven = max(n.heldProven, r.lastIndex())
+	}
 	if r.hard.Commit > n.newestCommit {
+		if !n.hadQuorum(r.hard.Commit, seatsBefore) && !n.hadQuorum(r.hard.Commit, r.seats()) {
+			violated("entry %d committed without a quorum", r.hard.Commit)
+		}
 		n.newestCommit, n.commitTerm = r.hard.Commit, r.hard.Term
 	}
 	if r.reign != nil {

@@ -23,15 +23,16 @@ type node struct {
 	paused  bool
 	backlog []func() // what happened while it was paused
 
-	disk       Image
-	synced     Image  // what a power cut leaves of disk
-	writing    *Write // under way
-	objects    map[uint64]bool
-	mark       *Mark
-	backups    []backup
-	rolledBack bool // and not yet proven again
-	owedProof  bool // it was proven when it stopped, and has lost nothing
-	fetches    int
+	disk                 Image
+	synced               Image  // what a power cut leaves of disk
+	writing              *Write // under way
+	objects              map[uint64]bool
+	mark                 *Mark
+	backups              []backup
+	rolledBack           bool   // and not yet proven again
+	owedProof            bool   // it was proven when it stopped, and has lost nothing
+	everHeld, heldProven uint64 // the highest index in any boot, and while proven
+	fetches              int
 }
 
 type troubles struct {
@@ -94,8 +95,9 @@ func (n *node) call(r *Replica, f func()) {
 	case n.paused:
 		n.backlog = append(n.backlog, func() { n.call(r, f) })
 	default:
+		seats := r.seats()
 		f()
-		n.check()
+		n.check(seats)
 	}
 }
 
