@@ -45,7 +45,7 @@ func (m *Mirror) follow(ctx context.Context) {
 			if err != nil {
 				return
 			}
-			f.trip = newTrip(state.Newest, nil)
+			f.aim(state.Newest)
 		}
 		err := f.advance(ctx)
 		if ctx.Err() != nil {
@@ -63,7 +63,7 @@ func (m *Mirror) newFollower() *follower {
 	var saved savedTarget
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
-			f.trip = newTrip(root, nil)
+			f.aim(root)
 			f.trip.cutoffs = saved.Cutoffs
 		}
 	}
@@ -110,7 +110,7 @@ func (f *follower) switched(t *trip) {
 
 	took := time.Since(t.started)
 	behind := f.board.State().Newest.Version > t.target.Version
-	if took < longTrip {
+	if took < longTrip || f.config.Once {
 		f.log.Debug("switched", "version", t.target.Version, "took", took)
 	} else {
 		f.log.Info("caught up", "version", t.target.Version, "took", took.Round(time.Second))
@@ -159,7 +159,7 @@ func (f *follower) recover(ctx context.Context, cause error) {
 		}
 	}
 	if next.Version != t.target.Version {
-		if f.trip = newTrip(next, t); full {
+		if f.aim(next); full {
 			f.health.report(cleanUp, f.makeRoom(ctx))
 		}
 	}

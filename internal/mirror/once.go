@@ -95,7 +95,7 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	moved, fetched, madeRoom := time.Now(), uint64(0), false
 	for m.version() < version {
 		if f.trip == nil {
-			f.trip = newTrip(m.board.State().Newest, nil)
+			f.aim(m.board.State().Newest)
 		}
 		t := f.trip
 		err := f.advance(ctx)

@@ -49,7 +49,8 @@ type trip struct {
 	seeded  bool
 
 	fetched atomic.Uint64
-	// total is what fetched will be at the end: the whole tree's size until a survey finds less.
+	scouted atomic.Bool // the target's nodes have arrived
+	// total is what fetched will be at the end. It is a guess until there is a survey.
 	total      uint64
 	survey     *survey // the latest, if any
 	nextSurvey time.Time
@@ -67,13 +68,17 @@ type savedTarget struct {
 	Cutoffs []int64   `json:"cutoffs,omitempty"`
 }
 
-// newTrip starts towards target, with what was learnt on an abandoned trip if there is one.
-func newTrip(target trust.SignedRoot, abandoned *trip) *trip {
-	t := &trip{target: target, started: time.Now(), total: target.Size}
-	if abandoned != nil {
-		t.cutoffs, t.rate, t.seeded = abandoned.cutoffs, abandoned.rate, abandoned.seeded
+// aim starts a trip to target, with what was learnt on the one that it replaces.
+func (f *follower) aim(target trust.SignedRoot) {
+	t := &trip{target: target, started: time.Now()}
+	held, _ := f.store.Newest()
+	have := held.Size
+	if old := f.trip; old != nil {
+		t.cutoffs, t.rate, t.seeded = old.cutoffs, old.rate, old.seeded
+		have = old.target.Size - min(old.target.Size, old.left())
 	}
-	return t
+	t.total = target.Size - min(target.Size, have)
+	f.trip = t
 }
 
 func (t *trip) left() uint64 { return t.total - min(t.total, t.fetched.Load()) }
@@ -93,7 +98,7 @@ func (t *trip) progress() *wire.Progress {
 // match, if a review finds a better target or order.
 func (f *follower) travel(ctx context.Context, t *trip) error {
 	ctx, stop := context.WithCancelCause(ctx)
-	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched}
+	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }}
 	var beside sync.WaitGroup
 	beside.Go(func() { f.keepHeld(ctx, t) })
 	beside.Go(func() { stop(f.reviews(ctx, t)) })
@@ -178,7 +183,7 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 			f.health.report(keepingUp, fmt.Errorf("at %v, the %v left of version %d won't arrive before it expires",
 				units.Rate(t.rate), units.Bytes(race.Left), t.target.Version))
 		}
-		f.trip = newTrip(newest, t)
+		f.aim(newest)
 		return errNewPlan
 	}
 	// The order matters only if the target may have to be given up.
@@ -195,7 +200,7 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 	expiries := f.keeper.expiries.Load()
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
 	unknown := t.survey == nil && (f.version() > 0 || t.outlasts(min(longTrip, t.target.Retention/2)))
-	if !unknown && expiries == f.expiries || time.Now().Before(t.nextSurvey) {
+	if !unknown && expiries == f.expiries || !t.scouted.Load() || time.Now().Before(t.nextSurvey) {
 		return
 	}
 	// A failed survey is tried again, and the sync reports what it too runs into.

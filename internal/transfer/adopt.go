@@ -35,7 +35,7 @@ func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adop
 	defer root.Close()
 
 	group, ctx := errgroup.WithContext(ctx)
-	workers := min(2*runtime.GOMAXPROCS(0), 16)
+	workers := min(2*runtime.GOMAXPROCS(0), 8) // each may hold a compressor and 2 MiB of a file
 	files := make(chan manifest.Item, 256)
 	for range workers {
 		group.Go(func() error {

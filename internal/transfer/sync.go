@@ -36,6 +36,9 @@ type SyncOptions struct {
 	Cutoffs []int64
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
+	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
+	// A [Survey] begun sooner would ask for the same ones.
+	Scouted func()
 }
 
 // Sync fetches whatever the store lacks of a tree, and seals it. The caller
@@ -50,6 +53,9 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	}
 	from := supply{s, p, o.Wait}
 	return from.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
+		if o.Scouted != nil {
+			defer context.AfterFunc(nodes.running, o.Scouted)()
+		}
 		lanes := newLanes(p.RoundTrip)
 		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
 			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, cutoff: cutoff}
