@@ -111,7 +111,7 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	for _, address := range repo.Origins {
 		ask(address)
 	}
-	for heard := 0; heard < len(asked); heard++ {
+	for heard := 0; heard != len(asked); heard++ { // asked grows
 		switch a := <-answers; {
 		case a.led():
 			return a.Status, a.err

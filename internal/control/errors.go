@@ -82,7 +82,7 @@ func Describe(err error) (Failure, int) {
 		return f, http.StatusServiceUnavailable
 	}
 	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
-		f.Total = int(conflict.Total)
+		f.Total = conflict.Total
 		for _, path := range conflict.Paths {
 			f.Conflicts = append(f.Conflicts, Path(path))
 		}

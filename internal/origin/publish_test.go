@@ -290,7 +290,10 @@ func TestBadPublishesLandNothing(t *testing.T) {
 
 	unreadable := errors.New("unreadable")
 	_, err = client.Publish(ctx, request{ID: begin(t, client)}, func(yield func(manifest.Change, error) bool) {
-		for i := 0; i < 5000 && yield(manifest.Change{Path: fmt.Sprintf("%04d", i), New: small.New}, nil); i++ {
+		for i := range 5000 { // enough that some are sent
+			if !yield(manifest.Change{Path: fmt.Sprintf("%04d", i), New: small.New}, nil) {
+				return
+			}
 		}
 		yield(manifest.Change{}, unreadable)
 	})
