@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -12,6 +13,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 func init() { register(newPublishCommand) }
@@ -89,6 +92,11 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	if slices.Contains(deletions, "") && (prefix == nil || *prefix == "") {
 		return fail.As(fail.ErrUsage, "--delete cannot name the root")
 	}
+	for _, tree := range args {
+		if err := checkNothingPrivateIn(tree); err != nil {
+			return err
+		}
+	}
 	var paths iter.Seq2[string, error]
 	if o.pathsFrom != "" {
 		paths = pathlist.Read(o.pathsFrom, cmd.InOrStdin(), o.nul)
@@ -115,6 +123,16 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		return p.Tree(ctx, args[0], paths)
 	})
+}
+
+// checkNothingPrivateIn comes before the state folder is made.
+func checkNothingPrivateIn(tree string) error {
+	key, keyErr := keyPath()
+	state, stateErr := session.StateDir(stateDir())
+	if err := cmp.Or(keyErr, stateErr); err != nil {
+		return err
+	}
+	return cmp.Or(workcopy.CheckOutside(tree, "the credential", key), workcopy.CheckOutside(tree, "the state folder", state))
 }
 
 // prefixFlag is nil when --prefix was not given.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime/debug"
 	"strconv"
 	"unicode/utf8"
 
@@ -18,6 +19,9 @@ import (
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/trust"
 )
+
+// publisherMemory keeps garbage from doubling the publisher's bounded buffers.
+const publisherMemory = 768 << 20
 
 // requestOptions are what publish and revert share.
 type requestOptions struct{ request control.Request }
@@ -39,6 +43,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	if message := o.request.Message; len(message) > trust.MaxMessage || !utf8.ValidString(message) {
 		return fail.As(fail.ErrUsage, "the message must be at most %d bytes of UTF-8", trust.MaxMessage)
 	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err

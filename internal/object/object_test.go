@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/klauspost/compress/zstd"
-	"testing/iotest"
 
 	"github.com/harborline/slipway/internal/fail"
 )

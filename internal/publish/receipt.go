@@ -35,6 +35,8 @@ type receipt struct {
 type receiptMemory struct {
 	*Publisher
 	own *flock.Flock
+	// adopted marks an earlier run's receipt, which stays until its outcome is reported.
+	adopted bool
 }
 
 // runOnce publishes a source that has no record.
@@ -107,7 +109,7 @@ func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest ob
 			r, err = m.settleReceipt(ctx, lock.Path(), digest)
 		}
 		if err == nil && r.Landed != nil && r.Changes == digest {
-			m.own = lock
+			m.own, m.adopted = lock, true
 			return r.Landed, nil
 		}
 		if _ = lock.Close(); err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
@@ -138,17 +140,17 @@ func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest o
 	return r, durable.WriteJSON(path, r)
 }
 
-func (m *receiptMemory) forget(*workcopy.Edits, bool) error {
-	if m.own == nil {
+func (m *receiptMemory) forget(_ *workcopy.Edits, applied bool) error {
+	defer m.unlock()
+	if m.own == nil || m.adopted && !applied {
 		return nil
 	}
-	defer m.unlock()
 	return errors.Join(os.Remove(m.own.Path()), durable.SyncDir(filepath.Dir(m.own.Path())))
 }
 
 func (m *receiptMemory) unlock() {
 	if m.own != nil {
 		_ = m.own.Close() // exiting unlocks it too
-		m.own = nil
+		m.own, m.adopted = nil, false
 	}
 }

@@ -26,12 +26,11 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	} else if only != nil {
 		defer only.Close()
 	}
-	wc, err := workcopy.Open(ctx, workcopy.Options{Repo: p.Repo, StateDir: p.StateDir, Tree: tree, Prefix: p.Prefix, Patience: p.Patience})
+	wc, err := workcopy.Open(ctx, p.copyAt(tree))
 	if err != nil {
 		return err
 	}
 	defer wc.Close()
-	p.Prefix = new(wc.Prefix())
 
 	m := &copyMemory{Copy: wc, named: p.Request.Name != ""}
 	if err := wc.Resume(ctx, func(ctx context.Context, request string) (bool, error) {
@@ -96,9 +95,14 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	})
 }
 
-// collect checks where the tree is, and sorts its list of paths.
+func (p *Publisher) copyAt(tree string) workcopy.Options {
+	return workcopy.Options{Repo: p.Repo, StateDir: p.StateDir, Tree: tree, Prefix: p.Prefix, Patience: p.Patience}
+}
+
+// collect settles the tree's prefix, and sorts its list of paths.
 func (p *Publisher) collect(tree string, paths iter.Seq2[string, error]) (*workcopy.Edits, error) {
-	if _, err := workcopy.Locate(tree, p.StateDir); err != nil || paths == nil {
+	prefix, err := workcopy.Prefix(p.copyAt(tree))
+	if p.Prefix = &prefix; err != nil || paths == nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {

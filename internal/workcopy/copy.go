@@ -21,7 +21,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -70,11 +69,10 @@ type Copy struct {
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.
 func Open(ctx context.Context, o Options) (*Copy, error) {
-	tree, err := Locate(o.Tree, o.StateDir)
+	tree, home, err := locate(o)
 	if err != nil {
 		return nil, err
 	}
-	home := filepath.Join(o.StateDir, "copies", ShortHash(o.Repo.RootKey+"\x00"+tree))
 	if err := durable.MkdirAll(home, 0o700); err != nil {
 		return nil, err
 	}
@@ -93,45 +91,10 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 // Close lets the next process in.
 func (c *Copy) Close() { _ = c.lock.Close() } // exiting unlocks it too
 
-// Prefix is the folder of the repository that the copy stands for.
-func (c *Copy) Prefix() string { return c.prefix }
-
 func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
 
 // NewEdits returns an empty set that overflows into the state folder.
 func (c *Copy) NewEdits() *Edits { return NewEdits(filepath.Dir(c.dir)) }
-
-// Locate returns the real path of a tree, which must not hold the state folder.
-func Locate(tree, stateDir string) (string, error) {
-	if info, err := os.Stat(tree); err != nil {
-		return "", err
-	} else if !info.IsDir() {
-		return "", fail.As(fail.ErrUsage, "%q is not a directory", tree)
-	}
-	realTree, err := realPath(tree)
-	if err != nil {
-		return "", err
-	}
-	realState, err := realPath(stateDir)
-	if err == nil && (realTree == "/" || manifest.Within(realState, realTree)) {
-		err = fail.As(fail.ErrUsage, "the state folder %q is inside %q; give --state a folder elsewhere", stateDir, tree)
-	}
-	return realTree, err
-}
-
-// realPath resolves the symlinks in as much of a path as exists.
-func realPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		resolved, err = realPath(filepath.Dir(path))
-		resolved = filepath.Join(resolved, filepath.Base(path))
-	}
-	return resolved, err
-}
 
 // ShortHash makes a file name out of any text.
 func ShortHash(text string) string { return object.Sum([]byte(text)).String()[:32] }
@@ -149,37 +112,6 @@ func Lock(ctx context.Context, path string, patience time.Duration) (*flock.Floc
 		err = fmt.Errorf("still in use by another slipway after %v", patience)
 	}
 	return lock, err
-}
-
-func choosePrefix(home string, o Options) (string, error) {
-	copies, err := os.ReadDir(home)
-	if err != nil {
-		return "", err
-	}
-	var used []string
-	for _, entry := range copies {
-		dir := filepath.Join(home, entry.Name())
-		if !exists(filepath.Join(dir, recordName)) && !exists(filepath.Join(dir, pendingName)) {
-			continue
-		}
-		var l label
-		if err := durable.ReadJSON(filepath.Join(dir, labelName), &l); err != nil {
-			return "", err
-		}
-		if l.Format != formatVersion {
-			return "", fmt.Errorf("the record in %s has format %d, which this slipway cannot read", dir, l.Format)
-		}
-		used = append(used, string(l.Prefix))
-	}
-	switch {
-	case o.Prefix != nil:
-		return *o.Prefix, nil
-	case len(used) == 0 || slices.Contains(used, ""):
-		return "", nil
-	case len(used) == 1:
-		return used[0], nil
-	}
-	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, used)
 }
 
 func exists(path string) bool {

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -111,7 +112,7 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 	if err != nil {
 		return err
 	}
-	marking, marks := newBase == nil && old.Version != 0, 0
+	marking, marks, bulk := newBase == nil && old.Version != 0, 0, false
 	batch := db.NewBatch() // a batch that isn't indexed fails only in Commit
 	key, value := []byte(markPrefix), []byte(nil)
 	for e, err := range edits {
@@ -137,6 +138,7 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 				return err
 			}
 			batch.Reset()
+			bulk = true
 		}
 	}
 	if newBase != nil {
@@ -147,7 +149,11 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	return db.Flush()
+	if err := db.Flush(); err != nil || !bulk {
+		return err
+	}
+	// Or the next few small updates would pay for this one's compactions.
+	return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true)
 }
 
 // A cursor reads a record from one goroutine. It is quickest when successive

@@ -17,7 +17,8 @@ import (
 // clears reports whether a step must remove what is there: a rename replaces
 // only a file or symlink by another.
 func (e Edit) clears() bool {
-	return e.Old.Kind != manifest.Absent && !e.Old.Same(e.New) && !(isLeaf(e.Old) && isLeaf(e.New))
+	renamedOver := isLeaf(e.Old) && isLeaf(e.New)
+	return e.Old.Kind != manifest.Absent && !e.Old.Same(e.New) && !renamedOver
 }
 
 func (e Edit) downloads() bool { return e.New.Kind != manifest.Absent && !e.Old.Same(e.New) }
