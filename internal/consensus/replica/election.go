@@ -62,12 +62,30 @@ func (r *Replica) tickElection() {
 	if r.now-r.election.contact >= silenceTicks {
 		r.suspect(r.leader)
 	}
+	if r.leader == 0 && r.role != raft.StateCandidate {
+		r.learnCommits()
+	}
 	if r.now < r.election.due || r.now < r.election.restUntil || r.diskTrouble() != nil {
 		return
 	}
 	if r.election.due != 0 || r.random.IntN(2) == 0 { // nodes that start together don't stand together
 		r.election.due = r.soon()
 		must(r.raft.Campaign())
+	}
+}
+
+// learnCommits takes peers' word that entries in this log are committed. With
+// no leader to say so, a node could otherwise wait for ever for the vote of a
+// member whose removal it holds. Raft takes a commit index only from a heartbeat.
+func (r *Replica) learnCommits() {
+	for _, p := range r.peers {
+		if p.last.Commit > r.hard.Commit && r.holds(p.last.Commit, p.last.CommitTerm) {
+			// The term goes with it, so that no leader from before that commit is followed.
+			term := max(p.last.Term, r.hard.Term)
+			must(r.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(p.id), To: new(r.id), Term: &term, Commit: new(p.last.Commit)}))
+			must(r.raft.ForgetLeader())
+			r.drain()
+		}
 	}
 }
 

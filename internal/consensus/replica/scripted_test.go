@@ -328,6 +328,28 @@ func TestOldMembershipDoesNotActAlone(t *testing.T) {
 	})
 }
 
+// The removed node has the longest log, so it votes for nobody, and it alone
+// knows that it has no vote.
+func TestRemovedNodeDoesNotBlockAnElection(t *testing.T) {
+	run(t, 5, false, func(w *world) {
+		n := w.found()
+		leader, leaver := n[0], n[1]
+		must(leader.replica.RemoveMember(leaver.ID, func(any, error) {}))
+		removal := leader.replica.lastIndex()
+		w.intercept = func(to uint64, e Envelope) bool { return to != leaver.ID && e.From == leader.ID && e.Commit >= removal }
+		w.await(second, "the commit", func() bool { return leader.replica.hard.Commit >= removal })
+		leader.propose()
+		w.wait(tick / 2)
+		w.listed = slices.DeleteFunc(slices.Clone(w.listed), func(m Member) bool { return m == leaver.Member })
+		for _, each := range n {
+			each.reboot()
+		}
+		leader.wipe()
+		leaver.start()
+		w.heal(5 * second)
+	})
+}
+
 func TestRemovalMustLeaveAQuorum(t *testing.T) {
 	run(t, 3, false, func(w *world) {
 		n := w.found()
