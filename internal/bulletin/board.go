@@ -97,19 +97,18 @@ func (b *Board) Wait(ctx context.Context, done func(*State) bool) (*State, error
 }
 
 // update publishes a copy of the State if edit says that it changed it.
-func (b *Board) update(edit func(*State) bool) bool {
+func (b *Board) update(edit func(*State) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	next := *b.State()
 	if !edit(&next) {
-		return false
+		return
 	}
 	previous := b.changed
 	b.changed = make(chan struct{})
 	next.Changed = b.changed
 	b.state.Store(&next)
 	close(previous)
-	return true
 }
 
 // PostKeyList adds the next key list to the chain, durably. One that the chain

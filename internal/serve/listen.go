@@ -38,21 +38,16 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 			}
 		},
 	}
-	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(&listener{Listener: ln, server: s, http: server}) }()
-	var err error
-	select {
-	case err = <-stopped:
-	case <-ctx.Done():
+	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	err := server.Serve(&listener{Listener: ln, server: s, http: server})
+	if ctx.Err() != nil {
+		err = nil
 	}
 	s.stop()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
 	defer cancel()
 	if server.Shutdown(grace) != nil {
 		_ = server.Close() // reports only on the listener, which is closed already
-	}
-	if err == nil {
-		<-stopped
 	}
 	open.Wait()
 	return err

@@ -83,10 +83,10 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 	size := int64(len(rec.Data))
 	memory.Release(object.MaxSize - size)
 	defer memory.Release(size)
-	if err != nil {
-		return false, nil //nolint:nilerr // the receiver tries elsewhere
+	if err == nil {
+		return true, b.write(rec)
 	}
-	return true, b.write(rec)
+	return false, nil
 }
 
 func (b *batch) write(rec object.Record) error {
