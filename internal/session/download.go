@@ -185,9 +185,10 @@ func (d *download) report(ctx context.Context, started <-chan *batch) error {
 			if err := leave(p.Path); err != nil {
 				return err
 			}
-			if p.Kind == manifest.Dir {
+			switch p.Kind {
+			case manifest.Dir:
 				open = append(open, p.Item)
-			} else if p.Kind == manifest.File {
+			case manifest.File:
 				d.session.saveList(ctx, p.Item)
 			}
 			if d.hooks.Done != nil {

@@ -49,9 +49,10 @@ func TestDownloadCopiesExactly(t *testing.T) {
 	for _, item := range done {
 		path := filepath.Join(dir, item.Path)
 		info, got := must(os.Lstat(path)), tree[item.Path]
-		if item.Kind == manifest.Symlink {
+		switch item.Kind {
+		case manifest.Symlink:
 			got = "-> " + must(os.Readlink(path))
-		} else if item.Kind == manifest.File {
+		case manifest.File:
 			got = string(must(os.ReadFile(path)))
 		}
 		if got != tree[item.Path] || info.ModTime().Unix() != root.Stamp || info.Mode().IsRegular() && item.Exec != (info.Mode()&0o100 != 0) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -56,18 +55,4 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 		return root, fmt.Errorf("version %d: %w", version, err)
 	}
 	return root, nil
-}
-
-// ErrOvertaken says that the client has seen a higher version than a session's.
-var ErrOvertaken = fail.As(fail.ErrConflict, "this client has since seen a higher version")
-
-// WhileHighest runs do while no process can raise the floor above the session's
-// version, or returns ErrOvertaken if one has.
-func (s *Session) WhileHighest(do func() error) error {
-	return s.reader.state.withFloor(func(floor trust.SignedRoot) error {
-		if floor.Version > s.root.Version {
-			return ErrOvertaken
-		}
-		return do()
-	})
 }

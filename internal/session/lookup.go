@@ -18,8 +18,8 @@ func (s *Session) Resolve(ctx context.Context, path string) (manifest.Item, erro
 	if err := s.locate(ctx, []string{path}); err != nil {
 		return manifest.Item{}, err
 	}
-	real, entry, err := s.Tree().Resolve(ctx, path)
-	return manifest.Item{Path: real, Entry: entry}, err
+	resolved, entry, err := s.Tree().Resolve(ctx, path)
+	return manifest.Item{Path: resolved, Entry: entry}, err
 }
 
 // Lstat is Resolve that doesn't follow a symlink at the end of a clean path.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -236,27 +235,4 @@ func (r *Reader) fetchKeyList(ctx context.Context, c server, seq uint64) error {
 		return err
 	}
 	return r.state.addKeyList(seq, note)
-}
-
-// Holders returns the URLs of some mirrors that hold the session's version,
-// best first, followed by the origin's nodes. If the caller named the servers,
-// it returns those of them that hold it.
-func (s *Session) Holders(ctx context.Context) (urls []string) {
-	const wanted = 4
-	l := s.servers
-	if !l.named() {
-		s.reader.refreshList(ctx, l.waves())
-		l = s.reader.known()
-	}
-	replies := canvass(ctx, [][]server{l.mirrors}, s.reader.askRoot(s.root.Version), func(trust.SignedRoot) bool { return true }, lingerNamed)
-	for _, c := range l.mirrors {
-		holds := func(r reply[trust.SignedRoot]) bool { return r.from == c && r.err == nil }
-		if slices.ContainsFunc(replies, holds) && (l.named() || len(urls) < wanted) {
-			urls = append(urls, c.String())
-		}
-	}
-	for _, c := range l.origins {
-		urls = append(urls, c.String())
-	}
-	return urls
 }

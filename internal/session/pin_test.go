@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -283,23 +281,5 @@ func TestHistorySkipsGapsAndEndsAtExpiry(t *testing.T) {
 	}
 	if got := versions(open(t, repo)); len(got) != 39 || got[38] != 2 {
 		t.Errorf("from the origin: %v", got)
-	}
-}
-
-func TestSampleFollowsUplinkAndFreshness(t *testing.T) {
-	mirrors := []trust.Mirror{{URL: "behind", Uplink: 1e9}, {URL: "small", Uplink: 1e6, Fresh: true}, {URL: "large", Uplink: 9e6, Fresh: true}}
-	random := rand.New(rand.NewPCG(1, 2))
-	const draws = 10000
-	large := 0
-	for range draws {
-		urls := sample(mirrors, random.ExpFloat64)
-		if urls[2] != "behind" {
-			t.Fatalf("drew %q", urls)
-		} else if urls[0] == "large" {
-			large++
-		}
-	}
-	if share := float64(large) / draws; math.Abs(share-0.9) > 0.02 {
-		t.Errorf("nine tenths of the uplink got %.3f of the sessions", share)
 	}
 }

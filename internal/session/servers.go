@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,9 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -107,7 +108,7 @@ func (r *Reader) known() lineup {
 		l.mirrors = r.servers(r.opts.Mirrors)
 		return l
 	}
-	l.mirrors = r.servers(sample(list.Mirrors, rand.ExpFloat64))
+	l.mirrors = r.servers(fleet.Draw(list.Mirrors, sampleSize, rand.ExpFloat64))
 	l.origins = r.servers(l.originURLs)
 	rand.Shuffle(len(l.origins), func(i, j int) { l.origins[i], l.origins[j] = l.origins[j], l.origins[i] })
 	return l
@@ -130,30 +131,6 @@ func (r *Reader) servers(urls []string) (servers []server) {
 		}
 	}
 	return servers
-}
-
-// sample draws mirrors without replacement, each with a chance in proportion
-// to its uplink, and those that were keeping up before the others. exp gives
-// exponentially distributed numbers.
-func sample(mirrors []trust.Mirror, exp func() float64) (urls []string) {
-	const unmeasured = 10e6 / 8
-	type draw struct {
-		url    string
-		behind int
-		finish float64
-	}
-	draws := make([]draw, len(mirrors))
-	for i, m := range mirrors {
-		draws[i] = draw{m.URL, 1, exp() / cmp.Or(float64(m.Uplink), unmeasured)}
-		if m.Fresh {
-			draws[i].behind = 0
-		}
-	}
-	slices.SortFunc(draws, func(a, b draw) int { return cmp.Or(a.behind-b.behind, cmp.Compare(a.finish, b.finish)) })
-	for _, d := range draws[:min(len(draws), sampleSize)] {
-		urls = append(urls, d.url)
-	}
-	return urls
 }
 
 // mirrorList returns the cached list. One that no longer verifies counts as none.
@@ -183,9 +160,8 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) {
 		if err != nil {
 			return list, err
 		}
-		// A replayed list must not replace a later one, unless a wrong clock dated that.
-		if old, _ := r.mirrorList(); list.Time.Before(old.Time) && old.Time.Before(time.Now()) {
-			return list, errSilent
+		if old, have := r.mirrorList(); have && !bulletin.Supersedes(list.Time, old.Time) {
+			return old, nil
 		}
 		r.mu.Lock()
 		r.listed = &list
@@ -197,5 +173,5 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) {
 // listOutdated reports whether a list from the given time is worth fetching.
 func (r *Reader) listOutdated(offered time.Time) bool {
 	list, _ := r.mirrorList()
-	return offered.Sub(list.Time).Abs() > time.Duration(len(list.Mirrors))*listAgePerMirror
+	return bulletin.Supersedes(offered, list.Time) && time.Since(list.Time).Abs() > time.Duration(len(list.Mirrors))*listAgePerMirror
 }

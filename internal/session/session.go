@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -213,9 +212,4 @@ func (r *recent) add(o object.Object) {
 		_, oldest, _ := r.objects.RemoveOldest()
 		r.room += bookkeeping + oldest.Size
 	}
-}
-
-// lacking returns those of ids that are not in memory.
-func (r *recent) lacking(ids []object.ID) []object.ID {
-	return slices.DeleteFunc(slices.Clone(ids), r.has)
 }

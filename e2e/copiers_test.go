@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// fill writes a release of a folder with awkward names. Every release has the
+// same sizes, so that only times tell them apart.
+func (s *site) fill(release int) {
+	for _, name := range []string{"index", "pool/g++_1:2~3.deb", "pool/a b/é&#?.txt", "pool/100%.txt", "pool/deep/er/file"} {
+		s.write("tree/repo/"+name, fmt.Sprint(name, release))
+	}
+	must(s, os.WriteFile(s.dir+"/tree/repo/big.iso", []byte(payload(release)), 0o644))
+}
+
+func TestCopiersCopyAPinnedFolder(t *testing.T) {
+	t.Parallel()
+	for program, copyURL := range map[string]string{
+		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=3 -R 'index.html*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P copy "$url"`,
+		"rclone": `rclone sync -q --retries 1 --low-level-retries 1 --http-url "$url" :http: copy`,
+	} {
+		t.Run(program, func(t *testing.T) {
+			need(t, program)
+			s := newSite(t, time.Hour)
+			recipe := `for url in $(cat urls); do ` + copyURL + ` && break; done`
+			s.fill(1)
+			s.publish()
+			s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls")
+			s.fill(2)
+			s.publish()
+			s.fatal.Store(new("big.iso"))
+			if s.sh("%s; diff -r first copy", recipe); s.deaths.Load() != 1 {
+				t.Error("no mirror died during the copy")
+			}
+			s.sh("slipway pin --for urls --path repo --write urls; %s; diff -r tree/repo copy", recipe)
+		})
+	}
+}
+
+func TestCurlResumesOnAnotherMirrorOfTheSameVersion(t *testing.T) {
+	need(t, "curl")
+	s := newSite(t, time.Hour)
+	s.fill(1)
+	s.publish()
+	s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls")
+	s.fill(2)
+	s.publish()
+	s.fatal.Store(new("big.iso"))
+	out := s.sh(`for url in $(cat urls); do curl -fs -w '%%{http_code} ' -C - -O "${url}big.iso" && break; done; cmp big.iso first/big.iso`)
+	if out != "200 206" {
+		t.Errorf("the statuses were %q", out)
+	}
+}
+
+func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
+	need(t, "rsync")
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	device.Close()
+	s := newSite(t, time.Hour)
+	release := func(n int) {
+		s.fill(n)
+		// rsync lists folders as it goes, so most of these are opened after the switch.
+		for i := range 1500 {
+			s.write(fmt.Sprintf("tree/repo/z/%d/%d", i/10, i), fmt.Sprint(n))
+		}
+		s.sh("ln -sfn index tree/repo/link; chmod +x tree/repo/index")
+	}
+	release(1)
+	s.publish()
+	s.sh("cp -a tree first; mkdir mnt")
+	release(2)
+
+	addr := freeAddr("127.0.0.1")
+	s.write("rsyncd.conf", fmt.Sprintf("use chroot = no\nreverse lookup = no\nlog file = $W/rsyncd.log\n[harborline]\npath = $W/mnt/latest\n%s",
+		map[bool]string{true: "uid = root\n"}[os.Geteuid() == 0]))
+	s.serve("slipway mount mnt")
+	s.serve("rsync --daemon --no-detach --config rsyncd.conf --address 127.0.0.1 --port %s", addr[strings.LastIndex(addr, ":")+1:])
+	s.eventually("the daemon served", func() bool { _, err := s.try("rsync rsync://%s/harborline/repo", addr); return err == nil })
+
+	// Stopping the client holds the connection open across the publish.
+	copying := s.command(t.Context(), fmt.Sprintf("exec rsync -a --delete --bwlimit=1000 rsync://%s/harborline/ copy", addr))
+	copying.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	must(copying, copying.Start())
+	s.eventually("the copy began", func() bool { _, err := os.Stat(s.dir + "/copy/repo"); return err == nil })
+	must(copying, syscall.Kill(-copying.Process.Pid, syscall.SIGSTOP))
+	s.publish()
+	s.eventually("latest moved", func() bool { return must(os.Readlink(s.dir+"/mnt/latest")) == "v/2" })
+	must(copying, errors.Join(syscall.Kill(-copying.Process.Pid, syscall.SIGCONT), copying.Wait()))
+	s.sh("diff -r --no-dereference first copy; test -x copy/repo/index")
+	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r --no-dereference tree copy", addr)
+}

@@ -1,0 +1,200 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+const (
+	payloadSize    = 1 << 20
+	shortRetention = time.Second
+)
+
+// A manager is a package manager, set up by the recipe in docs/reading.md to
+// install under $W/root.
+type manager struct {
+	programs []string
+	setUp    func(*site)
+	// build fills tree/repo with a repository whose only package is this release
+	// of "demo", which installs the folder "content".
+	build           func(s *site, release int)
+	update, install string
+	extension       string
+}
+
+var managers = map[string]manager{
+	"apt": {
+		programs: []string{"apt-get", "dpkg-deb"},
+		setUp: func(s *site) {
+			s.sh("cd root; mkdir -p etc/apt/preferences.d etc/apt/apt.conf.d var/lib/dpkg/updates var/cache/apt var/log/apt; touch var/lib/dpkg/status")
+			s.write("root/etc/apt/sources.list", "deb [trusted=yes] mirror+file:$W/apt.list stable main\n")
+			s.write("apt.conf", `
+				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.list"; };
+				Acquire::Retries "0";
+				Dir "$W/root";
+				Dir::State::status "$W/root/var/lib/dpkg/status";
+				APT::Architecture "amd64";
+				APT::Sandbox::User "";
+				DPkg::Options { "--root=$W/root"; "--force-not-root"; "--log=/dev/null"; };`)
+			s.env = append(s.env, "APT_CONFIG="+s.dir+"/apt.conf")
+		},
+		build: func(s *site, release int) {
+			control := fmt.Sprintf("Package: demo\nVersion: %d\nArchitecture: all\nMaintainer: none\nDescription: demo\n", release)
+			s.write("content/DEBIAN/control", control)
+			name := fmt.Sprintf("pool/demo_%d_all.deb", release)
+			s.sh("mkdir tree/repo/pool; dpkg-deb -Znone --root-owner-group -b content tree/repo/%s", name)
+			deb := must(os.ReadFile(s.dir + "/tree/repo/" + name))
+			index := fmt.Sprintf("%sFilename: %s\nSize: %d\nSHA256: %x\n", control, name, len(deb), sha256.Sum256(deb))
+			s.write("tree/repo/dists/stable/main/binary-amd64/Packages", index)
+			s.write("tree/repo/dists/stable/Release", fmt.Sprintf(
+				"Suite: stable\nComponents: main\nArchitectures: amd64\nDate: %s\nSHA256:\n %x %d main/binary-amd64/Packages\n",
+				time.Now().UTC().Format(time.RFC1123), sha256.Sum256([]byte(index)), len(index)))
+		},
+		update:    "apt-get update --error-on=any",
+		install:   "apt-get install -y demo",
+		extension: ".deb",
+	},
+	"dnf": {
+		programs: []string{"dnf", "rpmbuild", "createrepo_c"},
+		setUp: func(s *site) {
+			if os.Geteuid() != 0 {
+				s.t.Skip("dnf installs only as root")
+			}
+			s.write("dnf.conf", "[main]\nreposdir=\nplugins=0\n[harborline]\nname=Harborline\nmirrorlist=file://$W/dnf.list\nmetadata_expire=never\ngpgcheck=0\n")
+		},
+		build: func(s *site, release int) {
+			s.write("demo.spec", fmt.Sprintf("Name: demo\nVersion: %d\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n"+
+				"%%description\n%%install\ncp -r $W/content/. %%{buildroot}\n%%files\n/payload\n", release))
+			s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
+		},
+		update:    "slipway pin --for dnf --path repo --write dnf.list && dnf -c dnf.conf --installroot $W/root --releasever 1 makecache --refresh",
+		install:   "dnf -c dnf.conf --installroot $W/root --releasever 1 -y install --best demo",
+		extension: ".rpm",
+	},
+	"pacman": {
+		programs: []string{"pacman", "tar"},
+		setUp: func(s *site) {
+			if os.Geteuid() != 0 {
+				s.t.Skip("pacman installs only as root")
+			}
+			s.sh("mkdir root/db root/cache")
+			s.write("pacman.conf", "[options]\nRootDir = $W/root\nDBPath = $W/root/db\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n"+
+				"SigLevel = Never\n[harborline]\nInclude = $W/pacman.list\n")
+		},
+		build: func(s *site, release int) {
+			name := fmt.Sprintf("demo-%d-1-any.pkg.tar", release)
+			s.write("content/.PKGINFO", fmt.Sprintf("pkgname = demo\npkgver = %d-1\narch = any\n", release))
+			s.sh("tar -cf tree/repo/%s -C content .PKGINFO payload", name)
+			pkg, entry := must(os.ReadFile(s.dir+"/tree/repo/"+name)), fmt.Sprintf("demo-%d-1", release)
+			s.write(entry+"/desc", fmt.Sprintf("%%FILENAME%%\n%s\n\n%%NAME%%\ndemo\n\n%%VERSION%%\n%d-1\n\n%%CSIZE%%\n%d\n\n%%SHA256SUM%%\n%x\n\n%%ARCH%%\nany\n\n",
+				name, release, len(pkg), sha256.Sum256(pkg)))
+			s.sh("tar -czf tree/repo/harborline.db %s", entry)
+		},
+		update:    "slipway pin --for pacman --path repo --write pacman.list && pacman --config pacman.conf -Sy",
+		install:   "pacman --config pacman.conf --noconfirm -S demo",
+		extension: ".pkg.tar",
+	},
+}
+
+func payload(release int) string { return testrepo.Binary(byte(release), payloadSize) }
+
+func (m manager) site(t *testing.T, retention time.Duration) *site {
+	need(t, m.programs...)
+	s := newSite(t, retention)
+	s.sh("mkdir root")
+	m.setUp(s)
+	return s
+}
+
+// publish replaces the repository, so that no older package is left in it.
+func (m manager) publish(s *site, release int) {
+	s.sh("rm -rf tree/repo content; mkdir tree/repo content")
+	must(s, os.WriteFile(s.dir+"/content/payload", []byte(payload(release)), 0o644))
+	m.build(s, release)
+	s.publish()
+}
+
+func (m manager) wantInstall(s *site, release int) {
+	s.t.Helper()
+	out := s.sh("%s", m.install)
+	if string(must(os.ReadFile(s.dir+"/root/payload"))) != payload(release) {
+		s.t.Fatalf("release %d isn't what was installed:\n%s", release, out)
+	}
+}
+
+func TestInstallFinishesFromOneVersion(t *testing.T) {
+	t.Parallel()
+	for name, m := range managers {
+		t.Run(name, func(t *testing.T) {
+			s := m.site(t, time.Hour)
+			m.publish(s, 1)
+			s.sh("%s", m.update)
+			m.publish(s, 2)
+			m.publish(s, 3)
+			s.fatal.Store(&m.extension)
+			if m.wantInstall(s, 1); s.deaths.Load() != 1 {
+				t.Error("no mirror died during the download")
+			}
+			s.sh("%s", m.update)
+			m.wantInstall(s, 3)
+		})
+	}
+}
+
+func TestExpiredPinFailsClearly(t *testing.T) {
+	t.Parallel()
+	for name, m := range managers {
+		t.Run(name, func(t *testing.T) {
+			s := m.site(t, shortRetention)
+			m.publish(s, 1)
+			s.sh("%s", m.update)
+			m.publish(s, 2)
+			s.awaitExpiry("1")
+			if out, err := s.try("%s", m.install); err == nil || !strings.Contains(out, "410") {
+				t.Errorf("installing from an expired pin: %v\n%s", err, out)
+			}
+			s.sh("test ! -e root/payload; %s", m.update)
+			m.wantInstall(s, 2)
+		})
+	}
+}
+
+func TestListNeverGoesBack(t *testing.T) {
+	need(t)
+	s := newSite(t, time.Hour)
+	s.write("tree/f", "1")
+	s.publish()
+	head, err := http.Get(s.mirrors[0] + "/head")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer head.Body.Close()
+	recorded := must(io.ReadAll(head.Body))
+	frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		maps.Copy(w.Header(), head.Header)
+		_, _ = w.Write(recorded)
+	}))
+	defer frozen.Close()
+	s.write("tree/f", "2")
+	s.publish()
+	list := s.sh("slipway pin --for apt --write apt.list >/dev/null; cat apt.list")
+	if want := s.origin.Repo.OriginURLs()[0] + "/v/2/\tpriority:3"; !strings.HasSuffix(list, want) {
+		t.Errorf("the list doesn't end with the origin:\n%s", list)
+	}
+	if out := s.sh("slipway pin --state newcomer --mirror %s", frozen.URL); out != "1" {
+		t.Errorf("a newcomer got %s from the frozen mirror", out)
+	}
+	if out := s.sh("slipway pin --for apt --write apt.list --mirror %s 2>/dev/null || echo $?; cat apt.list", frozen.URL); out != "6\n"+list {
+		t.Errorf("with only an older mirror:\n%s", out)
+	}
+}

@@ -1,0 +1,183 @@
+// Package e2e drives the built program together with the stock tools that it
+// must serve. A test is skipped when its tool isn't installed.
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// binDir holds the program under test.
+var binDir string
+
+func TestMain(m *testing.M) {
+	binDir = must(os.MkdirTemp("", "slipway-e2e"))
+	defer os.RemoveAll(binDir)
+	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/slipway").CombinedOutput(); err != nil {
+		log.Panicf("%v: %s", err, out)
+	}
+	m.Run()
+}
+
+func must[T any](value T, err error) T { return testrepo.Must(value, err) }
+
+func need(t *testing.T, programs ...string) {
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	t.Parallel()
+}
+
+// site is an origin, two mirrors in the signed list, and a folder to work in.
+type site struct {
+	t       *testing.T
+	dir     string
+	env     []string
+	origin  *testcluster.Cluster
+	mirrors []string
+	// fatal ends the path whose download kills the mirror that is first asked for it.
+	fatal  atomic.Pointer[string]
+	deaths atomic.Int32
+}
+
+func newSite(t *testing.T, retention time.Duration) *site {
+	s := &site{t: t, dir: t.TempDir(), origin: testcluster.Start(t, testcluster.Options{Nodes: 1, Retention: retention})}
+	s.env = []string{
+		"PATH=" + binDir + ":" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "W=" + s.dir,
+		"SLIPWAY_REPO=" + s.origin.RepoFile, "SLIPWAY_KEY=" + s.origin.AdminKey,
+	}
+	s.sh("mkdir tree")
+	for i := range 2 {
+		// apt gives up on a whole host when one of its ports fails.
+		s.addMirror(fmt.Sprint("mirror", i), fmt.Sprint("127.0.0.", i+2))
+	}
+	return s
+}
+
+func freeAddr(host string) string {
+	listener := must(net.Listen("tcp", host+":0"))
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// addMirror starts a mirror behind a proxy that can play its death.
+func (s *site) addMirror(name, host string) {
+	front := httptest.NewUnstartedServer(nil)
+	front.Listener.Close()
+	front.Listener = must(net.Listen("tcp", host+":0"))
+	addr := freeAddr(host)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: addr})
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	var dead atomic.Bool
+	front.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if dead.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		if fatal := s.fatal.Load(); fatal != nil && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, *fatal) && s.fatal.CompareAndSwap(fatal, nil) {
+			sent, plain := 0, w
+			w = testrepo.Tap(w, func(p []byte) []byte {
+				if sent += len(p); sent > payloadSize/2 {
+					_ = http.NewResponseController(plain).Flush()
+					dead.Store(true)
+					s.deaths.Add(1)
+					front.Listener.Close()
+					panic(http.ErrAbortHandler)
+				}
+				return p
+			})
+		}
+		proxy.ServeHTTP(w, r)
+	})
+	front.Start()
+	s.t.Cleanup(front.Close)
+	s.sh("slipway grant mirror %s -o %[1]s.key", name)
+	s.serve("slipway mirror --data %s --key %[1]s.key --listen %s --advertise %s", name, addr, front.URL)
+	s.mirrors = append(s.mirrors, front.URL)
+}
+
+func (s *site) command(ctx context.Context, script string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "sh", "-ec", script)
+	cmd.Dir, cmd.Env, cmd.WaitDelay = s.dir, s.env, 10*time.Second
+	return cmd
+}
+
+// serve runs a server until the test ends.
+func (s *site) serve(format string, args ...any) {
+	cmd := s.command(s.t.Context(), "exec "+fmt.Sprintf(format, args...))
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.Stderr = s.t.Output()
+	must(cmd, cmd.Start())
+	s.t.Cleanup(func() { _ = cmd.Wait() })
+}
+
+// try runs a shell script, and returns all that it printed.
+func (s *site) try(format string, args ...any) (string, error) {
+	out, err := s.command(s.t.Context(), fmt.Sprintf(format, args...)).CombinedOutput()
+	return strings.TrimSpace(string(out)), err
+}
+
+func (s *site) sh(format string, args ...any) string {
+	s.t.Helper()
+	out, err := s.try(format, args...)
+	if err != nil {
+		s.t.Fatalf("%s: %v\n%s", fmt.Sprintf(format, args...), err, out)
+	}
+	return out
+}
+
+// write makes a file in the site's folder, with $W standing for that folder.
+func (s *site) write(name, content string) {
+	path := filepath.Join(s.dir, name)
+	must(path, os.MkdirAll(filepath.Dir(path), 0o755))
+	must(path, os.WriteFile(path, []byte(strings.ReplaceAll(content, "$W/", s.dir+"/")), 0o644))
+}
+
+func (s *site) eventually(what string, holds func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// publish publishes the folder tree, as a machine other than the client's, and
+// waits until both mirrors are offered with that version.
+func (s *site) publish() {
+	s.t.Helper()
+	version := s.sh("slipway publish tree --state publisher --allow-mass-delete 2>/dev/null")
+	s.eventually("the mirrors had version "+version, func() bool {
+		urls, _ := s.try("slipway pin --for urls --state publisher")
+		return strings.Count(urls, "/v/"+version+"/") == len(s.mirrors)+1-int(s.deaths.Load())
+	})
+}
+
+// awaitExpiry waits, without holding it, until a version is gone everywhere.
+func (s *site) awaitExpiry(version string) {
+	s.t.Helper()
+	s.eventually("version "+version+" expired", func() bool {
+		time.Sleep(shortRetention / 2)
+		_, err := s.try("slipway ls --state publisher --version %s || test $? != 5", version)
+		return err != nil
+	})
+}
