@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+// TestCommands runs the built lab against the built product. It checks that
+// everything was served and right, never how soon.
+func TestCommands(t *testing.T) {
+	dir := t.TempDir()
+	if output, err := exec.Command("go", "build", "-o", dir, ".", "../slipway").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	shell := func(t *testing.T, script string, env ...string) {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), "sh", "-ec", script)
+		cmd.Dir = dir
+		cmd.Env = append(env, "PATH="+dir+":"+os.Getenv("PATH"), "SLIPWAY_STATE=state", "TMPDIR="+dir)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	report := func(t *testing.T, out string) (r fleet.Report) {
+		t.Helper()
+		text, err := os.ReadFile(filepath.Join(dir, out, "report.json"))
+		if err != nil || json.Unmarshal(text, &r) != nil {
+			t.Fatalf("%v: %s", err, text)
+		}
+		return r
+	}
+	wantServed := func(t *testing.T, r fleet.Report, pairs int) {
+		t.Helper()
+		if headline := r.Lag.Groups[0]; headline.Count != pairs || headline.Never > 0 {
+			t.Errorf("%d of %d pairs were never served; want 0 of %d", headline.Never, headline.Count, pairs)
+		}
+	}
+
+	t.Run("running repository", func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{Nodes: 3})
+		shell(t, `
+			slipway-lab tree --seed 1 --files 200 --index 100kB | slipway publish --tar -
+			printf '%s 100\n' $SERVERS > mirrors.txt
+			slipway-lab lag --change small --count 2 --interval 0 --warm-up 0 --out lag
+			slipway-lab load --seed 1 --sessions 200000 --for 1s --out load
+			slipway checkout copy
+			slipway-lab check copy
+			slipway-lab plot lag/lag.csv | grep -q p99`,
+			"SLIPWAY_REPO="+c.RepoFile, "SLIPWAY_KEY="+c.AdminKey,
+			fmt.Sprintf("SERVERS=http://%s http://%s", c.Nodes[0].Address, c.Nodes[1].Address))
+		wantServed(t, report(t, "lag"), 4)
+		if sessions := report(t, "load").Load; sessions.Took.Count == 0 || sessions.Bytes == 0 {
+			t.Errorf("no session ran: %v", sessions)
+		}
+	})
+
+	t.Run("shaped fleet", func(t *testing.T) {
+		if exec.Command("unshare", "--net", "--mount", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1mbit", "burst", "4k", "limit", "8k").Run() != nil {
+			t.Skip("needs root, network namespaces and tc")
+		}
+		shell(t, "slipway-lab fleet --seed 1 --mirrors 4 --files 50 --count 1 --warm-up 0 --out fleet")
+		r := report(t, "fleet")
+		wantServed(t, r, 3)
+		if slowest := r.Lag.Groups[0].Max; slowest < 0.75 || r.Cost.Copies < 0.99 {
+			t.Errorf("10 MB crossed 100 Mbit/s in %v, with %.2f copies leaving the origin", slowest, r.Cost.Copies)
+		}
+	})
+}
