@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -97,10 +98,13 @@ func (h *history) run(o Options, do func(step func() error)) {
 	do(s.Close)
 }
 
-// holds checks a store that was opened on a crashed disk.
-func (h *history) holds(t fataler, fs vfs.FS, p promises) {
+// holds checks a store that was opened on a crashed disk, and returns its log.
+func (h *history) holds(t fataler, fs vfs.FS, p promises) string {
 	t.Helper()
-	s := open(t, roomy(fs))
+	var log strings.Builder
+	o := roomy(fs)
+	o.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	s := open(t, o)
 	defer kill(s)
 	for version, kept := range p.kept {
 		if _, release, err := s.Acquire(version); kept {
@@ -126,6 +130,7 @@ func (h *history) holds(t fataler, fs vfs.FS, p promises) {
 	check(t, s.Release("sync"))
 	check(t, s.Collect(ctx))
 	wantOnly(t, s, trees...)
+	return log.String()
 }
 
 // at prefixes a failure with the moment at which the fault came.
@@ -165,7 +170,9 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 			})
 			h.run(options(fs), func(step func() error) { check(t, step()) })
 			for _, c := range crashes {
-				h.holds(at{t, c.moment}, c.fs, c.promises)
+				if log := h.holds(at{t, c.moment}, c.fs, c.promises); strings.Contains(log, "rebuilding") {
+					t.Fatalf("%s: the checkpoint did not survive", c.moment)
+				}
 			}
 			t.Logf("checked %d crashes", len(crashes))
 		})
