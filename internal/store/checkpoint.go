@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
@@ -179,12 +180,13 @@ func (s *Store) backlog(times int) bool {
 	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
 }
 
-// mergeIndex is never urgent, so it waits for room.
+// mergeIndex is never urgent, so large merges wait for room.
 func (s *Store) mergeIndex() {
+	room := int64(math.MaxInt64)
 	if s.reserve.starved.Load() {
-		return
+		room = s.packSize() / 2
 	}
-	if err := s.index.Merge(); err != nil {
+	if err := s.index.Merge(room); err != nil && !disk.IsFull(err) {
 		s.log.Warn("store index merge failed", "error", err)
 	}
 }

@@ -30,12 +30,8 @@ func (s *Store) compact(ctx context.Context) error {
 		}
 	}
 	s.mu.Unlock()
-	share := tolerance
-	if full {
-		share = toleranceWhenFull
-	}
 	var moved int64
-	for _, victim := range chooseVictims(states, share, s.options.minPack/2) {
+	for _, victim := range chooseVictims(states, full, s.options.minPack/2) {
 		// Give space back before taking more: the reserve is one pack's worth.
 		if victim.Live > 0 && (full || moved+victim.Live > s.packSize()) {
 			if err := s.removeDead(); err != nil {
@@ -62,7 +58,12 @@ func (s *Store) compact(ctx context.Context) error {
 // chooseVictims returns the packs to rewrite, cheapest first: the dead and the
 // flawed, enough of the emptiest to bring dead bytes within a share of the live
 // ones, and the small ones if they are many.
-func chooseVictims(packs []packState, share float64, small int64) (victims []packState) {
+func chooseVictims(packs []packState, full bool, small int64) (victims []packState) {
+	share, moveCost := tolerance, int64(0)
+	if full {
+		// Each move adds an index entry, which a full store may not get to merge away.
+		share, moveCost = toleranceWhenFull, 2*index.EntryBytes
+	}
 	var live, dead int64
 	var smallPacks int
 	waste := func(p packState) int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
@@ -74,7 +75,7 @@ func chooseVictims(packs []packState, share float64, small int64) (victims []pac
 	}
 	use := func(p packState) float64 { return float64(p.Live) / float64(p.Live+waste(p)+1) }
 	for _, p := range slices.SortedStableFunc(slices.Values(packs), func(a, b packState) int { return cmp.Compare(use(a), use(b)) }) {
-		wasteful := waste(p) > 0 && (p.Live == 0 || float64(dead) > share*float64(live))
+		wasteful := waste(p) > p.Objects*moveCost && (p.Live == 0 || float64(dead) > share*float64(live))
 		if wasteful || p.Flawed || p.Size < small && smallPacks > maxSmallPacks {
 			victims, dead = append(victims, p), dead-waste(p)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,9 @@ const (
 	// The scrub reads 400 GB in 27 hours, and rests five times as long as it worked.
 	scrubRate    = 4 << 20
 	scrubRest    = 5
-	minScrubRest = 30 * time.Second
+	minScrubRest = 6 * time.Hour
+	// scrubStart bounds the random wait before the first pass, and before a retry.
+	scrubStart = 10 * time.Minute
 )
 
 // Maintain collects garbage, compacts packs, rebuilds a damaged index and slowly
@@ -41,22 +44,19 @@ func (s *Store) keepTidy(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var quiet, lastTick uint32
-	var lastErr string
+	complain := rate.Sometimes{Interval: 10 * time.Minute}
 	for {
 		err := s.collect(ctx, quiet)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
-		if err == nil {
-			lastErr = ""
-		} else if err.Error() != lastErr {
-			lastErr = err.Error()
-			s.log.Warn("store clean-up failed and will be tried again", "error", err)
+		if err != nil {
+			complain.Do(func() { s.log.Warn("store clean-up failed and will be tried again", "error", err) })
 		}
 		if err := sleep(ctx, collectGap); err != nil {
 			return err
 		}
-		if err != nil || s.repairing() {
+		if err == nil && s.repairing() {
 			s.nudge()
 		}
 		select {
@@ -69,7 +69,7 @@ func (s *Store) keepTidy(ctx context.Context) error {
 			quiet, lastTick = lastTick, s.epoch
 			s.mu.Unlock()
 			if err := s.settle(); err != nil && !errors.Is(err, ErrClosed) {
-				s.log.Warn("store sync failed", "error", err)
+				complain.Do(func() { s.log.Warn("store sync failed and will be tried again", "error", err) })
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (s *Store) rebuildIfDamaged() error {
 
 func (s *Store) keepScrubbing(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
-	for rest := minScrubRest; ; {
+	for rest := rand.N(scrubStart); ; {
 		if err := sleep(ctx, rest); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (s *Store) keepScrubbing(ctx context.Context) error {
 			return err
 		}
 		if rest = max(minScrubRest, scrubRest*time.Since(began)); err != nil {
-			rest = minScrubRest
+			rest = scrubStart
 			s.log.Warn("store scrub failed and will be tried again", "error", err)
 		}
 	}

@@ -135,7 +135,7 @@ func TestMaintain(t *testing.T) {
 		wantOnly(t, s, kept)
 
 		corrupt(t, s, kept.objects[0].ID)
-		time.Sleep(2 * minScrubRest)
+		time.Sleep(minScrubRest + scrubStart)
 		if healed := heal(t, s, kept); healed != 1 {
 			t.Fatalf("the scrub found %d damaged objects, want 1", healed)
 		}

@@ -196,16 +196,17 @@ func (x *Index) publish(runs, added []*run, state []byte) error {
 	return nil
 }
 
-// Merge combines runs until their number is logarithmic in the entries. It runs
-// beside everything else, and returns at once if the runs are in bulk use.
-func (x *Index) Merge() error {
+// Merge combines runs until their number is logarithmic in the entries, leaving
+// out merges that would write more than room bytes. It runs beside everything
+// else, and returns at once if the runs are in bulk use.
+func (x *Index) Merge(room int64) error {
 	if !x.merging.TryLock() {
 		return nil
 	}
 	defer x.merging.Unlock()
 	for {
 		runs := *x.runs.Load()
-		n, items := mergeable(runs)
+		n, items := mergeable(runs, room)
 		if n == 0 {
 			return nil
 		}
@@ -225,11 +226,11 @@ func (x *Index) Merge() error {
 
 // mergeable returns how many of the newest runs to merge: up to the oldest that
 // is no bigger than the newer ones together, if that makes four or more.
-func mergeable(runs []*run) (n, items int) {
+func mergeable(runs []*run, room int64) (n, items int) {
 	const fewest = 4
 	newer := 0
 	for i, r := range runs {
-		if i+1 >= fewest && r.Items <= newer {
+		if i+1 >= fewest && r.Items <= newer && int64(newer+r.Items) <= room/EntryBytes {
 			n, items = i+1, newer+r.Items
 		}
 		newer += r.Items

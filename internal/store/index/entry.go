@@ -27,6 +27,9 @@ type Item struct {
 	Entry
 }
 
+// EntryBytes is what an entry takes on disk.
+const EntryBytes = int64(itemSize)
+
 const (
 	idSize   = len(object.ID{})
 	itemSize = idSize + 6*4
