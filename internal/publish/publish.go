@@ -211,5 +211,8 @@ func (p *Publisher) acknowledge(ctx context.Context, outcome control.Outcome, ti
 			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
 		}
 	}
-	return p.Report(outcome)
+	if err := p.Report(outcome); err != nil {
+		return fail.As(fail.ErrUnknownOutcome, "version %d is saved, but that could not be reported: %v", outcome.Version, err)
+	}
+	return nil
 }
