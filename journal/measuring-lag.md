@@ -48,12 +48,14 @@ The cause was not traced. The suspect is mirrors racing three origin nodes that 
 | `--whole-file --inplace` | 1.51 s | 2.40 s | 4.40 |
 
 Deltas save the 1 MB index and spend CPU searching 10 MB of noise. `--whole-file` is the default on the guess that CPU is scarcer at
-600 mirrors; a comparison should run both and quote the better. OSTree's p99 on the same fleet was 4.1 s, of which 1.0 s is its commit.
+600 mirrors; a comparison should run both and quote the better. OSTree's p99 on the same fleet was 3.4 s, of which 0.35 s is its commit.
 
 ## Wrong first guesses
 
 - **Seed, then shape.** It is quicker, but mirrors measure their links when they join, so they would have been placed by rates that they
   didn't have. Links are now shaped first.
+- **Overlay an OSTree commit with `--tree=ref`.** That compresses every unchanged file again: 0.54 s for a one-line change, against
+  0.03 s with `--base`. It had put OSTree's p99 at 4.1 s, an unfair figure that only a suspicious acknowledgement time gave away.
 - **Check OSTree by reading the file back.** `ostree cat` of 10 MB for each mirror took the lab to 1.1 GB of memory at 40 mirrors. It now
   reads the first bytes; the pull has already verified the checksum.
 

@@ -76,7 +76,7 @@ func TestBadRepoIsExplained(t *testing.T) {
 
 func TestMistakesAreNamedByLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"name = 'x'\n\ntitle = 'y'":     `c.toml:3: unknown setting "title"`,
+		"name = 'x'\n\ntitle = 'y'":    `c.toml:3: unknown setting "title"`,
 		"\nname = 5":                   "c.toml:2: ",
 		"\nname = /srv":                "c.toml:2: ",
 		"name = 'x'\nname = 'y'":       "c.toml:2: ",

@@ -56,7 +56,7 @@ gpg-verify=false
 func (o OSTree) Commit(ctx context.Context, n *Node, staged string, _ []string) error {
 	args := []string{"--branch=" + branch, "--no-xattrs"}
 	if _, err := os.Stat(filepath.Join(n.Dir, "refs", "heads", branch)); err == nil {
-		args = append(args, "--tree=ref="+branch)
+		args = append(args, "--base="+branch) // --tree=ref would compress every file again
 	}
 	_, err := ostree(ctx, n, "commit", append(args, "--tree=dir="+staged)...)
 	return err

@@ -100,7 +100,7 @@ func Draw(title string, series []Series) string {
 	add(`<rect width="100%%" height="100%%" fill="#fff"/>`)
 	add(`<text x="%d" y="24" font-size="15" font-weight="bold">%s</text>`, left, html.EscapeString(title))
 	for _, tick := range a.ticks {
-		add(`<path d="M%.1f %dV%d" stroke="#ddd"/><text x="%[1].1f" y="%[4]d" text-anchor="middle">%.4g s</text>`, a.x(tick), top, bottom, bottom+18, tick)
+		add(`<path d="M%.1f %dV%d" stroke="#ddd"/><text x="%.1f" y="%d" text-anchor="middle">%.4g s</text>`, a.x(tick), top, bottom, a.x(tick), bottom+18, tick)
 	}
 	for percent := 0; percent <= 100; percent += 25 {
 		at := y(float64(percent) / 100)

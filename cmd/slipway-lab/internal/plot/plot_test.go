@@ -25,6 +25,9 @@ func TestDraw(t *testing.T) {
 	if err := xml.Unmarshal([]byte(drawn), &svg); err != nil || !slices.Contains(svg.Text, "<a&b>: p50 1.000 s, p99 never, max never") {
 		t.Errorf("texts %q, %v", svg.Text, err)
 	}
+	if lastTick := `<text x="730.0" y="362" text-anchor="middle">5 s</text>`; !strings.Contains(drawn, lastTick) {
+		t.Error("the axis isn't labelled")
+	}
 	if threeQuarters := `V119.0H730"`; !strings.Contains(drawn, threeQuarters) {
 		t.Error("the curve doesn't end at the share that was served")
 	}

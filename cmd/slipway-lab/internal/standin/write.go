@@ -64,36 +64,42 @@ func (f File) mode() fs.FileMode {
 
 // WriteTar writes the files as a tar stream, in order.
 func WriteTar(ctx context.Context, w io.Writer, files iter.Seq[File]) error {
-	const ahead = 6 // batches being rendered while one is written
-	type rendered struct {
-		*bytes.Buffer
-		err error
-	}
+	const ahead = 6             // batches being rendered while one is written
+	const maxRendered = 8 << 20 // a larger file is streamed when its turn comes
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	buffers := sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	queue := make(chan chan rendered, ahead)
+	writes := make(chan func() error, ahead)
 	go func() {
-		defer close(queue)
+		defer close(writes)
 		for batch := range batches(files) {
-			result := make(chan rendered, 1)
+			var streamed []File
+			if last := len(batch) - 1; last >= 0 && batch[last].Size > maxRendered { // it ends its batch
+				batch, streamed = batch[:last], batch[last:]
+			}
+			buffer, rendered := buffers.Get().(*bytes.Buffer), make(chan error, 1)
+			go func() { rendered <- writeMembers(buffer, batch) }()
+			write := func() error {
+				if err := <-rendered; err != nil {
+					return err
+				}
+				defer buffers.Put(buffer)
+				if _, err := buffer.WriteTo(w); err != nil {
+					return err
+				}
+				return writeMembers(w, streamed)
+			}
 			select {
-			case queue <- result:
+			case writes <- write:
 			case <-ctx.Done():
 				return
 			}
-			go func() {
-				buffer := buffers.Get().(*bytes.Buffer)
-				result <- rendered{buffer, writeMembers(buffer, batch)}
-			}()
 		}
 	}()
-	for result := range queue {
-		part := <-result
-		if _, err := part.WriteTo(w); err != nil || part.err != nil {
-			return errors.Join(err, part.err)
+	for write := range writes {
+		if err := write(); err != nil {
+			return err
 		}
-		buffers.Put(part.Buffer)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
