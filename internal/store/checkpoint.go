@@ -19,11 +19,12 @@ const replayLimit = 128 << 20
 // checkpointState is all that the store derives from its packs and catalog,
 // apart from the index entries, at the instant when those were frozen.
 type checkpointState struct {
-	Epoch    uint32
-	Packs    []packState
-	Counted  []object.ID
-	Damaged  int
-	Scrubbed uint32
+	Epoch      uint32
+	Packs      []packState
+	Counted    []object.ID
+	Damaged    int
+	Scrubbed   uint32
+	Forgetting bool // a recount had begun to clear the counts
 }
 
 // checkpoint saves the index, and deletes the packs that it no longer points into.
@@ -79,10 +80,11 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 	defer s.mu.Unlock()
 	s.index.Freeze()
 	state = checkpointState{
-		Epoch:    s.epoch,
-		Counted:  slices.Collect(maps.Keys(s.counted)),
-		Damaged:  s.damage.flagged,
-		Scrubbed: s.damage.scrubbed,
+		Epoch:      s.epoch,
+		Counted:    slices.Collect(maps.Keys(s.counted)),
+		Damaged:    s.damage.flagged,
+		Scrubbed:   s.damage.scrubbed,
+		Forgetting: s.forgetting,
 	}
 	for _, p := range s.packs.all() {
 		state.Packs = append(state.Packs, p.packState)

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
@@ -34,6 +36,16 @@ func (s *Store) collect(ctx context.Context, quiet uint32) error {
 	if err := s.rebuildIfDamaged(); err != nil {
 		return err
 	}
+	if err := s.collectOnce(ctx, quiet); err != nil || !s.recountDue(quiet) {
+		return err
+	}
+	if err := s.recount(ctx); err != nil {
+		return err
+	}
+	return s.collectOnce(ctx, quiet)
+}
+
+func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -43,7 +55,7 @@ func (s *Store) collect(ctx context.Context, quiet uint32) error {
 	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage())
 	// An uncounted tree protects nothing, so nothing is known to be garbage.
-	if err == nil && len(s.uncounted()) == 0 {
+	if err == nil && len(s.uncounted()) == 0 && !s.index.Damaged() {
 		if err = s.uncount(); err == nil {
 			err = s.sweep(ctx, quiet)
 		}
@@ -133,11 +145,10 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 }
 
 // free deletes an object's entry unless something counts it or a lease shields
-// it. A sealed node lets go of its children in the same step. One that cannot be
-// read stays, with all that it holds, until it is healed.
+// it. A sealed node lets go of its children in the same step.
 func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err error) {
 	found, err := s.index.Get(id)
-	if err != nil || !found.Exists() || found.Refs > 0 || found.Sealed && found.Damaged {
+	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
 	var children []child
@@ -149,12 +160,17 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 		if shielded {
 			return true, nil // not worth reading yet
 		}
-		if children, err = s.storedChildren(ctx, id); err != nil {
-			return false, err
-		}
+		children, err = s.storedChildren(ctx, id)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if found.Damaged && errors.Is(err, fail.ErrCorrupt) {
+		s.deadEnd = cmp.Or(s.deadEnd, &deadEnd{id, s.epoch})
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
 	if found, err = s.index.Refresh(found); err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}

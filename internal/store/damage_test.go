@@ -38,6 +38,9 @@ func heal(t fataler, s *Store, tr *tree) (count int) {
 		if len(ids) == 0 {
 			return count
 		}
+		if count > len(tr.objects) {
+			t.Fatalf("healed objects are lost again")
+		}
 		for _, id := range ids {
 			check(t, s.Put(tr.byID[id]))
 		}
@@ -225,4 +228,53 @@ func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	if r, err := s.Record(honest.ID, nil); err != nil || string(r.Data) != "honest" {
 		t.Fatalf("got %q, %v", r.Data, err)
 	}
+}
+
+// A node that is damaged when its version expires may never be healed. The power
+// is cut before each write of the recount that frees what it held.
+func TestDamagedGarbageIsFreed(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	s, old, read, kept := open(t, tiny(fs)), release(t, 1), release(t, 2), release(t, 3)
+	defer kill(s)
+	for i, tr := range []*tree{old, read, kept} {
+		publish(t, s, uint64(i+1), tr)
+	}
+	_, endRead, err := s.Acquire(2)
+	check(t, errors.Join(err, s.Expire(1), s.Expire(2), s.checkpoint()))
+	corrupt(t, s, old.id)
+	wantErr(t, s.Collect(ctx), fail.ErrCorrupt)
+
+	var crashes []vfs.FS
+	fs.onWrites(func(string, string) error {
+		crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{}))
+		return nil
+	})
+	check(t, s.Collect(ctx))
+	wantOnly(t, s, read, kept)
+	endRead()
+	check(t, s.Collect(ctx))
+	wantOnly(t, s, kept)
+	kill(s)
+	for _, fs := range crashes {
+		s := open(t, tiny(fs))
+		_ = s.Collect(ctx) // fails if it is the first to meet the damage
+		check(t, s.Collect(ctx))
+		wantOnly(t, s, kept)
+		kill(s)
+	}
+}
+
+func TestReaderOfAnExpiredVersionOutlastsARebuild(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	s, tr := open(t, roomy(fs)), release(t, 1)
+	defer kill(s)
+	publish(t, s, 1, tr)
+	_, _, err := s.Acquire(1)
+	check(t, errors.Join(err, s.Expire(1), s.checkpoint()))
+	rewrite(t, fs, storeFiles(t, fs, "index", ".run")[0], flipMiddle)
+	wantErr(t, s.scrub(ctx, unthrottled), fail.ErrCorrupt)
+	check(t, s.Collect(ctx))
+	wantOnly(t, s, tr)
 }

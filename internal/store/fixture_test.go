@@ -57,8 +57,9 @@ func open(t fataler, o Options) *Store {
 
 // kill ends a store as the death of its process would: it writes nothing more.
 func kill(s *Store) {
-	s.shut()
-	_ = s.release()
+	if s.shut() {
+		_ = s.release()
+	}
 }
 
 // noise returns incompressible bytes that depend only on seed.

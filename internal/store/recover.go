@@ -43,6 +43,11 @@ func (s *Store) recover(saved []byte) error {
 		}
 	}
 	s.rebuilding.Store(false)
+	if state.Forgetting {
+		if err := s.forgetCounts(); err != nil {
+			return err
+		}
+	}
 	if len(cut) > 0 {
 		if err := s.inspect(context.Background(), cut...); err != nil {
 			return err
@@ -71,6 +76,8 @@ func (s *Store) restore(state checkpointState) error {
 	for _, tree := range state.Counted {
 		s.counted[tree] = letGo{}
 	}
+	s.forgetting, s.deadEnd = state.Forgetting, nil
+	s.doubtHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
 
 	previous := s.packs.view()
@@ -140,66 +147,4 @@ func (s *Store) rebuild() error {
 		return fmt.Errorf("discard the index: %w", err)
 	}
 	return s.recover(nil)
-}
-
-// countHeld seals and counts the trees that the catalog holds and the index does
-// not know to be whole. What they lack is listed as damage.
-func (s *Store) countHeld(ctx context.Context) error {
-	wanted := map[object.ID]struct{}{}
-	for _, tree := range s.uncounted() {
-		var missing *MissingError
-		if err := s.count(ctx, tree); errors.As(err, &missing) {
-			for _, id := range missing.IDs[:min(len(missing.IDs), max(0, maxListed-len(wanted)))] {
-				wanted[id] = struct{}{}
-			}
-		} else if err != nil {
-			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.damage.want(wanted) && len(wanted) > 0 {
-		s.log.Warn("retained trees lack objects", "objects", len(wanted))
-	}
-	return nil
-}
-
-// uncounted returns the retained and pinned trees that are not known to be whole.
-func (s *Store) uncounted() (trees []object.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.roots.Lock()
-	defer s.roots.Unlock()
-	for _, v := range s.roots.versions {
-		if !s.isCounted(v.Tree) {
-			trees = append(trees, v.Tree)
-		}
-	}
-	for _, tree := range s.roots.pins {
-		if !s.isCounted(tree) {
-			trees = append(trees, tree)
-		}
-	}
-	return trees
-}
-
-// isCounted needs mu.
-func (s *Store) isCounted(tree object.ID) bool {
-	_, ok := s.counted[tree]
-	return ok || tree.IsZero()
-}
-
-// Incomplete returns the retained versions that lost objects along with the
-// index. Damaged lists what they lack, and Maintain or a new Commit notices when
-// it has all been put. Nothing is freed until then, or until they expire.
-func (s *Store) Incomplete() (versions []uint64) {
-	retained := s.Versions()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, v := range retained {
-		if !s.isCounted(v.Tree) && s.roots.isHeld(v.Tree) {
-			versions = append(versions, v.Version)
-		}
-	}
-	return versions
 }

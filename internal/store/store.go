@@ -99,14 +99,17 @@ type Store struct {
 	roots          roots
 
 	// mu orders changes to index entries and guards what is derived from them.
-	mu       sync.Mutex
-	packs    packTable
-	epoch    uint32              // rises with each lease
-	leases   map[string]uint32   // the epoch in which each began
-	counted  map[object.ID]letGo // the trees whose roots have a reference for being held
-	garbage  []object.ID         // objects that have lost their last reference
-	damage   damage
-	arrivals map[object.ID]*arrival
+	mu         sync.Mutex
+	packs      packTable
+	epoch      uint32              // rises with each lease
+	leases     map[string]uint32   // the epoch in which each began
+	counted    map[object.ID]letGo // the trees whose roots have a reference for being held
+	garbage    []object.ID         // objects that have lost their last reference
+	doubted    []object.ID         // held trees that may be uncounted, after a restart or a recount
+	deadEnd    *deadEnd
+	forgetting bool // see forgetCounts
+	damage     damage
+	arrivals   map[object.ID]*arrival
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
