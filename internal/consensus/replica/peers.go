@@ -138,7 +138,7 @@ func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
 
 func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 	return Envelope{Addr: r.member(r.id).Addr, Message: m, Header: Header{
-		From: r.id, FromBoot: r.boot, ToBoot: boot, Challenge: to.challenge,
+		From: r.id, FromBoot: r.boot, ToBoot: boot, Challenge: to.challenge, Echo: to.last.Challenge,
 		Term: r.hard.Term, Commit: r.hard.Commit, CommitTerm: value(r.log.Term(r.hard.Commit)),
 		Snapshot: r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
 		Proven:   r.proven(), Leads: r.reign != nil, Failing: r.diskTrouble() != nil,

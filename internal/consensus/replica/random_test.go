@@ -130,24 +130,24 @@ func chaos(w *world) {
 	w.heal(limit)
 }
 
+// provenMajorityIsUp judges by the newest membership, and by each older one that
+// a running node still believes in.
 func (w *world) provenMajorityIsUp() bool {
-	for _, judge := range w.members() { // by every membership that a node believes in
-		if judge.replica == nil {
-			continue
-		}
-		var balance int
-		for _, s := range judge.replica.seats() {
-			if r := w.nodes[s.ID-1].replica; s.Voter && r != nil && r.proven() {
-				balance++
-			} else {
-				balance--
-			}
-		}
-		if balance <= 0 {
-			return false
+	memberships := [][]seat{w.newestSeats}
+	for _, n := range w.members() {
+		if n.replica != nil {
+			memberships = append(memberships, n.replica.seats())
 		}
 	}
-	return slices.ContainsFunc(w.members(), func(n *node) bool { return n.replica != nil })
+	return !slices.ContainsFunc(memberships, func(seats []seat) bool {
+		var up int
+		for _, s := range seats {
+			if r := w.nodes[s.ID-1].replica; s.Voter && r != nil && r.proven() {
+				up++
+			}
+		}
+		return up <= len(seats)/2
+	})
 }
 
 // load proposes on whoever thinks that it leads, reads anywhere, and takes backups.

@@ -350,6 +350,20 @@ func TestRemovedNodeDoesNotBlockAnElection(t *testing.T) {
 	})
 }
 
+// A node that was down while another joined doesn't greet it, so it depends on
+// the newcomer to finish a handshake whose last message was lost.
+func TestHandshakeWithAnUnlistedNodeSurvivesLoss(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		old := w.found()[1]
+		joiner := w.addNode()
+		w.intercept = func(to uint64, e Envelope) bool { return to == old.ID && e.From == joiner.ID && e.ToBoot != 0 }
+		joiner.start()
+		w.wait(second)
+		w.intercept = nil
+		w.await(second, "the handshake", func() bool { return old.replica.peer(joiner.ID).boot != 0 })
+	})
+}
+
 func TestRemovalMustLeaveAQuorum(t *testing.T) {
 	run(t, 3, false, func(w *world) {
 		n := w.found()

@@ -10,6 +10,8 @@ type history struct {
 
 	newestCommit, commitTerm uint64 // the term is that of the first node to know
 	newestApplied            uint64
+	newestSeats              []seat
+	seatsIndex               uint64 // as of which
 	proposed                 uint64 // objects are numbered in order
 	newestAcknowledged       uint64
 
@@ -85,6 +87,9 @@ func (n *node) check(seatsBefore []seat) {
 			violated("entry %d committed without a quorum", r.hard.Commit)
 		}
 		n.newestCommit, n.commitTerm = r.hard.Commit, r.hard.Term
+	}
+	if r.machine.applied > n.seatsIndex {
+		n.seatsIndex, n.newestSeats = r.machine.applied, r.seats()
 	}
 	if r.reign != nil {
 		if !agree(n.leaders, r.hard.Term, r.boot) {
