@@ -2,14 +2,12 @@ package serve
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
@@ -72,38 +70,4 @@ func (s *Server) content(ctx context.Context, file manifest.Entry) (*content, er
 	}
 	s.contents.Set(file.Sum, c)
 	return c, nil
-}
-
-// chunk returns a chunk, verified, with its stored form.
-func (s *Server) chunk(ctx context.Context, c manifest.Chunk) (object.Object, error) {
-	o, err := s.Store.Get(ctx, c.ID)
-	if err != nil {
-		return o, fmt.Errorf("chunk at %d: %w", c.Offset, err)
-	}
-	if uint64(o.Size) != c.Size {
-		return o, fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, o.Size, c.Size)
-	}
-	return o, nil
-}
-
-// eachChunk calls use with the verified chunks that overlap a span of the file,
-// and with the offset of each. A chunk counts against the server's memory until
-// use returns.
-func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to uint64, use func(o object.Object, offset uint64) error) error {
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, from) {
-		if err != nil {
-			return err
-		}
-		err = s.limits.withMemory(ctx, int64(chunk.Size), func() error {
-			o, err := s.chunk(ctx, chunk)
-			if err != nil {
-				return err
-			}
-			return use(o, chunk.Offset)
-		})
-		if err != nil || chunk.Offset+chunk.Size >= to {
-			return err
-		}
-	}
-	return nil
 }

@@ -36,10 +36,11 @@ const (
 // limits are the resources that all requests share. With a mirror's 2,048
 // connections, chunks in hand take at most 40 MiB and request bodies 16 MiB.
 type limits struct {
-	memory   *semaphore.Weighted // bytes of content being sent
-	bodies   *semaphore.Weighted // bytes of requests
-	awaits   *semaphore.Weighted // goroutines waiting for an object
-	gzippers *semaphore.Weighted // each takes about a MiB, and can fill a core
+	memory      *semaphore.Weighted // bytes of content being sent
+	bodies      *semaphore.Weighted // bytes of requests
+	awaits      *semaphore.Weighted // goroutines waiting for an object
+	earlyChunks *semaphore.Weighted // chunks read ahead
+	gzippers    *semaphore.Weighted // each takes about a MiB, and can fill a core
 
 	maxConnections int64
 	connections    atomic.Int64
@@ -51,6 +52,7 @@ func newLimits(connections int) *limits {
 		memory:         semaphore.NewWeighted(max(n*20<<10, 4*object.MaxSize)),
 		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),
 		awaits:         semaphore.NewWeighted(2 * n),
+		earlyChunks:    semaphore.NewWeighted(4 * readAhead),
 		gzippers:       semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
 		maxConnections: n,
 	}
