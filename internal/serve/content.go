@@ -14,7 +14,7 @@ import (
 
 const (
 	// smallFile is the largest file whose bytes are cached.
-	smallFile = 64 << 10
+	smallFile = minGzip - 1
 	// contentCacheBytes holds some 10,000 recipes of the median size.
 	contentCacheBytes = 20 << 20
 )

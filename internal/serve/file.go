@@ -62,6 +62,7 @@ func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
 		return err
 	}
 	h["Content-Length"] = c.length
+	w.small = !c.whole.ID.IsZero() && !conditional(r.Header)
 	if r.Method == http.MethodHead {
 		return nil
 	}

@@ -2,13 +2,10 @@ package serve
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/wire"
@@ -20,36 +17,35 @@ const shutdownGrace = 2 * time.Second
 // Run serves on ln until ctx ends, within the limits on connections, time and
 // upload rate. When it returns, no request is using the store.
 func Run(ctx context.Context, ln net.Listener, s *Server) error {
-	var open sync.WaitGroup
 	server := &http.Server{
 		Handler:        s,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readPatience,
 		IdleTimeout:    idlePatience,
 		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			open.Add(1)
-			return context.WithValue(ctx, connKey{}, c)
-		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
+		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
-				s.limits.connections.Add(-1)
-				open.Done()
+				c.(*conn).finish()
 			}
 		},
 	}
+	l := &listener{Listener: ln, server: s, http: server}
+	l.closed, l.close = context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	l.returns = returnQueue{addr: ln.Addr(), conns: make(chan net.Conn), closed: s.stopping.Done()}
+	serving.Go(func() { _ = server.Serve(l.returns) }) // ends only when stopping
+
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
-	err := server.Serve(&listener{Listener: ln, server: s, http: server})
+	err := server.Serve(l)
 	if ctx.Err() != nil {
 		err = nil
 	}
 	s.stop()
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
-	defer cancel()
-	if server.Shutdown(grace) != nil {
-		_ = server.Close() // reports only on the listener, which is closed already
-	}
-	open.Wait()
+	serving.Wait()
+	defer time.AfterFunc(shutdownGrace, l.close).Stop()
+	_ = server.Shutdown(l.closed) // fails only once the grace is over
+	l.open.Wait()
 	return err
 }
 
@@ -59,7 +55,12 @@ type listener struct {
 	net.Listener
 	server    *Server
 	http      *http.Server
+	returns   returnQueue
 	lastSweep time.Time
+	open      sync.WaitGroup
+	// closed closes every connection, in whichever lane.
+	closed context.Context
+	close  context.CancelFunc
 }
 
 const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nCache-Control: no-store\r\nConnection: close\r\n" +
@@ -79,8 +80,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.lastSweep = time.Now()
 		}
 		if limits.connections.Load() < limits.maxConnections {
-			limits.connections.Add(1)
-			return &conn{Conn: c, limits: limits, uplink: l.server.uplink}, nil
+			return l.admit(c), nil
 		}
 		l.server.metrics.turnedAway.Inc()
 		_, _ = c.Write([]byte(tooManyConnections)) // fits a new socket's buffer
@@ -88,73 +88,44 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-// conn paces what is sent, and fails a write only when the client has stopped
-// taking bytes.
-type conn struct {
-	net.Conn
-	limits *limits
-	uplink *uplink
-	class  atomic.Int32 // the trafficClass of the current response
-	closed atomic.Bool
+func (l *listener) admit(socket net.Conn) *conn {
+	c := &conn{Conn: socket, listener: l, limits: l.server.limits, uplink: l.server.uplink}
+	l.open.Add(1)
+	c.limits.connections.Add(1)
+	forget := context.AfterFunc(l.closed, func() { _ = c.Close() })
+	c.finish = sync.OnceFunc(func() {
+		forget()
+		_ = c.Close() // often closed already
+		c.limits.connections.Add(-1)
+		l.open.Done()
+	})
+	return c
 }
 
-type connKey struct{}
-
-// sendAs sets the class of a request's response, until reset is called.
-func sendAs(r *http.Request, class trafficClass) (reset func()) {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok {
-		return func() {}
-	}
-	c.class.Store(int32(class))
-	return func() { c.class.Store(int32(clients)) }
-}
-
-func (c *conn) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		if c.closed.Load() {
-			return written, net.ErrClosed
-		}
-		allowed := c.uplink.admit(trafficClass(c.class.Load()), len(p)-written)
-		var n int
-		n, err = c.writePatiently(p[written : written+allowed])
-		written += n
-	}
-	return written, err
-}
-
-// writePatiently tries again after each writeCheck, because the kernel wakes a
-// writer only when much of its buffer is free, which takes a slow reader minutes.
-func (c *conn) writePatiently(p []byte) (written int, err error) {
-	for silence := time.Duration(0); ; {
-		now := time.Now()
-		_ = c.Conn.SetWriteDeadline(now.Add(writeCheck)) // a dead connection fails the write
-		n, err := c.Conn.Write(p[written:])
-		written += n
-		c.uplink.meter.add(now, n)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return written, err
-		}
-		if silence += writeCheck; n > 0 {
-			silence = 0
-		} else if silence >= writePatience || c.limits.strained() {
-			return written, err
-		}
+// takeBack gives net/http a connection from the express lane.
+func (l *listener) takeBack(c *conn) {
+	select {
+	case l.returns.conns <- c:
+	case <-l.returns.closed:
+		c.finish()
 	}
 }
 
-// SetWriteDeadline ignores net/http, which clears the deadline after each response.
-func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+// returnQueue is a net.Listener of connections that are open already.
+type returnQueue struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed <-chan struct{}
+}
 
-// CloseWrite lets net/http deliver a refusal to a client that is still sending.
-func (c *conn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		return tcp.CloseWrite()
+func (q returnQueue) Accept() (net.Conn, error) {
+	select {
+	case c := <-q.conns:
+		return c, nil
+	case <-q.closed:
+		return nil, net.ErrClosed
 	}
-	return nil
 }
 
-func (c *conn) Close() error {
-	c.closed.Store(true)
-	return c.Conn.Close()
-}
+func (q returnQueue) Addr() net.Addr { return q.addr }
+func (q returnQueue) Close() error   { return nil }

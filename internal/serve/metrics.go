@@ -19,6 +19,8 @@ import (
 type metrics struct {
 	requests   *prometheus.CounterVec
 	delay      *prometheus.HistogramVec
+	reads      prometheus.Counter // requests and delay for the express lane
+	readDelay  prometheus.Observer
 	cutOff     prometheus.Counter
 	turnedAway prometheus.Counter
 	handler    http.Handler
@@ -28,7 +30,7 @@ type metrics struct {
 func newMetrics(s *Server) *metrics {
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
 	auto := promauto.With(s.Registry)
-	return &metrics{
+	m := &metrics{
 		requests: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "slipway_http_requests_total", Help: "Requests answered.",
 		}, []string{"route", "code"}),
@@ -45,6 +47,13 @@ func newMetrics(s *Server) *metrics {
 		handler:  promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
 		logFault: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	m.reads, m.readDelay = m.requests.WithLabelValues("read", "200"), m.delay.WithLabelValues("read")
+	return m
+}
+
+func (m *metrics) observeRead(delay time.Duration) {
+	m.reads.Inc()
+	m.readDelay.Observe(delay.Seconds())
 }
 
 func (m *metrics) observe(route string, w *reply, cutOff bool) {

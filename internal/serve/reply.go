@@ -20,6 +20,7 @@ type reply struct {
 	http.ResponseWriter
 	status int
 	begun  bool
+	small  bool // it was a small file, whole and plain
 	asked  time.Time
 	delay  time.Duration // until the reply began
 }

@@ -179,6 +179,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		s.Logger.Debug("response cut off", "path", r.URL.Path, "err", err)
 		panic(http.ErrAbortHandler)
 	}
+	s.considerExpress(w, r)
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {

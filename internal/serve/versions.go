@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -80,7 +81,11 @@ func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
 // pinned marks a response as part of a version, which never changes.
 func pinned(h http.Header, root trust.SignedRoot) {
 	h[wire.HeaderVersion] = []string{strconv.FormatUint(root.Version, 10)}
-	h["Cache-Control"] = []string{"public, max-age=" + strconv.Itoa(int(root.Retention.Seconds())) + ", immutable"}
+	h["Cache-Control"] = []string{string(appendCacheControl(make([]byte, 0, 64), root))}
+}
+
+func appendCacheControl(dst []byte, root trust.SignedRoot) []byte {
+	return append(strconv.AppendInt(append(dst, "public, max-age="...), int64(root.Retention/time.Second), 10), ", immutable"...)
 }
 
 // read answers /v/N/PATH.

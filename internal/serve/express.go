@@ -1,0 +1,191 @@
+package serve
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// The express lane serves runs of plain requests for small files, for which
+// net/http's own work is most of the cost. It takes a connection over between
+// two requests, and answers only what it fully understands and can send in one
+// write. Anything else, every error included, goes back to net/http unread, so
+// the lane changes no answer.
+
+const (
+	// expressAfter is the run of small files after which a connection changes lane.
+	expressAfter = 4
+	// expressIdle is the pause after which it goes back.
+	expressIdle = 2 * time.Second
+)
+
+// considerExpress is called after each response.
+func (s *Server) considerExpress(w *reply, r *http.Request) {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		return
+	}
+	if c.smallRun++; !w.small || r.Close || r.ContentLength != 0 || !r.ProtoAtLeast(1, 1) {
+		c.smallRun = 0
+	}
+	if c.smallRun < expressAfter || w.flush() != nil {
+		return
+	}
+	_, rw, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err != nil {
+		c.finish() // net/http may have let go of it all the same
+		return
+	}
+	c.smallRun = 0
+	c.unread(rw.Reader)
+	go s.express(c) // returning frees what net/http keeps for the connection
+}
+
+// express serves c for as long as it can, and then hands it back or closes it.
+func (s *Server) express(c *conn) {
+	in := bufio.NewReader(c)
+	var renewed time.Time
+	for now := time.Now(); s.stopping.Err() == nil; {
+		if now.Sub(renewed) >= time.Second/2 {
+			renewed = now
+			_ = c.SetReadDeadline(now.Add(expressIdle)) // a dead connection fails the read
+		}
+		if _, err := in.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		} else if err != nil {
+			c.finish()
+			return
+		}
+		now = time.Now()
+		head, _ := in.Peek(in.Buffered())
+		req, length := parseExpress(head)
+		if length == 0 {
+			break
+		}
+		sent, err := s.answerExpress(c, req, now)
+		if err != nil {
+			s.metrics.cutOff.Inc()
+			c.finish()
+			return
+		}
+		if !sent {
+			break
+		}
+		_, _ = in.Discard(length) // it is buffered
+	}
+	c.unread(in)
+	c.listener.takeBack(c)
+}
+
+// answerExpress sends a small file, and reports whether that is what req named.
+func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Time) (sent bool, err error) {
+	number, path, _ := strings.Cut(req.rest, "/")
+	root, release, err := s.acquireNamed(number)
+	if err != nil {
+		return false, nil
+	}
+	defer release()
+	file, c := s.smallFile(root, path)
+	if c == nil {
+		return false, nil
+	}
+	s.metrics.observeRead(time.Since(asked))
+	return true, buffered(out, func(w *bufio.Writer) error {
+		head := asked.UTC().AppendFormat(append(w.AvailableBuffer(), "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
+		head = time.Unix(file.Stamp, 0).UTC().AppendFormat(append(head, "\r\nLast-Modified: "...), http.TimeFormat)
+		head = strconv.AppendUint(append(head, "\r\nSlipway-Version: "...), root.Version, 10)
+		head = appendCacheControl(append(head, "\r\nCache-Control: "...), root)
+		head = append(append(head, "\r\nEtag: "...), c.etag[0]...)
+		head = append(append(head, "\r\nContent-Length: "...), c.length[0]...)
+		if c.text {
+			head = append(head, "\r\nContent-Type: text/plain; charset=utf-8\r\nVary: Accept-Encoding"...)
+		} else {
+			head = append(head, "\r\nContent-Type: application/octet-stream"...)
+		}
+		_, err := w.Write(append(head, "\r\nAccept-Ranges: bytes\r\nContent-Security-Policy: sandbox\r\nX-Content-Type-Options: nosniff\r\n\r\n"...))
+		if !req.headOnly {
+			_, err = w.Write(c.whole.Plain)
+		}
+		return err
+	})
+}
+
+// smallFile returns the small file at path, or no content for anything else.
+func (s *Server) smallFile(root trust.SignedRoot, path string) (manifest.Entry, *content) {
+	ctx := context.Background() // these reads are short and local
+	_, file, err := s.tree(root).Resolve(ctx, path)
+	if err != nil || file.Kind != manifest.File || file.Size > smallFile || !file.Tree.IsZero() {
+		return file, nil
+	}
+	c, _ := s.content(ctx, file)
+	return file, c
+}
+
+type expressRequest struct {
+	rest     string // the path after /v/, decoded
+	headOnly bool
+}
+
+// parseExpress reads a whole request for /v/... that has no body and no header
+// that could change the answer. It returns its length, or 0 for anything else.
+func parseExpress(data []byte) (req expressRequest, length int) {
+	head, _, whole := bytes.Cut(data, []byte("\r\n\r\n"))
+	line, headers, _ := bytes.Cut(head, []byte("\r\n"))
+	target, get := bytes.CutPrefix(line, []byte("GET /v/"))
+	if !get {
+		target, req.headOnly = bytes.CutPrefix(line, []byte("HEAD /v/"))
+	}
+	target, modern := bytes.CutSuffix(target, []byte(" HTTP/1.1"))
+	if !whole || !get && !req.headOnly || !modern || !printable(target) || bytes.ContainsAny(target, " ?#") {
+		return req, 0
+	}
+	hosts := 0
+	for header := range bytes.SplitSeq(headers, []byte("\r\n")) {
+		name, value, ok := bytes.Cut(header, []byte(": "))
+		if !ok || !printable(value) {
+			return req, 0
+		}
+		switch string(name) {
+		case "Host":
+			hosts++
+			ok = httpguts.ValidHostHeader(string(value))
+		case "Accept-Encoding":
+			ok = !bytes.ContainsAny(value, "sS") // no zstd, however it is spelled
+		case "Connection":
+			ok = bytes.EqualFold(value, []byte("keep-alive"))
+		case "Accept", "User-Agent", "Referer", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP":
+		default:
+			ok = false
+		}
+		if !ok {
+			return req, 0
+		}
+	}
+	var err error
+	if req.rest, err = url.PathUnescape(string(target)); err != nil || hosts != 1 {
+		return req, 0
+	}
+	return req, len(head) + len("\r\n\r\n")
+}
+
+func printable(text []byte) bool {
+	for _, b := range text {
+		if b < ' ' || b > '~' {
+			return false
+		}
+	}
+	return true
+}
