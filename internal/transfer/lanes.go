@@ -24,8 +24,9 @@ type lanes struct {
 	roundTrip func() time.Duration
 	free      chan struct{}
 
-	mu    sync.Mutex
-	count int
+	mu     sync.Mutex
+	count  int
+	closed time.Time // when a lane last was
 }
 
 func newLanes(roundTrip func() time.Duration) *lanes {
@@ -57,8 +58,10 @@ func (l *lanes) leave(took time.Duration) {
 			l.count++
 			l.free <- struct{}{}
 		}
-	case took > 2*busy && l.count > minLanes:
-		l.count--
+	// Slow batches end in a crowd. Closing a lane for each would leave the link
+	// to a few connections that have learnt only a small share of it.
+	case took > 2*busy && l.count > minLanes && time.Since(l.closed) > busy:
+		l.count, l.closed = l.count-1, time.Now()
 		return
 	}
 	l.free <- struct{}{}

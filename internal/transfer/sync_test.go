@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -297,18 +298,21 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 	}
 }
 
-func TestLanesFollowTheRoundTrip(t *testing.T) {
-	l := newLanes(func() time.Duration { return 300 * time.Millisecond })
-	for _, phase := range []struct {
-		batch time.Duration
-		want  int
-	}{{time.Second, maxLanes}, {time.Minute, minLanes}} {
-		for range 2 * maxLanes {
-			<-l.free
-			l.leave(phase.batch)
+func TestLanesOpenInBunchesAndCloseOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
+		for _, phase := range []struct {
+			batch, gap time.Duration
+			want       int
+		}{{time.Second, 0, maxLanes}, {time.Minute, 0, maxLanes - 1}, {time.Minute, time.Minute, minLanes}} {
+			for range maxLanes {
+				<-l.free
+				time.Sleep(phase.gap)
+				l.leave(phase.batch)
+			}
+			if len(l.free) != phase.want {
+				t.Errorf("%+v left %d lanes", phase, len(l.free))
+			}
 		}
-		if len(l.free) != phase.want {
-			t.Errorf("batches of %v left %d lanes", phase.batch, len(l.free))
-		}
-	}
+	})
 }
