@@ -61,10 +61,8 @@ func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 		}
 	}
 	err = errors.Join(err, s.compact(ctx))
-	// Replay cannot tell when an object was put, so after a crash the open leases
-	// shield all that follows the checkpoint. A full store cannot afford that.
-	if err == nil && s.reserve.starved.Load() && s.packs.unindexed.Load() > 0 {
-		err = s.checkpoint()
+	if s.reserve.starved.Load() {
+		err = errors.Join(err, s.shrinkIndex())
 	}
 	return err
 }

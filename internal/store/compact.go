@@ -61,8 +61,8 @@ func (s *Store) compact(ctx context.Context) error {
 func chooseVictims(packs []packState, full bool, small int64) (victims []packState) {
 	share, moveCost := tolerance, int64(0)
 	if full {
-		// Each move adds an index entry, which a full store may not get to merge away.
-		share, moveCost = toleranceWhenFull, 2*index.EntryBytes
+		// A move adds an index entry until the next merge, and must not cost more than it gains.
+		share, moveCost = toleranceWhenFull, index.EntryBytes
 	}
 	var live, dead int64
 	var smallPacks int

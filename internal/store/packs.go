@@ -46,6 +46,7 @@ type packTable struct {
 	byNumber  atomic.Pointer[map[uint32]*packFile] // copied on change
 	last      uint32                               // the highest number used
 	bytes     atomic.Int64                         // the sum of sizes
+	objects   atomic.Int64                         // the sum of Objects
 	unindexed atomic.Int64                         // bytes added since the last checkpoint
 	unsynced  []*packFile
 	newNames  bool // the directory needs a sync
@@ -77,6 +78,7 @@ func (t *packTable) add(packs ...*packFile) {
 		for _, p := range packs {
 			m[p.Number], t.last = p, max(t.last, p.Number)
 			t.bytes.Add(p.Size)
+			t.objects.Add(p.Objects)
 		}
 	})
 }
@@ -86,6 +88,7 @@ func (t *packTable) drop(packs ...*packFile) {
 		for _, p := range packs {
 			delete(m, p.Number)
 			t.bytes.Add(-p.Size)
+			t.objects.Add(-p.Objects)
 		}
 	})
 	t.unsynced = slices.DeleteFunc(t.unsynced, func(p *packFile) bool { return t.get(p.Number) == nil })
@@ -109,6 +112,7 @@ func (t *packTable) account(e index.Entry, sign int64) {
 	}
 	p.Live += sign * int64(e.Length)
 	p.Objects += sign
+	t.objects.Add(sign)
 	if e.Refs == 0 {
 		if p.Loose += sign; sign > 0 {
 			p.seen, p.swept = max(p.seen, e.Seen), false

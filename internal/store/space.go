@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
 )
 
 const reserveName = "reserve"
@@ -37,9 +38,28 @@ func (s *Store) admit(size int) error {
 
 func (s *Store) diskBytes() int64 { return s.packs.bytes.Load() + s.index.Size() }
 
-// fillReserve keeps room to rewrite one pack, and the catalog beside it.
+// leanIndexSize is an upper bound on the index with nothing in it to merge away.
+func (s *Store) leanIndexSize() int64 { return s.packs.objects.Load() * index.EntryBytes * 9 / 8 }
+
+// shrinkIndex is for a full store, where ordinary merges find no room and each
+// object freed or moved would make the index larger.
+func (s *Store) shrinkIndex() error {
+	// Replay cannot tell when an object was put, so after a crash the open leases
+	// shield all that follows the checkpoint. A full store cannot afford that either.
+	if s.index.Pending() > 0 {
+		if err := s.checkpoint(); err != nil {
+			return err
+		}
+	}
+	if s.index.Size() <= s.leanIndexSize()+s.options.minPack/16 {
+		return nil
+	}
+	return explain("shrink the index", s.spending(s.index.Squeeze))
+}
+
+// fillReserve keeps room to rewrite one pack or the index, and the catalog.
 func (s *Store) fillReserve() error {
-	need := s.packSize() + s.catalog.Size()
+	need := max(s.packSize(), s.leanIndexSize()) + s.catalog.Size()
 	if s.reserve.size.Load() >= need {
 		return nil
 	}

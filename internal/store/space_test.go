@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,4 +94,34 @@ func TestDeadPacksGoWithNoRoomForACheckpoint(t *testing.T) {
 		t.Fatalf("%d bytes are still in use", used)
 	}
 	wantOnly(t, s, kept)
+}
+
+// With tiny objects the index is much of the store, and every deletion adds to it.
+func TestFullDiskKeepsItsCapacity(t *testing.T) {
+	t.Parallel()
+	fs := &faultFS{MemFS: vfs.NewMem(), capacity: 400 << 10}
+	s := open(t, Options{FS: fs, minPack: 32 << 10})
+	defer kill(s)
+	var held []int64 // each time that it was full
+	for n := 1; len(held) < 10; n++ {
+		content := files{}
+		for i := range 40 {
+			content[fmt.Sprint(i)] = noise(n*100+i, 200)
+		}
+		tr := build(t, content)
+		if err := putAll(s, tr); err != nil {
+			wantErr(t, err, ErrFull)
+			held = append(held, s.Stats().Objects)
+			for i, v := range s.Versions() {
+				if i%3 == 0 {
+					check(t, s.Expire(v.Version))
+				}
+			}
+			check(t, s.Collect(ctx))
+		}
+		publish(t, s, uint64(n), tr)
+	}
+	if slices.Min(held) < held[0]*2/3 {
+		t.Fatalf("the disk was full at these numbers of objects: %v", held)
+	}
 }

@@ -264,9 +264,9 @@ func (s *Store) Stats() Stats {
 	stats := Stats{Versions: s.roots.count(), Full: s.reserve.starved.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	stats.Objects = s.packs.objects.Load()
 	stats.DiskBytes, stats.Damaged = s.diskBytes(), s.damage.flagged+len(s.damage.wanted)
 	for _, p := range s.packs.all() {
-		stats.Objects += p.Objects
 		stats.LiveBytes += p.Live
 		stats.Packs++
 	}

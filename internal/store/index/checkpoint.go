@@ -196,66 +196,6 @@ func (x *Index) publish(runs, added []*run, state []byte) error {
 	return nil
 }
 
-// Merge combines runs until their number is logarithmic in the entries, leaving
-// out merges that would write more than room bytes. It runs beside everything
-// else, and returns at once if the runs are in bulk use.
-func (x *Index) Merge(room int64) error {
-	if !x.merging.TryLock() {
-		return nil
-	}
-	defer x.merging.Unlock()
-	for {
-		runs := *x.runs.Load()
-		n, items := mergeable(runs, room)
-		if n == 0 {
-			return nil
-		}
-		next := overlayRuns(runs[0].cursor(), runs[1:n])
-		if n == len(runs) {
-			next = existing(next)
-		}
-		merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next)
-		if err != nil {
-			return fmt.Errorf("merge index: %w", x.note(err))
-		}
-		if done, err := x.substitute(runs[:n], merged); !done {
-			return err
-		}
-	}
-}
-
-// mergeable returns how many of the newest runs to merge: up to the oldest that
-// is no bigger than the newer ones together, if that makes four or more.
-func mergeable(runs []*run, room int64) (n, items int) {
-	const fewest = 4
-	newer := 0
-	for i, r := range runs {
-		if i+1 >= fewest && r.Items <= newer && int64(newer+r.Items) <= room/EntryBytes {
-			n, items = i+1, newer+r.Items
-		}
-		newer += r.Items
-	}
-	return n, items
-}
-
-func (x *Index) substitute(old []*run, merged *run) (done bool, err error) {
-	x.saving.Lock()
-	defer x.saving.Unlock()
-	if x.state == nil {
-		return false, merged.file.Remove() // forgotten: there is no checkpoint to amend
-	}
-	runs := slices.Clone(*x.runs.Load())
-	at := slices.Index(runs, old[0])
-	err = x.publish(slices.Replace(runs, at, at+len(old), merged), []*run{merged}, x.state)
-	if err != nil {
-		return false, err
-	}
-	for _, r := range old {
-		err = errors.Join(err, r.file.Remove())
-	}
-	return err == nil, err
-}
-
 func (x *Index) eachShard(f func(*shard)) {
 	for i := range x.shards {
 		sh := &x.shards[i]

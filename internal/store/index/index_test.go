@@ -58,7 +58,8 @@ func TestAgainstAMap(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": set, "save": save, "save too": save,
-			"merge": func(*rapid.T) { check(x.Merge(1 << 20)) },
+			"merge":   func(*rapid.T) { check(x.Merge(1 << 20)) },
+			"squeeze": func(*rapid.T) { check(x.Squeeze()) },
 			"restart": func(*rapid.T) {
 				check(x.Close())
 				x, _, err = Open(dir)

@@ -1,0 +1,88 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Merge combines runs until their number is logarithmic in the entries, leaving
+// out merges that might write more than room bytes. It runs beside everything
+// else, and returns at once if the runs are in bulk use.
+func (x *Index) Merge(room int64) error {
+	if !x.merging.TryLock() {
+		return nil
+	}
+	defer x.merging.Unlock()
+	for {
+		runs := *x.runs.Load()
+		n := mergeable(runs, room)
+		if n == 0 {
+			return nil
+		}
+		if done, err := x.merge(runs, n); !done {
+			return err
+		}
+	}
+}
+
+// Squeeze combines all runs, which leaves no replaced or deleted entry on disk.
+func (x *Index) Squeeze() error {
+	x.merging.Lock()
+	defer x.merging.Unlock()
+	runs := *x.runs.Load()
+	if len(runs) == 0 {
+		return nil
+	}
+	_, err := x.merge(runs, len(runs))
+	return err
+}
+
+// mergeable returns how many of the newest runs to merge: up to the oldest that
+// is no bigger than the newer ones together, if that makes four or more.
+func mergeable(runs []*run, room int64) (n int) {
+	const fewest = 4
+	newer := 0
+	for i, r := range runs {
+		if i+1 >= fewest && r.Items <= newer && int64(newer+r.Items) <= room/EntryBytes {
+			n = i + 1
+		}
+		newer += r.Items
+	}
+	return n
+}
+
+// merge replaces the first n runs by one.
+func (x *Index) merge(runs []*run, n int) (done bool, err error) {
+	items := 0
+	for _, r := range runs[:n] {
+		items += r.Items
+	}
+	next := overlayRuns(runs[0].cursor(), runs[1:n])
+	if n == len(runs) {
+		next = existing(next)
+	}
+	merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next)
+	if err != nil {
+		return false, fmt.Errorf("merge index: %w", x.note(err))
+	}
+	return x.substitute(runs[:n], merged)
+}
+
+func (x *Index) substitute(old []*run, merged *run) (done bool, err error) {
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	if x.state == nil {
+		return false, merged.file.Remove() // forgotten: there is no checkpoint to amend
+	}
+	runs := slices.Clone(*x.runs.Load())
+	at := slices.Index(runs, old[0])
+	err = x.publish(slices.Replace(runs, at, at+len(old), merged), []*run{merged}, x.state)
+	if err != nil {
+		return false, err
+	}
+	for _, r := range old {
+		err = errors.Join(err, r.file.Remove())
+	}
+	return err == nil, err
+}
