@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
 )
 
@@ -35,24 +36,29 @@ const (
 	dots = 2
 )
 
-// fileSystem answers the kernel. It leaves Open and OpenDir unimplemented,
+// fileSystem answers the kernel. It leaves Open, OpenDir and Flush unimplemented,
 // which tells the kernel to skip them and to cache what it reads.
 type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
 	versions *versions
 	contents *contents
+	warmer   *warmer
 	log      *slog.Logger
 	owner    fuse.Owner
 }
 
 func newFileSystem(ctx context.Context, v *versions, log *slog.Logger) *fileSystem {
-	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
+	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), newWarmer(), log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
 }
 
 func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
 	return fuse.ENOSYS
 }
+
+func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (f *fileSystem) Init(server *fuse.Server) { f.warmer.kernel = server }
 
 // inode is an entry of one version.
 type inode struct {
@@ -216,6 +222,9 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 	if err != nil {
 		return nil, f.status(err)
 	}
+	if in.Offset == 0 {
+		f.warmer.noteRead(f.ctx, file)
+	}
 	n, err := f.contents.read(f.ctx, file, buf[:in.Size], in.Offset)
 	return fuse.ReadResultData(buf[:n]), f.status(err)
 }
@@ -266,9 +275,19 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	if err != nil {
 		return err
 	}
+	// Whoever lists a directory tends to enter those in it, so they come together.
+	var below []object.ID
+	defer func() {
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second) // it is only a guess
+		defer cancel()
+		_ = dir.session.Keep(ctx, below)
+	}()
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
 		if !add(fuse.DirEntry{Name: e.Name, Ino: dir.with(e).number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, e.Entry) {
 			return errEnough
+		}
+		if e.Kind == manifest.Dir && !e.Tree.IsZero() {
+			below = append(below, e.Tree)
 		}
 		return nil
 	})

@@ -88,7 +88,7 @@ func (s *Session) loadLists(ctx context.Context, spans []span) error {
 				remote = append(remote, p.id)
 			}
 		}
-		if err := s.keep(ctx, remote); err != nil {
+		if err := s.Keep(ctx, remote); err != nil {
 			return err
 		}
 		var below []part

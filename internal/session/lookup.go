@@ -110,7 +110,7 @@ func (s *Session) locate(ctx context.Context, paths []string) error {
 		for _, id := range next {
 			fetched[id] = true
 		}
-		if err := s.keep(ctx, next); err != nil {
+		if err := s.Keep(ctx, next); err != nil {
 			return err
 		}
 	}

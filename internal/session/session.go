@@ -84,14 +84,15 @@ func (s *Session) Load(ctx context.Context, id object.ID) (*manifest.Node, error
 	if _, ok := errors.AsType[notAtHand](err); !ok {
 		return node, err
 	}
-	o, err := s.get(ctx, id)
+	o, err := s.Get(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	return s.atHand.Add(o)
 }
 
-func (s *Session) get(ctx context.Context, id object.ID) (got object.Object, err error) {
+// Get returns one verified object.
+func (s *Session) Get(ctx context.Context, id object.ID) (got object.Object, err error) {
 	err = s.fetch(ctx, []object.ID{id}, func(o object.Object) error {
 		got = o
 		return nil
@@ -155,8 +156,8 @@ func (s *Session) regroup(ctx context.Context, cause error) error {
 	return cause
 }
 
-// keep fetches objects into memory.
-func (s *Session) keep(ctx context.Context, ids []object.ID) error {
+// Keep fetches objects into memory.
+func (s *Session) Keep(ctx context.Context, ids []object.ID) error {
 	return s.fetch(ctx, ids, func(o object.Object) error {
 		s.recent.add(o)
 		return nil

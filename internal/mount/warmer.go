@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+const (
+	// A block is a run of neighbours in tree order. Once copyingReads of its
+	// files have been read, someone is taken to be copying the tree.
+	blockRanks   = 512
+	blockBytes   = 4 << 20
+	copyingReads = 16
+	blocksAhead  = 3
+
+	watchedBlocks = 256
+	warmingAtOnce = 8
+)
+
+// warmer runs ahead of whoever copies the tree. It fetches small files a block
+// at a time and stores them in the kernel's page cache, so that reading one
+// takes neither a request to a server nor a switch to this process.
+type warmer struct {
+	kernel  *fuse.Server
+	warming errgroup.Group
+
+	mu    sync.Mutex
+	reads *simplelru.LRU[uint64, int] // by block; copyingReads once it is warmed
+}
+
+func newWarmer() *warmer {
+	w := new(warmer)
+	w.reads, _ = simplelru.NewLRU[uint64, int](watchedBlocks, nil) // fails only for a size below 1
+	w.warming.SetLimit(warmingAtOnce)
+	return w
+}
+
+// noteRead notes that a file is being read. In a warmed block the large files
+// still are, which keeps the warmer ahead.
+func (w *warmer) noteRead(ctx context.Context, file inode) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	here := file.number() / blockRanks
+	if reads, _ := w.reads.Get(here); reads+1 < copyingReads {
+		w.reads.Add(here, reads+1)
+		return
+	}
+	for block := here; block <= here+blocksAhead; block++ {
+		warm := func() error { return w.warm(ctx, file, block*blockRanks&rankMask) }
+		if reads, _ := w.reads.Get(block); reads < copyingReads && w.warming.TryGo(warm) {
+			w.reads.Add(block, copyingReads)
+		}
+	}
+}
+
+// warm is only a guess, so its error is left for the read that needs the file.
+func (w *warmer) warm(ctx context.Context, in inode, from uint64) error {
+	var files []manifest.Entry
+	var numbers []uint64
+	var size uint64
+	err := in.ranks.visit(in.root, from, from+blockRanks, true, func(e ranked) error {
+		if e.Kind == manifest.File && e.Size > 0 && e.Tree.IsZero() && size+e.Size <= blockBytes {
+			files, numbers, size = append(files, e.Entry), append(numbers, in.with(e).number()), size+e.Size
+		}
+		return nil
+	})
+	if err == nil {
+		err = in.session.PrefetchEntries(ctx, files)
+	}
+	for i := 0; i < len(files) && err == nil; i++ {
+		var content []byte
+		if content, err = manifest.ReadChunk(ctx, in.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size}); err == nil {
+			w.kernel.InodeNotifyStoreCache(numbers[i], 0, content) // refused if the kernel hasn't met the file
+		}
+	}
+	return err
+}
