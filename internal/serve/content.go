@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -19,8 +20,9 @@ const (
 	contentCacheBytes = 20 << 20
 )
 
-// content is what a response needs to know of a file, whatever its name.
+// content is what a response needs to know of a file.
 type content struct {
+	file         manifest.Entry
 	etag, length []string // header values
 	text         bool
 	// compressible says that the store found the first chunk worth compressing.
@@ -29,26 +31,46 @@ type content struct {
 	whole object.Object
 }
 
-// contentCache keeps popular files by their hash, so all versions share it.
-type contentCache = otter.Cache[object.ID, *content]
+// place is a path as a client spelled it, in one tree.
+type place struct {
+	tree object.ID
+	path string
+}
+
+// contentCache keeps popular files by place, which spares resolving them too.
+type contentCache = otter.Cache[place, *content]
 
 func newContentCache() *contentCache {
-	const bookkeeping = 400
-	return otter.Must(&otter.Options[object.ID, *content]{
+	const bookkeeping = 600
+	return otter.Must(&otter.Options[place, *content]{
 		MaximumWeight: contentCacheBytes,
-		Weigher: func(_ object.ID, c *content) uint32 {
+		Weigher: func(at place, c *content) uint32 {
 			if c.whole.Codec == object.Raw {
-				return bookkeeping + uint32(cap(c.whole.Plain))
+				return uint32(bookkeeping + len(at.path) + cap(c.whole.Plain))
 			}
-			return bookkeeping + uint32(cap(c.whole.Plain)+cap(c.whole.Data))
+			return uint32(bookkeeping + len(at.path) + cap(c.whole.Plain) + cap(c.whole.Data))
 		},
 	})
 }
 
-func (s *Server) content(ctx context.Context, file manifest.Entry) (*content, error) {
-	if c, ok := s.contents.GetIfPresent(file.Sum); ok {
-		return c, nil
+// open resolves a path, and returns the content too if it leads to a file.
+func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, *content, error) {
+	if c, ok := s.contents.GetIfPresent(place{root.Tree, path}); ok {
+		return c.file, c, nil
 	}
+	_, entry, err := s.tree(root).Resolve(ctx, path)
+	if err != nil || entry.Kind != manifest.File {
+		return entry, nil, err
+	}
+	c, err := s.readContent(ctx, entry)
+	if err == nil {
+		s.contents.Set(place{root.Tree, strings.Clone(path)}, c)
+	}
+	return entry, c, err
+}
+
+func (s *Server) readContent(ctx context.Context, file manifest.Entry) (*content, error) {
+	file.Name = "" // which would keep its whole node in memory
 	first := object.New(nil)
 	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
 		if err != nil {
@@ -60,6 +82,7 @@ func (s *Server) content(ctx context.Context, file manifest.Entry) (*content, er
 		break
 	}
 	c := &content{
+		file:         file,
 		etag:         []string{`"` + file.Sum.String() + `"`},
 		length:       []string{strconv.FormatUint(file.Size, 10)},
 		text:         strings.HasPrefix(http.DetectContentType(first.Plain), "text/"),
@@ -68,6 +91,5 @@ func (s *Server) content(ctx context.Context, file manifest.Entry) (*content, er
 	if first.ID == file.Sum && first.Size <= smallFile {
 		c.whole = first
 	}
-	s.contents.Set(file.Sum, c)
 	return c, nil
 }

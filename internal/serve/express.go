@@ -14,9 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
-
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // The express lane serves runs of plain requests for small files, for which
@@ -98,8 +95,8 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		return false, nil
 	}
 	defer release()
-	file, c := s.smallFile(root, path)
-	if c == nil {
+	file, c, _ := s.open(context.Background(), root, path) // a short, local read
+	if c == nil || c.whole.ID.IsZero() {
 		return false, nil
 	}
 	s.metrics.observeRead(time.Since(asked))
@@ -121,17 +118,6 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		}
 		return err
 	})
-}
-
-// smallFile returns the small file at path, or no content for anything else.
-func (s *Server) smallFile(root trust.SignedRoot, path string) (manifest.Entry, *content) {
-	ctx := context.Background() // these reads are short and local
-	_, file, err := s.tree(root).Resolve(ctx, path)
-	if err != nil || file.Kind != manifest.File || file.Size > smallFile || !file.Tree.IsZero() {
-		return file, nil
-	}
-	c, _ := s.content(ctx, file)
-	return file, c
 }
 
 type expressRequest struct {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -24,13 +23,8 @@ var (
 
 // file sends a published file. It is only ever typed as plain text or as bytes,
 // so published HTML can't script this site, and wget -r won't follow its links.
-func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
-	ctx := r.Context()
-	c, err := s.content(ctx, file)
-	if err != nil {
-		return err
-	}
-	modified := time.Unix(file.Stamp, 0).UTC()
+func (s *Server) file(w *reply, r *http.Request, c *content) error {
+	modified := time.Unix(c.file.Stamp, 0).UTC()
 	h := w.Header()
 	h["Etag"] = c.etag
 	h["Last-Modified"] = []string{modified.Format(http.TimeFormat)}
@@ -40,7 +34,7 @@ func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
 	if c.text {
 		h["Content-Type"], h["Vary"] = plainText, varyOnEncoding
 	}
-	body := &fileBody{server: s, ctx: ctx, file: file, content: c}
+	body := &fileBody{server: s, ctx: r.Context(), content: c}
 	if wantsRanges(r) {
 		// Ranges are of the file itself, so they are never compressed.
 		return body.serveRanges(w, r, modified)
@@ -66,7 +60,7 @@ func (s *Server) file(w *reply, r *http.Request, file manifest.Entry) error {
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	return body.writeSpan(w, 0, file.Size)
+	return body.writeSpan(w, 0, c.file.Size)
 }
 
 // wantsRanges is false for a Range that RFC 9110 says to ignore.
@@ -81,16 +75,15 @@ func conditional(h http.Header) bool {
 
 // fileBody writes a file's verified bytes.
 type fileBody struct {
-	server  *Server
-	ctx     context.Context
-	file    manifest.Entry
-	content *content
+	server *Server
+	ctx    context.Context
+	*content
 }
 
 // writeSpan writes the bytes from one offset up to another.
 func (b *fileBody) writeSpan(w io.Writer, from, to uint64) error {
-	if !b.content.whole.ID.IsZero() {
-		_, err := w.Write(b.content.whole.Plain[from:to])
+	if !b.whole.ID.IsZero() {
+		_, err := w.Write(b.whole.Plain[from:to])
 		return err
 	}
 	return buffered(w, func(w *bufio.Writer) error {
@@ -128,7 +121,7 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 		return b.server.gzipped(w, r, func(w io.Writer) error { return b.writeSpan(w, 0, b.file.Size) })
 	}
 	encoded(w.Header(), coding)
-	if whole := b.content.whole; whole.Codec == object.Zstd {
+	if whole := b.whole; whole.Codec == object.Zstd {
 		return true, w.send(plainText, whole.Data)
 	}
 	return true, buffered(w, func(w *bufio.Writer) error {

@@ -99,14 +99,14 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 		return err
 	}
 	defer release()
-	_, entry, err := s.tree(root).Resolve(r.Context(), path)
+	entry, file, err := s.open(r.Context(), root, path)
 	if err != nil {
 		return err
 	}
 	pinned(w.Header(), root)
 	switch {
-	case entry.Kind == manifest.File:
-		return s.file(w, r, entry)
+	case file != nil:
+		return s.file(w, r, file)
 	case strings.HasSuffix(rest, "/"):
 		return s.listing(w, r, root, path, entry)
 	}
