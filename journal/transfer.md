@@ -3,7 +3,7 @@
 ## The problem
 A mirror must copy 2 million files from cold within 200 MiB, fill a link with a 300 ms round trip, and apply a small
 change in milliseconds. It learns what to fetch only by reading manifests, a level at a time, and the stand-in has a
-folder for every seven files. Relaying adds a constraint: a mirror can feed another while it is still receiving only if
+folder for every few files. Relaying adds a constraint: a mirror can feed another while it is still receiving only if
 both want the same objects in the same order.
 
 ## The design
@@ -33,7 +33,7 @@ times heavily loaded. Each figure is from one run, sampled every 5 s. The losers
 
 Kept: the last, but closing lanes one at a time. Whole copies with it took 177 s at 100 Mbit/s, which is 92.5% of the link
 from start to exit, and 26.9 s at 1 Gbit/s, which is 61%. The first 7 or 8 s bring almost nothing, whatever the size: they
-go on connecting, the manifest's levels, and slow start on new connections. After that the 1 Gbit/s link averaged 93%. A
+go on connecting, the manifest's levels, and slow start on new connections. After that the 1 Gbit/s link averaged 89%. A
 20 GB copy at 300 ms was not run.
 
 Wrong guesses:
