@@ -164,7 +164,8 @@ func start(t *testing.T, c Config, sources ...string) *running {
 }
 
 func (r *running) get(path string) (int, []byte) {
-	response := must(http.Get(r.url + path))
+	response, err := http.Get(r.url + path)
+	check(r.t, err)
 	defer response.Body.Close()
 	return response.StatusCode, must(io.ReadAll(response.Body))
 }
