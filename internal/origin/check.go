@@ -17,10 +17,13 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// With chunks of at most 512 KiB, these hold at most 64 MiB for one publish.
+// These hold at most 128 MiB for one publish.
 const (
 	filesAtOnce = 16
-	chunksAhead = 8
+	runsAhead   = 8
+	// runBytes is how much of a file one goroutine reads. Handing over each chunk
+	// of a text file on its own costs several times what hashing it does.
+	runBytes = 512 << 10
 )
 
 // checkFiles proves that each chunked file's chunks add up to the size and the
@@ -48,26 +51,39 @@ func checkFiles(ctx context.Context, s *store.Store, changes changeSeq) error {
 // checkFile hashes in order, while the chunks ahead are read and decoded side by side.
 func checkFile(ctx context.Context, s *store.Store, file manifest.Entry) error {
 	group, ctx := errgroup.WithContext(ctx)
-	ahead := make(chan chan []byte, chunksAhead)
+	ahead := make(chan chan [][]byte, runsAhead)
+	read := func(run []manifest.Chunk) {
+		done := make(chan [][]byte, 1)
+		ahead <- done
+		group.Go(func() (err error) {
+			parts := make([][]byte, len(run))
+			for i := 0; i < len(run) && err == nil; i++ {
+				parts[i], err = manifest.ReadChunk(ctx, reusable{s}, run[i])
+			}
+			done <- parts
+			return err
+		})
+	}
 	group.Go(func() error {
 		defer close(ahead)
+		var run []manifest.Chunk
 		for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file, 0) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			read := make(chan []byte, 1)
-			ahead <- read
-			group.Go(func() error {
-				data, err := manifest.ReadChunk(ctx, reusable{s}, chunk)
-				read <- data
-				return err
-			})
+			if run = append(run, chunk); chunk.Offset+chunk.Size-run[0].Offset >= runBytes {
+				read(run)
+				run = nil
+			}
 		}
+		read(run)
 		return nil
 	})
 	whole := sha256.New()
-	for read := range ahead {
-		whole.Write(<-read)
+	for done := range ahead {
+		for _, part := range <-done {
+			whole.Write(part)
+		}
 	}
 	if err := group.Wait(); errors.Is(err, fail.ErrNotFound) {
 		return incomplete(err)
