@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -14,7 +15,6 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -37,26 +37,40 @@ func (n *node) routes() http.Handler {
 	control.AddMember.Handle(mux, n.addMember)
 	control.RemoveMember.Handle(mux, n.removeMember)
 
-	peers := http.NewServeMux()
-	fetchAheadCall.Handle(peers, func(ctx context.Context, from control.Caller, tree object.ID) (control.None, error) {
-		defer reportProgress(from, n.peers.pool.Received)()
-		return control.None{}, n.fetchAhead(ctx, tree)
-	})
-	relayCall.Handle(peers, n.relay)
-	fleetCall.Handle(peers, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })
-	peers.HandleFunc(peerReads+"/", func(w http.ResponseWriter, r *http.Request) {
-		defer n.peerReads.Add(1)
-		http.StripPrefix(peerReads, n.toPeers).ServeHTTP(w, r)
-	})
-	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
-		if _, ok := peerID(r); !ok {
-			http.Error(w, "for origin nodes only", http.StatusForbidden)
-			return
-		}
-		peers.ServeHTTP(w, r)
-	})
+	n.peerRoutes(mux)
 	mux.Handle("POST "+consensus.Path, n.raft.Handler(peerID))
 	return mux
+}
+
+// peerRoutes serves the other origin nodes.
+func (n *node) peerRoutes(mux *http.ServeMux) {
+	calls := http.NewServeMux()
+	fetchAheadCall.Handle(calls, n.fetchAhead)
+	relayCall.Handle(calls, n.relay)
+	fleetCall.Handle(calls, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })
+	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
+		id, isNode := peerID(r)
+		_, isMember := n.member(id)
+		switch {
+		case isNode && strings.HasPrefix(r.URL.Path, peerReads+"/"):
+			// What it reads is public, and this node's idea of the members may be old.
+			defer n.peerReads.Add(1)
+			http.StripPrefix(peerReads, n.toPeers).ServeHTTP(w, r)
+		case isNode && isMember:
+			calls.ServeHTTP(w, r)
+		default:
+			http.Error(w, "for members of the origin only", http.StatusForbidden)
+		}
+	})
+}
+
+func (n *node) member(id uint64) (consensus.Member, bool) {
+	for _, m := range n.standing.Load().Members {
+		if m.ID == id {
+			return m.Member, true
+		}
+	}
+	return consensus.Member{}, false
 }
 
 func peerID(r *http.Request) (uint64, bool) {

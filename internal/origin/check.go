@@ -21,8 +21,8 @@ import (
 const (
 	filesAtOnce = 16
 	runsAhead   = 8
-	// runBytes is how much of a file one goroutine reads. Handing over each chunk
-	// of a text file on its own costs several times what hashing it does.
+	// runBytes is how much of a file one goroutine reads: a text file's chunks
+	// are too small to be worth handing over one by one.
 	runBytes = 512 << 10
 )
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/transfer"
@@ -67,7 +69,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, i
 }
 
 func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64) error {
-	if err := r.fetchTree(ctx, tree); err != nil {
+	if err := r.fetchTree(ctx, tree, r.peers.pool, 0); err != nil {
 		return err
 	}
 	unpin, err := r.pins.pin(tree, until)
@@ -76,7 +78,7 @@ func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64)
 }
 
 // fetchTree makes a tree whole in the store. The caller is using a lease.
-func (r *replica) fetchTree(ctx context.Context, tree object.ID) error {
+func (r *replica) fetchTree(ctx context.Context, tree object.ID, pool *fetch.Pool, wait time.Duration) error {
 	done := make(chan struct{})
 	for { // an entry often arrives while the fetch ahead of it still runs
 		other, busy := r.syncing.LoadOrStore(tree, done)
@@ -91,18 +93,5 @@ func (r *replica) fetchTree(ctx context.Context, tree object.ID) error {
 	}
 	defer close(done)
 	defer r.syncing.Delete(tree)
-	return transfer.Sync(ctx, r.store, r.peers.pool, tree, transfer.SyncOptions{})
-}
-
-// fetchAhead gets a tree that the leader is about to propose, so that its entry
-// doesn't hold up the log.
-func (r *replica) fetchAhead(ctx context.Context, tree object.ID) error {
-	if whole, err := r.store.Whole(tree); whole || err != nil {
-		return err
-	}
-	defer r.leases.use(tree.String())()
-	if err := r.fetchTree(ctx, tree); err != nil {
-		return err
-	}
-	return r.store.Sync()
+	return transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
 }

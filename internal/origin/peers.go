@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -22,10 +20,9 @@ import (
 const (
 	// peerReads is the prefix under which the TLS port serves the public protocol.
 	peerReads = "/v1/peer/read"
-	// fetchAheadCall has a follower fetch a tree that the leader is about to propose.
-	fetchAheadCall control.Call[object.ID, control.None] = "/v1/peer/fetch"
 	// relayCall gives the leader a follower's holds, and gets what the leader has signed.
-	relayCall control.Call[[]uint64, relayed]        = "/v1/peer/relay"
+	relayCall control.Call[[]uint64, relayed] = "/v1/peer/relay"
+	// fleetCall gets the leader's view of the mirrors.
 	fleetCall control.Call[control.None, fleet.View] = "/v1/peer/fleet"
 
 	peerTimeout = 3 * time.Second
@@ -42,6 +39,7 @@ type peers struct {
 	secure *tls.Config
 	http   *http.Client
 	pool   *fetch.Pool
+	chain  *fetch.Pool // for fetching ahead, where the leader names the sources
 
 	mu      sync.Mutex
 	sources []consensus.Member // best first
@@ -59,7 +57,7 @@ func newPeers(self uint64, secure *tls.Config, log *slog.Logger) *peers {
 	}
 	return &peers{
 		self: self, secure: secure, http: &http.Client{Transport: transport},
-		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
+		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), chain: fetch.NewPool(fetch.PoolOptions{}), clients: map[string]*control.Client{},
 	}
 }
 
@@ -84,17 +82,20 @@ func (p *peers) follow(status consensus.Status) {
 func (p *peers) setSources(members []consensus.Member) {
 	var distinct []consensus.Member
 	var sources []fetch.Source
-	reads := &http.Client{Transport: fetch.Transport(p.http.Transport, 0)}
 	for _, m := range members {
 		if m.ID != 0 && m.ID != p.self && !slices.Contains(distinct, m) {
 			distinct = append(distinct, m)
-			sources = append(sources, wire.NewClient("https://"+m.Addr+peerReads, reads))
+			sources = append(sources, p.source(m))
 		}
 	}
 	if !slices.Equal(distinct, p.sources) {
 		p.sources = distinct
 		p.pool.SetSources(sources)
 	}
+}
+
+func (p *peers) source(m consensus.Member) fetch.Source {
+	return wire.NewClient("https://"+m.Addr+peerReads, &http.Client{Transport: fetch.Transport(p.http.Transport, 0)})
 }
 
 func (p *peers) client(m consensus.Member) *control.Client {
@@ -112,30 +113,5 @@ func (p *peers) close() {
 	p.http.CloseIdleConnections()
 	for _, c := range p.clients {
 		c.Close()
-	}
-}
-
-// spread has the other members fetch a tree. It returns once enough of them for
-// a majority hold it, or all have answered; the rest go on until ctx ends.
-// Nothing depends on it but speed.
-func (p *peers) spread(ctx context.Context, members []consensus.MemberStatus, tree object.ID) {
-	counts := make(chan bool, len(members))
-	voters, asked := 0, 0
-	for _, m := range members {
-		if m.Voter {
-			voters++
-		}
-		if m.ID != p.self && m.Reachable && m.Proven {
-			asked++
-			go func() {
-				_, err := fetchAheadCall.Do(ctx, p.client(m.Member), tree)
-				counts <- err == nil && m.Voter
-			}()
-		}
-	}
-	for needed := voters / 2; needed > 0 && asked > 0; asked-- {
-		if <-counts {
-			needed--
-		}
 	}
 }

@@ -170,7 +170,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		}
 		group.Go(func() error { return p.pin(verdict) })
 		// Under ctx, so that the slower peers carry on after the majority is done.
-		n.peers.spread(ctx, n.raft.Status().Members, verdict.Next.Tree)
+		n.spread(ctx, verdict.Next.Tree)
 		return nil
 	})
 	err = group.Wait()
