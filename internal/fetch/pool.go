@@ -37,7 +37,8 @@ const (
 type Source interface {
 	// Objects calls each with one record per id, in any order, with the codec
 	// [object.Missing] for those that it lacks. It may hold back for up to wait
-	// an object that it is still receiving. It returns soon after ctx ends.
+	// an object that it is still receiving. A record's data is valid only during
+	// the call. It returns soon after ctx ends.
 	Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error
 	String() string
 }
@@ -115,11 +116,12 @@ func (p *Pool) Get(ctx context.Context, id object.ID) (got object.Object, err er
 // fetch. If some objects can't be had, Fetch delivers the rest and returns an
 // [*IncompleteError].
 func (p *Pool) Fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
-	return p.FetchArriving(ctx, ids, 0, each)
+	return p.FetchArriving(ctx, ids, 0, func(o object.Object) error { return each(o.Clone()) })
 }
 
 // FetchArriving is Fetch for objects that the sources may still be receiving:
-// it lets them wait that long for one.
+// it lets them wait that long for one. It is meant for filling a store, so an
+// object is valid only during the call to each.
 func (p *Pool) FetchArriving(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Object) error) error {
 	var mu sync.Mutex
 	var stopped error

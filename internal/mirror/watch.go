@@ -47,6 +47,7 @@ func (m *Mirror) watch(ctx context.Context, rank int) {
 			m.sources.pool.Bench(source, err)
 			m.reviewSources()
 			retry.pause(ctx)
+			wait = time.Millisecond // so that being in touch again is noticed at once
 		case wait == 0 && !news && time.Since(start) < time.Second:
 			retry.pause(ctx) // it answers without waiting, as a cache or a stopping server does
 		default:

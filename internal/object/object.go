@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
@@ -47,6 +48,14 @@ func (o Object) Compress() Object {
 	defer encoders.Put(encoder)
 	if data := encoder.EncodeAll(o.Plain, make([]byte, 0, o.Size)); len(data) <= o.Size-o.Size/16 {
 		o.Codec, o.Data = Zstd, data
+	}
+	return o
+}
+
+// Clone returns the object in memory of its own.
+func (o Object) Clone() Object {
+	if o.Data = bytes.Clone(o.Data); o.Codec == Raw {
+		o.Plain = o.Data
 	}
 	return o
 }

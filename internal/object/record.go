@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/harborline/slipway/internal/fail"
 )
@@ -34,6 +36,18 @@ type Record struct {
 	Data  []byte
 }
 
+// Buffer has room for any record, with whatever frames it. Bulk transfers reuse
+// these, since fresh memory for each object costs more than its hash does.
+type Buffer [MaxSize + 256]byte
+
+var buffers = sync.Pool{New: func() any { return new(Buffer) }}
+
+// BorrowBuffer returns a buffer to use until [Buffer.Return].
+func BorrowBuffer() *Buffer { return buffers.Get().(*Buffer) }
+
+// Return gives the buffer up.
+func (b *Buffer) Return() { buffers.Put(b) }
+
 // AppendHeader appends everything that comes before the record's data.
 func (r Record) AppendHeader(dst []byte) []byte {
 	dst = append(append(dst, r.ID[:]...), byte(r.Codec))
@@ -45,13 +59,16 @@ func (r Record) Append(dst []byte) []byte { return append(r.AppendHeader(dst), r
 
 // ReadRecord reads one record into new memory. It returns [io.EOF] only between
 // records, and [io.ErrUnexpectedEOF] inside one.
-func ReadRecord(in *bufio.Reader) (Record, error) {
+func ReadRecord(in *bufio.Reader) (Record, error) { return ReadRecordInto(in, nil) }
+
+// ReadRecordInto is [ReadRecord] with the data in buf, if it fits.
+func ReadRecordInto(in *bufio.Reader, buf []byte) (Record, error) {
 	if _, err := in.Peek(1); err != nil {
 		return Record{}, err
 	}
 	r, length, err := readHeader(in)
 	if err == nil {
-		r.Data = make([]byte, length)
+		r.Data = slices.Grow(buf[:0], length)[:length]
 		_, err = io.ReadFull(in, r.Data)
 	}
 	if err != nil {

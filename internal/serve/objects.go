@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -79,19 +80,29 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 	if err := memory.Acquire(b.ctx, object.MaxSize); err != nil {
 		return false, err
 	}
-	rec, err := b.server.Store.Record(id, nil)
-	size := int64(len(rec.Data))
-	memory.Release(object.MaxSize - size)
-	defer memory.Release(size)
-	if err == nil {
-		return true, b.write(rec)
+	buffer := object.BorrowBuffer()
+	release := func() { buffer.Return(); memory.Release(object.MaxSize) }
+	rec, err := b.server.Store.Record(id, buffer[:])
+	if err != nil {
+		release()
+		return false, nil //nolint:nilerr // the receiver tries elsewhere
 	}
-	return false, nil
+	// A slow reader of small records must not tie up a whole buffer.
+	if size := object.MaxHeaderSize + len(rec.Data); b.out.Available() < size && size <= b.out.Size() {
+		rec.Data = bytes.Clone(rec.Data)
+		release()
+	} else {
+		defer release()
+	}
+	return true, b.write(rec)
 }
 
 func (b *batch) write(rec object.Record) error {
 	b.bytes += object.MaxHeaderSize + len(rec.Data)
 	_, _ = b.out.Write(rec.AppendHeader(b.out.AvailableBuffer())) // an error sticks
+	if len(rec.Data) > b.out.Size() {
+		_ = b.out.Flush() // so that the data goes straight through, in one piece
+	}
 	_, err := b.out.Write(rec.Data)
 	return err
 }

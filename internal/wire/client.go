@@ -107,8 +107,8 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 }
 
 // Objects calls each exactly once for every id, with its record or one whose
-// Codec is object.Missing. each may keep the record. Without wait they come in
-// order. With it, the server sends what it has, then the others as they reach
+// Codec is object.Missing. The record's data is valid only during the call.
+// Without wait they come in order. With it, the server sends what it has, then the others as they reach
 // it, and gives up on the rest when none has come for that long.
 func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	for batch := range slices.Chunk(ids, MaxBatch) {
@@ -129,8 +129,10 @@ func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) 
 		owed[id]++
 	}
 	r := bufio.NewReaderSize(body, 16<<10)
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
 	for range ids {
-		rec, err := object.ReadRecord(r)
+		rec, err := object.ReadRecordInto(r, buffer[:])
 		if err != nil {
 			return err
 		}
