@@ -28,7 +28,7 @@ import (
 // It is room for 20 million changes with paths of 600 bytes.
 const maxChangeBytes = 16 << 30
 
-// nodesAtOnce is how many new manifest nodes are compressed and stored while the next are built.
+// nodesAtOnce is how many new manifest nodes are stored and sealed while the next are built.
 const nodesAtOnce = 8
 
 type changeSeq = iter.Seq2[manifest.Change, error]
@@ -121,7 +121,11 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	storing.SetLimit(nodesAtOnce)
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {
-			storing.Go(func() error { return n.store.Put(node.Compress()) })
+			storing.Go(func() error {
+				err := n.store.Put(node.Compress())
+				_ = n.store.Seal(applying, node.ID) // a head start: the root's seal is what counts
+				return err
+			})
 			return nil
 		}
 	}
