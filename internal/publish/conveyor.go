@@ -13,7 +13,7 @@ import (
 // how far it may run ahead.
 const (
 	blockSize  = 1 << 20
-	maxBlocks  = 128
+	maxBlocks  = 64   // over the number of hashers, each of which may hold one
 	maxMembers = 1024 // to a job, since some take no room
 )
 
