@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -178,7 +177,7 @@ func (s *bench) timeGets() float64 {
 // BenchmarkChurn measures disk use and rewriting with 576 versions retained, of
 // 3,000. Run it with -benchtime 1x.
 func BenchmarkChurn(b *testing.B) {
-	fs := &faultFS{MemFS: vfs.NewMem()}
+	fs := plainFS()
 	s := open(b, Options{FS: fs})
 	defer kill(s)
 	worst, put := churn(b, s, func() int64 { return fs.used("/") }, 20_000, 10_000, 40, 3000)

@@ -84,7 +84,7 @@ func TestFileWithTheBytesOfANode(t *testing.T) {
 	node := inner.byID[inner.id].Plain
 	both := build(t, files{"dir/x": []byte("inside"), "file": node})
 	fileOnly := build(t, files{"file": node})
-	s := open(t, roomy(vfs.NewMem()))
+	s := open(t, roomy(plainFS()))
 	defer kill(s)
 
 	publish(t, s, 1, fileOnly)
@@ -166,7 +166,7 @@ func plainBytes(t fataler, s *Store) (bytes int64) {
 
 func TestDiskLevelsOff(t *testing.T) {
 	t.Parallel()
-	fs := &faultFS{MemFS: vfs.NewMem()}
+	fs := plainFS()
 	s := open(t, Options{FS: fs, minPack: 256 << 10})
 	defer kill(s)
 	// The catalog's size is fixed, and is large only beside so small a tree.
@@ -195,7 +195,7 @@ func TestRestartsLeaveFewPacks(t *testing.T) {
 func TestReadersAndWritersBesideCleanUp(t *testing.T) {
 	t.Parallel()
 	const versions = 60
-	s := open(t, tiny(vfs.NewMem()))
+	s := open(t, tiny(plainFS()))
 	defer kill(s)
 	trees := make([]*tree, versions+1)
 	for i := range trees {

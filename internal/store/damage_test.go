@@ -130,7 +130,7 @@ func TestDamagedPacks(t *testing.T) {
 
 func TestScrubAloneFindsAFlippedBit(t *testing.T) {
 	t.Parallel()
-	s, tr := open(t, roomy(vfs.NewMem())), release(t, 1)
+	s, tr := open(t, roomy(plainFS())), release(t, 1)
 	defer kill(s)
 	publish(t, s, 1, tr)
 	corrupt(t, s, tr.objects[7].ID)

@@ -25,6 +25,9 @@ type faultFS struct {
 
 func newFaultFS() *faultFS { return &faultFS{MemFS: vfs.NewCrashableMem()} }
 
+// plainFS cannot crash, which makes its syncs free.
+func plainFS() *faultFS { return &faultFS{MemFS: vfs.NewMem()} }
+
 func (fs *faultFS) setHook(hook func(op, name string) error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -118,6 +121,7 @@ type faultFile struct {
 	vfs.File
 	fs       *faultFS
 	name     string
+	position int64 // of the next Write
 	poisoned bool
 }
 
@@ -147,7 +151,12 @@ func (f *faultFile) write(p []byte, offset int64) (int, error) {
 		}
 	}
 	f.fs.written += int64(len(p))
-	return f.File.WriteAt(p, offset)
+	if offset != f.position {
+		return f.File.WriteAt(p, offset)
+	}
+	// The same, but MemFS's WriteAt grows a file a byte at a time.
+	f.position += int64(len(p))
+	return f.Write(slices.Clone(p))
 }
 
 func (f *faultFile) Preallocate(offset, length int64) error {

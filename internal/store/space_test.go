@@ -40,7 +40,7 @@ func TestFullStoreServesAndRecovers(t *testing.T) {
 		for _, restart := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				fs := &faultFS{MemFS: vfs.NewMem()}
+				fs := plainFS()
 				o := Options{FS: fs, minPack: 64 << 10}
 				limit(fs, &o)
 				s := open(t, o)

@@ -9,8 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -41,7 +39,7 @@ func TestOnARealDisk(t *testing.T) {
 
 func TestSealNamesWhatIsMissing(t *testing.T) {
 	t.Parallel()
-	s, tr := open(t, roomy(vfs.NewMem())), release(t, 1)
+	s, tr := open(t, roomy(plainFS())), release(t, 1)
 	defer kill(s)
 	withheld := []object.Object{tr.objects[0], tr.objects[5], tr.objects[11]}
 	var want []object.ID
@@ -67,7 +65,7 @@ func TestSealNamesWhatIsMissing(t *testing.T) {
 
 func TestSealRefusesBadNodes(t *testing.T) {
 	t.Parallel()
-	s, blob := open(t, roomy(vfs.NewMem())), object.New([]byte("five!"))
+	s, blob := open(t, roomy(plainFS())), object.New([]byte("five!"))
 	defer kill(s)
 	check(t, s.Put(blob))
 	wantErr(t, s.Seal(ctx, blob.ID), fail.ErrCorrupt)
@@ -80,7 +78,7 @@ func TestSealRefusesBadNodes(t *testing.T) {
 
 func TestVersions(t *testing.T) {
 	t.Parallel()
-	s, tr := open(t, roomy(vfs.NewMem())), release(t, 1)
+	s, tr := open(t, roomy(plainFS())), release(t, 1)
 	defer kill(s)
 	for _, version := range []uint64{9, 3, 5, 5} {
 		publish(t, s, version, tr)
@@ -100,7 +98,7 @@ func TestVersions(t *testing.T) {
 func TestAwait(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s, o := open(t, roomy(vfs.NewMem())), object.New([]byte("late"))
+		s, o := open(t, roomy(plainFS())), object.New([]byte("late"))
 		defer kill(s)
 		time.AfterFunc(time.Minute, func() { _ = s.Put(o) })
 		short, cancel := context.WithTimeout(ctx, time.Second)
@@ -118,7 +116,7 @@ func TestAwait(t *testing.T) {
 func TestMaintain(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s, old, kept, stray := open(t, roomy(vfs.NewMem())), release(t, 1), release(t, 2), object.New([]byte("stray"))
+		s, old, kept, stray := open(t, roomy(plainFS())), release(t, 1), release(t, 2), object.New([]byte("stray"))
 		go func() { _ = s.Maintain(t.Context()) }()
 		defer kill(s)
 		publish(t, s, 1, old)
