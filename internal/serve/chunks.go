@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 
@@ -32,13 +33,13 @@ type earlyChunk struct {
 	err    error
 }
 
-// eachChunk calls use, in order, with the verified chunks that overlap a span of
-// the file, and with the offset of each.
+// sendChunks writes what part makes of each verified chunk, at its offset, that
+// overlaps a span of the file.
 //
 // Hashing costs more than sending, so chunks are read ahead while the server
 // has slots for that. They are few and never waited for: slow clients that keep
-// them only make others read one chunk at a time, out of the common memory.
-func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to uint64, use func(o object.Object, offset uint64) error) error {
+// them only make others read one chunk at a time.
+func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, from, to uint64, part func(o object.Object, offset uint64) []byte) error {
 	var queue []*earlyChunk
 	defer func() {
 		for _, early := range queue {
@@ -52,7 +53,7 @@ func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to ui
 			if <-early.done; early.err != nil {
 				return early.err
 			}
-			if err := use(early.object, early.offset); err != nil {
+			if _, err := out.Write(part(early.object, early.offset)); err != nil {
 				return err
 			}
 			early.object = object.Object{}
@@ -60,13 +61,13 @@ func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to ui
 		}
 		return nil
 	}
-	useNow := func(chunk manifest.Chunk) error {
-		return s.limits.withMemory(ctx, int64(chunk.Size), func() error {
+	sendNow := func(chunk manifest.Chunk) error {
+		return s.limits.send(ctx, out, func() ([]byte, error) {
 			o, err := s.chunk(ctx, chunk)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			return use(o, chunk.Offset)
+			return part(o, chunk.Offset), nil
 		})
 	}
 
@@ -84,7 +85,7 @@ func (s *Server) eachChunk(ctx context.Context, file manifest.Entry, from, to ui
 			}()
 			err = shorten(readAhead - 1)
 		} else if err = shorten(0); err == nil {
-			err = useNow(chunk)
+			err = sendNow(chunk)
 		}
 		if err != nil || last {
 			return err

@@ -46,25 +46,23 @@ func encoded(h http.Header, coding string) {
 	}
 }
 
-// writeFrame writes an object as a Zstandard frame (RFC 8878). Frames laid end
+// zstdFrame returns an object as a Zstandard frame (RFC 8878). Frames laid end
 // to end are one stream, so a file's chunks need no further work.
-func writeFrame(w *bufio.Writer, o object.Object) error {
+func zstdFrame(o object.Object) []byte {
 	if o.Codec == object.Zstd {
-		_, err := w.Write(o.Data)
-		return err
+		return o.Data
 	}
 	const magic, singleSegmentWithSize, maxBlock = "\x28\xb5\x2f\xfd", 0xa0, 128 << 10
-	_, err := w.Write(binary.LittleEndian.AppendUint32(append([]byte(magic), singleSegmentWithSize), uint32(o.Size)))
+	frame := binary.LittleEndian.AppendUint32(append([]byte(magic), singleSegmentWithSize), uint32(o.Size))
 	left := o.Size
 	for block := range slices.Chunk(o.Plain, maxBlock) {
-		header := uint32(len(block)) << 3 // a raw block
+		header := len(block) << 3 // a raw block
 		if left -= len(block); left == 0 {
 			header |= 1 // the last
 		}
-		_, _ = w.Write(binary.LittleEndian.AppendUint32(nil, header)[:3]) // an error sticks
-		_, err = w.Write(block)
+		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
 	}
-	return err
+	return frame
 }
 
 var gzippers = sync.Pool{New: func() any {

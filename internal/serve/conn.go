@@ -82,7 +82,7 @@ func (c *conn) writePatiently(p []byte) (written int, err error) {
 		}
 		if silence += writeCheck; n > 0 {
 			silence = 0
-		} else if silence >= writePatience || c.limits.strained() {
+		} else if silence >= writePatience || c.limits.crowded() {
 			return written, err
 		}
 	}

@@ -87,9 +87,8 @@ func (b *fileBody) writeSpan(w io.Writer, from, to uint64) error {
 		return err
 	}
 	return buffered(w, func(w *bufio.Writer) error {
-		return b.server.eachChunk(b.ctx, b.file, from, to, func(o object.Object, offset uint64) error {
-			_, err := w.Write(o.Plain[max(from, offset)-offset : min(to-offset, uint64(o.Size))])
-			return err
+		return b.server.sendChunks(b.ctx, w, b.file, from, to, func(o object.Object, offset uint64) []byte {
+			return o.Plain[max(from, offset)-offset : min(to-offset, uint64(o.Size))]
 		})
 	})
 }
@@ -125,8 +124,6 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 		return true, w.send(plainText, whole.Data)
 	}
 	return true, buffered(w, func(w *bufio.Writer) error {
-		return b.server.eachChunk(b.ctx, b.file, 0, b.file.Size, func(o object.Object, _ uint64) error {
-			return writeFrame(w, o)
-		})
+		return b.server.sendChunks(b.ctx, w, b.file, 0, b.file.Size, func(o object.Object, _ uint64) []byte { return zstdFrame(o) })
 	})
 }

@@ -26,7 +26,7 @@ const (
 	// the usual 90 s of clients, so that they hang up first.
 	idlePatience = 2 * time.Minute
 	// writePatience is how long a client may take nothing of a response, and
-	// writeCheck how long while others are waiting for room.
+	// writeCheck how long while connections are running out.
 	writePatience = time.Minute
 	writeCheck    = 5 * time.Second
 	// maxAwaitsEach is how many objects one request waits for at a time.
@@ -34,9 +34,12 @@ const (
 )
 
 // limits are the resources that all requests share. With a mirror's 2,048
-// connections, chunks in hand take at most 40 MiB and request bodies 16 MiB.
+// connections, content in hand takes at most 48 MiB and request bodies 16 MiB.
 type limits struct {
 	memory      *semaphore.Weighted // bytes of content being sent
+	buffers     *semaphore.Weighted // pooled buffers that batches may hold while they write
+	loads       *semaphore.Weighted // objects being read, before they count against memory
+	pages       *semaphore.Weighted // status pages being built or sent
 	bodies      *semaphore.Weighted // bytes of requests
 	awaits      *semaphore.Weighted // goroutines waiting for an object
 	earlyChunks *semaphore.Weighted // chunks read ahead
@@ -49,7 +52,10 @@ type limits struct {
 func newLimits(connections int) *limits {
 	n := int64(connections)
 	return &limits{
-		memory:         semaphore.NewWeighted(max(n*20<<10, 4*object.MaxSize)),
+		memory:         semaphore.NewWeighted(n * 12 << 10),
+		buffers:        semaphore.NewWeighted(n / 64),
+		loads:          semaphore.NewWeighted(32),
+		pages:          semaphore.NewWeighted(16),
 		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),
 		awaits:         semaphore.NewWeighted(2 * n),
 		earlyChunks:    semaphore.NewWeighted(4 * readAhead),
@@ -58,26 +64,8 @@ func newLimits(connections int) *limits {
 	}
 }
 
-// withMemory runs use once size bytes are free for it.
-func (l *limits) withMemory(ctx context.Context, size int64, use func() error) error {
-	if err := l.memory.Acquire(ctx, size); err != nil {
-		return err
-	}
-	defer l.memory.Release(size)
-	return use()
-}
-
 // crowded reports whether connections are running out.
 func (l *limits) crowded() bool { return l.connections.Load() > l.maxConnections*7/8 }
-
-// strained reports whether a client that holds on to its share keeps another out.
-func (l *limits) strained() bool {
-	if l.crowded() || !l.memory.TryAcquire(object.MaxSize) {
-		return true
-	}
-	l.memory.Release(object.MaxSize)
-	return false
-}
 
 var errBusy = unavailable{errors.New("the server is busy")}
 

@@ -15,7 +15,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -124,4 +128,47 @@ func TestRelayingLeavesClientsHalfOfTheUploadLimit(t *testing.T) {
 			t.Errorf("an hour later, measured %+v", got)
 		}
 	})
+}
+
+func TestResponsesNeverWaitForMemory(t *testing.T) {
+	s := newSite(t)
+	contents := files{"large": noise(1 << 20), "mixed": indexText(1000) + noise(1<<20)}
+	s.publish(contents)
+	// Slow clients hold all that there is.
+	l := s.server.limits
+	for _, pool := range []*semaphore.Weighted{l.memory, l.buffers, l.earlyChunks} {
+		for n := int64(1 << 30); n > 0; n /= 2 {
+			pool.TryAcquire(n)
+		}
+	}
+	s.wantBody(s.do("/v/1/large"), 200, contents["large"])
+	s.wantBody(s.do("/v/1/large", "Range: bytes=70000-"), 206, contents["large"][70000:])
+	compressed := s.want(s.do("/v/1/mixed", "Accept-Encoding: zstd"), 200, "Content-Encoding: zstd").body
+	if plain := must(must(zstd.NewReader(nil)).DecodeAll([]byte(compressed), nil)); string(plain) != contents["mixed"] {
+		t.Error("zstd changed the file")
+	}
+	ids := []object.ID{object.Sum([]byte("absent"))}
+	for _, chunk := range s.chunks("large") {
+		ids = append(ids, chunk.ID)
+	}
+	s.wantBody(s.do("/objects/"+ids[1].String()), 200, contents["large"][:s.chunks("large")[0].Size])
+	verified := 0
+	check(s.client.Objects(t.Context(), ids, 0, func(rec object.Record) error {
+		if rec.Codec != object.Missing {
+			verified += must(rec.Verify()).Size
+		}
+		return nil
+	}))
+	if verified != len(contents["large"]) {
+		t.Errorf("the batch held %d bytes", verified)
+	}
+
+	reads := 0
+	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func() ([]byte, error) {
+		reads++
+		return fmt.Appendf(nil, "%-100d", reads), nil
+	})
+	if !errors.Is(err, errContentChanged) {
+		t.Errorf("content that changed between reads: %v", err)
+	}
 }

@@ -2,10 +2,10 @@ package serve
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -19,17 +19,18 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	if err != nil {
 		return refusal{http.StatusNotFound, "an object's name is its SHA-256 in hexadecimal"}
 	}
-	return s.limits.withMemory(r.Context(), object.MaxSize, func() error {
-		o, err := s.Store.Get(r.Context(), id)
-		if errors.Is(err, fail.ErrNotFound) {
-			return refusal{http.StatusNotFound, "this server has no such object"}
-		} else if err != nil {
-			return err
-		}
-		h := w.Header()
-		h["Cache-Control"], h["Content-Security-Policy"] = forever, sandbox
-		h.Set("Etag", `"`+id.String()+`"`)
-		return w.send(octetStream, o.Plain)
+	h := w.Header()
+	h["Content-Type"], h["Cache-Control"], h["Content-Security-Policy"] = octetStream, forever, sandbox
+	h.Set("Etag", `"`+id.String()+`"`)
+	return buffered(w, func(out *bufio.Writer) error {
+		return s.limits.send(r.Context(), out, func() ([]byte, error) {
+			o, err := s.Store.Get(r.Context(), id)
+			if errors.Is(err, fail.ErrNotFound) {
+				return nil, refusal{http.StatusNotFound, "this server has no such object"}
+			}
+			h.Set("Content-Length", strconv.Itoa(o.Size))
+			return o.Plain, err
+		})
 	})
 }
 
@@ -76,25 +77,31 @@ type batch struct {
 // sendIfHeld sends an object's record if the store can give it. One that is
 // damaged counts as absent; the store has noted it.
 func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
-	memory := b.server.limits.memory
-	if err := memory.Acquire(b.ctx, object.MaxSize); err != nil {
-		return false, err
+	store, limits := b.server.Store, b.server.limits
+	if limits.buffers.TryAcquire(1) {
+		defer limits.buffers.Release(1)
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		if rec, err := store.Record(id, buffer[:]); err == nil {
+			return true, b.write(rec)
+		}
+		return false, nil
 	}
-	buffer := object.BorrowBuffer()
-	release := func() { buffer.Return(); memory.Release(object.MaxSize) }
-	rec, err := b.server.Store.Record(id, buffer[:])
-	if err != nil {
-		release()
-		return false, nil //nolint:nilerr // the receiver tries elsewhere
+	// Slow receivers have all the pooled buffers.
+	err = limits.send(b.ctx, b.out, func() ([]byte, error) {
+		rec, err := store.Record(id, nil)
+		if err != nil {
+			return nil, err
+		}
+		if !held {
+			held, b.bytes = true, b.bytes+object.MaxHeaderSize+len(rec.Data)
+		}
+		return rec.Append(nil), nil
+	})
+	if !held {
+		return false, b.ctx.Err()
 	}
-	// A slow reader of small records must not tie up a whole buffer.
-	if size := object.MaxHeaderSize + len(rec.Data); b.out.Available() < size && size <= b.out.Size() {
-		rec.Data = bytes.Clone(rec.Data)
-		release()
-	} else {
-		defer release()
-	}
-	return true, b.write(rec)
+	return true, err
 }
 
 func (b *batch) write(rec object.Record) error {

@@ -73,18 +73,20 @@ func (s *Server) frame(title, home string) frame {
 
 // render builds a page with build and sends it. A page takes up to about a MiB.
 func (s *Server) render(w *reply, r *http.Request, name string, build func() (any, error)) error {
-	return s.limits.withMemory(r.Context(), 1<<20, func() error {
-		data, err := build()
-		if err != nil {
-			return err
-		}
-		var page bytes.Buffer
-		if err := templates().ExecuteTemplate(&page, name, data); err != nil {
-			return err
-		}
-		asPage(w.Header())
-		return s.sendText(w, r, w.Header()["Content-Type"], page.Bytes())
-	})
+	if !s.limits.pages.TryAcquire(1) {
+		return errBusy
+	}
+	defer s.limits.pages.Release(1)
+	data, err := build()
+	if err != nil {
+		return err
+	}
+	var page bytes.Buffer
+	if err := templates().ExecuteTemplate(&page, name, data); err != nil {
+		return err
+	}
+	asPage(w.Header())
+	return s.sendText(w, r, w.Header()["Content-Type"], page.Bytes())
 }
 
 type homeData struct {
