@@ -275,13 +275,8 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	if err != nil {
 		return err
 	}
-	// Whoever lists a directory tends to enter those in it, so they come together.
 	var below []object.ID
-	defer func() {
-		ctx, cancel := context.WithTimeout(f.ctx, time.Second) // it is only a guess
-		defer cancel()
-		_ = dir.session.Keep(ctx, below)
-	}()
+	defer func() { warmFolders(f.ctx, dir.session, below) }()
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
 		if !add(fuse.DirEntry{Name: e.Name, Ino: dir.with(e).number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, e.Entry) {
 			return errEnough

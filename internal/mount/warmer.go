@@ -3,12 +3,15 @@ package mount
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
 )
 
 const (
@@ -80,4 +83,27 @@ func (w *warmer) warm(ctx context.Context, in inode, from uint64) error {
 		}
 	}
 	return err
+}
+
+// warmFolders fetches the folders that a listing has just named, and the nearest
+// ones beneath them, since whoever lists a folder tends to descend.
+func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
+	const levels, perLevel = 3, 256
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // it is only a guess
+	defer cancel()
+	for level := 0; level < levels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {
+		var below []object.ID
+		for _, id := range nodes {
+			node, err := s.Load(ctx, id)
+			if err != nil {
+				return
+			}
+			for i := 0; i < len(node.Entries) && len(below) < perLevel; i++ {
+				if e := &node.Entries[i]; e.Kind == manifest.Dir && !e.Tree.IsZero() {
+					below = append(below, e.Tree)
+				}
+			}
+		}
+		nodes = below
+	}
 }
