@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -33,6 +34,9 @@ func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, err
 // [fail.ErrUnknownOutcome] the request may still land; after [ErrIncomplete] it
 // must be sent again or settled; after any other error it has not landed and won't.
 func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2[manifest.Change, error]) (Outcome, error) {
+	if !utf8.ValidString(request.Name) { // JSON would make different names equal
+		return Outcome{}, fail.As(fail.ErrUsage, "the publish's id %q is not UTF-8 text", request.Name)
+	}
 	line, err := json.Marshal(request)
 	if err != nil {
 		return Outcome{}, err

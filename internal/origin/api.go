@@ -158,10 +158,11 @@ func (n *node) propose(command state.Command) state.Result {
 }
 
 func (n *node) checkIn(ctx context.Context, from control.Caller, report fleet.Report) (fleet.Advice, error) {
-	t, grant, err := n.admit(ctx, from, credential.Mirror)
-	if err == nil {
-		err = n.witness(report.Root)
+	// The root speaks for itself, and an origin that lost it may have lost the grant too.
+	if err := n.witness(report.Root); err != nil {
+		return fleet.Advice{}, err
 	}
+	t, grant, err := n.admit(ctx, from, credential.Mirror)
 	if err != nil {
 		return fleet.Advice{}, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
@@ -285,19 +286,28 @@ func TestRecoverFromAnOldDisk(t *testing.T) {
 func TestAnOriginThatLostAVersionStops(t *testing.T) {
 	c := start(t, 1)
 	ctx, node := t.Context(), c.Nodes[0]
-	mirror := c.Client(c.Grant(credential.Mirror, "m"))
 	c.Publish(files{"f": "one"})
 	restore := backUp(t, node)
+	mirror := c.Client(c.Grant(credential.Mirror, "m"))
 	lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
 	check(t, err)
-	restore()
-	node.Start()
-	_, err = mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: lost.Root})
-	check(t, err)
-	if _, err = (change{Files: files{"h": "other"}}).Send(ctx, c.Client(c.AdminKey)); err == nil || !strings.Contains(err.Error(), "recover") {
-		t.Fatalf("publishing gave %v", err)
+
+	for _, show := range []func(*change){
+		func(next *change) { next.Seen = lost.Root },
+		func(*change) {
+			_, err := mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: lost.Root})
+			wantError(t, err, control.ErrDenied) // its grant was lost too
+		},
+	} {
+		restore()
+		node.Start()
+		next := change{Files: files{"h": "other"}}
+		show(&next)
+		if _, err := next.Send(ctx, c.Client(c.AdminKey)); err == nil || !strings.Contains(err.Error(), "recover") {
+			t.Fatalf("publishing gave %v", err)
+		}
+		wantFiles(t, node, 1, files{"f": "one"})
 	}
-	wantFiles(t, node, 1, files{"f": "one"})
 }
 
 func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {

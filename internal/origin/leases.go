@@ -76,12 +76,12 @@ func (l *leases) drop(name string) {
 // must not overlap.
 func (l *leases) rotate(now time.Time) error {
 	next := "work-" + rand.Text()
-	if err := l.store.Lease(next); err != nil {
-		return err
-	}
+	err := l.store.Lease(next)
 	l.mu.Lock()
-	l.current = next
-	needed := []string{next}
+	if err == nil {
+		l.current = next
+	}
+	needed := []string{l.current}
 	for name, u := range l.uses {
 		if u.active == 0 && (u.done || now.Sub(u.last) > l.idle) {
 			delete(l.uses, name)
@@ -91,7 +91,6 @@ func (l *leases) rotate(now time.Time) error {
 	}
 	l.mu.Unlock()
 
-	var err error
 	for _, name := range l.store.Leases() {
 		if !slices.Contains(needed, name) {
 			err = errors.Join(err, l.store.Release(name))

@@ -83,7 +83,7 @@ type node struct {
 	serial    chan struct{}          // held while a publish is judged against the head and committed
 	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	holds     holds
-	// preparing counts publishes at work on this node's own disk.
+	// preparing counts the steps of publishes that are under way on this node.
 	preparing atomic.Int64
 
 	standing atomic.Pointer[consensus.Status]

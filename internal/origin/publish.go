@@ -64,7 +64,8 @@ func (n *node) checkRequest(r control.Request) error {
 	return nil
 }
 
-// work changes while any publish is advancing, here or on its way to a peer.
+// work changes while any publish is advancing, here or on its way to a peer. Work
+// on a disk counts throughout: syncing a large tree shows no sign of life.
 func (n *node) work() uint64 {
 	if n.preparing.Load() > 0 {
 		return uint64(time.Now().UnixNano())

@@ -284,6 +284,7 @@ func TestBadPublishesLandNothing(t *testing.T) {
 	wantError(t, publish(request{}, small, big), nil)
 	wantError(t, publish(request{ID: "made up"}, small), fail.ErrUsage)
 	wantError(t, publish(request{Message: strings.Repeat("m", 5000)}, small), fail.ErrUsage)
+	wantError(t, publish(request{Name: "\xff"}, small), fail.ErrUsage)
 	wantError(t, publish(request{Base: 7}, small), fail.ErrNotFound)
 	_, err = control.Call[int, control.None](control.Settle).Do(ctx, client, 3)
 	wantError(t, err, fail.ErrUsage)

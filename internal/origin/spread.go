@@ -27,6 +27,7 @@ type fetchOrder struct {
 // majority hold it, or all have answered; the rest go on until ctx ends. Nothing
 // depends on it but speed.
 func (n *node) spread(ctx context.Context, tree object.ID) {
+	defer n.busy()()
 	members := n.standing.Load().Members
 	counts := make(chan bool, len(members))
 	voters, asked, from := 0, 0, []uint64{n.config.ID}
@@ -56,7 +57,8 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 		return control.None{}, err
 	}
 	defer n.leases.use(order.Tree.String())()
-	defer reportProgress(from, n.peers.chain.Received)()
+	defer n.busy()()
+	defer reportProgress(from, n.work)()
 	var sources []fetch.Source
 	for _, id := range order.From {
 		if m, known := n.member(id); known {

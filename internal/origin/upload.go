@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 )
 
 func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (control.Ticket, error) {
@@ -68,6 +70,9 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 		o, err := record.Verify()
 		if err == nil {
 			err = n.store.Put(o)
+		}
+		if errors.Is(err, store.ErrFull) { // don't let what can't land keep smaller publishes out
+			n.leases.drop(uploadName(from, request))
 		}
 		if err != nil {
 			return err
