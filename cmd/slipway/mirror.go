@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,9 @@ import (
 )
 
 func init() { register(newMirrorCommand) }
+
+// mirrorHeapLimit has the collector keep a mirror within 200 MiB.
+const mirrorHeapLimit = 165 << 20
 
 func newMirrorCommand() *cobra.Command {
 	var configFile string
@@ -48,6 +52,7 @@ Flags override it.`,
 			if dryRun {
 				return printDiskNeeded(cmd, settings)
 			}
+			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), mirrorHeapLimit))
 			m, err := mirror.Open(settings, newLogger())
 			if err != nil {
 				return err

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -35,6 +36,12 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		h["Content-Type"], h["Vary"] = plainText, varyOnEncoding
 	}
 	body := &fileBody{server: s, ctx: r.Context(), content: c}
+	if c.whole.ID.IsZero() {
+		if !s.limits.downloads.TryAcquire(1) {
+			return errBusy
+		}
+		defer s.limits.downloads.Release(1)
+	}
 	if wantsRanges(r) {
 		// Ranges are of the file itself, so they are never compressed.
 		return body.serveRanges(w, r, modified)
@@ -88,7 +95,11 @@ func (b *fileBody) writeSpan(w io.Writer, from, to uint64) error {
 	}
 	return buffered(w, func(w *bufio.Writer) error {
 		return b.server.sendChunks(b.ctx, w, b.file, from, to, func(o object.Object, offset uint64) []byte {
-			return o.Plain[max(from, offset)-offset : min(to-offset, uint64(o.Size))]
+			part := o.Plain[:min(to-offset, uint64(o.Size))]
+			if from > offset {
+				part = bytes.Clone(part[from-offset:]) // lets go of the bytes before it
+			}
+			return part
 		})
 	})
 }

@@ -39,6 +39,7 @@ type limits struct {
 	memory      *semaphore.Weighted // bytes of content being sent
 	buffers     *semaphore.Weighted // pooled buffers that batches may hold while they write
 	loads       *semaphore.Weighted // objects being read, before they count against memory
+	downloads   *semaphore.Weighted // of large files, which leave connections for all else
 	pages       *semaphore.Weighted // status pages being built or sent
 	bodies      *semaphore.Weighted // bytes of requests
 	awaits      *semaphore.Weighted // goroutines waiting for an object
@@ -55,6 +56,7 @@ func newLimits(connections int) *limits {
 		memory:         semaphore.NewWeighted(n * 12 << 10),
 		buffers:        semaphore.NewWeighted(n / 64),
 		loads:          semaphore.NewWeighted(32),
+		downloads:      semaphore.NewWeighted(n / 2),
 		pages:          semaphore.NewWeighted(16),
 		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),
 		awaits:         semaphore.NewWeighted(2 * n),

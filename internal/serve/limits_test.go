@@ -163,6 +163,9 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 		t.Errorf("the batch held %d bytes", verified)
 	}
 
+	l.downloads.TryAcquire(l.maxConnections / 2)
+	s.wantBody(s.do("/v/1/large"), 503, "", "Slipway-Reason: the server is busy")
+
 	reads := 0
 	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func() ([]byte, error) {
 		reads++

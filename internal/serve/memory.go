@@ -15,7 +15,8 @@ import (
 
 var errContentChanged = errors.New("the stored form changed while it was being sent")
 
-// send writes the bytes that load returns, and may call it several times.
+// send writes the bytes that load returns, and may call it several times. Their
+// capacity must be all the memory that they keep alive.
 func (l *limits) send(ctx context.Context, out *bufio.Writer, load func() ([]byte, error)) error {
 	var firstSum uint32
 	for sent := 0; ; {
@@ -30,7 +31,7 @@ func (l *limits) send(ctx context.Context, out *bufio.Writer, load func() ([]byt
 			l.loads.Release(1)
 			return err
 		}
-		if size := int64(len(data)); l.memory.TryAcquire(size) {
+		if size := int64(cap(data)); l.memory.TryAcquire(size) {
 			l.loads.Release(1)
 			defer l.memory.Release(size)
 			_, err = out.Write(data[sent:])
