@@ -22,7 +22,7 @@ func (s *site) fill(release int) {
 func TestCopiersCopyAPinnedFolder(t *testing.T) {
 	t.Parallel()
 	for program, copyURL := range map[string]string{
-		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=3 -R 'index.html*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P copy "$url"`,
+		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=$(($(echo $url | tr -cd / | wc -c) - 3)) -R 'index.html*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P copy "$url"`,
 		"rclone": `rclone sync -q --retries 1 --low-level-retries 1 --http-url "$url" :http: copy`,
 	} {
 		t.Run(program, func(t *testing.T) {

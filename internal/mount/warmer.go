@@ -88,7 +88,7 @@ func (w *warmer) warm(ctx context.Context, in inode, from uint64) error {
 // warmFolders fetches the folders that a listing has just named, and the nearest
 // ones beneath them, since whoever lists a folder tends to descend.
 func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
-	const levels, perLevel = 3, 256
+	const levels, perLevel = 4, 256
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // it is only a guess
 	defer cancel()
 	for level := 0; level < levels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {
@@ -97,6 +97,9 @@ func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
 			node, err := s.Load(ctx, id)
 			if err != nil {
 				return
+			}
+			for _, link := range node.Links[:min(len(node.Links), perLevel-len(below))] {
+				below = append(below, link.ID)
 			}
 			for i := 0; i < len(node.Entries) && len(below) < perLevel; i++ {
 				if e := &node.Entries[i]; e.Kind == manifest.Dir && !e.Tree.IsZero() {

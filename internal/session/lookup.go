@@ -138,13 +138,16 @@ func (s *Session) lookup(ctx context.Context, paths []string) {
 		request.Have = append(request.Have, s.cachedList(path)...)
 	}
 	const attempts = 2
-	var waves [][]server
+	var servers []server
+	if !s.holderFailed.Load() {
+		servers = append(servers, s.holder)
+	}
 	for _, source := range s.reader.pool.Sources() {
-		if c := source.(server); len(waves) < attempts {
-			waves = append(waves, []server{c})
+		if len(servers) < attempts && (len(servers) == 0 || source.String() != servers[0].String()) {
+			servers = append(servers, source.(server))
 		}
 	}
-	_, _, _ = first(ctx, waves, func(ctx context.Context, c server) (struct{}, error) {
+	_, _, _ = first(ctx, growing(servers, 1), func(ctx context.Context, c server) (struct{}, error) {
 		err := c.Lookup(ctx, request, func(record object.Record) error {
 			o, err := record.Verify()
 			if err == nil {
@@ -152,7 +155,9 @@ func (s *Session) lookup(ctx context.Context, paths []string) {
 			}
 			return err
 		})
-		if err != nil && !lacksVersion(err) {
+		// Being asked second and outrun by the first is no fault.
+		if err != nil && (c == servers[0] || ctx.Err() == nil) {
+			s.holderFailed.Store(true)
 			s.reader.pool.Bench(c, err)
 		}
 		return struct{}{}, err

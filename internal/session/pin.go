@@ -87,6 +87,9 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 	if err != nil {
 		return nil, err
 	}
+	if l.named() {
+		l.feed(r.pool) // so that the pool hears of those that fail here
+	}
 	replies := canvass(ctx, waves, func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
 		if err != nil && (!errors.Is(ctx.Err(), context.Canceled) || l.named()) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -32,7 +33,9 @@ type Session struct {
 	root    trust.SignedRoot
 	servers lineup // those known to hold the version come first
 	holder  server // one of those, perhaps an origin node
-	hold    hold
+	// holderFailed stops lookups from waiting for the holder again.
+	holderFailed atomic.Bool
+	hold         hold
 
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache
@@ -55,6 +58,9 @@ func (r *Reader) newSession(o offer, l lineup, holders []server) *Session {
 	}
 	s.hold.start(s, o.newestAt())
 	if l.named() {
+		if i := slices.IndexFunc(l.mirrors, func(c server) bool { return slices.Contains(holders, c) }); i >= 0 {
+			s.holder = l.mirrors[i]
+		}
 		l.feed(r.pool)
 	} else {
 		s.servers.feed(r.pool)

@@ -279,3 +279,15 @@ func TestLookupIsOnlyAShortcut(t *testing.T) {
 		t.Errorf("%d requests; want one for each level and one for the files", n)
 	}
 }
+
+func TestLookupGoesToAServerThatHoldsTheVersion(t *testing.T) {
+	t.Parallel()
+	repo := testrepo.New(t)
+	behind := repo.NewMirror()
+	repo.Publish(files{"a/b/same": "1"}, behind)
+	repo.Publish(files{"a/b/new": "2"})
+	wantFile(t, pin(t, open(t, repo, behind, repo.Origin), 2), "a/b/same", "1")
+	if repo.Origin.Requests(wire.PathLookup) != 1 || repo.Origin.Requests(wire.PathObjects) != 0 {
+		t.Error("want the manifests from the holder at once, and the content from the first server")
+	}
+}
