@@ -1,16 +1,9 @@
 package origin
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"iter"
-	"net/http"
-	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,87 +17,8 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// maxChangeBytes bounds one publish's change stream, which is spooled to disk.
-// It is room for 20 million changes with paths of 600 bytes.
-const maxChangeBytes = 16 << 30
-
 // nodesAtOnce is how many new manifest nodes are stored and sealed while the next are built.
 const nodesAtOnce = 8
-
-type changeSeq = iter.Seq2[manifest.Change, error]
-
-// open finds the request's changes and its base.
-func (p *publication) open(ctx context.Context, body io.Reader) error {
-	if p.Revert != 0 {
-		return p.openRevert(ctx)
-	}
-	if p.Base != 0 {
-		base, err := p.acquire(ctx, p.Base)
-		if err != nil {
-			return fmt.Errorf("base: %w", err)
-		}
-		p.base = &base.Tree
-	}
-	spool, err := os.CreateTemp(p.node.dir, "spool-*")
-	if err != nil {
-		return err
-	}
-	p.onClose(func() { spool.Close() })
-	if err := os.Remove(spool.Name()); err != nil { // so that a crash leaves nothing
-		return err
-	}
-	size, err := io.Copy(spool, http.MaxBytesReader(nil, io.NopCloser(body), maxChangeBytes))
-	if err != nil {
-		return fmt.Errorf("receive changes: %w", err)
-	}
-	p.changes = func(context.Context) changeSeq {
-		return control.Stream(bufio.NewReaderSize(io.NewSectionReader(spool, 0, size), 64<<10), manifest.ReadChange)
-	}
-	return nil
-}
-
-func (p *publication) openRevert(ctx context.Context) error {
-	undone, err := p.acquire(ctx, p.Revert)
-	if err != nil {
-		return err
-	}
-	var before trust.SignedRoot
-	if !undone.Parent.IsZero() {
-		roots := view(p.node.replica, (*state.State).Roots)
-		i := slices.IndexFunc(roots, func(r trust.SignedRoot) bool { return r.Version == undone.Version }) - 1
-		if i < 0 || roots[i].ID() != undone.Parent {
-			return fail.As(fail.ErrExpired, "version %d can't be reverted: the one before it has expired", undone.Version)
-		}
-		if before, err = p.acquire(ctx, roots[i].Version); err != nil {
-			return err
-		}
-	}
-	p.changes = func(ctx context.Context) changeSeq {
-		return manifest.Diff(ctx, p.node.store.Nodes(), undone.Tree, before.Tree)
-	}
-	return nil
-}
-
-// acquire keeps a version until the publish ends.
-func (p *publication) acquire(ctx context.Context, version uint64) (trust.SignedRoot, error) {
-	n := p.node
-	if version > n.head().Version {
-		if err := n.confirm(ctx); err != nil {
-			return trust.SignedRoot{}, err
-		}
-	}
-	_ = n.reconcile() // Acquire says what it lacks
-	root, release, err := n.store.Acquire(version)
-	switch {
-	case err == nil:
-		p.onClose(release)
-	case version > n.head().Version:
-		err = fail.As(fail.ErrNotFound, "there is no version %d", version)
-	case n.behind() == nil:
-		err = fail.As(fail.ErrExpired, "version %d has expired", version)
-	}
-	return root, err
-}
 
 // judge applies the changes to head, and returns the verdict for the log. Unless
 // this is a dry run, the tree that it names is whole in the store.

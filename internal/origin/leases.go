@@ -54,7 +54,6 @@ func (l *leases) use(name string) (pause func()) {
 		l.uses[name] = u
 	}
 	u.active++
-	u.done = false
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -63,7 +62,7 @@ func (l *leases) use(name string) (pause func()) {
 	}
 }
 
-// drop says that the named work is finished.
+// drop says that the named work is over, once its parts under way have ended.
 func (l *leases) drop(name string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
