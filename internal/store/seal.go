@@ -140,6 +140,12 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 // collector can see. That step alone decides whether a subtree is whole.
 func (w *sealer) attach(node index.Found, children []child) (err error) {
 	s := w.store
+	// Sealing the children took time. Read what has changed before taking the lock.
+	if slices.ContainsFunc(children, func(c child) bool { return c.ref.Node && !c.Sealed }) {
+		if err := s.refresh(children); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if node, err = s.index.Refresh(node); err != nil || node.Sealed {
@@ -223,7 +229,6 @@ func (s *Store) children(node *manifest.Node) ([]child, error) {
 	return children, nil
 }
 
-// refresh brings entries up to date. It needs mu.
 func (s *Store) refresh(children []child) (err error) {
 	for i := range children {
 		if children[i].Found, err = s.index.Refresh(children[i].Found); err != nil {

@@ -102,7 +102,7 @@ func (x *Index) clear() error {
 	for _, r := range *x.runs.Swap(new([]*run)) {
 		err = errors.Join(err, r.file.Close())
 	}
-	x.eachShard(func(sh *shard) { sh.table, sh.frozen, sh.saves = nil, nil, sh.saves+1 })
+	x.eachShard(func(sh *shard) { sh.table, sh.frozen = nil, nil })
 	x.pending.Store(0)
 	return errors.Join(err, x.removeStrays())
 }
@@ -164,7 +164,7 @@ func (x *Index) Save(state []byte) error {
 	if err := x.publish(slices.Concat(added, *x.runs.Load()), added, state); err != nil {
 		return err
 	}
-	x.eachShard(func(sh *shard) { sh.frozen, sh.saves = nil, sh.saves+1 })
+	x.eachShard(func(sh *shard) { sh.frozen = nil })
 	return nil
 }
 

@@ -45,8 +45,7 @@ type shard struct {
 	mu     sync.Mutex
 	table  map[object.ID]Entry
 	frozen map[object.ID]Entry // older than table, on its way to a run
-	saves  uint64
-	_      [32]byte // a cache line each
+	_      [40]byte // a cache line each
 }
 
 func (x *Index) shard(id *object.ID) *shard { return &x.shards[id[0]>>(8-shardBits)] }
@@ -54,15 +53,15 @@ func (x *Index) shard(id *object.ID) *shard { return &x.shards[id[0]>>(8-shardBi
 // Found is the result of a lookup, which [Index.Refresh] can bring up to date.
 type Found struct {
 	Item
-	saves    uint64
-	fromRuns bool
+	asOf *run // if not nil, Item is what this run and the older ones say
 }
 
 // Get returns an object's entry, which is zero if there is none.
 func (x *Index) Get(id object.ID) (Found, error) { return x.Refresh(Found{Item: Item{ID: id}}) }
 
-// Refresh repeats a lookup, nearly always without reading the disk. So a caller
-// can Get outside its lock and Refresh inside.
+// Refresh repeats a lookup, looking only at what has been written since, and so
+// nearly always without reading the disk. A caller can Get outside its lock and
+// Refresh inside.
 func (x *Index) Refresh(old Found) (Found, error) {
 	id := old.ID
 	sh := x.shard(&id)
@@ -71,30 +70,27 @@ func (x *Index) Refresh(old Found) (Found, error) {
 	if !ok {
 		e, ok = sh.frozen[id]
 	}
-	saves := sh.saves
 	sh.mu.Unlock()
-	switch {
-	case ok:
+	if ok {
 		return Found{Item: Item{id, e}}, nil
-	case old.fromRuns && old.saves == saves:
-		return old, nil
 	}
-	e, err := x.search(&id)
-	return Found{Item{id, e}, saves, err == nil}, err
-}
-
-func (x *Index) search(id *object.ID) (Entry, error) {
+	// Entries reach a run before they leave the table, so the runs come second.
 	runs := x.runs.Load()
-	for _, r := range *runs {
-		e, found, err := r.find(id)
-		if errors.Is(err, fs.ErrClosed) && runs != x.runs.Load() {
-			return x.search(id) // merged meanwhile
+	for i, r := range *runs {
+		e, found, err := old.Entry, true, error(nil)
+		if r != old.asOf {
+			e, found, err = r.find(&id)
 		}
-		if found || err != nil {
-			return e, x.note(err)
+		switch {
+		case errors.Is(err, fs.ErrClosed) && runs != x.runs.Load():
+			return x.Refresh(old) // merged meanwhile
+		case err != nil:
+			return Found{Item: Item{ID: id}}, x.note(err)
+		case found || i == len(*runs)-1:
+			return Found{Item{id, e}, (*runs)[0]}, nil
 		}
 	}
-	return Entry{}, nil
+	return Found{Item: Item{ID: id}}, nil
 }
 
 // Set stores an entry. The zero entry deletes.
