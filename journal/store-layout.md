@@ -1,0 +1,82 @@
+# Store layout and index
+
+## The problem
+A node holds about 3 million objects, with room for 30 million, in a process that may use 200 MiB. A first import or a cold
+copy looks each object up three times (is it here, put it, count it), so at 10 µs a lookup the index alone takes 90 s of CPU.
+A small commit is on the path of every publish at every hop. And a full disk must be an error, not the end of the process.
+
+## What is the truth
+The first plan was packs plus Pebble, with versions in Pebble and the rule "sync the pack, then commit the batch". Two
+requirements undid it. A lost index must be rebuilt from the packs, so versions needed a home of their own: a third file and a
+third sync. And Pebble treats a failed write of its log as fatal (`db.go`, "fatal commit error"), and schedules a failed flush
+again at once (`compaction.go`).
+
+If the index can be rebuilt from the packs and the catalog, it can be brought up to date from them. So it has no log. It is
+checkpointed now and then; a start replays the packs from the checkpoint and seals what the catalog names. A commit is two syncs, a
+failed index write is only a retry, and every restart after a crash runs the code that a rebuild runs.
+
+It costs a restart up to 128 MiB of reading (256 under a bulk load), and it loses the "seen" marks made since the checkpoint. Those only spare a
+writer from sending something twice: the seal decides what is whole.
+
+## Pebble against sorted runs
+Without its log, what is left for Pebble to do is keep sorted runs of fixed-size entries whose keys are already hashes. Both were built
+behind the same table of changed entries. `experiments/pebble-index/index.patch` is the loser, with Bloom filters and no compression.
+
+2 million files of 100 bytes, tmpfs, two threads. The three ran at the same moment on a 32-core EPYC whose load average was over 300,
+so the times are long and the ratios are what counts.
+
+    go test ./internal/store -run - -bench Life -benchtime 1x -cpu 2 -files 2000000 -file-bytes 100
+
+| | Sorted runs | Pebble, 16 MiB cache | Pebble, 128 MiB cache |
+|---|---|---|---|
+| Has and Put, all files | 10.7 s | 59.7 s | 38.1 s |
+| Seal | 14.3 s | 51.2 s | 49.9 s |
+| Get, one random file | 8.6 µs | 15.4 µs | 14.3 µs |
+| Small commit | 2.5 ms | 3.9 ms | 4.5 ms |
+| Restart after a kill | 94 ms | 824 ms | 783 ms |
+| Rebuild | 16 s | 77 s | 65 s |
+| CPU, whole run | 83 s | 341 s | 283 s |
+| Peak RSS | 116 MiB | 185 MiB | 479 MiB |
+
+The runs won on every row (freeing a version took 1 to 2 ms with any of them), and are about 850 lines of ours. A lookup is a filter word for each run and one 2 kB read; the page
+cache is the only cache. That read is now the largest part of a seal. Mapping the runs would save the system call, but would count as
+resident memory and turn a cut file into a signal, so it was not tried. Pebble's `vfs` package stays, for its crashable file system.
+
+## Growth
+The same benchmark on ext4, at load averages of 25 to 50.
+
+| Files, threads | 200,000 of 100 B, 2 | 2 million of 10 kB, 8 | 20 million of 100 B, 6 |
+|---|---|---|---|
+| Has and Put | 0.8 s | 15.9 s | 103 s |
+| Seal | 0.8 s | 6.2 s | 93 s |
+| Small commit | 2.2 ms | 2.4 ms | 2.8 ms |
+| Free a version | 1.3 ms | 1.6 ms | 2.3 ms |
+| Restart after a kill | 146 ms | 93 ms | 42 ms |
+| Get, one random file | 4.4 µs | 21.8 µs | 13.8 µs |
+| Verify | 0.7 s | 7.5 s | 86 s |
+| Rebuild | 1.1 s | 44 s | 226 s |
+| Peak RSS | 104 MiB | 131 MiB | 147 MiB |
+
+Memory is flat because only runs of up to 2 million entries have a filter. The price is a read for each miss in the largest runs.
+The rebuild is one thread, and is the slowest thing here.
+
+## Smaller choices
+- **A write for each object.** A buffer would save about 2 µs an object, but then a Put that has returned could still fail.
+  Bulk loads write to up to four packs, since a file takes one writer at a time; small changes keep to one, and one sync.
+- **Packs grow with the store.** At 4 MiB, the packs of a small, fast-changing tree die whole. At 128 MiB, 400 GB is about 3,300 files.
+- **The catalog is lines of base64, each twice.** Finding the next record after damage is finding a newline, and no stored
+  value can imitate one.
+- **Leases and unpinning don't sync.** They would have doubled the syncs of a publish, and all that they can lose is unsynced too.
+
+## What the fault tests found
+The power is cut before each write of a short history, with none, half or all of the unsynced data kept; and writes fail one at a time,
+on a file system where a failed sync loses its data for good, as on Linux.
+
+- A failed sync of a new folder was forgotten: the retry saw the folder and went on. A power cut then took the whole store.
+- The reserve had room for a pack but not for the catalog, so on a full disk nothing could expire.
+- Only long-lived processes merged the index, so a mirror run from cron gained a run each time.
+- A wrong guess: that index merges can wait while the disk is full. With 300-byte objects on a real 60 MB tmpfs, each deletion
+  added an entry, until 9 MB of objects filled the disk. Now the reserve covers one merge, and it holds 47 MB round after round.
+
+Twelve bugs were planted to test the tests (a sync left out, a pack deleted before its checkpoint, a lease ignored and so on). Two
+got through at first: with a sync of the index missing, the store quietly rebuilt it. The test now fails on a rebuild.
