@@ -1,0 +1,3 @@
+module flatrecord
+
+go 1.26
