@@ -52,4 +52,4 @@ each version with Zipf popularity, 576 of 3,000 versions retained. Disk includes
 | 15% | 1.20 | 2.3 |
 | 25% | 1.30 | 1.8 |
 
-The limit is 1.3. The first choice was 15%, but a store of small files passed the limit (1.31) once the reserve was counted; at 10% it is 1.27.
+The limit is 1.3. The first choice was 15%, but a test store of 4 kB files passed the limit (1.31, catalog aside) once the reserve was counted; at 10% it is 1.27.

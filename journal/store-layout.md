@@ -61,7 +61,7 @@ Memory is flat because only runs of up to 2 million entries have a filter. The p
 The rebuild is one thread, and is the slowest thing here.
 
 ## Smaller choices
-- **A write for each object.** A buffer would save about 2 µs an object, but then a Put that has returned could still fail.
+- **A write for each object.** A buffer would save system calls, but then a Put that has returned could still fail.
   Bulk loads write to up to four packs, since a file takes one writer at a time; small changes keep to one, and one sync.
 - **Packs grow with the store.** At 4 MiB, the packs of a small, fast-changing tree die whole. At 128 MiB, 400 GB is about 3,300 files.
 - **The catalog is lines of base64, each twice.** Finding the next record after damage is finding a newline, and no stored

@@ -45,7 +45,7 @@ type shard struct {
 	mu     sync.Mutex
 	table  map[object.ID]Entry
 	frozen map[object.ID]Entry // older than table, on its way to a run
-	_      [40]byte // a cache line each
+	_      [40]byte            // a cache line each
 }
 
 func (x *Index) shard(id *object.ID) *shard { return &x.shards[id[0]>>(8-shardBits)] }
