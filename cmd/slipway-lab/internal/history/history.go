@@ -1,0 +1,173 @@
+// Package history is the record of a run: what publishers and clients sent and
+// got, and what was done to the servers meanwhile. It holds observations only.
+// All times are on one monotonic clock, counted from the start of the run.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"time"
+)
+
+// Never is the time of something that didn't happen.
+const Never = time.Duration(math.MaxInt64 / 2)
+
+// History is a whole record.
+type History struct {
+	Header
+	Publishes []Publish
+	Reads     []Read
+	Roots     []Root
+	Faults    []Fault
+	Hiccups   []Hiccup
+	Incidents []Incident
+}
+
+// Header describes the run.
+type Header struct {
+	Format int       `json:"format"`
+	Began  time.Time `json:"began"`
+	Seed   uint64    `json:"seed"`
+	// Folder holds all of the run's paths, and starts each of its publishes' tags.
+	Folder  string   `json:"folder"`
+	Origins []string `json:"origins"` // URLs, which name servers throughout
+	Spares  []string `json:"spares,omitempty"`
+	Mirrors []string `json:"mirrors"`
+	// FaultsKnown says that whatever isn't recorded as a Fault didn't happen.
+	FaultsKnown bool `json:"faults_known"`
+}
+
+// Span runs from before a request was sent until after its answer came.
+type Span struct {
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+}
+
+// Overlaps reports whether the spans share a moment.
+func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.End }
+
+// Files maps paths in the run's folder to a [Digest], or to "" for no file.
+type Files map[string]string
+
+// Digest stands for a file's bytes: it is the start of their SHA-256.
+func Digest(content []byte) string {
+	sum := sha256.Sum256(content)
+	return hex.EncodeToString(sum[:8])
+}
+
+// Outcome is the kind of an answer.
+type Outcome string
+
+// The outcomes, with their exit codes and HTTP statuses.
+const (
+	OK          Outcome = "ok"
+	Conflict    Outcome = "conflict"    // 3
+	NotFound    Outcome = "not found"   // 4, 404
+	NotHeld     Outcome = "not held"    // 409
+	Expired     Outcome = "expired"     // 5, 410
+	Unavailable Outcome = "unavailable" // 6, 503
+	Corrupt     Outcome = "corrupt"     // 7
+	Unknown     Outcome = "unknown"     // 8
+	Killed      Outcome = "killed"      // by the workload, before it answered
+	Silent      Outcome = "silent"      // no connection, or no response
+	CutOff      Outcome = "cut off"     // a response that ended early
+	Other       Outcome = "other"       // any other exit code, status or error
+)
+
+// Publish is one run of the publish or revert command.
+type Publish struct {
+	Span
+	Client string `json:"client,omitempty"` // the state folder, unless it was a new one
+	// Tag is this attempt's message, and so stands in the root if it lands.
+	Tag string `json:"tag"`
+	// Change is shared by an attempt and its retries, of which one may land.
+	Change string `json:"change"`
+	// New is what the paths are to hold. What they held is Old for a working copy,
+	// and otherwise what version Base holds. A revert has only Revert.
+	New    Files  `json:"new,omitempty"`
+	Old    Files  `json:"old,omitempty"`
+	Base   uint64 `json:"base,omitempty"`
+	Revert uint64 `json:"revert,omitempty"`
+
+	Outcome Outcome `json:"outcome"`
+	Version uint64  `json:"version,omitempty"`
+	Error   string  `json:"error,omitempty"`
+}
+
+// Ask is how a read chose its version.
+type Ask string
+
+// The ways to choose a version.
+const (
+	Newest Ask = "newest" // pin, or /latest
+	Head   Ask = "head"   // pin --origin, or /head?fresh
+	Named  Ask = "named"  // by number, as every read in a session is
+)
+
+// Read is one plain HTTP request to Server, or else one call of the Go package
+// or the command line by Client.
+type Read struct {
+	Span
+	Client  string `json:"client,omitempty"` // the state folder
+	Server  string `json:"server,omitempty"`
+	Ask     Ask    `json:"ask"`
+	Version uint64 `json:"version,omitempty"`
+	// Files is what came back, even if the read then failed.
+	Files Files `json:"files,omitempty"`
+	// All, unless empty, is a folder ("." for the run's) that Files claims to hold all of.
+	All string `json:"all,omitempty"`
+	// Restricted marks a client that was told which servers to use.
+	Restricted bool `json:"restricted,omitempty"`
+	// Final marks the audit, made once all publishes and faults have ended.
+	Final bool `json:"final,omitempty"`
+
+	Outcome Outcome `json:"outcome"`
+	Error   string  `json:"error,omitempty"`
+}
+
+// Root is the text of a signed root, as a server gave it.
+type Root struct {
+	At     time.Duration `json:"at"`
+	Server string        `json:"server"`
+	Text   string        `json:"text"`
+}
+
+// FaultKind is what was done to a server.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Kill     FaultKind = "kill"      // SIGKILL
+	Stop     FaultKind = "stop"      // SIGTERM
+	Reboot   FaultKind = "reboot"    // SIGKILL, and the off-disk mark is lost
+	Pause    FaultKind = "pause"     // SIGSTOP
+	Cut      FaultKind = "cut"       // from other servers, but not from clients
+	OneWay   FaultKind = "one-way"   // the same, in one direction
+	Isolate  FaultKind = "isolate"   // nothing that it sends arrives
+	Wipe     FaultKind = "wipe"      // restarted with an empty disk
+	RollBack FaultKind = "roll back" // restarted with an earlier copy of its disk
+	Fill     FaultKind = "fill"      // its disk is full
+	Flip     FaultKind = "flip"      // bits in its packs are flipped
+	Jump     FaultKind = "jump"      // its wall clock is set
+	Rotate   FaultKind = "rotate"    // the online key is replaced; it has no server
+	Join     FaultKind = "join"      // it becomes a member; it was down from the start
+	Retire   FaultKind = "retire"    // it is removed for good
+)
+
+// Fault is something done to a server. Its span ends when the cause is removed.
+type Fault struct {
+	Span
+	Kind   FaultKind `json:"kind"`
+	Server string    `json:"server,omitempty"`
+	Detail string    `json:"detail,omitempty"`
+}
+
+// Hiccup is a time in which the recorder's machine failed to run it.
+type Hiccup Span
+
+// Incident is a failure that needs no judging, such as a server's panic.
+type Incident struct {
+	At   time.Duration `json:"at"`
+	Text string        `json:"text"`
+}

@@ -1,0 +1,169 @@
+// Package judge holds a history against Slipway's promises. It imports none of
+// the product: what each version must hold is worked out from what publishers
+// sent, and from which request each signed root says that it came.
+//
+// A verdict on safety never depends on timing. A verdict on time discounts the
+// hiccups that the recorder's machine had.
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+)
+
+// Promise names something that a history can break.
+type Promise string
+
+// The promises.
+const (
+	Saved        Promise = "saved"
+	OneVersion   Promise = "one version"
+	NeverBack    Promise = "never back"
+	Whole        Promise = "whole"
+	Retention    Promise = "retention"
+	OneNumber    Promise = "no number used twice"
+	RightBytes   Promise = "no wrong bytes"
+	AppliesOnce  Promise = "a change applies once"
+	Linearizable Promise = "linearizable"
+	ClearErrors  Promise = "clear errors"
+	NoStall      Promise = "no stall"
+	// Sound covers the recorded incidents: crashes, failed checks and the like.
+	Sound Promise = "sound servers"
+)
+
+// Violation is a broken promise, with its evidence.
+type Violation struct {
+	At       time.Duration
+	Promise  Promise
+	Evidence string
+}
+
+// Verdict is what a history shows.
+type Verdict struct {
+	Violations []Violation // in order of time
+	// Excused are the stalls that are within their limit once hiccups are discounted.
+	Excused []Violation
+
+	Versions  int
+	Publishes map[history.Outcome]int
+	Reads     int // files and versions that were checked
+	Expired   int // reads that were told so
+	Faults    map[history.FaultKind]int
+	// LongestGap is the longest time without a decided publish. LongestStall is the
+	// longest in which the faults allowed one, and is zero if they aren't known.
+	LongestGap, LongestStall time.Duration
+	Hiccups                  time.Duration
+}
+
+// trial is one history being judged.
+type trial struct {
+	*history.History
+	verdict  Verdict
+	versions versions
+	faultsOf map[string][]history.Fault
+}
+
+// Judge checks a history, whose events it sorts.
+func Judge(h *history.History) Verdict {
+	slices.SortStableFunc(h.Reads, func(a, b history.Read) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(h.Publishes, func(a, b history.Publish) int { return cmp.Compare(a.Start, b.Start) })
+	t := &trial{History: h, faultsOf: map[string][]history.Fault{}}
+	t.verdict = Verdict{Publishes: map[history.Outcome]int{}, Faults: map[history.FaultKind]int{}}
+	for _, f := range h.Faults {
+		t.faultsOf[f.Server] = append(t.faultsOf[f.Server], f)
+		t.verdict.Faults[f.Kind]++
+	}
+	for _, incident := range h.Incidents {
+		t.fail(incident.At, Sound, "%s", incident.Text)
+	}
+	if t.buildVersions() {
+		t.checkPublishes()
+		t.checkLinearizable()
+		t.checkContent()
+		t.checkClients()
+		t.checkServers()
+		t.checkExpiry()
+		t.checkTime()
+	}
+	slices.SortStableFunc(t.verdict.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+	return t.verdict
+}
+
+func (t *trial) fail(at time.Duration, promise Promise, format string, args ...any) {
+	t.verdict.Violations = append(t.verdict.Violations, Violation{at, promise, fmt.Sprintf(format, args...)})
+}
+
+// faulted reports whether a server had a fault of one of the kinds during a span.
+func (t *trial) faulted(server string, during history.Span, kinds ...history.FaultKind) bool {
+	return slices.ContainsFunc(t.faultsOf[server], func(f history.Fault) bool {
+		return f.Overlaps(during) && slices.Contains(kinds, f.Kind)
+	})
+}
+
+func (t *trial) isMirror(server string) bool { return slices.Contains(t.Mirrors, server) }
+
+// Broken lists the promises that were broken.
+func (v Verdict) Broken() []Promise {
+	var broken []Promise
+	for _, violation := range v.Violations {
+		if !slices.Contains(broken, violation.Promise) {
+			broken = append(broken, violation.Promise)
+		}
+	}
+	return broken
+}
+
+// String gives the counts, and the first few violations of each promise.
+func (v Verdict) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d versions from publishes: %s\n%d reads checked, %d told expired\n", v.Versions, tally(v.Publishes), v.Reads, v.Expired)
+	if len(v.Faults) > 0 {
+		fmt.Fprintf(&b, "faults: %s\n", tally(v.Faults))
+	}
+	fmt.Fprintf(&b, "longest gap in publishing %.1f s, of which no fault explains %.1f s; hiccups %.1f s\n",
+		v.LongestGap.Seconds(), v.LongestStall.Seconds(), v.Hiccups.Seconds())
+	for _, stall := range v.Excused {
+		fmt.Fprintf(&b, "excused at %.3f s: %s\n", stall.At.Seconds(), stall.Evidence)
+	}
+	shown := map[Promise]int{}
+	for _, violation := range v.Violations {
+		if shown[violation.Promise]++; shown[violation.Promise] <= 3 {
+			fmt.Fprintf(&b, "BROKEN at %.3f s, %s: %s\n", violation.At.Seconds(), violation.Promise, violation.Evidence)
+		}
+	}
+	if len(shown) == 0 {
+		return b.String() + "every promise was kept\n"
+	}
+	return b.String() + "violations: " + tally(shown) + "\n"
+}
+
+func tally[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[key], key))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Add counts another run in.
+func (v *Verdict) Add(o Verdict) {
+	v.Violations, v.Excused = append(v.Violations, o.Violations...), append(v.Excused, o.Excused...)
+	v.Publishes, v.Faults = sum(v.Publishes, o.Publishes), sum(v.Faults, o.Faults)
+	v.Versions, v.Reads, v.Expired, v.Hiccups = v.Versions+o.Versions, v.Reads+o.Reads, v.Expired+o.Expired, v.Hiccups+o.Hiccups
+	v.LongestGap, v.LongestStall = max(v.LongestGap, o.LongestGap), max(v.LongestStall, o.LongestStall)
+}
+
+func sum[K comparable](a, b map[K]int) map[K]int {
+	total := map[K]int{}
+	maps.Copy(total, a)
+	for key, count := range b {
+		total[key] += count
+	}
+	return total
+}

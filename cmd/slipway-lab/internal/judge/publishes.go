@@ -1,0 +1,171 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+)
+
+// landings returns the version that each change made.
+func (t *trial) landings() map[string]*version {
+	landed := map[string]*version{}
+	for _, v := range slices.Backward(t.versions.list) {
+		if v.madeBy != nil {
+			landed[v.madeBy.Change] = v
+		}
+	}
+	return landed
+}
+
+// checkPublishes compares what each publisher was told with what became of its change.
+func (t *trial) checkPublishes() {
+	landed := t.landings()
+	for _, v := range t.versions.list {
+		switch p := v.madeBy; {
+		case p == nil:
+		case landed[p.Change] != v:
+			t.fail(p.End, AppliesOnce, "%s made version %d, and %s made it again as %d", landed[p.Change].Message, landed[p.Change].Version, p.Tag, v.Version)
+		case p.Outcome == history.OK && p.Version != v.Version:
+			t.fail(p.End, Saved, "%s was acknowledged as version %d, but is version %d", p.Tag, p.Version, v.Version)
+		case p.Outcome != history.OK && p.Outcome != history.Unknown && p.Outcome != history.Killed:
+			t.fail(p.End, AppliesOnce, "%s is version %d, but was told %s: %s", p.Tag, v.Version, p.Outcome, p.Error)
+		}
+	}
+	var acked uint64
+	for i := range t.Publishes {
+		p := &t.Publishes[i]
+		t.verdict.Publishes[p.Outcome]++
+		switch p.Outcome {
+		case history.OK:
+			acked = max(acked, p.Version)
+			if made := landed[p.Change]; made != nil && made.Version <= p.Version && !t.versions.beyond(p.Version) {
+				continue
+			}
+			if v := t.versions.get(p.Version); v == nil || t.effect(p, v.files) != nothing {
+				t.fail(p.End, Saved, "%s was acknowledged as version %d, which doesn't hold its change", p.Tag, p.Version)
+			}
+		case history.Other, history.NotFound, history.Corrupt:
+			if !t.diskTrouble(p.Span) {
+				t.fail(p.End, ClearErrors, "%s failed with %s: %s", p.Tag, p.Outcome, p.Error)
+			}
+		}
+	}
+	for _, r := range t.Reads {
+		if r.Final && r.Ask == history.Head && r.Outcome == history.OK && r.Version < acked {
+			t.fail(r.End, Saved, "the head ended at %d, though %d was acknowledged", r.Version, acked)
+		}
+	}
+}
+
+// diskTrouble reports whether an origin node's disk was full during a span, or
+// could have been.
+func (t *trial) diskTrouble(during history.Span) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Fill && !t.isMirror(f.Server) && f.Overlaps(history.Span{Start: during.Start - time.Second, End: during.End})
+	})
+}
+
+type effect int
+
+const (
+	nothing effect = iota
+	newVersion
+	conflict
+)
+
+// effect is the whole model of a publish: what it does to a head that holds files.
+func (t *trial) effect(p *history.Publish, files history.Files) (e effect) {
+	before, after := t.versions.change(p)
+	for path, digest := range after {
+		switch files[path] {
+		case digest:
+		case before[path]:
+			e = newVersion
+		default:
+			return conflict
+		}
+	}
+	return e
+}
+
+// An operation takes the head's number to the next, if it can happen at that head.
+type operation struct {
+	name string
+	step func(head uint64) (ok bool, next uint64)
+}
+
+// checkLinearizable looks for one order of all publishes and reads of the head
+// that agrees with real time and explains every answer.
+func (t *trial) checkLinearizable() {
+	operations := t.operations()
+	model := porcupine.Model{
+		Init: func() any { return t.versions.first },
+		Step: func(head, input, _ any) (bool, any) { return input.(operation).step(head.(uint64)) },
+	}
+	switch result, info := porcupine.CheckOperationsVerbose(model, operations, time.Minute); result {
+	case porcupine.Unknown:
+		t.fail(0, Linearizable, "the search for an order took over a minute")
+	case porcupine.Illegal:
+		// The first operation to end outside the longest order is the one that doesn't fit.
+		placed := map[int]bool{}
+		for _, id := range slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) }) {
+			placed[id] = true
+		}
+		misfit := porcupine.Operation{Return: int64(history.Never)}
+		for id, op := range operations {
+			if !placed[id] && op.Return <= misfit.Return {
+				misfit = op
+			}
+		}
+		t.fail(time.Duration(misfit.Call), Linearizable, "no order explains %s", misfit.Input.(operation).name)
+	}
+}
+
+func (t *trial) operations() (all []porcupine.Operation) {
+	add := func(span history.Span, name string, step func(uint64) (bool, uint64)) {
+		all = append(all, porcupine.Operation{Call: int64(span.Start), Return: int64(span.End), Input: operation{name, step}})
+	}
+	observe := func(span history.Span, name string, holds func(head uint64) bool) {
+		add(span, name, func(head uint64) (bool, uint64) { return holds(head), head })
+	}
+	made := map[*history.Publish]bool{&t.Publishes[0]: true}
+	for _, v := range t.versions.list[1:] {
+		p, span := v.madeBy, history.Span{End: history.Never}
+		if made[p] = true; p != nil {
+			if span.Start = p.Start; p.Outcome == history.OK { // otherwise it may land at any later time
+				span.End = p.End
+			}
+		}
+		add(span, fmt.Sprintf("%q becoming version %d", v.Message, v.Version), func(head uint64) (bool, uint64) {
+			return head == v.Version-1 && (p == nil || t.effect(p, t.versions.get(head).files) == newVersion), v.Version
+		})
+	}
+	landed := t.landings()
+	for i := range t.Publishes {
+		p := &t.Publishes[i]
+		name, earlier := fmt.Sprintf("%s being told %s %d", p.Tag, p.Outcome, p.Version), landed[p.Change]
+		switch {
+		case made[p]:
+		case p.Outcome == history.Conflict: // a retry of a change that has landed is no conflict
+			observe(p.Span, name, func(head uint64) bool {
+				return (earlier == nil || earlier.Version > head) && t.effect(p, t.versions.get(head).files) == conflict
+			})
+		case p.Outcome == history.OK && earlier != nil && earlier.Version <= p.Version:
+			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
+		case p.Outcome == history.OK:
+			observe(p.Span, name, func(head uint64) bool {
+				return head == p.Version && t.effect(p, t.versions.get(head).files) == nothing
+			})
+		}
+	}
+	for _, r := range t.Reads {
+		if r.Ask == history.Head && r.Outcome == history.OK {
+			observe(r.Span, fmt.Sprintf("%s giving the head as %d", reader(r), r.Version), func(head uint64) bool { return head == r.Version })
+		}
+	}
+	return all
+}

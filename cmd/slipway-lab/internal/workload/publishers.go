@@ -1,0 +1,196 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+)
+
+const (
+	publishEvery = 500 * time.Millisecond
+	// One attempt in killOneIn is killed, at a random moment in its usual length.
+	killOneIn  = 6
+	killWithin = 60 * time.Millisecond
+)
+
+// found makes the run's folder.
+func (w *Workload) found(ctx context.Context) error {
+	a := w.actor("founder")
+	files := a.firstTree()
+	archive, _ := files.tar()
+	p := history.Publish{Client: a.name, Change: a.newChange(), New: files.digests()}
+	p = a.attempt(ctx, p, false, archive, "publish", "--tar", "-", "--prefix", w.Recorder.Folder)
+	if w.first = p.Version; p.Outcome != history.OK {
+		return fmt.Errorf("publish the first version: %s", p.Error)
+	}
+	return nil
+}
+
+func (a *actor) newChange() string { return fmt.Sprint(a.Recorder.Folder, "/", a.serial.Add(1)) }
+
+// attempt runs one publish or revert. A number printed is an acknowledgement,
+// even from a process that is then killed.
+func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin []byte, args ...string) history.Publish {
+	p.Tag = fmt.Sprint(p.Change, ".", a.serial.Add(1))
+	cli := a.cli
+	if p.Client == "" {
+		cli.State = a.scratch("state")
+		defer os.RemoveAll(cli.State)
+	}
+	if kill {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(a.Int64N(int64(killWithin))))
+		defer cancel()
+	}
+	cmd := cli.Command(append(args, "-m", p.Tag)...)
+	cmd.Stdin = bytes.NewReader(stdin)
+
+	a.mu.Lock()
+	p.Start = a.Recorder.Now()
+	a.underWay[p.Tag] = p.Start
+	a.mu.Unlock()
+	output, err := cmd.Output(ctx)
+	p.End = a.Recorder.Now()
+	p.Outcome, p.Error = commandOutcome(ctx, err)
+	if p.Version = number(output); p.Version != 0 && p.Outcome == history.Killed {
+		p.Outcome, p.Error = history.OK, ""
+	}
+	a.Recorder.Publish(p)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.underWay, p.Tag)
+	if a.acked = max(a.acked, p.Version); p.Outcome == history.OK || p.Outcome == history.Conflict {
+		a.decided = max(a.decided, p.Start)
+	}
+	return p
+}
+
+// insist runs a command again until the origin has given its verdict.
+func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, args ...string) history.Outcome {
+	for {
+		switch outcome := a.attempt(ctx, p, a.IntN(killOneIn) == 0, stdin, args...).Outcome; outcome {
+		case history.OK, history.Conflict, history.Expired, history.NotFound:
+			return outcome
+		default:
+			if !a.rest(ctx, 100*time.Millisecond) {
+				return outcome
+			}
+		}
+	}
+}
+
+func (a *actor) carryOn(ctx context.Context, mean time.Duration) bool {
+	return a.rest(ctx, mean) && !a.ending.Load()
+}
+
+// build is a build machine that replaces a package in the shared index. A
+// stateless one has a new state folder for each attempt, and relies on --id.
+func (a *actor) build(ctx context.Context, stateless bool) {
+	for a.carryOn(ctx, publishEvery) {
+		p, name, content := history.Publish{Client: a.name, Change: a.newChange()}, a.packageName(), a.content()
+		args := []string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder}
+		if stateless {
+			p.Client, args = "", append(args, "--id", p.Change)
+		}
+		for outcome := history.Conflict; outcome != history.OK && ctx.Err() == nil; a.rest(ctx, 20*time.Millisecond) {
+			if p.Base = a.pin(ctx, history.Head, "--origin"); p.Base == 0 {
+				continue
+			}
+			names := parseIndex(a.cat(ctx, p.Base, indexPath))
+			if len(names) == 0 {
+				continue
+			}
+			slot := a.IntN(len(names))
+			change := tree{names[slot]: nil, name: content}
+			names[slot] = name
+			change[indexPath] = makeIndex(names)
+			archive, deletions := change.tar()
+			p.New = change.digests()
+			outcome = a.insist(ctx, p, archive, slices.Concat(args, deletions, []string{"--base", fmt.Sprint(p.Base)})...)
+		}
+	}
+}
+
+// edit keeps a working copy of the shared folder, as someone else does too.
+func (a *actor) edit(ctx context.Context) {
+	dir := a.scratch("copy")
+	var base history.Files // nil while the copy needs a checkout
+	for a.carryOn(ctx, publishEvery) {
+		if base == nil {
+			base = a.checkOut(ctx, dir)
+			continue
+		}
+		change, err := a.editFiles(dir, base)
+		if err != nil {
+			a.Recorder.Incident("%s: %v", a.name, err)
+			return
+		}
+		p := history.Publish{Client: a.name, Change: a.newChange(), New: change, Old: history.Files{}}
+		for path := range change {
+			p.Old[path] = base[path]
+		}
+		if len(change) == 0 {
+			continue
+		}
+		if maps.Copy(base, change); a.insist(ctx, p, nil, "publish", dir) != history.OK {
+			base = nil
+		}
+	}
+}
+
+// editFiles writes or deletes a file or two, and returns what now differs from base.
+func (a *actor) editFiles(dir string, base history.Files) (_ history.Files, err error) {
+	edits := tree{}
+	for _, number := range a.Perm(editedFiles)[:1+a.IntN(2)] {
+		path := editedPath(number)
+		file := filepath.Join(dir, strings.TrimPrefix(path, sharedDir))
+		if number >= keptFiles && base[path] != "" && a.IntN(4) == 0 {
+			edits[path], err = nil, errors.Join(err, os.Remove(file))
+		} else {
+			edits[path] = a.content()
+			err = errors.Join(err, os.WriteFile(file, edits[path], 0o644))
+		}
+	}
+	change := edits.digests()
+	maps.DeleteFunc(change, func(path, digest string) bool { return base[path] == digest })
+	return change, err
+}
+
+// checkOut makes dir exactly a version's shared folder, and returns its files.
+func (a *actor) checkOut(ctx context.Context, dir string) history.Files {
+	read := history.Read{Ask: history.Newest}
+	output := a.command(ctx, &read, "checkout", dir, "--prefix", a.inFolder(sharedDir), "--discard", editedDir)
+	if read.Outcome == history.OK {
+		read.Version, read.All = number(output), sharedDir
+		a.collect(&read, dir, sharedDir)
+	}
+	a.Recorder.Read(read)
+	return read.Files
+}
+
+// revert undoes recent versions, each at most once.
+func (a *actor) revert(ctx context.Context) {
+	for done := a.first; a.carryOn(ctx, 3*publishEvery); {
+		if version := a.lastOwn.Load(); version > done {
+			done = version
+			a.insist(ctx, history.Publish{Client: a.name, Change: a.newChange(), Revert: version}, nil, "revert", fmt.Sprint(version))
+		}
+	}
+}
+
+// number parses a line that holds a version, and returns 0 for anything else.
+func number(line string) uint64 {
+	n, _ := strconv.ParseUint(strings.TrimSuffix(line, "\n"), 10, 64)
+	return n
+}

@@ -1,0 +1,202 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+)
+
+var statuses = map[int]history.Outcome{
+	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotFound: history.NotFound,
+	http.StatusConflict: history.NotHeld, http.StatusGone: history.Expired, http.StatusServiceUnavailable: history.Unavailable,
+}
+
+// A watcher reads one server over plain HTTP, verifying nothing, as curl would.
+type watcher struct {
+	*actor
+	server string
+	http   *http.Client
+	rooted uint64    // the roots up to here have been asked for
+	due    []revisit // in no order
+}
+
+type revisit struct {
+	at      time.Duration
+	version uint64
+}
+
+func (a *actor) watcher(server string) *watcher {
+	// With a short dial, the end of a partition is seen before TCP's second try.
+	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: 700 * time.Millisecond}).DialContext, ResponseHeaderTimeout: 3 * time.Second}
+	return &watcher{actor: a, server: server, http: &http.Client{Transport: transport, Timeout: 10 * time.Second}, rooted: a.first - 1}
+}
+
+// watch reads whatever the server offers, at once. It goes back to each version
+// just before it may expire, and again when it must have.
+func (a *actor) watch(ctx context.Context, server string) {
+	w := a.watcher(server)
+	defer w.http.CloseIdleConnections()
+	var offered history.Read
+	for a.rest(ctx, 60*time.Millisecond) {
+		latest := w.latest(ctx)
+		if latest.Version < a.first {
+			continue
+		}
+		if names := parseIndex(w.file(ctx, latest.Version, indexPath, false)); len(names) > 0 {
+			w.file(ctx, latest.Version, names[a.IntN(len(names))], false)
+			w.file(ctx, latest.Version, editedPath(a.IntN(editedFiles)), false)
+		}
+		w.roots(ctx, latest.Version)
+		if retention := time.Duration(a.retention.Load()); offered.Version != latest.Version && offered.Version != 0 {
+			w.due = append(w.due, revisit{offered.Start + retention*9/10, offered.Version}, revisit{offered.Start + retention*5/2, offered.Version})
+		}
+		offered = latest
+		w.due = slices.DeleteFunc(w.due, func(r revisit) bool {
+			if r.at > a.Recorder.Now() {
+				return false
+			}
+			w.file(ctx, r.version, editedPath(a.IntN(editedFiles)), false)
+			return true
+		})
+		if !slices.Contains(a.Recorder.Mirrors, server) && a.IntN(4) == 0 {
+			w.head(ctx)
+		}
+	}
+}
+
+// get makes a request, and fills in the read's server, times and outcome.
+func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange string) (body []byte, header http.Header) {
+	if read.Server == "" {
+		read.Server, read.Start = w.server, w.Recorder.Now()
+	}
+	defer func() {
+		if read.End = w.Recorder.Now(); ctx.Err() != nil && read.Outcome != history.OK {
+			read.Outcome = history.Killed
+		}
+	}()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.server+path, nil)
+	if err != nil {
+		read.Outcome, read.Error = history.Other, err.Error()
+		return nil, nil
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", "bytes="+byteRange)
+	}
+	response, err := w.http.Do(request)
+	if err != nil {
+		read.Outcome, read.Error = history.Silent, err.Error()
+		return nil, nil
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		read.Outcome, read.Error = history.CutOff, err.Error()
+		return nil, nil
+	}
+	if read.Outcome = cmp.Or(statuses[response.StatusCode], history.Other); read.Outcome != history.OK {
+		read.Error = fmt.Sprintf("%s: %s: %s%.200s", path, response.Status, response.Header.Get("Slipway-Reason"), body)
+		return nil, nil
+	}
+	return body, response.Header
+}
+
+func (w *watcher) latest(ctx context.Context) history.Read {
+	read := history.Read{Ask: history.Newest}
+	body, _ := w.get(ctx, &read, "/latest", "")
+	read.Version = number(string(body))
+	w.Recorder.Read(read)
+	return read
+}
+
+func (w *watcher) head(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond) // without a quorum it would keep the watcher from its round
+	defer cancel()
+	read := history.Read{Ask: history.Head}
+	var head struct{ Root string }
+	if body, _ := w.get(ctx, &read, "/head?fresh", ""); json.Unmarshal(body, &head) == nil {
+		read.Version = w.root(head.Root).Version
+	}
+	w.Recorder.Read(read)
+}
+
+// roots asks for each root that is new since the last call, up to a newest few hundred.
+func (w *watcher) roots(ctx context.Context, latest uint64) {
+	for version := max(min(w.rooted+1, latest), latest-min(latest, 300)); version <= latest && w.rooted != latest; version++ {
+		read := history.Read{Ask: history.Named, Version: version}
+		if body, _ := w.get(ctx, &read, fmt.Sprint("/roots/", version), ""); body != nil {
+			w.root(string(body))
+		}
+		w.Recorder.Read(read)
+		if read.Outcome != history.OK && read.Outcome != history.NotHeld && read.Outcome != history.Expired {
+			return
+		}
+		w.rooted = version
+	}
+}
+
+func (w *watcher) root(signed string) history.Note {
+	text := history.NoteText(signed)
+	w.Recorder.Root(w.server, text)
+	note := history.ParseNote(text)
+	w.retention.Store(int64(note.Retention))
+	if strings.HasPrefix(note.Message, w.Recorder.Folder+"/") && note.Version > w.lastOwn.Load() {
+		w.lastOwn.Store(note.Version)
+	}
+	return note
+}
+
+// file reads a file, sometimes as a resumed download, and returns its bytes or nil.
+func (w *watcher) file(ctx context.Context, version uint64, name string, final bool) (content []byte) {
+	read := history.Read{Ask: history.Named, Version: version, Final: final}
+	ranges := []string{""}
+	if w.IntN(4) == 0 {
+		ranges = []string{"0-7", "8-"}
+	}
+	var header http.Header
+	for _, byteRange := range ranges {
+		var part []byte
+		if part, header = w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(name)), byteRange); part == nil {
+			content = nil
+			break
+		}
+		content = append(content, part...)
+	}
+	switch read.Outcome {
+	case history.NotFound:
+		read.Outcome, read.Error, read.Files = history.OK, "", history.Files{name: ""}
+	case history.OK:
+		read.Files = history.Files{name: history.Digest(content)}
+		if tag, said := header.Get("ETag"), header.Get("Slipway-Version"); !strings.Contains(tag, `"`+read.Files[name]) || number(said) != version {
+			read.Outcome, read.Error = history.Other, fmt.Sprintf("%s came with ETag %s and Slipway-Version %s", name, tag, said)
+		}
+	}
+	w.Recorder.Read(read)
+	return content
+}
+
+// auditServer waits for a server to offer the head, and to give each of its files.
+func (a *actor) auditServer(ctx context.Context, server string, head uint64, files history.Files) {
+	w := a.watcher(server)
+	defer w.http.CloseIdleConnections()
+	for w.latest(ctx).Version < head && a.rest(ctx, 50*time.Millisecond) {
+		continue
+	}
+	w.rooted = head - 1
+	w.roots(ctx, head)
+	for name := range files {
+		for w.file(ctx, head, name, true) == nil {
+			if !a.rest(ctx, 100*time.Millisecond) {
+				a.Recorder.Incident("%s didn't give %s of version %d within %v of the end", server, name, head, a.Settle)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+// Package workload runs publishers and clients against a repository, as the
+// manual tells them to behave, and records all that they send and get. It
+// judges nothing, and neither starts nor breaks servers.
+package workload
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+)
+
+// Options says where a workload runs. The servers are in the recorder's header.
+type Options struct {
+	// CLI's key may publish in the run's folder. Its State is a scratch folder.
+	CLI      cluster.CLI
+	Recorder *history.Recorder
+	// Settle is how long publishers, and then servers, get to finish at the end.
+	Settle time.Duration
+}
+
+// Workload is a run's publishers and clients.
+type Workload struct {
+	Options
+	first     uint64        // the version that made the folder
+	retention atomic.Int64  // as the roots state it
+	lastOwn   atomic.Uint64 // the newest version known to be one of this run's
+	serial    atomic.Uint64 // numbers changes and scratch folders
+
+	mu       sync.Mutex
+	acked    uint64
+	decided  time.Duration            // when the last attempt to get a decision began
+	underWay map[string]time.Duration // when each running attempt began
+
+	ending                   atomic.Bool // start no new changes
+	publishers, readers      sync.WaitGroup
+	stopPublishers, stopRest context.CancelFunc
+}
+
+// Start publishes the run's folder and sets everyone going.
+func Start(ctx context.Context, o Options) (*Workload, error) {
+	w := &Workload{Options: o, underWay: map[string]time.Duration{}}
+	if err := w.found(ctx); err != nil {
+		return nil, err
+	}
+	var publishing context.Context
+	publishing, w.stopPublishers = context.WithCancel(ctx)
+	ctx, w.stopRest = context.WithCancel(ctx)
+	for i := range 2 {
+		w.publishers.Go(func() { w.actor(fmt.Sprint("builder-", i)).build(publishing, i == 0) })
+		w.publishers.Go(func() { w.actor(fmt.Sprint("editor-", i)).edit(publishing) })
+	}
+	w.publishers.Go(func() { w.actor("reverter").revert(publishing) })
+	for _, server := range w.servers() {
+		w.readers.Go(func() { w.actor(server).watch(ctx, server) })
+	}
+	for i := range 3 {
+		w.readers.Go(func() { w.actor(fmt.Sprint("session-", i)).install(ctx, i > 0) })
+	}
+	w.readers.Go(func() { w.actor("lingerer").linger(ctx) })
+	w.readers.Go(func() { w.actor("shell").script(ctx) })
+	w.readers.Go(func() { w.noteHiccups(ctx) })
+	return w, nil
+}
+
+// Finish lets the publishers settle their changes, reads the newest version in
+// full from each of the servers, and stops.
+func (w *Workload) Finish(ctx context.Context, servers []string) {
+	w.ending.Store(true)
+	giveUp := time.AfterFunc(w.Settle, w.stopPublishers)
+	w.publishers.Wait()
+	if !giveUp.Stop() {
+		w.Recorder.Incident("publishers were still retrying %v after the end", w.Settle)
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.Settle)
+	defer cancel()
+	w.audit(ctx, servers)
+	w.stopPublishers()
+	w.stopRest()
+	w.readers.Wait()
+}
+
+// Acked returns the highest version acknowledged so far.
+func (w *Workload) Acked() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.acked
+}
+
+// Resumed reports whether every attempt begun before a time has ended, and one
+// begun after it has been decided.
+func (w *Workload) Resumed(since time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, began := range w.underWay {
+		if began < since {
+			return false
+		}
+	}
+	return w.decided >= since
+}
+
+func (w *Workload) servers() []string {
+	return slices.Concat(w.Recorder.Origins, w.Recorder.Spares, w.Recorder.Mirrors)
+}
+
+func (w *Workload) scratch(kind string) string {
+	return filepath.Join(w.CLI.State, fmt.Sprint(kind, "-", w.serial.Add(1)))
+}
+
+// noteHiccups records when a little work, due every 20 ms, is over 10 ms late.
+func (w *Workload) noteHiccups(ctx context.Context) {
+	const every, allowance = 20 * time.Millisecond, 10 * time.Millisecond
+	work := make([]byte, 256<<10)
+	for due := w.Recorder.Now() + every; process.Sleep(ctx, every); due = w.Recorder.Now() + every {
+		sha256.Sum256(work)
+		if now := w.Recorder.Now(); now-due > allowance {
+			w.Recorder.Hiccup(history.Hiccup{Start: due, End: now})
+		}
+	}
+}
+
+// An actor is one publisher or client, with its own state folder and choices.
+type actor struct {
+	*Workload
+	*rand.Rand
+	name string
+	cli  cluster.CLI
+}
+
+func (w *Workload) actor(name string) *actor {
+	a := &actor{Workload: w, Rand: Choices(w.Recorder.Seed, name), name: name, cli: w.CLI}
+	a.cli.State = w.scratch("state")
+	return a
+}
+
+// Choices returns the random choices that a seed gives to one named party.
+func Choices(seed uint64, name string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed, " ", name))))
+}
+
+// rest sleeps for about the given time, and reports false if ctx ended.
+func (a *actor) rest(ctx context.Context, mean time.Duration) bool {
+	return process.Sleep(ctx, mean/2+time.Duration(a.Int64N(int64(mean))))
+}
