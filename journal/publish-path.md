@@ -22,7 +22,7 @@ publishes (10 MB and the 32 MB index), then one-file publishes back to back besi
 - We expected forwarding to win, as it overlaps upload and copy. But the leader's uplink carries two copies either way, and that takes
   twice as long as the upload. It also queues small publishes behind the large one's batches.
 - The chain sends one copy, and reuses the cut-through fetch that relays have. Timed inside the leader, a routine publish reached a
-  majority in 130 to 185 ms with ahead, and 103 to 123 ms with the chain.
+  majority in 130 to 187 ms with ahead, and 103 to 123 ms with the chain.
 - Its price is a dependence on the first follower. With that one's downlink cut to 10 Mbit/s, routine publishes took 0.32, 0.34 and
   0.66 s: the second follower's pool races the trickle and goes to the leader.
 
@@ -39,7 +39,7 @@ and with one for each 512 KiB, 74 to 114 ms. We had blamed the hand-overs and ex
 `GOGC` to 400 made no clear difference either. What is left is decoding and verifying the unchanged chunks on busy cores.
 
 In a first import of 2 million files, sealing the finished tree took 12 s of 59, on less than one core. Each node is now sealed as it is
-made, while it is still in the cache and the rest are being built.
+made, while it is still in the cache and the rest are being built. The import then took 46 s, though on a quieter machine.
 
 ## Remembering requests
 

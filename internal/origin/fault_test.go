@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -188,10 +189,22 @@ func TestMembersCanAllBeReplaced(t *testing.T) {
 		wantFiles(t, c.AddMember(), 1, want)
 	}
 	wantError(t, c.Admin.AddMember(t.Context(), founder.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
+	settings, err := origin.LoadConfig(founder.ConfigFile)
+	check(t, err)
+	founderKey := filepath.Join(t.TempDir(), "founder.key")
+	check(t, os.WriteFile(founderKey, []byte(settings.Credential), 0o600))
+	callAsPeer := func() error {
+		_, err := control.Call[[]uint64, control.None]("/v1/peer/relay").Do(t.Context(), c.Client(founderKey), nil)
+		return err
+	}
+	testcluster.Eventually(t, callAsPeer)
 	check(t, c.Admin.RemoveMember(t.Context(), founder.Address))
 	founder.Stop()
 	want["g"] = "g"
 	c.Publish(want)
+	if err := callAsPeer(); err == nil || !strings.Contains(err.Error(), "403") {
+		t.Errorf("a removed member's call gave %v", err)
+	}
 
 	// The rewritten config lets a newcomer heal without the founder.
 	c.Nodes[1].Wipe()

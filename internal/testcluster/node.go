@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
@@ -29,14 +30,19 @@ type Node struct {
 	stop    func()
 }
 
+var firstPair, pairsTaken = rand.Uint32(), atomic.Uint32{}
+
+// nextPort hands out pairs of ports in turn, below those that the kernel
+// chooses, so that a stopped node's stay free.
+func nextPort() uint32 { return 10000 + 2*((firstPair+pairsTaken.Add(1))%5000) }
+
 func (c *Cluster) newNode() *Node {
 	c.t.Helper()
-	// Below the ports that the kernel hands out, so that a stopped node's stay free.
-	const lowest, span, tries = 10000, 10000, 100
+	const tries = 100
 	var listeners origin.Listeners
 	err := errors.New("no port tried")
 	for try := 0; err != nil && try < tries; try++ {
-		listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", lowest+2*rand.N(span/2)))
+		listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", nextPort()))
 	}
 	c.must(err)
 	address, i := listeners.Public.Addr().String(), len(c.Nodes)
