@@ -27,10 +27,35 @@ func (s *Server) chunk(ctx context.Context, c manifest.Chunk) (object.Object, er
 
 // earlyChunk is a chunk that is being verified before its turn.
 type earlyChunk struct {
-	offset uint64
+	manifest.Chunk
+	buffer *object.Buffer
 	done   chan struct{}
 	object object.Object
 	err    error
+}
+
+// startEarly reads a chunk into a pooled buffer, since fresh memory would cost
+// most of what the hash does. The caller has taken one of limits.earlyChunks.
+func (s *Server) startEarly(ctx context.Context, c manifest.Chunk) *earlyChunk {
+	early := &earlyChunk{Chunk: c, buffer: object.BorrowBuffer(), done: make(chan struct{})}
+	go func() {
+		defer close(early.done)
+		rec, err := s.Store.Record(c.ID, early.buffer[:])
+		if err == nil {
+			early.object, err = rec.Verify()
+		}
+		if err != nil || uint64(rec.Size) != c.Size {
+			early.object, early.err = s.chunk(ctx, c) // which has the store note any damage
+		}
+	}()
+	return early
+}
+
+func (s *Server) finishEarly(early *earlyChunk) {
+	<-early.done
+	early.object = object.Object{}
+	early.buffer.Return()
+	s.limits.earlyChunks.Release(1)
 }
 
 // sendChunks writes what part makes of each verified chunk, at its offset, that
@@ -43,8 +68,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 	var queue []*earlyChunk
 	defer func() {
 		for _, early := range queue {
-			<-early.done
-			s.limits.earlyChunks.Release(1)
+			s.finishEarly(early)
 		}
 	}()
 	shorten := func(length int) error {
@@ -53,11 +77,10 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 			if <-early.done; early.err != nil {
 				return early.err
 			}
-			if _, err := out.Write(part(early.object, early.offset)); err != nil {
+			if _, err := out.Write(part(early.object, early.Offset)); err != nil {
 				return err
 			}
-			early.object = object.Object{}
-			s.limits.earlyChunks.Release(1)
+			s.finishEarly(early)
 		}
 		return nil
 	}
@@ -77,12 +100,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 		}
 		last := chunk.Offset+chunk.Size >= to
 		if !last && s.limits.earlyChunks.TryAcquire(1) {
-			early := &earlyChunk{offset: chunk.Offset, done: make(chan struct{})}
-			queue = append(queue, early)
-			go func() {
-				defer close(early.done)
-				early.object, early.err = s.chunk(ctx, chunk)
-			}()
+			queue = append(queue, s.startEarly(ctx, chunk))
 			err = shorten(readAhead - 1)
 		} else if err = shorten(0); err == nil {
 			err = sendNow(chunk)

@@ -152,11 +152,15 @@ func TestTextIsCompressedForThoseWhoAsk(t *testing.T) {
 
 func TestDamageNeverCompletesAResponse(t *testing.T) {
 	s := newSite(t)
-	index := indexText(20000)
-	s.publish(files{"index": index, "small": "small"})
+	index, large := indexText(20000), noise(2<<20)
+	s.publish(files{"index": index, "large": large, "small": "small"})
 	chunks := s.chunks("index")
 	s.broken.Store(chunks[len(chunks)-1].ID, true)
 	s.broken.Store(object.Sum([]byte("small")), true)
+	s.broken.Store(s.chunks("large")[3].ID, true)
+	if got := s.do("/v/1/large"); got.err == nil || !strings.HasPrefix(large, got.body) {
+		t.Errorf("damage midway gave %d bytes, %v", len(got.body), got.err)
+	}
 
 	s.wantBody(s.do("/v/1/small"), 503, "", "Cache-Control: no-store", "Etag: ")
 	s.wantBody(s.do("/v/1/index", "Range: bytes=-1"), 503, "", "Content-Range: ")

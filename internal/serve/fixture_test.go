@@ -111,6 +111,15 @@ func (f faultyStore) Get(ctx context.Context, id object.ID) (object.Object, erro
 	return f.Store.Get(ctx, id)
 }
 
+// Record passes damage on, as one that a CRC had missed would.
+func (f faultyStore) Record(id object.ID, buf []byte) (object.Record, error) {
+	rec, err := f.Store.Record(id, buf)
+	if _, broken := f.site.broken.Load(id); broken && err == nil {
+		rec.Data[len(rec.Data)/2] ^= 0x55
+	}
+	return rec, err
+}
+
 // files maps paths to contents. "-> TARGET" is a symlink, folder an empty
 // folder, and deleted a deletion.
 type files map[string]string
