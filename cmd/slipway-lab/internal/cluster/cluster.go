@@ -71,6 +71,19 @@ func (c *Cluster) StartOrigins() (err error) {
 	return err
 }
 
+// AddOrigin makes addr a member of a running origin, and returns the new, empty
+// node, ready to start.
+func (c *Cluster) AddOrigin(ctx context.Context, addr string) (*Server, error) {
+	name := fmt.Sprintf("origin-%d", len(c.Origins))
+	config := filepath.Join(filepath.Dir(c.Repo), name+".toml")
+	if _, err := c.Run(ctx, "member", "add", addr, "-o", config); err != nil {
+		return nil, err
+	}
+	origin := c.add(name, addr, c.options.Place, "", "origin", "--config", config)
+	c.Origins = append(c.Origins, origin)
+	return origin, nil
+}
+
 // AddMirror grants a mirror a key, which takes a running origin, and returns the
 // mirror, ready to start and join the fleet at addr.
 func (c *Cluster) AddMirror(ctx context.Context, name, addr string, place process.Place, flags ...string) (*Server, error) {

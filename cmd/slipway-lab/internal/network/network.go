@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	hubAddr = "10.0.0.1"
+	// HubAddr is where hosts reach the lab's own namespace.
+	HubAddr = "10.0.0.1"
 	// Fixed neighbours keep ARP out of the links, and the hosts out of the
 	// kernel's neighbour table, which holds 1,024 for all namespaces together.
 	hubMAC, hostMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
@@ -65,8 +66,8 @@ type Host struct {
 	port      string // the link's end in the hub
 }
 
-// AddHost adds an unshaped host. Its number, below 65,000, sets its address.
-func (hub *Hub) AddHost(ctx context.Context, number int) (*Host, error) {
+// newHost makes a namespace with no link yet.
+func (hub *Hub) newHost(number int) (*Host, error) {
 	h := &Host{
 		Addr: netip.AddrFrom4([4]byte{10, 1, byte(number / 254), byte(number%254 + 1)}),
 		hub:  hub, port: fmt.Sprintf("host%d", number),
@@ -80,6 +81,15 @@ func (hub *Hub) AddHost(ctx context.Context, number int) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a namespace: %w", err)
 	}
+	return h, nil
+}
+
+// AddHost adds an unshaped host. Its number, below 65,000, sets its address.
+func (hub *Hub) AddHost(ctx context.Context, number int) (*Host, error) {
+	h, err := hub.newHost(number)
+	if err != nil {
+		return nil, err
+	}
 	link := func(device, local, remote, remoteMAC string) string {
 		return fmt.Sprintf(`link set %[1]s addrgenmode none
 			link set %[1]s up
@@ -88,10 +98,10 @@ func (hub *Hub) AddHost(ctx context.Context, number int) (*Host, error) {
 	}
 	create := fmt.Sprintf("link add %s address %s type veth peer name eth0 address %s netns /proc/%d/fd/%d",
 		h.port, hubMAC, hostMAC, os.Getpid(), h.namespace.Fd())
-	if err := batch(ctx, nil, "ip", create, link(h.port, hubAddr, h.Addr.String(), hostMAC)); err != nil {
+	if err := batch(ctx, nil, "ip", create, link(h.port, HubAddr, h.Addr.String(), hostMAC)); err != nil {
 		return nil, err
 	}
-	return h, batch(ctx, h.Do, "ip", "link set lo up", link("eth0", h.Addr.String(), hubAddr, hubMAC), "route add default via "+hubAddr)
+	return h, batch(ctx, h.Do, "ip", "link set lo up", link("eth0", h.Addr.String(), HubAddr, hubMAC), "route add default via "+HubAddr)
 }
 
 // Do calls fn inside the host: the processes that it starts and the sockets that
@@ -131,15 +141,26 @@ func tokenBucket(device string, rate units.Rate) string {
 
 // Sent returns the bytes that have left the host, as its link counted them.
 func (h *Host) Sent() (uint64, error) {
+	port, err := h.counters()
+	return port.RxBytes, err
+}
+
+// Carried returns the bytes that have crossed the host's link in both directions.
+func (h *Host) Carried() (uint64, error) {
+	port, err := h.counters()
+	return port.RxBytes + port.TxBytes, err
+}
+
+func (h *Host) counters() (procfs.NetDevLine, error) {
 	// /proc/net follows the main thread, which may be away in a host.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	thread, err := procfs.NewProc(unix.Gettid())
 	if err != nil {
-		return 0, err
+		return procfs.NetDevLine{}, err
 	}
 	devices, err := thread.NetDev()
-	return devices[h.port].RxBytes, err
+	return devices[h.port], err
 }
 
 func batch(ctx context.Context, place process.Place, tool string, lines ...string) error {

@@ -47,15 +47,25 @@ func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd
 // Output runs the command to its end and returns its standard output. A failure
 // carries its standard error, and wraps an [exec.ExitError] if it ran.
 func (c Command) Output(ctx context.Context) (string, error) {
-	var stdout, stderr bytes.Buffer
-	cmd, err := c.start(ctx, &stdout, &stderr)
+	var stdout bytes.Buffer
+	_, err := c.Meter(ctx, &stdout)
+	return stdout.String(), err
+}
+
+// Meter is like Output, but streams the standard output and returns what the
+// command consumed.
+func (c Command) Meter(ctx context.Context, stdout io.Writer) (used Usage, err error) {
+	var stderr bytes.Buffer
+	cmd, err := c.start(ctx, stdout, &stderr)
 	if err == nil {
+		peak := watchMemory(cmd.Process.Pid)
 		err = cmd.Wait()
+		used = Usage{cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime(), peak()}
 	}
 	if err != nil {
 		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(c.Path), strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return stdout.String(), err
+	return used, err
 }
 
 // Process is a server that can be started again after it ends. Its methods are

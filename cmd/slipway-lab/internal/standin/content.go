@@ -143,3 +143,9 @@ var vocabulary = func() (words [512]string) {
 	}
 	return words
 }()
+
+// Noise returns an incompressible file that is in no tree. Files of one seed and
+// number have the same content.
+func (t *Tree) Noise(path string, size int64, number int) File {
+	return File{Path: path, Size: size, source: t.stream('o', number)}
+}
