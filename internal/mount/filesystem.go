@@ -275,6 +275,9 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	if err != nil {
 		return err
 	}
+	if offset >= dots+dir.Count {
+		f.warmer.noteListed(f.ctx, dir)
+	}
 	var below []object.ID
 	defer func() { warmFolders(f.ctx, dir.session, below) }()
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {

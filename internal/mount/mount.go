@@ -13,6 +13,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -38,6 +39,9 @@ type Options struct {
 
 // Run mounts the repository on dir until ctx ends or someone unmounts it.
 func Run(ctx context.Context, dir string, o Options) error {
+	if _, err := os.Stat(dir + "/."); err != nil { // before any wait for a server
+		return fmt.Errorf("mount %s: %w", dir, errors.Unwrap(err))
+	}
 	o.Session.ShareMemory = true // versions share most of their manifests
 	if o.Session.Logger == nil {
 		o.Session.Logger = slog.New(slog.DiscardHandler)

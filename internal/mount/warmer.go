@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -20,10 +21,10 @@ const (
 	blockRanks   = 512
 	blockBytes   = 4 << 20
 	copyingReads = 16
-	blocksAhead  = 3
+	blocksAhead  = 6
 
 	watchedBlocks = 256
-	warmingAtOnce = 8
+	warmingAtOnce = 64
 )
 
 // warmer runs ahead of whoever copies the tree. It fetches small files a block
@@ -55,31 +56,46 @@ func (w *warmer) noteRead(ctx context.Context, file inode) {
 		return
 	}
 	for block := here; block <= here+blocksAhead; block++ {
-		warm := func() error { return w.warm(ctx, file, block*blockRanks&rankMask) }
+		warm := func() error {
+			_, err := w.fetch(ctx, file.with(file.root), block*blockRanks&rankMask, true)
+			return err
+		}
 		if reads, _ := w.reads.Get(block); reads < copyingReads && w.warming.TryGo(warm) {
 			w.reads.Add(block, copyingReads)
 		}
 	}
 }
 
-// warm is only a guess, so its error is left for the read that needs the file.
-func (w *warmer) warm(ctx context.Context, in inode, from uint64) error {
-	var files []manifest.Entry
-	var numbers []uint64
+// noteListed notes that the kernel has had a whole listing, and so now knows
+// the files in it. rsync reads them about a thousand files later.
+func (w *warmer) noteListed(ctx context.Context, dir inode) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if reads, _ := w.reads.Peek(dir.number() / blockRanks); reads == copyingReads {
+		w.warming.TryGo(func() error { return w.store(ctx, dir) })
+	}
+}
+
+// fetch brings into memory dir's small files among a block of ranks. Warming is
+// only a guess, so its errors are left for the read that needs the file.
+func (w *warmer) fetch(ctx context.Context, dir inode, from uint64, deep bool) (files []ranked, err error) {
+	var entries []manifest.Entry
 	var size uint64
-	err := in.ranks.visit(in.root, from, from+blockRanks, true, func(e ranked) error {
+	err = dir.ranks.visit(dir.ranked, from, from+blockRanks, deep, func(e ranked) error {
 		if e.Kind == manifest.File && e.Size > 0 && e.Tree.IsZero() && size+e.Size <= blockBytes {
-			files, numbers, size = append(files, e.Entry), append(numbers, in.with(e).number()), size+e.Size
+			files, entries, size = append(files, e), append(entries, e.Entry), size+e.Size
 		}
 		return nil
 	})
-	if err == nil {
-		err = in.session.PrefetchEntries(ctx, files)
-	}
+	return files, cmp.Or(err, dir.session.PrefetchEntries(ctx, entries))
+}
+
+func (w *warmer) store(ctx context.Context, dir inode) error {
+	files, err := w.fetch(ctx, dir, dir.rank, false)
 	for i := 0; i < len(files) && err == nil; i++ {
 		var content []byte
-		if content, err = manifest.ReadChunk(ctx, in.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size}); err == nil {
-			w.kernel.InodeNotifyStoreCache(numbers[i], 0, content) // refused if the kernel hasn't met the file
+		if content, err = manifest.ReadChunk(ctx, dir.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size}); err == nil {
+			w.kernel.InodeNotifyStoreCache(dir.with(files[i]).number(), 0, content)
 		}
 	}
 	return err
@@ -88,7 +104,7 @@ func (w *warmer) warm(ctx context.Context, in inode, from uint64) error {
 // warmFolders fetches the folders that a listing has just named, and the nearest
 // ones beneath them, since whoever lists a folder tends to descend.
 func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
-	const levels, perLevel = 4, 256
+	const levels, perLevel = 4, 2048
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // it is only a guess
 	defer cancel()
 	for level := 0; level < levels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {
