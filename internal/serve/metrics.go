@@ -103,11 +103,11 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 	out.add("http_sent_bytes_total", "Bytes sent, headers included.", float64(st.SentBytes))
 	out.add("http_connections", "Open connections.", float64(s.limits.connections.Load()))
 	for _, m := range st.Members {
-		if m.Name == st.Name {
+		if m.Address == st.Name {
 			out.add("origin_leading", "1 if this node leads.", flag(m.Leader))
 		}
-		out.add("origin_member_healthy", "1 if the member counts towards a quorum.", flag(m.Healthy), "member", m.Name)
-		out.add("origin_member_leader", "1 if the member leads.", flag(m.Leader), "member", m.Name)
+		out.add("origin_member_healthy", "1 if the member counts towards a quorum.", flag(m.Healthy), "member", m.Address)
+		out.add("origin_member_leader", "1 if the member leads.", flag(m.Leader), "member", m.Address)
 	}
 	if s.Fleet != nil {
 		s.collectFleet(out)

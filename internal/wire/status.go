@@ -5,8 +5,8 @@ import "time"
 // Status is the JSON of /status. A mirror or origin node fills in what only it
 // knows; the HTTP reader adds the fields from Repository on.
 type Status struct {
-	Role string `json:"role"` // "mirror" or "origin"
-	Name string `json:"name,omitempty"`
+	Role string `json:"role"`           // "mirror" or "origin"
+	Name string `json:"name,omitempty"` // an origin node gives its Member.Address
 	// Progress is set while the server is catching up.
 	Progress *Progress `json:"progress,omitempty"`
 	// DiskFull says that syncing has stopped for want of room. Serving goes on.
