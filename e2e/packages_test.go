@@ -179,9 +179,9 @@ func TestListNeverGoesBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer head.Body.Close()
-	recorded := must(io.ReadAll(head.Body))
+	header, recorded := head.Header, must(io.ReadAll(head.Body))
 	frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		maps.Copy(w.Header(), head.Header)
+		maps.Copy(w.Header(), header)
 		_, _ = w.Write(recorded)
 	}))
 	defer frozen.Close()

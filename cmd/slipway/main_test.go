@@ -25,6 +25,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("SLIPWAY_KEY", cluster.AdminKey)
 			env.Setenv("SLIPWAY_STATE", filepath.Join(env.WorkDir, "state"))
 			env.Setenv("ORIGIN", cluster.Repo.OriginURLs()[0])
+			env.Setenv("GORACE", "atexit_sleep_ms=0") // or each command takes a second under -race
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits},
