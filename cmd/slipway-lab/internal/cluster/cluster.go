@@ -56,8 +56,7 @@ func Init(ctx context.Context, o Options) (*Cluster, error) {
 	args := []string{"init", setup, "--retention", o.Retention.String()}
 	for i, addr := range o.Origins {
 		args = append(args, "--origin", addr)
-		name := fmt.Sprintf("origin-%d", i)
-		c.Origins = append(c.Origins, c.add(name, addr, o.Place, "", "origin", "--config", filepath.Join(setup, name+".toml")))
+		c.AddOrigin(fmt.Sprintf("origin-%d", i), addr, o.Place)
 	}
 	_, err := c.Run(ctx, args...)
 	return c, errors.Join(err, os.MkdirAll(o.Logs, 0o755))
@@ -95,6 +94,15 @@ func (c *Cluster) AddMirror(ctx context.Context, name, addr string, place proces
 	return c.add(name, addr, place, key, args...), nil
 }
 
+// AddOrigin returns another origin node, and its config file, which is for "init"
+// or "member add" to write.
+func (c *Cluster) AddOrigin(name, addr string, place process.Place) (_ *Server, config string) {
+	config = filepath.Join(filepath.Dir(c.Repo), name+".toml")
+	s := c.add(name, addr, place, "", "origin", "--config", config)
+	c.Origins = append(c.Origins, s)
+	return s, config
+}
+
 func (c *Cluster) add(name, addr string, place process.Place, key string, args ...string) *Server {
 	s := &Server{Name: name, URL: "http://" + addr, Data: filepath.Join(c.options.Dir, name)}
 	s.Marks = s.Data + "-marks"
@@ -124,17 +132,25 @@ func (c *Cluster) Close() {
 	killing.Wait()
 }
 
+// Member is an origin node, as another one sees it.
+type Member struct {
+	Address         string
+	Leader, Healthy bool
+}
+
+// Members returns an origin node's view of the origin, or nil if it doesn't answer.
+func (s *Server) Members(ctx context.Context) []Member {
+	var status struct{ Members []Member }
+	if body, err := Get(ctx, direct, s.URL+"/status"); err != nil || json.Unmarshal(body, &status) != nil {
+		return nil
+	}
+	return status.Members
+}
+
 // Leader returns the origin node that says it leads.
 func (c *Cluster) Leader(ctx context.Context) (*Server, error) {
-	type member struct {
-		Address string
-		Leader  bool
-	}
 	for _, origin := range c.Origins {
-		var status struct{ Members []member }
-		body, err := Get(ctx, direct, origin.URL+"/status")
-		if err == nil && json.Unmarshal(body, &status) == nil &&
-			slices.ContainsFunc(status.Members, func(m member) bool { return m.Leader && "http://"+m.Address == origin.URL }) {
+		if slices.ContainsFunc(origin.Members(ctx), func(m Member) bool { return m.Leader && "http://"+m.Address == origin.URL }) {
 			return origin, nil
 		}
 	}

@@ -119,36 +119,45 @@ func (v Verdict) Broken() []Promise {
 	return broken
 }
 
-// String gives the counts, and the first few violations of each promise.
+// String gives the summary, and the first few violations of each promise.
 func (v Verdict) String() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "%d versions from publishes: %s\n%d reads checked, %d told expired\n", v.Versions, tally(v.Publishes), v.Reads, v.Expired)
-	if len(v.Faults) > 0 {
-		fmt.Fprintf(&b, "faults: %s\n", tally(v.Faults))
-	}
-	fmt.Fprintf(&b, "longest gap in publishing %.1f s, of which no fault explains %.1f s; hiccups %.1f s\n",
-		v.LongestGap.Seconds(), v.LongestStall.Seconds(), v.Hiccups.Seconds())
+	text := v.Summary()
 	for _, stall := range v.Excused {
-		fmt.Fprintf(&b, "excused at %.3f s: %s\n", stall.At.Seconds(), stall.Evidence)
+		text += fmt.Sprintf("excused at %.3f s: %s\n", stall.At.Seconds(), stall.Evidence)
 	}
 	shown := map[Promise]int{}
 	for _, violation := range v.Violations {
 		if shown[violation.Promise]++; shown[violation.Promise] <= 3 {
-			fmt.Fprintf(&b, "BROKEN at %.3f s, %s: %s\n", violation.At.Seconds(), violation.Promise, violation.Evidence)
+			text += fmt.Sprintf("BROKEN at %.3f s, %s: %s\n", violation.At.Seconds(), violation.Promise, violation.Evidence)
 		}
 	}
-	if len(shown) == 0 {
-		return b.String() + "every promise was kept\n"
+	return text
+}
+
+// Summary gives the counts.
+func (v Verdict) Summary() string {
+	text := fmt.Sprintf("%d versions; publishes: %s\n%d reads checked, and %d told that a version had expired\n", v.Versions, tally(v.Publishes), v.Reads, v.Expired)
+	text += fmt.Sprintf("longest gap in publishing: %.1f s; hiccups: %.1f s, excusing %d stalls\n", v.LongestGap.Seconds(), v.Hiccups.Seconds(), len(v.Excused))
+	if v.LongestStall > 0 {
+		text += fmt.Sprintf("longest wait of a publish while the origin had a quorum: %.1f s\nfaults: %s\n", v.LongestStall.Seconds(), tally(v.Faults))
 	}
-	return b.String() + "violations: " + tally(shown) + "\n"
+	broken := map[Promise]int{}
+	for _, violation := range v.Violations {
+		broken[violation.Promise]++
+	}
+	return text + "violations: " + tally(broken) + "\n"
 }
 
 func tally[K ~string](counts map[K]int) string {
 	var parts []string
+	total := 0
 	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		parts = append(parts, fmt.Sprintf("%d %s", counts[key], key))
+		parts, total = append(parts, fmt.Sprintf("%s %d", key, counts[key])), total+counts[key]
 	}
-	return strings.Join(parts, ", ")
+	if total == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d (%s)", total, strings.Join(parts, ", "))
 }
 
 // Add counts another run in.

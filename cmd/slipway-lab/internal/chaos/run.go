@@ -1,0 +1,170 @@
+// Package chaos runs a repository's servers, each on its own host and disk, and
+// breaks them while a workload runs. The seed fixes the cluster's shape and each
+// party's choices; how they interleave is up to the machine.
+//
+// It stays within Slipway's one assumption: at most a minority of origin nodes
+// is on an old or empty disk at once, and only one ever has damaged packs.
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
+)
+
+const (
+	// HistoryFile is the record's name in [Options.Out].
+	HistoryFile = "history.jsonl"
+
+	port, ports = 7000, "7000-7001"
+	mirrors     = 3
+	retention   = 3 * time.Second
+	settle      = time.Minute
+)
+
+// Options describes one run.
+type Options struct {
+	Binary  string
+	Seed    uint64 // odd seeds get three origin nodes, and even ones five
+	Length  time.Duration
+	Scratch string // a private tmpfs
+	Out     string // for the history and the servers' logs
+}
+
+type run struct {
+	Options
+	cluster  *cluster.Cluster
+	recorder *history.Recorder
+	load     *workload.Workload
+	clocks   bool // the binary lets its wall clock be set
+
+	nodes   []*node // every server, the spare too
+	mirrors []*node
+	// Only the origin's lane of faults uses these.
+	members     []*node
+	spare       *node
+	spareConfig string
+	fragile     *node // the origin node whose packs may be damaged
+}
+
+// Run builds a cluster, breaks it for a time, heals it, and leaves the record.
+func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
+	r := &run{Options: o, clocks: rig.HasClock(o.Binary)}
+	if err = r.build(ctx, hub); r.cluster != nil {
+		defer r.cluster.Close()
+	}
+	if err != nil {
+		return err
+	}
+	header := history.Header{Seed: o.Seed, Folder: "lab", Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors), FaultsKnown: true}
+	if r.recorder, err = history.Create(filepath.Join(o.Out, HistoryFile), header); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.recorder.Close()) }()
+	users := r.cluster.CLI
+	users.State = filepath.Join(o.Scratch, "users")
+	if r.load, err = workload.Start(ctx, workload.Options{CLI: users, Recorder: r.recorder, Settle: settle}); err != nil {
+		return err
+	}
+
+	var lanes sync.WaitGroup
+	lanes.Go(func() { r.lane(ctx, "origin").breakOrigin() })
+	lanes.Go(func() { r.lane(ctx, "admin").rotateKeys() })
+	if r.clocks {
+		lanes.Go(func() { r.lane(ctx, "clocks").jumpClocks() })
+	}
+	for _, m := range r.mirrors {
+		lanes.Go(func() { r.lane(ctx, m.Name).breakMirror(m) })
+	}
+	lanes.Wait()
+	servers := slices.Concat(r.members, r.mirrors)
+	r.load.Finish(ctx, urls(servers))
+	r.inspect(ctx, servers)
+	return ctx.Err()
+}
+
+func urls(nodes []*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.URL)
+	}
+	return all
+}
+
+// build starts the origin nodes and the mirrors.
+func (r *run) build(ctx context.Context, hub *network.Hub) (err error) {
+	origins := 5 - 2*int(r.Seed%2)
+	var addrs []string
+	for i := range origins + 1 + mirrors {
+		host, err := hub.AddHost(ctx, i)
+		if err != nil {
+			return err
+		}
+		r.nodes, addrs = append(r.nodes, &node{host: host}), append(addrs, fmt.Sprint(host.Addr, ":", port))
+	}
+	r.members, r.spare, r.mirrors = slices.Clone(r.nodes[:origins]), r.nodes[origins], r.nodes[origins+1:]
+	r.fragile = r.members[0]
+	o := cluster.Options{Binary: r.Binary, Dir: r.Scratch, Logs: r.Out, Origins: addrs[:origins], Retention: retention}
+	if r.cluster, err = cluster.Init(ctx, o); err != nil {
+		return err
+	}
+	for i, n := range r.nodes {
+		switch {
+		case i < origins:
+			n.Server = r.cluster.Origins[i]
+		case n == r.spare:
+			n.Server, r.spareConfig = r.cluster.AddOrigin(fmt.Sprint("origin-", i), addrs[i], nil)
+		default:
+			var flags []string
+			if n == r.mirrors[mirrors-1] { // a leaf, and slow enough to be caught midway
+				flags = []string{"--no-relay", "--download-limit", "20Mbit"}
+			}
+			if n.Server, err = r.cluster.AddMirror(ctx, fmt.Sprint("mirror-", i-origins-1), addrs[i], nil, flags...); err != nil {
+				return err
+			}
+		}
+		if err = n.equip(); err == nil && n != r.spare {
+			err = n.Start()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inspect stops the servers, and looks at what they leave.
+func (r *run) inspect(ctx context.Context, servers []*node) {
+	var inspecting sync.WaitGroup
+	for _, n := range servers {
+		inspecting.Go(func() {
+			r.stop(n)
+			if _, err := r.cluster.Run(ctx, "verify", "--data", n.Data); err != nil && !n.damaged {
+				r.recorder.Incident("%s: %v", n.Name, err)
+			}
+		})
+	}
+	inspecting.Wait()
+	for _, n := range r.nodes {
+		if log, _ := os.ReadFile(n.Log); n.Crashes() > n.fairCrashes || bytes.Contains(log, []byte("panic")) {
+			r.recorder.Incident("%s ended by itself or panicked: see its log", n.Name)
+		}
+	}
+}
+
+func (r *run) stop(n *node) {
+	if !n.Stop(settle) {
+		r.recorder.Incident("%s didn't stop within %v of SIGTERM", n.Name, settle)
+	}
+}
