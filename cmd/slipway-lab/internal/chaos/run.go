@@ -124,11 +124,11 @@ func (r *run) build(ctx context.Context, hub *network.Hub) (err error) {
 		case i < origins:
 			n.Server = r.cluster.Origins[i]
 		case n == r.spare:
-			n.Server, r.spareConfig = r.cluster.AddOrigin(fmt.Sprint("origin-", i), addrs[i], nil)
+			n.Server, r.spareConfig = r.cluster.PlanOrigin(addrs[i])
 		default:
-			var flags []string
-			if n == r.mirrors[mirrors-1] { // a leaf, and slow enough to be caught midway
-				flags = []string{"--no-relay", "--download-limit", "20Mbit"}
+			flags := []string{"--download-limit", "200Mbit", "--upload-limit", "200Mbit"} // which keeps measuring the link cheap
+			if n == r.mirrors[mirrors-1] {                                                // a leaf, and slow enough to be caught midway
+				flags = append(flags, "--no-relay", "--download-limit", "20Mbit")
 			}
 			if n.Server, err = r.cluster.AddMirror(ctx, fmt.Sprint("mirror-", i-origins-1), addrs[i], nil, flags...); err != nil {
 				return err

@@ -54,9 +54,9 @@ func Init(ctx context.Context, o Options) (*Cluster, error) {
 		State: filepath.Join(o.Dir, "admin-state"), Place: o.Place,
 	}}
 	args := []string{"init", setup, "--retention", o.Retention.String()}
-	for i, addr := range o.Origins {
+	for _, addr := range o.Origins {
 		args = append(args, "--origin", addr)
-		c.AddOrigin(fmt.Sprintf("origin-%d", i), addr, o.Place)
+		c.PlanOrigin(addr)
 	}
 	_, err := c.Run(ctx, args...)
 	return c, errors.Join(err, os.MkdirAll(o.Logs, 0o755))
@@ -73,14 +73,9 @@ func (c *Cluster) StartOrigins() (err error) {
 // AddOrigin makes addr a member of a running origin, and returns the new, empty
 // node, ready to start.
 func (c *Cluster) AddOrigin(ctx context.Context, addr string) (*Server, error) {
-	name := fmt.Sprintf("origin-%d", len(c.Origins))
-	config := filepath.Join(filepath.Dir(c.Repo), name+".toml")
-	if _, err := c.Run(ctx, "member", "add", addr, "-o", config); err != nil {
-		return nil, err
-	}
-	origin := c.add(name, addr, c.options.Place, "", "origin", "--config", config)
-	c.Origins = append(c.Origins, origin)
-	return origin, nil
+	origin, config := c.PlanOrigin(addr)
+	_, err := c.Run(ctx, "member", "add", addr, "-o", config)
+	return origin, err
 }
 
 // AddMirror grants a mirror a key, which takes a running origin, and returns the
@@ -94,11 +89,12 @@ func (c *Cluster) AddMirror(ctx context.Context, name, addr string, place proces
 	return c.add(name, addr, place, key, args...), nil
 }
 
-// AddOrigin returns another origin node, and its config file, which is for "init"
+// PlanOrigin returns another origin node, and its config file, which is for "init"
 // or "member add" to write.
-func (c *Cluster) AddOrigin(name, addr string, place process.Place) (_ *Server, config string) {
+func (c *Cluster) PlanOrigin(addr string) (_ *Server, config string) {
+	name := fmt.Sprintf("origin-%d", len(c.Origins))
 	config = filepath.Join(filepath.Dir(c.Repo), name+".toml")
-	s := c.add(name, addr, place, "", "origin", "--config", config)
+	s := c.add(name, addr, c.options.Place, "", "origin", "--config", config)
 	c.Origins = append(c.Origins, s)
 	return s, config
 }

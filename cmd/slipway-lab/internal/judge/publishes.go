@@ -45,7 +45,7 @@ func (t *trial) checkPublishes() {
 			if made := landed[p.Change]; made != nil && made.Version <= p.Version && !t.versions.beyond(p.Version) {
 				continue
 			}
-			if v := t.versions.get(p.Version); v == nil || t.effect(p, v.files) != nothing {
+			if v := t.versions.get(p.Version); v == nil || t.effect(p, v) != nothing {
 				t.fail(p.End, Saved, "%s was acknowledged as version %d, which doesn't hold its change", p.Tag, p.Version)
 			}
 		case history.Other, history.NotFound, history.Corrupt:
@@ -77,13 +77,15 @@ const (
 	conflict
 )
 
-// effect is the whole model of a publish: what it does to a head that holds files.
-func (t *trial) effect(p *history.Publish, files history.Files) (e effect) {
+// effect is the whole model of a publish: what it does to a head. Over a base, a
+// file that was changed and changed back is still a conflict.
+func (t *trial) effect(p *history.Publish, head *version) (e effect) {
+	base := t.versions.get(p.Base)
 	before, after := t.versions.change(p)
 	for path, digest := range after {
-		switch files[path] {
-		case digest:
-		case before[path]:
+		switch held := head.files[path]; {
+		case held == digest:
+		case held == before[path] && (base == nil || base.changedIn[path] == head.changedIn[path]):
 			e = newVersion
 		default:
 			return conflict
@@ -141,7 +143,7 @@ func (t *trial) operations() (all []porcupine.Operation) {
 			}
 		}
 		add(span, fmt.Sprintf("%q becoming version %d", v.Message, v.Version), func(head uint64) (bool, uint64) {
-			return head == v.Version-1 && (p == nil || t.effect(p, t.versions.get(head).files) == newVersion), v.Version
+			return head == v.Version-1 && (p == nil || t.effect(p, t.versions.get(head)) == newVersion), v.Version
 		})
 	}
 	landed := t.landings()
@@ -152,13 +154,13 @@ func (t *trial) operations() (all []porcupine.Operation) {
 		case made[p]:
 		case p.Outcome == history.Conflict: // a retry of a change that has landed is no conflict
 			observe(p.Span, name, func(head uint64) bool {
-				return (earlier == nil || earlier.Version > head) && t.effect(p, t.versions.get(head).files) == conflict
+				return (earlier == nil || earlier.Version > head) && t.effect(p, t.versions.get(head)) == conflict
 			})
 		case p.Outcome == history.OK && earlier != nil && earlier.Version <= p.Version:
 			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
 		case p.Outcome == history.OK:
 			observe(p.Span, name, func(head uint64) bool {
-				return head == p.Version && t.effect(p, t.versions.get(head).files) == nothing
+				return head == p.Version && t.effect(p, t.versions.get(head)) == nothing
 			})
 		}
 	}

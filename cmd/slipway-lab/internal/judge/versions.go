@@ -14,8 +14,22 @@ type version struct {
 	// madeBy is nil for a version that someone outside the run published.
 	madeBy *history.Publish
 	files  history.Files // in the run's folder
+	// changedIn gives, for each of the files, the version that last changed it.
+	changedIn map[string]uint64
 	// newestAt is the latest time at which it is known not to have been superseded.
 	newestAt time.Duration
+}
+
+func (v *version) apply(change history.Files) {
+	v.files, v.changedIn = maps.Clone(v.files), maps.Clone(v.changedIn)
+	for path, digest := range change {
+		if digest == "" {
+			delete(v.files, path)
+			delete(v.changedIn, path)
+		} else if v.files[path] != digest {
+			v.files[path], v.changedIn[path] = digest, v.Version
+		}
+	}
 }
 
 // versions holds each version from the run's first on, with no gaps.
@@ -68,18 +82,16 @@ func (t *trial) buildVersions() bool {
 	}
 	roots := t.distinctRoots()
 	t.versions.first = t.Publishes[0].Version
-	previous := &version{files: history.Files{}}
+	previous := &version{files: history.Files{}, changedIn: map[string]uint64{}}
 	for number := t.versions.first; roots[number].Text != ""; number++ {
-		at, v := roots[number].At, &version{Note: history.ParseNote(roots[number].Text), files: previous.files}
+		at, v := roots[number].At, &version{Note: history.ParseNote(roots[number].Text), files: previous.files, changedIn: previous.changedIn}
 		if previous.Version != 0 && (v.Parent != previous.ID || v.Stamp <= previous.Stamp) {
 			t.fail(at, OneNumber, "version %d doesn't follow version %d: its parent is %.16s, not %.16s, or its stamp %d is not above %d",
 				number, number-1, v.Parent, previous.ID, v.Stamp, previous.Stamp)
 		}
 		if v.madeBy = attempts[v.Message]; v.madeBy != nil {
 			_, after := t.versions.change(v.madeBy)
-			v.files = maps.Clone(v.files)
-			maps.Copy(v.files, after)
-			maps.DeleteFunc(v.files, func(_, digest string) bool { return digest == "" })
+			v.apply(after)
 			previous.newestAt = v.madeBy.Start
 		} else if strings.HasPrefix(v.Message, t.Folder+"/") {
 			t.fail(at, AppliesOnce, "version %d comes from %s, which nobody sent", number, v.Message)

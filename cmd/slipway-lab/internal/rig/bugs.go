@@ -9,8 +9,50 @@ import (
 
 // bugs are mistakes that the fault runner must catch.
 var bugs = map[string][]edit{
-	// The leader alone is a quorum for a commit.
-	"acknowledge-early": {},
+	// A leader that hears nothing for 300 ms takes its entry for committed.
+	"acknowledge-early": {{"origin/api.go", "func (n *node) propose(command state.Command) state.Result {", `
+		func (n *node) propose(command state.Command) state.Result {
+			snapshot, _ := n.replica.Snapshot()
+			done := make(chan state.Result, 1)
+			go func() { done <- n.reallyPropose(command) }()
+			select {
+			case result := <-done:
+				return result
+			case <-time.After(300 * time.Millisecond):
+				guess, _ := state.Restore(n.first, snapshot)
+				return guess.Apply(command)
+			}
+		}
+
+		func (n *node) reallyPropose(command state.Command) state.Result {`}},
+	// Every node believes its disk, as in stock Raft.
+	"vote-while-unproven": {{"consensus/replica/replica.go", "if cfg.Marked {", "if true {"}},
+	// A server offers a version as soon as it hears of it.
+	"switch-early": {{"serve/versions.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, s.Board.State().Newest.Version)"}},
+	// A client doesn't find the highest version that it has seen.
+	"forget-the-floor": {{"session/state.go", `os.ReadFile(s.path("floor"))`, `os.ReadFile(s.path("flour"))`}},
+	// A version gets half of its retention.
+	"expire-early": {{"retention/ledger.go", "l.Now+t.Period,", "l.Now+t.Period/2,"}},
+	// A mirror counts retention on the wall clock.
+	"trust-the-clock": {{"mirror/keeper.go", "min(now.Sub(last), 2*every)", "now.Round(0).Sub(last)"}},
+	// A server caches files by their path alone.
+	"mix-versions": {
+		{"serve/content.go", "place{root.Tree, path}", "place{path: path}"},
+		{"serve/content.go", "place{root.Tree, strings.Clone(path)}", "place{path: strings.Clone(path)}"},
+	},
+	// Nothing that is read from a pack is checked.
+	"trust-the-disk": {
+		{"store/pack/pack.go", " || binary.LittleEndian.Uint32(rest) != disk.Checksum(b[:end])^p.mask()", ""},
+		{"object/object.go", " || Sum(plain) != r.ID", ""},
+	},
+	// The origin doesn't remember a publish's --id.
+	"forget-the-id": {{"origin/state/requests.go", "if name != \"\" {\n\t\tkey :=", "if false {\n\t\tkey :="}},
+	// The last writer wins.
+	"ignore-conflicts": {{"manifest/apply.go", "return held.Same(expected) &&", "return true || held.Same(expected) &&"}},
+	// A node gives its own head as the origin's.
+	"read-stale": {{"origin/api.go", "n.raft.ReadBarrier(ctx); err != nil", "ctx.Err(); err != nil"}},
+	// Followers wait 7 s for a silent leader.
+	"elect-slowly": {{"consensus/replica/replica.go", "silenceTicks  = 15", "silenceTicks  = 70"}},
 }
 
 // Bugs lists the bugs that can be planted.

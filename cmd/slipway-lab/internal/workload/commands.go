@@ -31,10 +31,10 @@ func commandOutcome(ctx context.Context, err error) (history.Outcome, string) {
 
 func (a *actor) inFolder(name string) string { return path.Join(a.Recorder.Folder, name) }
 
-// command runs a reading command, and fills in who ran it, when, and how it ended.
-func (a *actor) command(ctx context.Context, read *history.Read, args ...string) string {
+// run runs a reading command, and fills in who ran it, when, and how it ended.
+func (a *actor) run(ctx context.Context, read *history.Read, args ...string) string {
 	read.Client, read.Start = a.name, a.Recorder.Now()
-	output, err := a.cli.Run(ctx, args...)
+	output, err := command(a.cli, args...).Output(ctx)
 	read.End = a.Recorder.Now()
 	read.Outcome, read.Error = commandOutcome(ctx, err)
 	return output
@@ -51,7 +51,7 @@ func (a *actor) collect(read *history.Read, dir, under string) {
 // pin returns a version, or 0.
 func (a *actor) pin(ctx context.Context, ask history.Ask, flags ...string) uint64 {
 	read := history.Read{Ask: ask, Restricted: ask == history.Newest && len(flags) > 0}
-	read.Version = number(a.command(ctx, &read, append([]string{"pin"}, flags...)...))
+	read.Version = number(a.run(ctx, &read, append([]string{"pin"}, flags...)...))
 	a.Recorder.Read(read)
 	return read.Version
 }
@@ -59,7 +59,7 @@ func (a *actor) pin(ctx context.Context, ask history.Ask, flags ...string) uint6
 // cat returns a file's bytes, or nil.
 func (a *actor) cat(ctx context.Context, version uint64, name string) (content []byte) {
 	read := history.Read{Ask: history.Named, Version: version}
-	output := a.command(ctx, &read, "cat", a.inFolder(name), "--version", fmt.Sprint(version))
+	output := a.run(ctx, &read, "cat", a.inFolder(name), "--version", fmt.Sprint(version))
 	if read.Outcome == history.OK {
 		content = []byte(output)
 		read.Files = history.Files{name: history.Digest(content)}
@@ -81,7 +81,7 @@ func (a *actor) script(ctx context.Context) {
 		}
 		dir, folder := a.scratch("get"), []string{poolDir, sharedDir}[a.IntN(2)]
 		read := history.Read{Ask: history.Named, Version: version}
-		a.command(ctx, &read, "get", "-o", dir, "--version", fmt.Sprint(version), a.inFolder(folder))
+		a.run(ctx, &read, "get", "-o", dir, "--version", fmt.Sprint(version), a.inFolder(folder))
 		if read.Outcome == history.OK {
 			read.All = folder
 		}

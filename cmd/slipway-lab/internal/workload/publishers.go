@@ -52,7 +52,7 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(a.Int64N(int64(killWithin))))
 		defer cancel()
 	}
-	cmd := cli.Command(append(args, "-m", p.Tag)...)
+	cmd := command(cli, append(args, "-m", p.Tag)...)
 	cmd.Stdin = bytes.NewReader(stdin)
 
 	a.mu.Lock()
@@ -170,7 +170,7 @@ func (a *actor) editFiles(dir string, base history.Files) (_ history.Files, err 
 // checkOut makes dir exactly a version's shared folder, and returns its files.
 func (a *actor) checkOut(ctx context.Context, dir string) history.Files {
 	read := history.Read{Ask: history.Newest}
-	output := a.command(ctx, &read, "checkout", dir, "--prefix", a.inFolder(sharedDir), "--discard", editedDir)
+	output := a.run(ctx, &read, "checkout", dir, "--prefix", a.inFolder(sharedDir), "--discard", editedDir)
 	if read.Outcome == history.OK {
 		read.Version, read.All = number(output), sharedDir
 		a.collect(&read, dir, sharedDir)

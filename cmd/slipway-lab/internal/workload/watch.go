@@ -46,7 +46,7 @@ func (a *actor) watch(ctx context.Context, server string) {
 	w := a.watcher(server)
 	defer w.http.CloseIdleConnections()
 	var offered history.Read
-	for a.rest(ctx, 60*time.Millisecond) {
+	for a.rest(ctx, 90*time.Millisecond) {
 		latest := w.latest(ctx)
 		if latest.Version < a.first {
 			continue

@@ -129,6 +129,13 @@ func (w *Workload) noteHiccups(ctx context.Context) {
 	}
 }
 
+// command returns a slipway command that doesn't spread over a large machine's cores.
+func command(cli cluster.CLI, args ...string) process.Command {
+	cmd := cli.Command(args...)
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	return cmd
+}
+
 // An actor is one publisher or client, with its own state folder and choices.
 type actor struct {
 	*Workload
