@@ -39,7 +39,7 @@ func (s *slipway) farGet(ctx context.Context) error {
 	run := func(name string, times int, fetcher func([]standin.File) process.Command) error {
 		costs, err := repeat(times, func() (cost, error) {
 			defer os.RemoveAll(out)
-			files := popular(s.source.now.Tree(), 25, smallFile)
+			files := popular(s.source.now.Tree(), 25)
 			used, err := measure(ctx, fetcher(files), io.Discard)
 			return used, errors.Join(err, checkFolder(out, files))
 		})

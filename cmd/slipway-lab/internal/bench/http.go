@@ -71,7 +71,7 @@ var wrkRate = regexp.MustCompile(`Requests/sec: +(\d+)`)
 // hammer has wrk fetch small files by Zipf popularity from the server at
 // mirrorAddr. wrk only counts failures, so the lab checks bodies beside it.
 func (b *bench) hammer(ctx context.Context, prefix string) error {
-	files := popular(b.source.now.Tree(), 400_000, smallFile)
+	files := popular(b.source.now.Tree(), 400_000)
 	var paths bytes.Buffer
 	for _, f := range files {
 		paths.WriteString(prefix + f.Path + "\n")

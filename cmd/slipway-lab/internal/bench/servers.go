@@ -15,7 +15,7 @@ import (
 
 // revive times a server that is down from its start to its first file.
 func (s *slipway) revive(ctx context.Context, server *cluster.Server) (cost, error) {
-	f := popular(s.source.now.Tree(), 1, smallFile)[0]
+	f := popular(s.source.now.Tree(), 1)[0]
 	return timed(func() error {
 		if err := s.await(ctx, server); err != nil {
 			return err

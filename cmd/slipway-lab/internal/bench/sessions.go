@@ -149,7 +149,7 @@ func (e expected) readIndex(session *client.Session) error {
 }
 
 func (e expected) readFiles(session *client.Session) error {
-	files := popular(e.tree, 3, smallFile)
+	files := popular(e.tree, 3)
 	if err := session.Prefetch(files[0].Path, files[1].Path, files[2].Path); err != nil {
 		return err
 	}

@@ -20,7 +20,10 @@ import (
 // numbered lists file(0) to file(n-1).
 func numbered(n int, file func(i int) standin.File) iter.Seq[standin.File] {
 	return func(yield func(standin.File) bool) {
-		for i := 0; i < n && yield(file(i)); i++ {
+		for i := range n {
+			if !yield(file(i)) {
+				return
+			}
 		}
 	}
 }

@@ -81,11 +81,11 @@ func (s *source) rewind(ctx context.Context) error {
 	})
 }
 
-// popular draws n of the tree's files as readers would, none over maxSize.
-func popular(tree *standin.Tree, n int, maxSize int64) (files []standin.File) {
+// popular draws n of the tree's small files as readers would.
+func popular(tree *standin.Tree, n int) (files []standin.File) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for len(files) < n {
-		if f := tree.Popular(random); f.Size <= maxSize {
+		if f := tree.Popular(random); f.Size <= smallFile {
 			files = append(files, f)
 		}
 	}
