@@ -117,6 +117,8 @@ func main() {
 		e := manifest.Entry{Kind: manifest.File, Exec: f.Exec, Size: uint64(f.Size), Sum: object.Sum([]byte(f.Path))}
 		if f.Target != "" {
 			e = manifest.Entry{Kind: manifest.Symlink, Target: f.Target}
+		} else if f.Size > 128<<10 {
+			e.Tree = object.Sum(e.Sum[:])
 		}
 		all = append(all, manifest.Item{Path: f.Path, Entry: e})
 	}
@@ -144,7 +146,7 @@ func main() {
 			change := state.Next(standin.Small)
 			for _, f := range change.Files() {
 				at, _ := slices.BinarySearchFunc(files, manifest.Item{Path: f.Path}, order)
-				files[at].Size, files[at].Sum = uint64(f.Size), object.Sum(f.Bytes())
+				files[at].Sum = object.Sum(f.Bytes())
 			}
 			state = change.After
 			build(s, files)
