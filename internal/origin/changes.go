@@ -84,7 +84,7 @@ func (p *publication) openRevert(ctx context.Context) error {
 		}
 	}
 	p.changes = func(ctx context.Context) changeSeq {
-		return manifest.Diff(ctx, p.node.store.Nodes(), undone.Tree, before.Tree)
+		return manifest.Diff(ctx, mending{p.node.store.Nodes()}, undone.Tree, before.Tree)
 	}
 	return nil
 }

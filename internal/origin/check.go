@@ -67,7 +67,7 @@ func checkFile(ctx context.Context, s *store.Store, file manifest.Entry) error {
 	group.Go(func() error {
 		defer close(ahead)
 		var run []manifest.Chunk
-		for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file, 0) {
+		for chunk, err := range manifest.Chunks(ctx, reusable{s}, file, 0) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -105,6 +105,16 @@ func (r reusable) Get(ctx context.Context, id object.ID) (object.Object, error) 
 		err = incomplete(err)
 	}
 	return o, err
+}
+
+func (r reusable) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := r.Nodes().Load(ctx, id)
+	if errors.Is(err, fail.ErrCorrupt) {
+		if malformed, _ := r.Has(id); !malformed {
+			err = incomplete(err)
+		}
+	}
+	return node, err
 }
 
 func incomplete(cause error) error {

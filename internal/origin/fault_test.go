@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -128,6 +129,26 @@ func TestAnOldOrEmptyDiskHealsAndAnswersNothingBefore(t *testing.T) {
 			wantFiles(t, patient, uint64(i+1), want)
 		}
 	}
+}
+
+func TestAPublishWaitsForTheLeadersRepairs(t *testing.T) {
+	c := start(t, 3)
+	deep := strings.Repeat("d/", 30)
+	want := files{deep + "f": "one"}
+	version := c.Publish(want)
+	patient, helper, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	helper.AwaitVersion(version)
+	helper.Stop()
+	c.Grant(credential.Mirror, "m") // the helper lacks this entry, so the patient must lead
+	patient.Stop()
+	absent.Stop()
+	for _, part := range []string{"index", "packs"} {
+		check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
+	}
+	patient.Start()
+	helper.Start()
+	want[deep+"g"] = "two"
+	wantFiles(t, helper, c.Publish(files{deep + "g": "two"}), want)
 }
 
 func awaitStatus(t *testing.T, url string, want int) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +28,7 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	n := p.node
 	defer n.busy()()
 	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version}
-	tree := manifest.Tree{Nodes: n.store.Nodes(), Root: head.Tree}
+	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
 	options := manifest.ApplyOptions{
 		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
 		Admit: func(c manifest.Change) error { return state.Permit(p.grant, c) },
@@ -64,10 +66,30 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 		return verdict, nil
 	}
 	err = n.store.Seal(ctx, result.Root.Tree)
-	if _, missing := errors.AsType[*store.MissingError](err); missing {
+	if missing, ok := errors.AsType[*store.MissingError](err); ok {
+		damaged, _ := n.store.Damaged()
+		if len(n.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
+			return verdict, awaitRepair(err)
+		}
 		err = incomplete(err)
 	}
 	return verdict, err
+}
+
+// mending loads the nodes of retained versions. One that can't be read is this
+// node's damage, and no fault of the publisher's.
+type mending struct{ manifest.Loader }
+
+func (m mending) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := m.Loader.Load(ctx, id)
+	if errors.Is(err, fail.ErrNotFound) || errors.Is(err, fail.ErrCorrupt) {
+		err = awaitRepair(err)
+	}
+	return node, err
+}
+
+func awaitRepair(damage error) error {
+	return &control.RetryError{Reason: fmt.Sprint("the leader is repairing its store: ", damage)}
 }
 
 // permitted yields the changes up to one that the publisher may not even ask
@@ -91,7 +113,7 @@ func (p *publication) guardDeletes(ctx context.Context, head trust.Root, deleted
 	if deleted == 0 || p.AllowMassDelete || p.Revert != 0 {
 		return nil
 	}
-	tree := manifest.Tree{Nodes: p.node.store.Nodes(), Root: head.Tree}
+	tree := manifest.Tree{Nodes: mending{p.node.store.Nodes()}, Root: head.Tree}
 	var covered uint64
 	for _, dir := range state.Covers(p.grant, p.Scope) {
 		entry, err := tree.Lookup(ctx, string(dir))

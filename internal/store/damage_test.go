@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -277,4 +278,27 @@ func TestReaderOfAnExpiredVersionOutlastsARebuild(t *testing.T) {
 	wantErr(t, s.scrub(ctx, unthrottled), fail.ErrCorrupt)
 	check(t, s.Collect(ctx))
 	wantOnly(t, s, tr)
+}
+
+func TestALostTreeIsAskedForWithoutAPauseAtEachLevel(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s, tr := open(t, roomy(fs)), release(t, 1)
+		publish(t, s, 1, tr)
+		check(t, errors.Join(s.Close(), fs.RemoveAll("/data/store/index"), fs.RemoveAll("/data/store/packs")))
+		s = open(t, roomy(fs))
+		defer kill(s)
+		go func() { _ = s.Maintain(t.Context()) }()
+		for synctest.Wait(); len(s.Incomplete()) > 0; synctest.Wait() { // the clock stands still
+			ids, _ := s.Damaged()
+			if len(ids) == 0 {
+				t.Fatal("the version is incomplete, and the store asks for nothing")
+			}
+			for _, id := range ids {
+				check(t, s.Put(tr.byID[id]))
+			}
+		}
+		wantOnly(t, s, tr)
+	})
 }

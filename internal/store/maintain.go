@@ -53,8 +53,11 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		if err != nil {
 			complain.Do(func() { s.log.Warn("store clean-up failed and will be tried again", "error", err) })
 		}
-		if err := sleep(ctx, collectGap); err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(collectGap):
+		case <-s.damage.supplied: // only the next look shows what the lost nodes led to
 		}
 		if err == nil && s.repairing() {
 			s.nudge()

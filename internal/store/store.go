@@ -138,7 +138,7 @@ func newStore(dir string, o Options) *Store {
 	}
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)
-	s.damage.changed = make(chan struct{})
+	s.damage.changed, s.damage.supplied = make(chan struct{}), make(chan struct{}, 1)
 	return s
 }
 
