@@ -9,19 +9,23 @@ import (
 
 // bugs are mistakes that the fault runner must catch.
 var bugs = map[string][]edit{
-	// A leader that hears nothing for 300 ms takes its entry for committed.
+	// A leader answers a publish at once, and replicates it 200 ms later.
 	"acknowledge-early": {{"origin/api.go", "func (n *node) propose(command state.Command) state.Result {", `
+		var replicating = make(chan struct{}, 1)
+
 		func (n *node) propose(command state.Command) state.Result {
-			snapshot, _ := n.replica.Snapshot()
-			done := make(chan state.Result, 1)
-			go func() { done <- n.reallyPropose(command) }()
-			select {
-			case result := <-done:
-				return result
-			case <-time.After(300 * time.Millisecond):
-				guess, _ := state.Restore(n.first, snapshot)
-				return guess.Apply(command)
+			if command.Publish == nil {
+				return n.reallyPropose(command)
 			}
+			replicating <- struct{}{}
+			snapshot, _ := n.replica.Snapshot()
+			guess, _ := state.Restore(n.first, snapshot)
+			result, lag := guess.Apply(command), time.Duration(0)
+			if result.Outcome.Made {
+				lag = 200 * time.Millisecond
+			}
+			time.AfterFunc(lag, func() { n.reallyPropose(command); <-replicating })
+			return result
 		}
 
 		func (n *node) reallyPropose(command state.Command) state.Result {`}},
