@@ -78,7 +78,8 @@ func (c *Client) Upload(ctx context.Context, request string, records []object.Re
 		for _, record := range records {
 			parts = append(parts, record.AppendHeader(nil), record.Data)
 		}
-		return &parts
+		// Through their WriteTo, each part would be a TLS record and a packet of its own.
+		return struct{ io.Reader }{&parts}
 	}, &None{})
 }
 

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
@@ -136,6 +138,9 @@ func (s *slipway) publishStream(ctx context.Context, files iter.Seq[standin.File
 		return cost{}, err
 	}
 	defer r.Close()
+	if _, err := unix.FcntlInt(w.Fd(), unix.F_SETPIPE_SZ, 1<<20); err != nil {
+		return cost{}, errors.Join(err, w.Close())
+	}
 	go func() {
 		defer w.Close()
 		_ = standin.WriteTar(ctx, w, files) // publish refuses a stream that is cut short
