@@ -52,6 +52,8 @@ func TestCommands(t *testing.T) {
 			slipway-lab load --seed 1 --sessions 200000 --for 1s --out load
 			slipway checkout copy
 			slipway-lab check copy
+			slipway-lab record --seed 1 --for 2s -o history.jsonl
+			slipway-lab judge history.jsonl
 			slipway-lab plot lag/lag.csv | grep -q p99`,
 			"SLIPWAY_REPO="+c.RepoFile, "SLIPWAY_KEY="+c.AdminKey,
 			fmt.Sprintf("SERVERS=http://%s http://%s", c.Nodes[0].Address, c.Nodes[1].Address))
@@ -59,6 +61,15 @@ func TestCommands(t *testing.T) {
 		if sessions := report(t, "load").Load; sessions.Took.Count == 0 || sessions.Bytes == 0 {
 			t.Errorf("no session ran: %v", sessions)
 		}
+	})
+
+	// Seed 1 has three origin nodes, and seed 2 five. The judge discounts the time
+	// that a busy machine loses.
+	t.Run("faults", func(t *testing.T) {
+		if exec.Command("unshare", "--net", "--mount", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
+			t.Skip("needs root, network namespaces and ip")
+		}
+		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
 	})
 
 	t.Run("shaped fleet", func(t *testing.T) {

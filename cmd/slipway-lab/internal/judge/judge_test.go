@@ -1,0 +1,193 @@
+package judge_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
+)
+
+type (
+	files = history.Files
+	// story is a history being written, with times in seconds.
+	story struct{ history.History }
+)
+
+func at(start, end float64) history.Span {
+	return history.Span{Start: time.Duration(start * 1e9), End: time.Duration(end * 1e9)}
+}
+
+// land adds the next root, which comes from the attempt with the tag.
+func (s *story) land(tag string) {
+	var last history.Note
+	if len(s.Roots) > 0 {
+		last = history.ParseNote(s.Roots[len(s.Roots)-1].Text)
+	}
+	text := fmt.Sprintf("slipway root v1\nversion %d\nparent %s\nstamp %d\nretention 10000\nmessage %q\n", last.Version+1, last.ID, last.Stamp+1, tag)
+	s.Roots = append(s.Roots, history.Root{Server: "o1", Text: text})
+}
+
+// publish adds an attempt, and returns it for editing until the next is added.
+func (s *story) publish(span history.Span, tag string, outcome history.Outcome, version uint64, before, after files) *history.Publish {
+	s.Publishes = append(s.Publishes, history.Publish{Span: span, Client: "p", Tag: tag, Change: tag[:len("lab/1")], Old: before, New: after, Outcome: outcome, Version: version})
+	return &s.Publishes[len(s.Publishes)-1]
+}
+
+func (s *story) read(when float64, who string, ask history.Ask, version uint64, outcome history.Outcome, got files) *history.Read {
+	r := history.Read{Span: at(when, when+0.01), Client: who, Ask: ask, Version: version, Outcome: outcome, Files: got}
+	if slices.Contains(s.Origins, who) || slices.Contains(s.Mirrors, who) {
+		r.Client, r.Server = "", who
+	}
+	s.Reads = append(s.Reads, r)
+	return &s.Reads[len(s.Reads)-1]
+}
+
+func (s *story) fault(span history.Span, kind history.FaultKind, server string) {
+	s.Faults = append(s.Faults, history.Fault{Span: span, Kind: kind, Server: server})
+}
+
+// sound has three versions, the last from a killed attempt whose retry was acknowledged.
+func sound() *story {
+	s := &story{}
+	s.Header = history.Header{Folder: "lab", Origins: []string{"o1", "o2", "o3"}, Mirrors: []string{"m"}, FaultsKnown: true}
+	s.publish(at(0, 0.1), "lab/1.1", history.OK, 1, nil, files{"a": "a1", "b": "b1"})
+	s.publish(at(1, 1.1), "lab/2.1", history.OK, 2, files{"a": "a1"}, files{"a": "a2"})
+	s.publish(at(2, 2.1), "lab/3.1", history.Killed, 0, files{"b": "b1"}, files{"b": ""})
+	s.publish(at(2.5, 2.6), "lab/3.2", history.OK, 3, files{"b": "b1"}, files{"b": ""})
+	for _, tag := range []string{"lab/1.1", "lab/2.1", "lab/3.1"} {
+		s.land(tag)
+	}
+	s.read(1.2, "c", history.Newest, 2, history.OK, files{"a": "a2", "b": "b1"}).All = "."
+	s.read(2.7, "m", history.Newest, 2, history.OK, nil)
+	s.read(2.8, "m", history.Newest, 3, history.OK, nil)
+	return s
+}
+
+func TestJudge(t *testing.T) {
+	const ok, named, newest = history.OK, history.Named, history.Newest
+	change := func(s *story, span history.Span) {
+		s.publish(span, "lab/4.1", ok, 4, nil, files{"c": "c4"})
+		s.land("lab/4.1")
+	}
+	tests := []struct {
+		name string
+		want judge.Promise // or none
+		edit func(s *story)
+	}{
+		{"sound", "", func(*story) {}},
+		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
+		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},
+		{"acknowledged as no change", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 3, nil, files{"c": "c4"}) }},
+		{"two roots", judge.OneNumber, func(s *story) { s.Roots = slices.Insert(s.Roots, 0, history.Root{Text: "version 3\n"}) }},
+		{"refused and landed", judge.AppliesOnce, func(s *story) { s.Publishes[1].Outcome = history.Unavailable }},
+		{"landed twice", judge.AppliesOnce, func(s *story) { change(s, at(3, 3.1)); s.Publishes[4].Change = "lab/2" }},
+		{"another version's file", judge.OneVersion, func(s *story) { s.read(3, "c", named, 2, ok, files{"a": "a1"}) }},
+		{"a short listing", judge.OneVersion, func(s *story) { s.read(3, "c", named, 2, ok, files{"a": "a2"}).All = "." }},
+		{"nobody's bytes", judge.RightBytes, func(s *story) { s.read(3, "m", named, 2, ok, files{"a": "x"}) }},
+		{"a client goes back", judge.NeverBack, func(s *story) { s.read(3, "c", newest, 1, ok, nil) }},
+		{"a publisher goes back", judge.NeverBack, func(s *story) { s.read(3, "p", newest, 2, ok, nil) }},
+		{"a client names an old version", "", func(s *story) { s.read(3, "c", named, 1, ok, files{"a": "a1"}) }},
+		{"a mirror goes back", judge.NeverBack, func(s *story) { s.fault(at(2.9, 3), history.Kill, "m"); s.read(3, "m", newest, 2, ok, nil) }},
+		{"a restored mirror goes back", "", func(s *story) { s.fault(at(2.9, 3), history.RollBack, "m"); s.read(3, "m", newest, 2, ok, nil) }},
+		{"a restored origin node goes back", judge.NeverBack, func(s *story) {
+			s.read(2.8, "o1", newest, 3, ok, nil)
+			s.fault(at(2.9, 3), history.RollBack, "o1")
+			s.read(3, "o1", newest, 2, ok, nil)
+		}},
+		{"offered and not held", judge.Whole, func(s *story) { s.read(3, "m", named, 3, history.NotHeld, nil) }},
+		{"offered and cut off", judge.Whole, func(s *story) { s.read(3, "m", named, 3, history.CutOff, nil) }},
+		{"skipped", "", func(s *story) { s.read(3, "m", named, 1, history.NotHeld, nil) }},
+		{"expired early", judge.Retention, func(s *story) { s.read(10.9, "c", named, 1, history.Expired, nil) }},
+		{"expired in time", "", func(s *story) { s.read(12.5, "c", named, 2, history.Expired, nil) }},
+		{"expired early for a late mirror", judge.Retention, func(s *story) { s.read(12.5, "m", named, 2, history.Expired, nil) }},
+		{"the newest expired", judge.Retention, func(s *story) { s.read(99, "c", named, 3, history.Expired, nil) }},
+		{"a stale head", judge.Linearizable, func(s *story) { s.read(2.7, "o2", history.Head, 2, ok, nil) }},
+		{"a head during a publish", "", func(s *story) { s.read(2.55, "o2", history.Head, 2, ok, nil) }},
+		{"a lost update", judge.Linearizable, func(s *story) {
+			s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"a": "a4"}).Base = 1
+			s.land("lab/4.1")
+		}},
+		{"a true conflict", "", func(s *story) { s.publish(at(3, 3.1), "lab/4.1", history.Conflict, 0, nil, files{"a": "a4"}).Base = 1 }},
+		{"a false conflict", judge.Linearizable, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", history.Conflict, 0, nil, files{"a": "a4"}).Base = 2 }},
+		{"a revert", "", func(s *story) {
+			s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, nil).Revert = 2
+			s.land("lab/4.1")
+			s.read(3.2, "c", newest, 4, ok, files{"a": "a1", "b": ""})
+			s.publish(at(4, 4.1), "lab/5.1", history.Conflict, 0, nil, files{"a": "a5"}).Base = 1
+		}},
+		{"a misleading error", judge.ClearErrors, func(s *story) { s.read(3, "c", named, 2, history.NotFound, nil) }},
+		{"slow with a minority down", judge.NoStall, func(s *story) { s.fault(at(3, 20), history.Pause, "o1"); change(s, at(3, 8.1)) }},
+		{"slow on a busy machine", "", func(s *story) { s.Hiccups = append(s.Hiccups, history.Hiccup(at(4, 5))); change(s, at(3, 8.1)) }},
+		{"slow with a majority down", "", func(s *story) {
+			s.fault(at(3, 20), history.Pause, "o1")
+			s.fault(at(3, 10), history.Kill, "o2")
+			change(s, at(3, 14))
+		}},
+		{"slow with a majority unproven and a member away", "", func(s *story) {
+			s.fault(at(3, 20), history.Kill, "o1")
+			s.fault(at(3, 4), history.Reboot, "o2")
+			change(s, at(3, 24))
+		}},
+		{"slow with every member back", judge.NoStall, func(s *story) {
+			s.fault(at(3, 4), history.Reboot, "o1")
+			s.fault(at(3, 4), history.Reboot, "o2")
+			change(s, at(3, 10))
+		}},
+		{"a mirror stays behind", judge.NoStall, func(s *story) { change(s, at(3, 3.1)); s.read(14, "m", newest, 3, ok, nil) }},
+		{"a mirror is cut off", "", func(s *story) {
+			change(s, at(3, 3.1))
+			s.fault(at(3, 6), history.Cut, "m")
+			s.read(14, "m", newest, 3, ok, nil)
+		}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			s := sound()
+			test.edit(s)
+			verdict := judge.Judge(&s.History)
+			if broken := verdict.Broken(); test.want == "" && len(broken) > 0 || test.want != "" && !slices.Contains(broken, test.want) {
+				t.Errorf("want %q broken, and got:\n%v", test.want, verdict)
+			}
+		})
+	}
+}
+
+// FuzzJudge checks that any file is either refused or judged.
+func FuzzJudge(f *testing.F) {
+	path, s := filepath.Join(f.TempDir(), "history.jsonl"), sound()
+	recorder, err := history.Create(path, s.Header)
+	if err != nil {
+		f.Fatal(err)
+	}
+	for _, p := range s.Publishes {
+		recorder.Publish(p)
+	}
+	for _, r := range s.Reads {
+		recorder.Read(r)
+	}
+	for _, r := range s.Roots {
+		recorder.Root(r.Server, r.Text)
+	}
+	if err := recorder.Close(); err != nil {
+		f.Fatal(err)
+	}
+	if h, err := history.Load(path); err != nil || judge.Judge(h).String() != judge.Judge(&s.History).String() {
+		f.Fatalf("the history didn't read back: %v", err)
+	}
+	saved, _ := os.ReadFile(path)
+	f.Add(saved)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		path := filepath.Join(t.TempDir(), "history.jsonl")
+		if err := os.WriteFile(path, file, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if h, err := history.Load(path); err == nil {
+			judge.Judge(h)
+		}
+	})
+}
