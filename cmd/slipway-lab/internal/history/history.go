@@ -95,6 +95,11 @@ type Publish struct {
 	Error   string  `json:"error,omitempty"`
 }
 
+// Decided reports whether the attempt got a verdict, so that no retry follows.
+func (p Publish) Decided() bool {
+	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired
+}
+
 // Ask is how a read chose its version.
 type Ask string
 

@@ -122,6 +122,11 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a misleading error", judge.ClearErrors, func(s *story) { s.read(3, "c", named, 2, history.NotFound, nil) }},
 		{"slow with a minority down", judge.NoStall, func(s *story) { s.fault(at(3, 20), history.Pause, "o1"); change(s, at(3, 8.1)) }},
+		{"refused again and again", judge.NoStall, func(s *story) {
+			s.publish(at(3, 3.1), "lab/4.0", history.Unavailable, 0, nil, nil)
+			s.publish(at(6, 6.1), "lab/5.1", history.Conflict, 0, nil, files{"a": "a5"})
+			change(s, at(8, 8.1))
+		}},
 		{"slow on a busy machine", "", func(s *story) { s.Hiccups = append(s.Hiccups, history.Hiccup(at(4, 5))); change(s, at(3, 8.1)) }},
 		{"slow with a majority down", "", func(s *story) {
 			s.fault(at(3, 20), history.Pause, "o1")

@@ -23,7 +23,7 @@ func (t *trial) checkTime() {
 	}
 	var decided []time.Duration
 	for _, p := range t.Publishes {
-		if p.Outcome == history.OK || p.Outcome == history.Conflict {
+		if p.Decided() {
 			decided = append(decided, p.End)
 		}
 	}
@@ -41,8 +41,8 @@ func (t *trial) checkTime() {
 	for _, gap := range gaps {
 		t.verdict.LongestStall = max(t.verdict.LongestStall, t.checkWait(gap, calms, PublishLimit, "no publish was decided"))
 	}
-	for _, p := range t.Publishes {
-		t.verdict.LongestStall = max(t.verdict.LongestStall, t.checkWait(p.Span, calms, PublishLimit, p.Tag+" waited"))
+	for _, wait := range t.publishWaits() {
+		t.verdict.LongestStall = max(t.verdict.LongestStall, t.checkWait(wait.Span, calms, PublishLimit, wait.Tag+" and its retries waited"))
 	}
 	for _, r := range t.Reads {
 		if r.Client == "" || r.Restricted {
@@ -57,6 +57,22 @@ func (t *trial) checkTime() {
 	for _, server := range slices.Concat(t.Origins, t.Spares, t.Mirrors) {
 		t.checkCatchUp(server, without(open, t.hindrances(server)))
 	}
+}
+
+// publishWaits returns each first attempt, stretched to the end of the retry that was decided.
+func (t *trial) publishWaits() (waits []history.Publish) {
+	open := map[string]int{}
+	for _, p := range t.Publishes {
+		if i, retry := open[p.Change]; retry {
+			waits[i].End = p.End
+		} else {
+			open[p.Change], waits = len(waits), append(waits, p)
+		}
+		if p.Decided() {
+			delete(open, p.Change)
+		}
+	}
+	return waits
 }
 
 // checkWait measures the longest part of a wait that lies within one of the given spans.

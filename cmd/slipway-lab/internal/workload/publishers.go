@@ -57,7 +57,9 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 
 	a.mu.Lock()
 	p.Start = a.Recorder.Now()
-	a.underWay[p.Tag] = p.Start
+	if _, retry := a.underWay[p.Change]; !retry {
+		a.underWay[p.Change] = p.Start
+	}
 	a.mu.Unlock()
 	output, err := cmd.Output(ctx)
 	p.End = a.Recorder.Now()
@@ -69,8 +71,8 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.underWay, p.Tag)
-	if a.acked = max(a.acked, p.Version); p.Outcome == history.OK || p.Outcome == history.Conflict {
+	if a.acked = max(a.acked, p.Version); p.Decided() {
+		delete(a.underWay, p.Change)
 		a.decided = max(a.decided, p.Start)
 	}
 	return p
@@ -79,13 +81,8 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 // insist runs a command again until the origin has given its verdict.
 func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, args ...string) history.Outcome {
 	for {
-		switch outcome := a.attempt(ctx, p, a.IntN(killOneIn) == 0, stdin, args...).Outcome; outcome {
-		case history.OK, history.Conflict, history.Expired, history.NotFound:
-			return outcome
-		default:
-			if !a.rest(ctx, 100*time.Millisecond) {
-				return outcome
-			}
+		if tried := a.attempt(ctx, p, a.IntN(killOneIn) == 0, stdin, args...); tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
+			return tried.Outcome
 		}
 	}
 }

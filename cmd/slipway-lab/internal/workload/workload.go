@@ -39,7 +39,7 @@ type Workload struct {
 	mu       sync.Mutex
 	acked    uint64
 	decided  time.Duration            // when the last attempt to get a decision began
-	underWay map[string]time.Duration // when each running attempt began
+	underWay map[string]time.Duration // when each undecided change was first tried
 
 	ending                   atomic.Bool // start no new changes
 	publishers, readers      sync.WaitGroup
@@ -96,8 +96,8 @@ func (w *Workload) Acked() uint64 {
 	return w.acked
 }
 
-// Resumed reports whether every attempt begun before a time has ended, and one
-// begun after it has been decided.
+// Resumed reports whether every change tried before a time has been decided, and
+// an attempt begun after it too.
 func (w *Workload) Resumed(since time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
