@@ -19,7 +19,7 @@ import (
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
 	http    *http.Transport
-	origins []string
+	origins atomic.Pointer[[]string]
 	timeout time.Duration
 	leader  atomic.Pointer[string] // nil until one is found
 	inDoubt sync.Map               // ids of requests that were sent whole and not answered
@@ -43,17 +43,21 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 
 // NewClient is [Open] for an origin node, which reaches its peers with no proxy.
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
-	c := &Client{origins: origins, timeout: timeout, http: &http.Transport{
+	c := &Client{timeout: timeout, http: &http.Transport{
 		TLSClientConfig:     secure,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     64 << 10,
 	}}
+	c.SetOrigins(origins)
 	if len(origins) == 1 {
 		c.leader.Store(&origins[0])
 	}
 	return c
 }
+
+// SetOrigins names the nodes among which to look when the leader is next lost.
+func (c *Client) SetOrigins(origins []string) { c.origins.Store(&origins) }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

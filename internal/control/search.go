@@ -62,7 +62,7 @@ func (s *search) find(ctx context.Context) *string {
 			}
 		})
 	}
-	for _, node := range s.client.origins {
+	for _, node := range *s.client.origins.Load() {
 		ask(node)
 	}
 	asking.Wait()

@@ -12,12 +12,16 @@ const (
 	// A source is benched for shortBench, and twice as long at each repeat.
 	shortBench = 2 * time.Second
 	longBench  = 2 * time.Minute
+	// lastResortBench is the longest for a last resort that hasn't lied, since
+	// nothing can stand in for it for long.
+	lastResortBench = 2 * shortBench
 )
 
 // member is a source in its place in the pool.
 type member struct {
 	Source
 	lastResort bool
+	longest    time.Duration // of its benches, unless it lies
 	*standing
 }
 
@@ -64,7 +68,7 @@ func (p *Pool) bench(m *member, cause error) {
 	case now.Before(m.benchedUntil):
 		return // one outage fails many requests
 	default:
-		m.lastBench = min(max(2*m.lastBench, shortBench), longBench)
+		m.lastBench = min(max(2*m.lastBench, shortBench), m.longest)
 		p.log.Debug("benched a source", "source", m.String(), "for", m.lastBench, "error", cause)
 	}
 	m.benchedUntil = now.Add(m.lastBench)
@@ -82,6 +86,18 @@ func (p *Pool) Failing() (names []string) {
 		}
 	}
 	return names
+}
+
+// Pardon forgets the failures of every source but those benched for the longest
+// time, as a liar is.
+func (p *Pool) Pardon() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.members {
+		if m.lastBench < longBench {
+			*m.standing = standing{}
+		}
+	}
 }
 
 // commend notes that a source answered a request in full.

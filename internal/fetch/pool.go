@@ -84,7 +84,11 @@ func (p *Pool) SetSources(ordered []Source, lastResort ...Source) {
 	for i, source := range slices.Concat(ordered, lastResort) {
 		name := source.String()
 		if !slices.ContainsFunc(members, func(m *member) bool { return m.String() == name }) {
-			members = append(members, &member{source, i >= len(ordered), cmp.Or(known[name], new(standing))})
+			m := &member{source, i >= len(ordered), longBench, cmp.Or(known[name], new(standing))}
+			if slices.ContainsFunc(lastResort, func(s Source) bool { return s.String() == name }) {
+				m.longest = lastResortBench
+			}
+			members = append(members, m)
 		}
 	}
 	p.members = members

@@ -36,8 +36,11 @@ type follower struct {
 // follow fetches and switches to newer versions until ctx ends.
 func (m *Mirror) follow(ctx context.Context) {
 	f := m.newFollower()
-	if m.fleet != nil && m.version() == 0 {
-		m.fleet.awaitFirstAdvice(ctx) // so as not to begin a whole copy at the origin
+	// Learning of relays first keeps a whole copy from beginning at the origin.
+	if m.fleet != nil {
+		m.fleet.awaitFirstAdvice(ctx)
+	} else if m.board.State().MirrorsNote == nil {
+		m.findRelays(ctx)
 	}
 	for {
 		if f.trip == nil {
@@ -178,7 +181,7 @@ func (f *follower) makeRoom(ctx context.Context) error {
 // holdAtOrigin names a version to the origin, which extends its retention.
 // It returns nil if the origin still has the version.
 func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) (err error) {
-	for _, origin := range m.sources.origins {
+	for _, origin := range m.sources.origins() {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		_, err = origin.Root(asking, version)
 		cancel()

@@ -150,6 +150,10 @@ func start(t *testing.T, c Config, sources ...string) *running {
 	m, err := Open(c, logTo(t))
 	check(t, err)
 	m.sources.advise(sources)
+	return run(t, m)
+}
+
+func run(t *testing.T, m *Mirror) *running {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)

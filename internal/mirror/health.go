@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,13 @@ func (h *health) report(a activity, err error) {
 		p.logged = true
 		h.log.Warn(words.failing, "cause", err)
 	}
+}
+
+// failing reports whether the latest outcome of any of the activities was an error.
+func (h *health) failing(among ...activity) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(among, func(a activity) bool { return h.problems[a].cause != nil })
 }
 
 // reportSync sorts the outcome of a sync into want of space and other trouble.

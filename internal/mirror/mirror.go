@@ -133,12 +133,15 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 
+	m.sources.setStarting(true)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	tasks := []func(context.Context){
 		m.follow,
 		m.followMirrorList,
+		m.tend,
+		m.lookAround,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
@@ -233,7 +234,7 @@ func TestDiskThatWentBackOffersNoCurrentVersion(t *testing.T) {
 	u := newUpstream(t)
 	m := must(Open(u.config(), logTo(t)))
 	defer m.Close()
-	m.fleet = newMembership(nil)
+	m.fleet = newMembership(control.NewClient(nil, nil, 0))
 	defer func() { m.fleet = nil }()
 	for version := range uint64(3) {
 		u.publish(files{"file": {byte(version)}})

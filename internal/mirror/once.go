@@ -39,7 +39,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, e
 func (m *Mirror) findRelays(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	for _, origin := range m.sources.origins {
+	for _, origin := range m.sources.origins() {
 		if m.takeMirrorList(ctx, origin) > 0 {
 			return
 		}
@@ -60,7 +60,7 @@ func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust
 	defer cancel()
 	cause := errors.New("no answer")
 	for retry := (backoff{longest: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
-		for _, origin := range m.sources.origins {
+		for _, origin := range m.sources.origins() {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
 			root, err = askHead(asking, origin, m.board, true)
 			cancel()

@@ -25,28 +25,29 @@ const (
 
 // sources are the servers that a mirror fetches from: those that the origin
 // advises, in its order; relays drawn from the signed list, if that leaves too
-// few that work; and the origin's own nodes as the last resort.
+// few that work; one found to hold what those lack; and the origin's own nodes
+// as the last resort.
 type sources struct {
-	pool    *fetch.Pool
-	http    *http.Client
-	origins []*wire.Client
-	close   func()
+	pool       *fetch.Pool
+	http       *http.Client
+	configured []string // the origin's nodes in repo.toml
+	close      func()
 
-	mu             sync.Mutex
-	advised, drawn []string
-	watches        [watched]struct {
+	mu                    sync.Mutex
+	advised, drawn, found []string
+	listed                []string // the origin's nodes in the signed list
+	originNodes           []*wire.Client
+	justStarted           bool
+	watches               [watched]struct {
 		source string
 		cancel context.CancelFunc
 	}
 }
 
 func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger) *sources {
-	s := &sources{pool: fetch.NewPool(fetch.PoolOptions{Logger: log})}
+	s := &sources{pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), configured: originURLs}
 	s.http, s.close = newHTTPClient(downloadLimit)
-	for _, i := range rand.Perm(len(originURLs)) { // spreads the fleet over the nodes
-		s.origins = append(s.origins, wire.NewClient(originURLs[i], s.http))
-	}
-	s.advise(nil)
+	s.setOrigins(nil)
 	return s
 }
 
@@ -66,15 +67,14 @@ func (s *sources) advise(urls []string) {
 
 // refill draws relays from the list to stand in for sources that are missing or
 // failing, and moves the watches to the best of them all.
-func (s *sources) refill(listed []trust.Mirror, self string) {
+func (s *sources) refill(relays []trust.Mirror) {
 	defer s.rewatch()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	failing := s.pool.Failing()
 	fails := func(url string) bool { return slices.Contains(failing, url) }
-	relays := slices.DeleteFunc(slices.Clone(listed), func(m trust.Mirror) bool {
-		return !m.Relay || m.URL == self || fails(m.URL) || slices.Contains(s.advised, m.URL)
-	})
+	relays = slices.DeleteFunc(relays, func(m trust.Mirror) bool { return fails(m.URL) || slices.Contains(s.advised, m.URL) })
+	s.found = slices.DeleteFunc(s.found, fails)
 	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
 		return !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
 	})
@@ -90,20 +90,54 @@ func (s *sources) refill(listed []trust.Mirror, self string) {
 	s.arrange()
 }
 
+// setFound adds a relay that holds what the other sources lack, in place of the last such.
+func (s *sources) setFound(url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.found = []string{url}
+	s.arrange()
+}
+
+// setStarting says whether the mirror is within its [startingTime].
+func (s *sources) setStarting(starting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.justStarted = starting
+	s.arrange()
+}
+
+func (s *sources) starting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.justStarted
+}
+
+// trouble names the sources to complain of.
+func (s *sources) trouble() []string {
+	if s.starting() {
+		return nil
+	}
+	return s.pool.Failing()
+}
+
 func (s *sources) arrange() {
 	var preferred, origins []fetch.Source
-	for _, url := range slices.Concat(s.advised, s.drawn) {
+	for _, url := range slices.Concat(s.advised, s.drawn, s.found) {
 		preferred = append(preferred, wire.NewClient(url, s.http))
 	}
-	for _, origin := range s.origins {
-		origins = append(origins, origin)
+	for _, origin := range s.originNodes {
+		if !s.justStarted || len(preferred) == 0 || slices.Contains(s.advised, origin.String()) {
+			origins = append(origins, origin)
+		}
 	}
 	s.pool.SetSources(preferred, origins...)
 }
 
 // reviewSources follows a failure, a switch or a new mirror list.
 func (m *Mirror) reviewSources() {
-	m.sources.refill(m.board.State().Mirrors.Mirrors, string(m.config.Advertise))
+	list := m.board.State().Mirrors
+	m.followOrigins(list.Origins)
+	m.sources.refill(otherRelays(list.Mirrors, m.config.Advertise))
 }
 
 // ranked returns the sources, best first as things stand.

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// topRelays is how many mirrors the origin feeds.
+	topRelays = 4
+	payload   = 2 << 20
+)
+
+// flotilla is a real origin, the relays that it feeds, and leaves behind NAT.
+type flotilla struct {
+	*testcluster.Cluster
+	t              *testing.T
+	repo           string // as the volunteers got it
+	relays, leaves []*volunteer
+	version        uint64
+}
+
+// volunteer is a mirror that keeps its address across restarts, behind a proxy
+// that can spoil its objects.
+type volunteer struct {
+	*running
+	settings Config
+	address  atomic.Pointer[url.URL]
+	spoil    atomic.Pointer[func(p []byte)]
+	spoiled  atomic.Int64 // bytes
+}
+
+func newFlotilla(t *testing.T, leaves int) *flotilla {
+	t.Parallel()
+	f := &flotilla{Cluster: testcluster.Start(t, testcluster.Options{}), t: t, repo: filepath.Join(t.TempDir(), "repo.toml")}
+	check(t, f.Repo.Save(f.repo))
+	f.publish()
+	for range topRelays {
+		relay := f.keyed(fmt.Sprint("relay-", len(f.relays)))
+		relay.settings.Advertise = URL(relay.proxy(t))
+		f.relays = append(f.relays, relay.start(t))
+	}
+	eventually(t, "the relays to be listed", func() bool {
+		note, err := f.Nodes[0].Reader().Mirrors(t.Context())
+		return err == nil && len(must(must(f.Repo.Chain()).OpenMirrors(note)).Mirrors) == topRelays
+	})
+	for range leaves {
+		f.leaves = append(f.leaves, f.keyed(fmt.Sprint("leaf-", len(f.leaves))).start(t))
+	}
+	f.await()
+	for _, v := range f.all() {
+		v.sources.setStarting(false)
+	}
+	return f
+}
+
+func (f *flotilla) keyed(name string) *volunteer {
+	return &volunteer{settings: Config{Repo: f.repo, Data: f.t.TempDir(), Key: f.Grant(credential.Mirror, name)}}
+}
+
+func (f *flotilla) all() []*volunteer { return slices.Concat(f.relays, f.leaves) }
+
+func (f *flotilla) content() []byte { return noise(byte(f.version), payload) }
+
+func (f *flotilla) publish() {
+	f.version++
+	f.Publish(map[string]string{"file": string(f.content())})
+}
+
+// await waits until every mirror serves the last publish.
+func (f *flotilla) await() {
+	f.t.Helper()
+	for _, v := range f.all() {
+		v.await(f.version)
+		v.expect(fmt.Sprintf("/v/%d/file", f.version), 200, f.content())
+	}
+}
+
+// originSends fails the test if the origin sends more than that many copies of
+// a publish, and half of one for everything else, while work runs.
+func (f *flotilla) originSends(copies int, work func()) {
+	f.t.Helper()
+	sent := func() uint64 { return must(f.Nodes[0].Reader().Status(f.t.Context())).SentBytes }
+	before := sent()
+	work()
+	if got := float64(sent()-before) / payload; got > float64(copies)+0.5 {
+		f.t.Errorf("the origin sent %.1f copies, not %d", got, copies)
+	}
+}
+
+// parent returns the relay that v is advised to fetch from, or nil.
+func (f *flotilla) parent(v *volunteer) *volunteer {
+	advised := v.advised()
+	for _, relay := range f.relays {
+		if len(advised) > 0 && advised[0] == string(relay.settings.Advertise) {
+			return relay
+		}
+	}
+	return nil
+}
+
+func (v *volunteer) advised() []string {
+	v.sources.mu.Lock()
+	defer v.sources.mu.Unlock()
+	return v.sources.advised
+}
+
+// watching names the source of the first watch.
+func (v *volunteer) watching() string {
+	v.sources.mu.Lock()
+	defer v.sources.mu.Unlock()
+	return v.sources.watches[0].source
+}
+
+func (v *volunteer) start(t *testing.T) *volunteer {
+	m, err := Open(v.settings, logTo(t))
+	check(t, err)
+	if m.fleet != nil { // measuring loopback would only cost time
+		m.fleet.place.Link, m.fleet.place.Measured = fleet.Link{Down: 12.5e6, Up: 62.5e6}, time.Now()
+	}
+	v.running = run(t, m)
+	v.address.Store(must(url.Parse(v.url)))
+	return v
+}
+
+func (v *volunteer) proxy(t *testing.T) string {
+	front := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite:       func(r *httputil.ProxyRequest) { r.SetURL(v.address.Load()) },
+		FlushInterval: -1,
+		ErrorLog:      log.New(io.Discard, "", 0),
+		ModifyResponse: func(r *http.Response) error {
+			if r.Request.URL.Path == wire.PathObjects {
+				r.Body = spoiledBody{r.Body, v}
+			}
+			return nil
+		},
+	})
+	v.address.Store(new(url.URL))
+	t.Cleanup(front.Close)
+	return front.URL
+}
+
+type spoiledBody struct {
+	io.ReadCloser
+	from *volunteer
+}
+
+func (b spoiledBody) Read(p []byte) (int, error) {
+	spoil := b.from.spoil.Load()
+	if spoil == nil {
+		return b.ReadCloser.Read(p)
+	}
+	n, err := b.ReadCloser.Read(p[:min(len(p), 4096)])
+	(*spoil)(p[:n])
+	b.from.spoiled.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,145 @@
+package mirror
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+func TestMirrorsWithNoKeyOrNoAddressFetchFromRelays(t *testing.T) {
+	f := newFlotilla(t, 0)
+	f.originSends(0, func() {
+		keyless := &volunteer{settings: Config{Repo: f.repo, Data: t.TempDir()}}
+		f.leaves = []*volunteer{keyless.start(t), f.keyed("behind-nat").start(t)}
+		f.await()
+	})
+	for _, v := range f.leaves {
+		v.sources.setStarting(false)
+	}
+	f.originSends(topRelays, func() { f.publish(); f.await() })
+}
+
+func TestABadRelayIsRoutedAroundAndThenReplaced(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func([]byte){
+		"lies": func(p []byte) {
+			if len(p) > 1000 {
+				p[1000] ^= 1
+			}
+		},
+		"trickles": func(p []byte) { time.Sleep(time.Duration(len(p)) * time.Second / 50e3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFlotilla(t, 1)
+			bad := f.parent(f.leaves[0])
+			bad.spoil.Store(&spoil)
+			for f.parent(f.leaves[0]) == bad {
+				if f.version > 30 {
+					t.Fatal("the leaf keeps its parent")
+				}
+				f.originSends(topRelays, func() { f.publish(); f.await() })
+				if taken := bad.spoiled.Swap(0); taken > payload/2 || taken == 0 && f.version == 2 {
+					t.Fatalf("the leaf took %d bytes of version %d from the bad relay", taken, f.version)
+				}
+				time.Sleep(time.Second) // a bench must end before it can be repeated
+			}
+		})
+	}
+}
+
+func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
+	f := newFlotilla(t, 4)
+	for _, v := range f.all() {
+		v.stop()
+	}
+	f.publish()
+	f.originSends(topRelays, func() {
+		for _, leaf := range f.leaves {
+			leaf.start(t)
+		}
+		for _, leaf := range f.leaves {
+			eventually(t, "a leaf to find no relay", func() bool { return leaf.health.failing(listening) })
+		}
+		time.Sleep(2 * firstAdviceWait)
+		for _, relay := range f.relays {
+			relay.start(t)
+		}
+		f.await()
+	})
+}
+
+func TestARestartedOriginIsHeardAgainAndFeedsOnlyItsTopRelays(t *testing.T) {
+	f := newFlotilla(t, 4)
+	origin := f.Nodes[0]
+	for _, relay := range f.relays { // each then has backups to listen to in the origin's place
+		relay.sources.advise(append([]string{origin.URL}, string(f.relays[0].settings.Advertise), string(f.relays[1].settings.Advertise)))
+	}
+	origin.Stop()
+	for _, relay := range f.relays {
+		eventually(t, "a relay to give up on the origin", func() bool { return relay.watching() != origin.URL })
+	}
+	time.Sleep(3 * time.Second) // long enough for a second try to fail
+	origin.Start()
+	origin.AwaitVersion(f.version)
+	back := time.Now()
+	eventually(t, "a relay to listen to the origin", func() bool { return f.relays[3].watching() == origin.URL })
+	if time.Since(back) > wire.MaxWait/2 {
+		t.Error("it didn't until its watch on another relay had run out")
+	}
+	f.originSends(topRelays, func() { f.publish(); f.await() })
+}
+
+func TestMirrorsCatchUpFromOneRelayWhileTheOriginIsDown(t *testing.T) {
+	f := newFlotilla(t, 2)
+	others := f.all()[1:]
+	for _, v := range others {
+		eventually(t, "the mirror list", func() bool { return len(v.board.State().Mirrors.Mirrors) > 0 })
+		v.stop()
+	}
+	f.publish()
+	f.relays[0].await(f.version)
+	f.Nodes[0].Stop()
+	for _, v := range others {
+		v.start(t)
+	}
+	f.await()
+}
+
+func TestWithoutTheOriginAVersionCrossesToAnotherBranch(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	holder := start(t, u.config())
+	holder.await(u.publish(files{"file": []byte("one")}))
+	u.refuse()
+	u.CloseClientConnections()
+	first, second := start(t, u.config()), start(t, u.config())
+	m := start(t, u.config(), u.URL, first.url, second.url)
+	list := trust.MirrorList{Repository: "test", Time: time.Now(), Mirrors: []trust.Mirror{{Name: "holder", URL: holder.url, Relay: true}}}
+	check(t, m.board.PostMirrors(must(u.online.SignMirrors(list))))
+	eventually(t, "the mirror to serve", m.sources.starting)
+	m.sources.setStarting(false)
+	m.await(1)
+}
+
+func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
+	f := newFlotilla(t, 0)
+	old, added := f.Nodes[0], f.AddMember()
+	for _, v := range f.relays {
+		eventually(t, "the new list", func() bool {
+			v.takeMirrorList(t.Context(), old.Reader()) // sooner than its watch would end
+			return slices.Contains(v.board.State().Mirrors.Origins, added.URL)
+		})
+		v.stop()
+	}
+	check(t, f.Admin.RemoveMember(t.Context(), old.Address))
+	old.Stop()
+	f.publish()
+	for _, v := range f.relays {
+		v.start(t)
+	}
+	f.await()
+	eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.told.Load() == f.version })
+}

@@ -1,0 +1,71 @@
+package mirror
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// startingTime is how long after starting a mirror puts its sources' failures
+	// down to their starting too, as when the whole fleet restarts. Meanwhile it
+	// neither complains of them nor turns to the origin in their place.
+	startingTime = 10 * time.Second
+	// tendEvery is how soon a watch returns to a source whose bench has ended.
+	tendEvery = time.Second
+	// A mirror asks a relay at random what it holds every lookAroundEvery, or
+	// every lookAroundCutOff while it has reason to think that it is missing news.
+	lookAroundEvery  = time.Minute
+	lookAroundCutOff = time.Second
+)
+
+// tend keeps the watches on the best sources as benches end, until ctx ends.
+func (m *Mirror) tend(ctx context.Context) {
+	for started := time.Now().Add(jitter(startingTime)); ctx.Err() == nil; sleep(ctx, tendEvery) {
+		if m.sources.starting() {
+			m.sources.pool.Pardon()
+			m.sources.setStarting(time.Now().Before(started))
+		}
+		m.sources.rewatch()
+	}
+}
+
+// lookAround finds versions that none of the mirror's sources has, until ctx
+// ends. Without the origin, nothing else joins the branches of the tree.
+func (m *Mirror) lookAround(ctx context.Context) {
+	for last := time.Now(); ctx.Err() == nil; sleep(ctx, jitter(lookAroundCutOff)) {
+		if m.cutOff() || time.Since(last) > lookAroundEvery {
+			last = time.Now()
+			m.askAround(ctx)
+		}
+	}
+}
+
+// cutOff reports whether the origin, every source or a known version is out of reach.
+func (m *Mirror) cutOff() bool {
+	failing := m.sources.pool.Failing()
+	return m.health.failing(listening, syncing, checkingIn) ||
+		slices.ContainsFunc(m.sources.origins(), func(node *wire.Client) bool { return slices.Contains(failing, node.String()) })
+}
+
+// askAround makes a source of one relay, if that holds something worth having.
+func (m *Mirror) askAround(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	known := m.board.State()
+	for _, url := range fleet.Draw(otherRelays(known.Mirrors.Mirrors, m.config.Advertise), 1, rand.ExpFloat64) {
+		root, err := askHead(ctx, wire.NewClient(url, m.sources.http), m.board, false)
+		if err == nil && (root.Version > known.Newest.Version || root.Version > m.version() && m.health.failing(syncing)) {
+			m.sources.setFound(url)
+		}
+	}
+}
+
+func otherRelays(listed []trust.Mirror, self URL) []trust.Mirror {
+	return slices.DeleteFunc(slices.Clone(listed), func(m trust.Mirror) bool { return !m.Relay || m.URL == string(self) })
+}

@@ -1,0 +1,47 @@
+package mirror
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// setOrigins takes the origin's nodes from the signed list. Those in repo.toml
+// follow them, since after a recovery the file may be the newer of the two.
+func (s *sources) setOrigins(listed []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.originNodes != nil && slices.Equal(listed, s.listed) {
+		return
+	}
+	s.listed, s.originNodes = listed, nil
+	unlisted := slices.DeleteFunc(slices.Clone(s.configured), func(url string) bool { return slices.Contains(listed, url) })
+	for _, urls := range [][]string{listed, unlisted} {
+		for _, i := range rand.Perm(len(urls)) { // spreads the fleet over the nodes
+			s.originNodes = append(s.originNodes, wire.NewClient(urls[i], s.http))
+		}
+	}
+	s.arrange()
+}
+
+// origins returns the origin's nodes, in the order in which to ask them.
+func (s *sources) origins() []*wire.Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.originNodes
+}
+
+// followOrigins has fetches and check-ins go to the origin's present members.
+func (m *Mirror) followOrigins(listed []string) {
+	m.sources.setOrigins(listed)
+	if m.fleet == nil {
+		return
+	}
+	var addresses []string
+	for _, node := range m.sources.origins() {
+		addresses = append(addresses, strings.TrimPrefix(node.String(), "http://"))
+	}
+	m.fleet.origin.SetOrigins(addresses)
+}
