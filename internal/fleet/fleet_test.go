@@ -16,7 +16,7 @@ var origins = []string{"http://leader", "http://follower-1", "http://follower-2"
 
 // world runs mirrors' check-ins against a register, on a simulated clock.
 type world struct {
-	t        *testing.T
+	t        testing.TB
 	now      time.Time
 	register *Register
 	random   *rand.Rand
@@ -35,7 +35,7 @@ type mirror struct {
 
 // standardFleet is 25% at 1,000 Mbit/s, 45% at 100, 25% at 10 and 5% at 1, with
 // uplinks of half that. Four in five of the fast ones relay.
-func standardFleet(t *testing.T, size int) *world {
+func standardFleet(t testing.TB, size int) *world {
 	w := &world{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)), byURL: map[string]*mirror{}}
 	w.register = NewRegister(origins, w.now)
 	for i := range size {

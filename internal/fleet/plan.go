@@ -16,6 +16,8 @@ const (
 	relayShare = 0.88
 	// backups is how many sources a mirror gets besides its parent.
 	backups = 2
+	// shortlist is how many relays are considered as one mirror's backups.
+	shortlist = 48
 
 	// The tree is shaped to deliver typicalChange bytes soonest, if each hop
 	// adds hopDelay seconds.
@@ -37,6 +39,7 @@ type seat struct {
 	oldParent string
 	oldDepth  int
 
+	order   int   // how many were placed before it
 	parent  *seat // nil under the origin
 	branch  *seat // its ancestor under the origin
 	depth   int   // 1 under the origin
@@ -161,16 +164,16 @@ func (p *plan) place(s *seat) {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
 		s.parent.load += p.demand(s)
 	}
-	p.seats[s.name] = s
+	s.order, p.seats[s.name] = len(p.seats), s
 	if s.budget > 0 {
 		p.relays = append(p.relays, s)
 	}
 }
 
 func (p *plan) bestParent(s *seat) *seat {
-	demand := p.demand(s)
+	demand, old := p.demand(s), p.byURL[s.oldParent]
 	slow := demand < p.stream/2 // a hop more or less is nothing to it
-	return p.cheapest(s, func(r *seat) cost {
+	return cheapest(s, p.relays, func(r *seat) cost {
 		if !p.keepsUp(r, s) || r.load+demand > r.budget {
 			return cost{1, 0, demand / min(r.down, r.budget*demand/(r.load+demand))} // how many times too slow
 		}
@@ -178,7 +181,7 @@ func (p *plan) bestParent(s *seat) *seat {
 		if slow {
 			depth = 0
 		}
-		if r.url == s.oldParent {
+		if r == old {
 			fullness = -1
 		}
 		return cost{0, depth, fullness}
@@ -187,8 +190,9 @@ func (p *plan) bestParent(s *seat) *seat {
 
 // pickBackups chooses strong relays that a failure above s would not reach.
 func (p *plan) pickBackups(s *seat) {
+	candidates := p.candidates(s)
 	for range backups {
-		r := p.cheapest(s, func(r *seat) cost {
+		r := cheapest(s, candidates, func(r *seat) cost {
 			if r == s.parent || r.under(s) || slices.Contains(s.backups, r) {
 				return cost{math.Inf(1)}
 			}
@@ -206,6 +210,18 @@ func (p *plan) pickBackups(s *seat) {
 	}
 }
 
+// candidates returns a shortlist of relays, spread evenly over those placed
+// before s or not much after it. Each mirror's is different.
+func (p *plan) candidates(s *seat) []*seat {
+	near := p.relays[:min(len(p.relays), shortlist+originFanOut*s.order)]
+	stride := 1 + (len(near)-1)/shortlist
+	list := make([]*seat, 0, shortlist)
+	for i := s.order % stride; i < len(near); i += stride {
+		list = append(list, near[i])
+	}
+	return list
+}
+
 // keepsUp reports whether r receives about as fast as s would take from it.
 func (p *plan) keepsUp(r, s *seat) bool { return r.down >= 0.75*p.demand(s) }
 
@@ -219,14 +235,18 @@ func (s *seat) under(ancestor *seat) bool {
 // cost is compared from its first term on. An infinite one rules a relay out.
 type cost [3]float64
 
-// cheapest returns the relay that may feed s at the lowest cost, or nil.
-func (p *plan) cheapest(s *seat, costOf func(*seat) cost) (best *seat) {
+func (c cost) below(d cost) bool {
+	return c[0] < d[0] || c[0] == d[0] && (c[1] < d[1] || c[1] == d[1] && c[2] < d[2])
+}
+
+// cheapest returns the one of relays that may feed s at the lowest cost, or nil.
+func cheapest(s *seat, relays []*seat, costOf func(*seat) cost) (best *seat) {
 	lowest := cost{math.Inf(1)}
-	for _, r := range p.relays {
+	for _, r := range relays {
 		if r.behind && !s.behind {
 			continue
 		}
-		if c := costOf(r); slices.Compare(c[:], lowest[:]) < 0 && !s.shuns(r.url) {
+		if c := costOf(r); c.below(lowest) && !s.shuns(r.url) {
 			best, lowest = r, c
 		}
 	}

@@ -12,8 +12,10 @@ const (
 	// A mirror measures its link against a server that nobody else is measuring
 	// against: the origin, or a relay already found to be at least this fast.
 	referenceRate units.Rate = 300e6 / 8
-	// maxProbes is how many measurements run at once in the whole fleet.
-	maxProbes = 16
+	// The whole fleet runs fewestProbes measurements at once, or one for every
+	// mirrorsPerProbe if that is more.
+	fewestProbes    = 16
+	mirrorsPerProbe = 32
 	// probeLease is how long a server stays booked if the mirror never reports back.
 	probeLease = 15 * time.Second
 	// probeRetry is how soon a mirror that wants to measure asks again.
@@ -40,7 +42,7 @@ func (r *Register) idler(a, b *member) bool {
 // bookProbe ends m's last booking and, if it asks, books a free server for it.
 func (r *Register) bookProbe(m *member, now time.Time) string {
 	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
-	if !m.Measure || len(r.probes) >= maxProbes {
+	if !m.Measure || len(r.probes) >= max(fewestProbes, len(r.members)/mirrorsPerProbe) {
 		return ""
 	}
 	var best *member
@@ -50,9 +52,10 @@ func (r *Register) bookProbe(m *member, now time.Time) string {
 			continue
 		}
 		relayWaits = relayWaits || other.Measure
-		_, booked := r.probes[other.URL]
-		fit := !other.Measure && !other.suspended(now) && min(other.Link.Up, other.Link.Down) >= referenceRate
-		if fit && !booked && m.shuns[other.URL].IsZero() && (best == nil || r.idler(other, best)) {
+		if other.Measure || min(other.Link.Up, other.Link.Down) < referenceRate || other.suspended(now) {
+			continue
+		}
+		if _, booked := r.probes[other.URL]; !booked && m.shuns[other.URL].IsZero() && (best == nil || r.idler(other, best)) {
 			best = other
 		}
 	}
