@@ -175,7 +175,7 @@ func TestDiskLimitStopsSyncingUntilExpiryMakesRoom(t *testing.T) {
 	u := newUpstream(t)
 	u.retention = 2 * time.Second
 	c := u.config()
-	c.DiskLimit = 10 << 20
+	c.DiskLimit = 15 << 20 // a third of it is reserve
 	m := start(t, c)
 	m.await(u.publish(files{"a": noise(1, 4<<20)}))
 	m.await(u.publish(files{"a": noise(2, 4<<20)}))

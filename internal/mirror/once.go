@@ -29,10 +29,23 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, e
 	if err != nil {
 		return 0, err
 	}
-	if damaged, _ := m.store.Damaged(); len(damaged) > 0 {
-		err = transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
-	}
+	err = m.mend(ctx)
 	return m.version(), errors.Join(err, m.tidy(ctx, time.Since(started)), m.board.Save())
+}
+
+// mend fetches whatever is damaged. A lost manifest hides what else was lost
+// beneath it, so that may take a round for each level of the tree.
+func (m *Mirror) mend(ctx context.Context) error {
+	for {
+		damaged, _ := m.store.Damaged()
+		if len(damaged) == 0 {
+			return nil
+		}
+		err := transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
+		if err = errors.Join(err, m.store.Collect(ctx)); err != nil || len(m.store.Incomplete()) == 0 {
+			return err
+		}
+	}
 }
 
 // findRelays draws sources from the origin's mirror list, if that can be had.

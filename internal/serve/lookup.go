@@ -33,7 +33,7 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 		return badRequest(err)
 	}
 	// A server that skipped the version may still have most of its nodes.
-	if _, release, err := s.Store.Acquire(version); err == nil {
+	if _, release, err := s.Store.AcquireWhole(version); err == nil {
 		defer release()
 		s.Node.Hold(version)
 	}

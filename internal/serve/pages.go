@@ -180,7 +180,7 @@ func (s *Server) changesPage(w *reply, r *http.Request, number string) error {
 	defer release()
 	data := changesData{frame: s.frame("Version "+number, "../"), Root: root}
 	if earlier := s.versionsBefore(version); len(earlier) > 0 {
-		if base, release, err := s.Store.Acquire(earlier[len(earlier)-1].Version); err == nil {
+		if base, release, err := s.Store.AcquireWhole(earlier[len(earlier)-1].Version); err == nil {
 			defer release()
 			data.Base = base
 		}

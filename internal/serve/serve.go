@@ -53,7 +53,7 @@ type Store interface {
 	Record(id object.ID, buf []byte) (object.Record, error)
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader
-	Acquire(version uint64) (root trust.SignedRoot, release func(), err error)
+	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)
 	Versions() []trust.SignedRoot
 	Stats() store.Stats
 }

@@ -33,7 +33,7 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 	if err := s.Node.Ready(); err != nil {
 		return root, nil, unavailable{err}
 	}
-	root, release, err = s.Store.Acquire(version)
+	root, release, err = s.Store.AcquireWhole(version)
 	switch {
 	case errors.Is(err, fail.ErrExpired):
 		err = refusal{http.StatusGone, fmt.Sprintf("version %d has expired", version)}
@@ -68,7 +68,7 @@ func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.Sign
 	if version == 0 {
 		return root, nil, errNoVersion
 	}
-	if root, release, err = s.Store.Acquire(version); err != nil {
+	if root, release, err = s.Store.AcquireWhole(version); err != nil {
 		return root, nil, unavailable{fmt.Errorf("version %d: %w", version, err)}
 	}
 	return root, release, nil

@@ -109,6 +109,10 @@ func TestDamagedPacks(t *testing.T) {
 					if incomplete := len(s.Incomplete()) > 0; incomplete != loseIndex {
 						t.Fatalf("incomplete versions: %v", s.Incomplete())
 					}
+					if loseIndex {
+						_, _, err := s.AcquireWhole(1)
+						wantErr(t, err, ErrNotHeld)
+					}
 					check(t, s.scrub(ctx, unthrottled))
 					check(t, s.Collect(ctx))
 					lost := 0

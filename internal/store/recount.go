@@ -17,6 +17,7 @@ func (s *Store) countHeld(ctx context.Context) error {
 	for _, tree := range s.uncounted() {
 		var missing *MissingError
 		if err := s.count(ctx, tree); errors.As(err, &missing) {
+			s.noteLacking(tree)
 			for _, id := range missing.IDs[:min(len(missing.IDs), maxListed-len(wanted))] {
 				wanted[id] = struct{}{}
 			}
@@ -30,6 +31,14 @@ func (s *Store) countHeld(ctx context.Context) error {
 		s.log.Warn("retained trees lack objects", "objects", len(wanted))
 	}
 	return nil
+}
+
+// noteLacking marks a tree that failed to be counted, unless a commit has counted it since.
+func (s *Store) noteLacking(tree object.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, counted := s.counted[tree]
+	s.roots.setLacking(tree, !counted)
 }
 
 // doubtHeld makes countHeld look at every tree now held, even if only by a
@@ -55,12 +64,10 @@ func (s *Store) uncounted() []object.ID {
 // index. Damaged lists what they lack, and Maintain or a new Commit notices when
 // it has all been put. Nothing is freed until then, or until they expire.
 func (s *Store) Incomplete() (versions []uint64) {
-	trees := s.uncounted()
-	if len(trees) == 0 {
-		return nil
-	}
-	for _, v := range s.Versions() {
-		if slices.Contains(trees, v.Tree) {
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	for _, v := range s.roots.versions {
+		if s.roots.lacking[v.Tree] {
 			versions = append(versions, v.Version)
 		}
 	}

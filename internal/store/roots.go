@@ -30,7 +30,8 @@ type roots struct {
 	versions []trust.SignedRoot // in order
 	expired  uint64
 	pins     map[string]object.ID
-	holds    map[object.ID]int // versions, pins, readers and commits under way, by tree
+	holds    map[object.ID]int  // versions, pins, readers and commits under way, by tree
+	lacking  map[object.ID]bool // held trees that were found to have lost objects
 }
 
 func (r *roots) find(version uint64) (int, bool) {
@@ -49,9 +50,20 @@ func (r *roots) isHeld(tree object.ID) bool {
 	return r.holds[tree] > 0
 }
 
+func (r *roots) setLacking(tree object.ID, lacking bool) {
+	r.Lock()
+	defer r.Unlock()
+	if lacking && r.holds[tree] > 0 {
+		r.lacking[tree] = true
+	} else {
+		delete(r.lacking, tree)
+	}
+}
+
 func (s *Store) loadRoots() error {
 	r := &s.roots
 	r.pins, r.holds, s.leases = map[string]object.ID{}, map[object.ID]int{}, map[string]uint32{}
+	r.lacking = map[object.ID]bool{}
 	var err error
 	if text := s.catalog.Get(expiredKey); text != nil {
 		r.expired, err = strconv.ParseUint(string(text), 10, 64)
@@ -101,6 +113,7 @@ func (s *Store) unhold(tree object.ID) {
 	defer s.roots.Unlock()
 	if s.roots.holds[tree]--; s.roots.holds[tree] == 0 {
 		delete(s.roots.holds, tree)
+		delete(s.roots.lacking, tree)
 		s.nudge()
 	}
 }
@@ -124,6 +137,7 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 		s.addRef(found.Item)
 	}
 	s.counted[tree] = letGo{}
+	s.roots.setLacking(tree, false)
 	return nil
 }
 
@@ -205,6 +219,16 @@ func (s *Store) Expire(version uint64) error {
 // Acquire returns a version's root and keeps its content, even through expiry,
 // until release. It fails with [fail.ErrExpired] or [ErrNotHeld].
 func (s *Store) Acquire(version uint64) (root trust.SignedRoot, release func(), err error) {
+	return s.acquire(version, false)
+}
+
+// AcquireWhole is Acquire for a version that is to be offered to readers. One
+// that is [Store.Incomplete] counts as not held until it has been repaired.
+func (s *Store) AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error) {
+	return s.acquire(version, true)
+}
+
+func (s *Store) acquire(version uint64, whole bool) (root trust.SignedRoot, release func(), err error) {
 	r := &s.roots
 	r.Lock()
 	defer r.Unlock()
@@ -214,6 +238,8 @@ func (s *Store) Acquire(version uint64) (root trust.SignedRoot, release func(), 
 		return trust.SignedRoot{}, nil, fail.As(fail.ErrExpired, "version %d has expired", version)
 	case !exists:
 		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "this server does not hold version %d", version)
+	case whole && r.lacking[r.versions[i].Tree]:
+		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "the disk has lost part of it, so it is not offered until that has been fetched again")
 	}
 	tree, once := r.versions[i].Tree, new(sync.Once)
 	r.holds[tree]++

@@ -24,7 +24,7 @@ type reserve struct {
 // admit decides whether a new object of the given size may be written.
 func (s *Store) admit(size int) error {
 	err := s.pace()
-	if limit := s.options.DiskLimit; err == nil && limit > 0 && s.diskBytes()+int64(size) > int64(limit) {
+	if limit := s.options.DiskLimit; err == nil && limit > 0 && s.diskBytes()+s.catalog.Size()+max(s.reserve.size.Load(), s.reserveStep())+int64(size) > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
 	if err == nil {
@@ -57,9 +57,14 @@ func (s *Store) shrinkIndex() error {
 	return explain("shrink the index", s.spending(s.index.Squeeze))
 }
 
-// fillReserve keeps room to rewrite one pack or the index, and the catalog.
+// reserveNeed is room to rewrite one pack or the index, and the catalog.
+func (s *Store) reserveNeed() int64 { return max(s.packSize(), s.leanIndexSize()) + s.catalog.Size() }
+
+// reserveStep is what the reserve is raised to, since the store is growing.
+func (s *Store) reserveStep() int64 { return s.reserveNeed() * 5 / 4 }
+
 func (s *Store) fillReserve() error {
-	need := max(s.packSize(), s.leanIndexSize()) + s.catalog.Size()
+	need := s.reserveNeed()
 	if s.reserve.size.Load() >= need {
 		return nil
 	}
@@ -72,7 +77,7 @@ func (s *Store) fillReserve() error {
 	if err != nil {
 		return err
 	}
-	need += need / 4 // in steps, since the store is growing
+	need = s.reserveStep()
 	// A file system that cannot preallocate goes without.
 	if err := f.Preallocate(0, need); disk.IsFull(err) {
 		return errors.Join(err, f.Close())

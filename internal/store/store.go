@@ -52,7 +52,7 @@ var (
 type Options struct {
 	// Logger hears of damage and of failed background work.
 	Logger *slog.Logger
-	// DiskLimit is the size past which Put refuses new objects; 0 for none.
+	// DiskLimit is the size, reserve included, past which Put refuses new objects; 0 for none.
 	DiskLimit units.Bytes
 	// MemoryBudget is shared by the node cache and the index's table. It is
 	// taken only as needed. The default is 32 MiB.

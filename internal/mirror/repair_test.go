@@ -1,0 +1,54 @@
+package mirror
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// loseContent leaves a stopped mirror its list of versions and nothing else.
+func loseContent(t *testing.T, c Config) {
+	for _, dir := range []string{"index", "packs"} {
+		check(t, os.RemoveAll(filepath.Join(c.Data, store.DirName, dir)))
+	}
+}
+
+func TestVersionThatLostObjectsIsNotOfferedUntilRepaired(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	c := u.config()
+	m := start(t, c)
+	m.await(u.publish(files{"a/b/file": noise(1, 1<<20)}))
+	m.stop()
+	loseContent(t, c)
+
+	u.refuse(wire.PathObjects)
+	m = start(t, c)
+	m.expect("/latest", 503, nil)
+	m.expect("/v/1/a/b/file", 409, nil)
+	if s := m.status(); s.Version != 0 || !strings.Contains(strings.Join(s.Problems, ""), "lost part") {
+		t.Errorf("status: version %d, problems %q", s.Version, s.Problems)
+	}
+	u.intercept.Store(nil)
+	eventually(t, "the repair", func() bool { return m.status().Version == 1 })
+	m.expect("/v/1/a/b/file", 200, noise(1, 1<<20))
+}
+
+func TestOnceRepairsEveryLevelOfATree(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	u.publish(files{"a/b/file": noise(1, 1<<20)})
+	c := u.config()
+	for range 2 {
+		loseContent(t, c)
+		m := must(Open(c, logTo(t)))
+		must(m.SyncOnce(t.Context(), time.Minute))
+		check(t, m.store.Verify(t.Context(), func(store.Problem) {}))
+		check(t, m.Close())
+	}
+}
