@@ -48,7 +48,7 @@ type standing struct {
 }
 
 func (r *Register) standingOf(m *member, now time.Time) standing {
-	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.Link.Up, assumedLink.Up)}
+	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.Link.Up, r.assumedUplink)}
 	relay := m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
 	return standing{m.URL, link, relay, r.behind(m), len(m.shuns)}
 }
@@ -57,6 +57,7 @@ func (r *Register) standingOf(m *member, now time.Time) standing {
 func (r *Register) replan(now time.Time) {
 	r.planned = now
 	r.age(now)
+	r.assumedUplink = r.guessUplink()
 	changes, alive := 0, 0
 	for _, m := range r.members {
 		var current standing
@@ -82,6 +83,22 @@ func (r *Register) replan(now time.Time) {
 		}
 	}
 	r.plan = newPlan(seats)
+}
+
+// guessUplink is what to expect of an unmeasured relay: no more than is typical
+// of the others, since a relay given too many children holds them all up.
+func (r *Register) guessUplink() units.Rate {
+	var uplinks []units.Rate
+	for _, m := range r.members {
+		if m.Relay && m.Link.Up > 0 {
+			uplinks = append(uplinks, m.Link.Up)
+		}
+	}
+	if len(uplinks) < originFanOut {
+		return assumedLink.Up
+	}
+	slices.Sort(uplinks)
+	return min(uplinks[len(uplinks)/2], assumedLink.Up)
 }
 
 func (r *Register) seatFor(m *member, now time.Time) *seat {

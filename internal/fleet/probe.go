@@ -15,7 +15,7 @@ const (
 	// The whole fleet runs fewestProbes measurements at once, or one for every
 	// mirrorsPerProbe if that is more.
 	fewestProbes    = 16
-	mirrorsPerProbe = 32
+	mirrorsPerProbe = 20
 	// probeLease is how long a server stays booked if the mirror never reports back.
 	probeLease = 15 * time.Second
 	// probeRetry is how soon a mirror that wants to measure asks again.
@@ -25,6 +25,56 @@ const (
 type booking struct {
 	mirror string
 	until  time.Time
+}
+
+// bookProbe ends m's last booking and, if it asks, books a free server for it.
+func (r *Register) bookProbe(m *member, now time.Time) string {
+	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
+	room := max(fewestProbes, len(r.members)/mirrorsPerProbe) - len(r.probes)
+	if !m.Measure || room <= 0 {
+		return ""
+	}
+	probing := map[string]bool{}
+	for _, b := range r.probes {
+		probing[b.mirror] = true
+	}
+	var best *member
+	ahead, free := 0, 0
+	for _, other := range r.members {
+		if other == m || !other.alive(now) || probing[other.name] {
+			continue
+		}
+		if other.Measure && other.turn() < m.turn() {
+			ahead++
+		}
+		if _, booked := r.probes[other.URL]; !booked && other.canServeProbeFor(m, now) {
+			if free++; best == nil || r.idler(other, best) {
+				best = other
+			}
+		}
+	}
+	var url string
+	switch {
+	case ahead < min(room, free):
+		url, best.lent = best.URL, now
+	case ahead == 0 && len(r.origins) > 0 && r.probes[r.origins[0]] == booking{}:
+		url = r.origins[0]
+	default:
+		return ""
+	}
+	r.probes[url] = booking{m.name, now.Add(probeLease)}
+	return url
+}
+
+// turn orders those who wait. Unmeasured relays go first: the plan depends on
+// them most, and each may become a reference itself.
+func (m *member) turn() int { return 2*rank(m.Link.Down > 0) + rank(!m.Relay) }
+
+// canServeProbeFor reports whether m is fast enough to measure another against.
+// One that doubts its own figure will do for a first measurement only.
+func (m *member) canServeProbeFor(other *member, now time.Time) bool {
+	return m.Relay && m.URL != "" && min(m.Link.Up, m.Link.Down) >= referenceRate &&
+		(!m.Measure || other.Link.Down == 0) && !m.suspended(now) && other.shuns[m.URL].IsZero()
 }
 
 // idler reports whether a measurement against a would disturb fewer mirrors
@@ -37,38 +87,4 @@ func (r *Register) idler(a, b *member) bool {
 		return 0
 	}
 	return cmp.Or(depth(b)-depth(a), a.lent.Compare(b.lent)) < 0
-}
-
-// bookProbe ends m's last booking and, if it asks, books a free server for it.
-func (r *Register) bookProbe(m *member, now time.Time) string {
-	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
-	if !m.Measure || len(r.probes) >= max(fewestProbes, len(r.members)/mirrorsPerProbe) {
-		return ""
-	}
-	var best *member
-	relayWaits := false
-	for _, other := range r.members {
-		if !other.Relay || other.URL == "" || !other.alive(now) {
-			continue
-		}
-		relayWaits = relayWaits || other.Measure
-		if other.Measure || min(other.Link.Up, other.Link.Down) < referenceRate || other.suspended(now) {
-			continue
-		}
-		if _, booked := r.probes[other.URL]; !booked && m.shuns[other.URL].IsZero() && (best == nil || r.idler(other, best)) {
-			best = other
-		}
-	}
-	var url string
-	switch {
-	case best != nil:
-		url, best.lent = best.URL, now
-	// Relays go first at the origin, since each may become a reference itself.
-	case len(r.origins) > 0 && r.probes[r.origins[0]] == booking{} && (m.Relay || !relayWaits):
-		url = r.origins[0]
-	default:
-		return ""
-	}
-	r.probes[url] = booking{m.name, now.Add(probeLease)}
-	return url
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
@@ -31,10 +32,11 @@ type Register struct {
 	spreads []*spread          // of the latest versions, oldest first
 	common  uint64             // the newest version that half the fleet has had for behindAfter
 
-	plan      *plan
-	planned   time.Time // when the plan was last checked against the fleet
-	reshaped  time.Time // when much of it last changed
-	inherited bool      // some mirror was placed by an earlier leader
+	plan          *plan
+	planned       time.Time  // when the plan was last checked against the fleet
+	reshaped      time.Time  // when much of it last changed
+	assumedUplink units.Rate // of an unmeasured relay
+	inherited     bool       // some mirror was placed by an earlier leader
 }
 
 type member struct {

@@ -100,7 +100,7 @@ func (m *Mirror) report() fleet.Report {
 	held := time.Since(m.fleet.switchedAt)
 	m.fleet.mu.Unlock()
 	report := fleet.Report{
-		URL: string(m.config.Advertise), Relay: m.config.Advertise != "" && !m.config.NoRelay,
+		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: held, Root: state.Newest.Note, Stopped: status.DiskFull,
 		Link: place.link(m.limits()), Measure: place.wantsMeasuring(m.fleet.lagging()), Trouble: m.sources.trouble(),
 	}

@@ -123,3 +123,6 @@ func (a *Address) UnmarshalText(text []byte) error { return a.Set(string(text)) 
 
 // UnmarshalText reads what Set does.
 func (u *URL) UnmarshalText(text []byte) error { return u.Set(string(text)) }
+
+// relays reports whether the mirror offers to feed others.
+func (c Config) relays() bool { return c.Advertise != "" && !c.NoRelay }

@@ -16,10 +16,8 @@ const (
 	// short of it: after shortestTrust, doubled each time that it proves right.
 	shortestTrust = 10 * time.Second
 	longestTrust  = 24 * time.Hour
-	// probesEach is how many probes make a measurement. The best one counts,
-	// since a busy or slow server only ever makes a link look worse.
-	probesEach = 2
-	probeGap   = 4 * time.Second
+	// probeGap parts the probes of one measurement, and follows one that failed.
+	probeGap = 4 * time.Second
 
 	// A transfer says something about the link once it has lasted shortPace. One
 	// that lasts longPace is judged without waiting for its end.
@@ -88,16 +86,18 @@ func (p *placement) wantsMeasuring(lagging bool) bool {
 	return time.Now().After(p.nextProbe) && (p.probes > 0 || age > longestTrust || lagging && age > p.trust)
 }
 
-// record takes one probe's result.
-func (p *placement) record(link fleet.Link) {
+// record takes one probe's result. A busy or slow server only ever makes a link
+// look worse, so a relay takes the better of two, as does a link that has dropped.
+func (p *placement) record(link fleet.Link, relay bool) {
 	if p.probes++; p.probes == 1 {
 		p.former, p.Link = p.Link, link
 	}
 	p.Link = fleet.Link{Down: max(link.Down, p.Link.Down), Up: max(link.Up, p.Link.Up)}
-	if p.probes < probesEach {
+	dropped := p.Link.Down < p.former.Down/2
+	if p.probes == 1 && (relay || dropped) {
 		return
 	}
-	if p.Link.Down < p.former.Down/2 {
+	if dropped {
 		p.trust = 0
 	}
 	p.Measured, p.probes, p.trust = time.Now(), 0, min(max(2*p.trust, shortestTrust), longestTrust)
@@ -132,5 +132,5 @@ func (m *Mirror) probe(ctx context.Context, p *placement, url string) {
 		m.log.Debug("the link can't be measured", "against", url, "error", err)
 		return
 	}
-	p.record(link)
+	p.record(link, m.config.relays())
 }
