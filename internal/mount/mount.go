@@ -17,11 +17,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/session"
 )
@@ -66,7 +64,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		DisableXAttrs:     true,
 		DisableSplice:     true,
 		MaxWrite:          1 << 20, // bounds reads too
-		ExtraCapabilities: fuse.CAP_NO_OPENDIR_SUPPORT,
+		ExtraCapabilities: noOpendir,
 		Logger:            slog.NewLogLogger(o.Session.Logger.Handler(), slog.LevelDebug),
 	})
 	if err != nil {
@@ -98,11 +96,4 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-time.After(time.Second):
 	}
 	return nil
-}
-
-func detach(dir string) error {
-	if os.Geteuid() == 0 {
-		return unix.Unmount(dir, unix.MNT_DETACH)
-	}
-	return exec.Command("fusermount3", "-u", "-z", "--", dir).Run()
 }
