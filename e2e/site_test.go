@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -60,13 +61,24 @@ type site struct {
 	deaths atomic.Int32
 }
 
-func newSite(t *testing.T, retention time.Duration) *site {
-	s := &site{t: t, dir: t.TempDir(), origin: testcluster.Start(t, testcluster.Options{Nodes: 1, Retention: retention})}
-	s.env = []string{
-		"PATH=" + binDir + ":" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "W=" + s.dir,
-		"SLIPWAY_REPO=" + s.origin.RepoFile, "SLIPWAY_KEY=" + s.origin.AdminKey,
-	}
+// newShell is a site with no servers.
+func newShell(t *testing.T) *site {
+	s := &site{t: t, dir: must(filepath.EvalSymlinks(t.TempDir()))}
+	s.env = []string{"PATH=" + binDir + ":" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "W=" + s.dir}
+	return s
+}
+
+// newLoneSite has no mirrors yet.
+func newLoneSite(t *testing.T, retention time.Duration) *site {
+	s := newShell(t)
+	s.origin = testcluster.Start(t, testcluster.Options{Nodes: 1, Retention: retention})
+	s.env = append(s.env, "SLIPWAY_REPO="+s.origin.RepoFile, "SLIPWAY_KEY="+s.origin.AdminKey)
 	s.sh("mkdir tree")
+	return s
+}
+
+func newSite(t *testing.T, retention time.Duration) *site {
+	s := newLoneSite(t, retention)
 	for i := range 2 {
 		// apt gives up on a whole host when one of its ports fails.
 		s.addMirror(fmt.Sprint("mirror", i), fmt.Sprint("127.0.0.", i+2))
@@ -121,13 +133,16 @@ func (s *site) command(ctx context.Context, script string) *exec.Cmd {
 	return cmd
 }
 
-// serve runs a server until the test ends.
-func (s *site) serve(format string, args ...any) {
-	cmd := s.command(s.t.Context(), "exec "+fmt.Sprintf(format, args...))
+// serve runs a server until it is stopped or the test ends.
+func (s *site) serve(format string, args ...any) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	cmd := s.command(ctx, "exec "+fmt.Sprintf(format, args...))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.Stderr = s.t.Output()
 	must(cmd, cmd.Start())
-	s.t.Cleanup(func() { _ = cmd.Wait() })
+	stop = sync.OnceFunc(func() { cancel(); _ = cmd.Wait() })
+	s.t.Cleanup(stop)
+	return stop
 }
 
 // try runs a shell script, and returns all that it printed.
@@ -159,6 +174,20 @@ func (s *site) eventually(what string, holds func() bool) {
 			s.t.Fatalf("it never happened that %s", what)
 		}
 	}
+}
+
+// awaitOutput repeats a script until it succeeds and prints some text.
+func (s *site) awaitOutput(text, format string, args ...any) {
+	s.t.Helper()
+	s.eventually(fmt.Sprintf(format, args...)+" printed "+text, func() bool {
+		out, err := s.try(format, args...)
+		return err == nil && strings.Contains(out, text)
+	})
+}
+
+func (s *site) awaitLatest(addr string, version int) {
+	s.t.Helper()
+	s.awaitOutput(fmt.Sprintf("<%d>", version), `echo "<$(curl -fs http://%s/latest)>"`, addr)
 }
 
 // publish publishes the folder tree, as a machine other than the client's, and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -32,7 +33,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	}
 	defer wc.Close()
 
-	m := &copyMemory{Copy: wc, named: p.Request.Name != ""}
+	m := &copyMemory{Copy: wc, log: p.Logger, named: p.Request.Name != ""}
 	if err := wc.Resume(ctx, func(ctx context.Context, request string) (bool, error) {
 		outcome, applied, err := p.Settle(ctx, request)
 		if applied && outcome.Made {
@@ -143,14 +144,20 @@ func checkSpelling(tree, path string) error {
 // copyMemory keeps a request with the working copy that it came from.
 type copyMemory struct {
 	*workcopy.Copy
+	log     *slog.Logger
 	earlier *control.Outcome // of an interrupted run that turned out to have landed
 	named   bool
 	saved   bool
 }
 
 func (m *copyMemory) remember(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	if recoveries, err := m.Recoveries(ticket.Version); err != nil {
+		return nil, err
+	} else if recoveries > 0 {
+		m.log.Warn("the origin has been recovered, and may lack what this tree published before; publish it with --base, then check it out")
+	}
 	if m.saved = !edits.Empty(); m.saved {
-		if err := m.Sending(ticket.ID, edits); err != nil {
+		if err := m.Sending(ticket, edits); err != nil {
 			return nil, err
 		}
 	}

@@ -15,20 +15,23 @@ import (
 const rootsAtOnce = 32
 
 // History yields the session's root and then the earlier ones that its servers
-// hold, newest first. It ends at rootsAtOnce in a row that none holds.
+// hold, newest first. It crosses the gap that a recovery leaves in the numbers,
+// and ends at rootsAtOnce in a row that none holds.
 func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		if !yield(s.root, nil) {
 			return
 		}
-		for next, found := s.root.Version-1, true; next > 0 && found; {
-			replies := make([]reply[trust.SignedRoot], min(next, rootsAtOnce))
+		keys := s.reader.state.chain().Latest()
+		for next, found := keys.Before(s.root.Version), true; next > 0 && found; {
+			var replies [rootsAtOnce]reply[trust.SignedRoot]
 			var asking sync.WaitGroup
-			for i := range replies {
-				asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, next-uint64(i)) })
+			for i := 0; i < rootsAtOnce && next > 0; i, next = i+1, keys.Before(next) {
+				version := next
+				asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, version) })
 			}
 			asking.Wait()
-			next, found = next-uint64(len(replies)), false
+			found = false
 			for _, r := range replies {
 				if r.err == nil && r.value.Version == 0 {
 					continue

@@ -15,6 +15,9 @@ import (
 // range ends, a stolen key cannot push clients' floors out of recovery's reach.
 const EpochSize = 1_000_000_000
 
+// Epoch returns how many recoveries came before a version.
+func Epoch(version uint64) uint64 { return (max(version, 1) - 1) / EpochSize }
+
 // KeyList names every online key that the repository has had, oldest first.
 // The last is current and the others are retired.
 type KeyList struct {
@@ -59,6 +62,17 @@ func (l KeyList) succeed(head uint64, key OnlineKey) KeyList {
 
 // Current returns the key that signs new roots, heartbeats and mirror lists.
 func (l KeyList) Current() OnlineKey { return l.Keys[len(l.Keys)-1] }
+
+// Before returns the highest number below version that some key may have
+// signed, or 0. After a recovery that is far below it.
+func (l KeyList) Before(version uint64) uint64 {
+	for _, k := range slices.Backward(l.Keys) {
+		if k.First < version && k.First <= k.Last {
+			return min(k.Last, version-1)
+		}
+	}
+	return 0
+}
 
 // ID identifies the list, whoever signed it.
 func (l KeyList) ID() object.ID { return object.Sum([]byte(encode(&l))) }

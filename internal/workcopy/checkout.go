@@ -36,11 +36,24 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.forgetIfEmptied(); err != nil {
 		return err
 	}
+	version := v.Root().Version
+	recoveries, err := c.Recoveries(version)
+	if err != nil {
+		return err
+	}
 	steps, err := c.plan(ctx, v, top.Tree, discard, tally)
 	if err != nil {
 		return err
 	}
 	defer steps.Close()
+	if recoveries > 0 {
+		if err := spareSurvivors(steps.all, discard); err != nil {
+			return err
+		}
+	}
+	if err := c.begin(version); err != nil {
+		return err
+	}
 	if err := c.save(pending{Stage: writing}, steps); err != nil {
 		return err
 	}
@@ -50,7 +63,10 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.write(ctx, v, steps, results, tally); err != nil {
 		return err
 	}
-	return c.enter(results, &base{v.Root().Version, top.Tree})
+	if err := c.enter(results, &base{version, top.Tree}); err != nil || recoveries == 0 {
+		return err
+	}
+	return c.label(version)
 }
 
 // forgetIfEmptied drops the record of a tree that has been wiped, which is a

@@ -11,6 +11,8 @@
 //     [Copy.Resume] finishes that before anything else reads the record.
 //   - A file is taken as unchanged only on a fingerprint that was settled
 //     before the file was read.
+//   - After a recovery the disk may hold the only copy of a published file, so
+//     the first checkout replaces and deletes only what it is told to discard.
 //   - No symlink in the tree is followed.
 package workcopy
 
@@ -32,6 +34,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // The state folder has copies/TREE/PREFIX/, each named by a hash, holding these.
@@ -46,6 +49,9 @@ type label struct {
 	Format int          `json:"format"`
 	Tree   control.Path `json:"tree"`
 	Prefix control.Path `json:"prefix"`
+	// Epoch is the one in which the record was begun or last checked out. A later
+	// recovery may have lost changes that the record takes as published.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Options say which working copy to open.
@@ -92,6 +98,33 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 func (c *Copy) Close() { _ = c.lock.Close() } // exiting unlocks it too
 
 func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
+
+// label marks the record as belonging to the epoch of a version.
+func (c *Copy) label(version uint64) error {
+	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteJSON(c.file(labelName), label{formatVersion, control.Path(c.tree), control.Path(c.prefix), trust.Epoch(version)})
+}
+
+// begin labels a copy that is about to get its first record.
+func (c *Copy) begin(version uint64) error {
+	if exists(c.file(recordName)) {
+		return nil
+	}
+	return c.label(version)
+}
+
+// Recoveries counts the origin's recoveries from the copy's last checkout to a
+// version. It is negative for a version from before one.
+func (c *Copy) Recoveries(version uint64) (int, error) {
+	if !exists(c.file(recordName)) {
+		return 0, nil
+	}
+	var l label
+	err := durable.ReadJSON(c.file(labelName), &l)
+	return int(trust.Epoch(version)) - int(l.Epoch), err
+}
 
 // NewEdits returns an empty set that overflows into the state folder.
 func (c *Copy) NewEdits() *Edits { return NewEdits(filepath.Dir(c.dir)) }

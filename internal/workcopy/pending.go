@@ -67,8 +67,11 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 }
 
 // Sending saves a request and its edits. It comes before the request is sent.
-func (c *Copy) Sending(request string, edits *Edits) error {
-	return c.save(pending{Stage: publishing, Request: request}, edits)
+func (c *Copy) Sending(ticket control.Ticket, edits *Edits) error {
+	if err := c.begin(ticket.Version); err != nil {
+		return err
+	}
+	return c.save(pending{Stage: publishing, Request: ticket.ID}, edits)
 }
 
 // Landed enters the edits of the saved request in the record.
@@ -91,14 +94,6 @@ func (c *Copy) Abandon() error {
 }
 
 func (c *Copy) save(p pending, edits *Edits) error {
-	if !exists(c.file(labelName)) {
-		if err := durable.MkdirAll(c.dir, 0o700); err != nil {
-			return err
-		}
-		if err := durable.WriteJSON(c.file(labelName), label{formatVersion, control.Path(c.tree), control.Path(c.prefix)}); err != nil {
-			return err
-		}
-	}
 	if err := edits.sorter.Save(c.file(string(p.Stage))); err != nil {
 		return err
 	}

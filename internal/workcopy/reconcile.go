@@ -36,7 +36,7 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 		}
 
 		edited := local != nil && !local.touched() && !step.Old.Same(step.New)
-		if edited && !slices.ContainsFunc(discard, func(dir string) bool { return manifest.Within(step.Path, dir) }) {
+		if edited && !withinAny(step.Path, discard) {
 			if incoming != nil || step.Old.Kind != manifest.Absent && beneath(step.Path, doomed) {
 				blocked.add(step.Path)
 			}
@@ -55,19 +55,41 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 			return err
 		}
 	}
-	return blocked.err()
+	return blocked.err(inTheWay)
+}
+
+// spareSurvivors refuses steps that would take a file or symlink off the disk,
+// other than those to discard.
+func spareSurvivors(steps iter.Seq2[Edit, error], discard []string) error {
+	var survivors conflicts
+	for step, err := range steps {
+		if err != nil {
+			return err
+		}
+		if isLeaf(step.Old) && !step.Old.Same(step.New) && !withinAny(step.Path, discard) {
+			survivors.add(step.Path)
+		}
+	}
+	return survivors.err(`the origin has been recovered, and this may be the only copy of these files; publish the tree again with --base, or give --discard PATH`)
+}
+
+func withinAny(path string, dirs []string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool { return manifest.Within(path, dir) })
 }
 
 func isLeaf(e manifest.Entry) bool { return e.Kind == manifest.File || e.Kind == manifest.Symlink }
 
-// conflicts lists the first few local edits that a checkout would overwrite.
+// conflicts lists the first few paths that a checkout would overwrite.
 type conflicts struct {
 	text  strings.Builder
 	last  string
 	total int
 }
 
-const maxListed = 100
+const (
+	maxListed = 100
+	inTheWay  = "these local edits are in the way; move them aside, or give --discard PATH"
+)
 
 func (c *conflicts) add(path string) {
 	if path == c.last {
@@ -78,11 +100,11 @@ func (c *conflicts) add(path string) {
 	}
 }
 
-func (c *conflicts) err() error {
+func (c *conflicts) err(advice string) error {
 	if c.total == 0 {
 		return nil
 	} else if c.total > maxListed {
 		fmt.Fprintf(&c.text, "\n  and %d more", c.total-maxListed)
 	}
-	return fail.As(fail.ErrConflict, "conflict: these local edits are in the way; move them aside, or give --discard PATH:%s", c.text.String())
+	return fail.As(fail.ErrConflict, "conflict: %s:%s", advice, c.text.String())
 }

@@ -142,7 +142,7 @@ func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) err
 	if !now.Same(step.Old) {
 		blocked.add(step.Path)
 	}
-	return blocked.err()
+	return blocked.err(inTheWay)
 }
 
 // salvage records the steps that an interrupted checkout had done, so that they
