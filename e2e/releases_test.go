@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// Each archive in testdata/releases is everything that one release wrote to
+// disk for a tiny repository, whose keys guard nothing. Every later release
+// must carry on from each of them. Add one for a release that changes a format,
+// and never rewrite one that has shipped:
+//
+//	go test ./e2e -run TestRecordThisRelease -release 0.2.0
+var release = flag.String("release", "", "record what this code writes, as testdata/releases/`NAME`.tar.gz")
+
+// recordedOrigin is the address in an archive. Tests listen elsewhere.
+const recordedOrigin = "127.0.0.9:21990"
+
+// An archive is a shell in an archive's folder.
+type archive struct {
+	*site
+	originAddr, mirrorAddr string
+}
+
+func newArchive(t *testing.T) archive {
+	a := archive{site: newShell(t), mirrorAddr: freeAddr("127.0.0.2")}
+	for a.originAddr == "" { // an origin takes two ports
+		addr := freeAddr("127.0.0.8")
+		if listeners, err := origin.Listen(addr); err == nil {
+			listeners.Close()
+			a.originAddr = addr
+		}
+	}
+	a.env = append(a.env, "SLIPWAY_REPO=here.toml", "SLIPWAY_STATE=state", "SLIPWAY_MARK_DIR=marks")
+	return a
+}
+
+func (a archive) pointAtOrigin() {
+	a.sh("sed s/%s/%s/ repo.toml >here.toml", recordedOrigin, a.originAddr)
+}
+
+func (a archive) startOrigin() (stop func()) {
+	return a.serve("slipway origin --config origin-0.toml --data origin --listen %s", a.originAddr)
+}
+
+func (a archive) startMirror() (stop func()) {
+	return a.serve("slipway mirror --config mirror.toml --repo here.toml --listen %s", a.mirrorAddr)
+}
+
+func (a archive) want(text, format string, args ...any) {
+	a.t.Helper()
+	if got := a.sh("{ "+format+"; } 2>stderr || echo exit $?", args...); got != text {
+		a.t.Fatalf("%s: got %q, want %q\n%s", fmt.Sprintf(format, args...), got, text, a.sh("cat stderr"))
+	}
+}
+
+func (a archive) wantVersions(addr string) {
+	a.t.Helper()
+	a.sh(`for n in 1 2 3; do
+		rm -rf got fresh; slipway get --state fresh --mirror http://%s --version $n -o got
+		diff -r --no-dereference v$n got; test -x got/bin/run
+	done`, addr)
+}
+
+const publishNamed = "slipway publish --key builder.key --tar extra.tar --id once"
+
+func TestRecordThisRelease(t *testing.T) {
+	if *release == "" {
+		t.Skip("give -release NAME")
+	}
+	a := newArchive(t)
+	a.sh("slipway init . --name fixture --origin %s", recordedOrigin)
+	a.pointAtOrigin()
+	stopOrigin := a.startOrigin()
+	a.sh("slipway grant publisher builder -o builder.key --key admin.key; slipway grant mirror one -o mirror.key --key admin.key")
+	a.write("mirror.toml", "repo = 'repo.toml'\ndata = 'mirror'\nlisten = ':8080'\nkey = 'mirror.key'\nno_relay = true\n"+
+		"download_limit = '50Mbit'\nupload_limit = '20MB/s'\ndisk_limit = '600GB'\n")
+	stopMirror := a.startMirror()
+
+	// Enough for a split directory, a chunk list and both codecs.
+	a.write("tree/noise", testrepo.Binary(1, 2000))
+	a.write("tree/odd \xff\n", "odd")
+	a.write("tree/bin/run", "#!/bin/sh")
+	a.sh(`cd tree; chmod +x bin/run; ln -s bin/run link; mkdir void wide; : >empty
+		seq 4000 | sed 's/$/ is a line of an index/' >index; for i in $(seq 600); do : >wide/$i; done`)
+	a.sh("slipway publish tree --key builder.key -m first; cp -a tree v1; slipway mirror --once --data stale")
+	a.awaitLatest(a.mirrorAddr, 1)
+	a.sh("slipway checkout tree; slipway rotate --key admin.key --root-key root.key")
+	a.sh("echo more >>tree/index; rm tree/wide/7; slipway publish tree --key builder.key -m second; cp -a tree v2")
+	a.awaitLatest(a.mirrorAddr, 2)
+	a.sh("cp -a v2 v3; echo extra >v3/extra; tar -C v3 --owner=0 --group=0 -cf extra.tar extra; %s; slipway cat index", publishNamed)
+	a.awaitLatest(a.mirrorAddr, 3)
+	stopMirror()
+	stopOrigin()
+	a.write("recorded-in", a.dir)
+	a.sh("rm -r here.toml marks; tar --owner=0 --group=0 --sort=name -czf %s .", must(filepath.Abs("testdata/releases/"+*release+".tar.gz")))
+}
+
+func TestCarryOnFromEarlierReleases(t *testing.T) {
+	need(t, "tar", "curl")
+	archives := must(filepath.Glob("testdata/releases/*.tar.gz"))
+	if len(archives) == 0 {
+		t.Fatal("there are no archives")
+	}
+	for _, path := range archives {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".tar.gz"), func(t *testing.T) {
+			a := newArchive(t)
+			a.sh("tar --no-same-owner -xzf %s", must(filepath.Abs(path)))
+			a.pointAtOrigin()
+			a.moveRecord()
+			a.sh("slipway verify --data origin; slipway verify --data mirror")
+
+			// With no origin to mend them, the mirrors have only their own disks.
+			a.startMirror()
+			a.awaitLatest(a.mirrorAddr, 3)
+			a.wantVersions(a.mirrorAddr)
+			stale := freeAddr("127.0.0.3")
+			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
+			a.awaitLatest(stale, 1)
+			a.want("exit 6", "slipway pin --mirror http://%s", stale) // the client's floor
+			stopStale()
+
+			a.startOrigin()
+			a.awaitLatest(a.originAddr, 3)
+			a.wantVersions(a.originAddr)
+			a.want("3", "slipway publish tree --key builder.key")
+			a.want("4", "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
+			a.want("3", publishNamed)
+			a.awaitLatest(a.mirrorAddr, 4)
+			a.sh("slipway rotate --key admin.key --root-key root.key; slipway checkout tree; cmp tree/extra v3/extra")
+			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference tree last", a.mirrorAddr)
+		})
+	}
+}
+
+// moveRecord follows the working copy to its new path, which names its record.
+func (a archive) moveRecord() {
+	rootKey := must(config.LoadRepo(a.dir + "/repo.toml")).RootKey
+	name := func(dir string) []byte {
+		sum := sha256.Sum256([]byte(rootKey + "\x00" + dir + "/tree"))
+		return sum[:16]
+	}
+	a.sh("mv state/copies/%x state/copies/%x", name(a.sh("cat recorded-in")), name(a.dir))
+}
