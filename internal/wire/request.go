@@ -27,6 +27,7 @@ var errStalled = errors.New("the server stopped sending")
 func NewHTTPClient() *http.Client {
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 64
+	t.DialContext = coalescing(t.DialContext)
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2
@@ -112,7 +113,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	// Every request only reads. This unsent header lets net/http repeat a POST
 	// that met a connection which the server had just closed.
 	r.Header["Idempotency-Key"] = nil
-	return c.http.Do(r)
+	return doCoalesced(c.http, r)
 }
 
 // refusal turns a status other than 200 into an error.

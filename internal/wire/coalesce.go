@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+)
+
+// bulkRead is more than net/http buffers. It asks a connection for this much of
+// a chunked body only when the current chunk has that much left, and then keeps
+// reading until it has it all.
+const bulkRead = 8 << 10
+
+// coalescedConn wakes the process once for such a read, and not for each packet,
+// which on a slow link costs several times the work done with the bytes.
+type coalescedConn struct {
+	net.Conn
+	raw syscall.RawConn
+	// chunked says that a chunked body is being read, with no TLS in between.
+	// Any other reader may ask for bytes that will never come.
+	chunked atomic.Bool
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// coalescing makes a dialler return coalescedConns. Linux alone is known to wake
+// a reader whose buffer fills before the low-water mark is reached.
+func coalescing(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
+			if raw, err := tcp.SyscallConn(); err == nil {
+				return &coalescedConn{Conn: conn, raw: raw}, nil
+			}
+		}
+		return conn, err
+	}
+}
+
+// doCoalesced sends a request, and tells its connection how the reply is framed.
+func doCoalesced(client *http.Client, r *http.Request) (*http.Response, error) {
+	var conn atomic.Pointer[coalescedConn]
+	resp, err := client.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			c, _ := info.Conn.(*coalescedConn)
+			if conn.Store(c); c != nil {
+				c.chunked.Store(false)
+			}
+		},
+	})))
+	if c := conn.Load(); c != nil && err == nil && len(resp.TransferEncoding) > 0 {
+		c.chunked.Store(true)
+	}
+	return resp, err
+}
+
+func (c *coalescedConn) Read(p []byte) (n int, err error) {
+	if len(p) < bulkRead || !c.chunked.Load() {
+		return c.Conn.Read(p)
+	}
+	waited := false
+	closed := c.raw.Read(func(fd uintptr) (done bool) {
+		for n < len(p) && err == nil {
+			switch got, readErr := syscall.Read(int(fd), p[n:]); {
+			case errors.Is(readErr, syscall.EAGAIN):
+				waited = true
+				wakeAt(fd, len(p)-n)
+				return false
+			case readErr != nil:
+				err = os.NewSyscallError("read", readErr)
+			case got == 0:
+				err = io.EOF
+			default:
+				n += got
+			}
+		}
+		if waited {
+			wakeAt(fd, 1)
+		}
+		return true
+	})
+	return n, cmp.Or(closed, err)
+}
+
+// wakeAt has the kernel hold back its wake-up until that many bytes are queued,
+// or the connection ends.
+func wakeAt(fd uintptr, bytes int) {
+	_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) // fails only on a closed socket
+}
