@@ -25,6 +25,7 @@ type attempt struct {
 
 	delivered  atomic.Int64 // objects that it was first to bring
 	unanswered atomic.Int64
+	trailing   atomic.Bool // another attempt had already brought its last object
 
 	// Set by the request's goroutine, and read once it has ended.
 	refused   map[object.ID]error
@@ -35,6 +36,8 @@ type attempt struct {
 	seen      reading   // at the start of the window
 	lastMoved time.Time // to within a window
 	beaten    bool
+	// toBeat is the pool's rate at the time that a rival was called in.
+	toBeat float64
 }
 
 // start asks m for ids.
@@ -87,7 +90,8 @@ func (a *attempt) receive(j *job, r object.Record) error {
 		a.refused[r.ID] = err
 		return err
 	}
-	if j.claim(o.ID) {
+	first := j.claim(o.ID)
+	if a.trailing.Store(!first); first {
 		a.delivered.Add(1)
 		a.callerErr = j.each(o)
 	}

@@ -89,7 +89,7 @@ func (j *job) run(ctx context.Context) (*IncompleteError, error) {
 			if err := j.settle(ctx, a); err != nil {
 				return nil, err
 			}
-			if len(j.running) > 0 {
+			if len(j.running) > 0 && !errors.Is(a.err, errOutrun) {
 				review.Reset(j.replace(ctx))
 			}
 		case <-j.done:

@@ -1,6 +1,10 @@
 package fetch
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
 
 const (
 	basePatience = 400 * time.Millisecond
@@ -28,8 +32,16 @@ type link struct {
 }
 
 // patience is how long a request is watched before it is judged: time enough
-// to connect, ask, and get through the start of TCP's slow start.
-func (l *link) patience() time.Duration { return min(basePatience+3*l.roundTrip, maxPatience) }
+// to connect, ask, and get through the start of TCP's slow start. A link that
+// is known to be slow gets an object's time more: it loses packets, so its bytes
+// come in gaps and bursts.
+func (l *link) patience() time.Duration {
+	patience := basePatience + 3*l.roundTrip
+	if l.tested {
+		patience += time.Duration(object.MaxSize / max(l.capacity, 1) * float64(time.Second))
+	}
+	return min(patience, maxPatience)
+}
 
 // sawRoundTrip takes an upper bound on the round trip. It believes a lower one
 // at once, and a higher one slowly, since a busy server also delays answers.

@@ -107,7 +107,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if m != nil {
 		m.byByte.Store(true)
 	}
-	response.Body = &meteredBody{response.Body, request.Context(), t.limiter, m}
+	response.Body = &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
 	return response, nil
 }
 
@@ -116,13 +116,24 @@ type meteredBody struct {
 	ctx     context.Context
 	limiter *rate.Limiter // nil without a limit
 	meter   *meter        // nil unless a pool made the request
+	start   time.Time
+	read    int
+}
+
+// piece is what has lately taken 50 ms to arrive. net/http returns from reading
+// a chunked body only with a full buffer or at the end of a chunk, so on a slow
+// link a large read would look like seconds of silence.
+func (b *meteredBody) piece() int {
+	const span, least = 50 * time.Millisecond, 2 << 10
+	return max(least, int(float64(b.read)*float64(span)/float64(span+time.Since(b.start))))
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	if b.limiter != nil {
 		p = p[:min(len(p), b.limiter.Burst())]
 	}
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p[:min(len(p), b.piece())])
+	b.read += n
 	if b.meter != nil {
 		b.meter.add(n)
 	}

@@ -11,6 +11,10 @@ import (
 // only how fast a socket's buffer empties.
 const minSample = 50 * time.Millisecond
 
+// worthwhile is the factor by which a rival must raise the pool's rate. Short of
+// that it only takes its share of a full link.
+const worthwhile = 1.5
+
 var errSlow = errors.New("lost a race")
 
 // window is the stretch of time over which a job's attempts are compared. A
@@ -57,6 +61,8 @@ func (j *job) review(ctx context.Context) time.Duration {
 	heldUp := slices.ContainsFunc(j.running, j.heldUp)
 	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
 	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
+	futile := len(j.running) > 1 && total > trickleRate && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
+	j.prune(futile)
 	j.openWindow()
 	for _, a := range j.running {
 		if time.Since(a.lastMoved) > j.pool.idleTimeout+j.wait {
@@ -70,7 +76,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 	j.pool.withLink(func(l *link) {
 		l.sawRate(total)
 		// Two trickles prove nothing while a source remains untried.
-		if drawn && (rival == nil || total > trickleRate) {
+		if futile || drawn && (rival == nil || total > trickleRate) {
 			l.sawDraw(total)
 		}
 		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
@@ -80,8 +86,29 @@ func (j *job) review(ctx context.Context) time.Duration {
 			slices.Reverse(ids) // the two meet in the middle, so a false alarm wastes next to nothing
 		}
 		j.start(ctx, rival, ids)
+		j.running[len(j.running)-1].toBeat = total
 	}
 	return patience
+}
+
+// helped reports whether the pool has been faster in this window than before a joined.
+func (j *job) helped(a *attempt) bool {
+	return float64(j.pool.moved.Load()-j.window.poolMoved) > worthwhile*a.toBeat*time.Since(j.window.opened).Seconds()
+}
+
+// prune cancels the attempts that only waste the link: all but one of a futile
+// race, and any that follows in another's tracks. They may be asked again.
+func (j *job) prune(futile bool) {
+	i := slices.IndexFunc(j.running, func(a *attempt) bool { return a.gain() > 0 && !a.trailing.Load() })
+	if i < 0 {
+		return
+	}
+	leader := j.running[i]
+	for _, a := range j.running {
+		if a != leader && (futile || a.trailing.Load() && a.gain() <= clearMargin*leader.gain()) {
+			a.cancel(errOutrun)
+		}
+	}
 }
 
 // mayAsk keeps a last resort out of a race until the ordinary sources, which may
@@ -108,7 +135,7 @@ func (j *job) replace(ctx context.Context) time.Duration {
 func (j *job) judgeRace() {
 	for i, a := range j.running {
 		outruns := func(rival *attempt) bool {
-			return rival.delivered.Load() > 0 && rival.gain() > clearMargin*a.gain()
+			return rival.delivered.Load() > 0 && rival.gain() > clearMargin*a.gain() && j.helped(rival)
 		}
 		if !a.beaten && !j.heldUp(a) && slices.ContainsFunc(j.running[i+1:], outruns) {
 			a.beaten = true
