@@ -67,7 +67,7 @@ func (m *Mirror) newFollower() *follower {
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
 			f.aim(root)
-			f.trip.cutoffs = saved.Cutoffs
+			f.trip.cutoffs, f.trip.superseded = saved.Cutoffs, saved.Superseded
 		}
 	}
 	if f.trip == nil && m.board.State().Newest.Version <= m.version() {
@@ -139,8 +139,9 @@ func (f *follower) switched(t *trip) {
 // recover chooses what to try after a failure, and pauses first.
 func (f *follower) recover(ctx context.Context, cause error) {
 	t, full := f.trip, errors.Is(cause, store.ErrFull)
-	t.rate = 0
-	f.health.setProgress(t.progress())
+	stalled := t.progress()
+	stalled.BytesPerSecond, stalled.SecondsLeft = 0, 0
+	f.health.setProgress(stalled)
 	f.reviewSources()
 	f.retry.longest = 2 * time.Second
 	if full {
@@ -162,14 +163,20 @@ func (f *follower) recover(ctx context.Context, cause error) {
 		}
 	}
 	if next.Version != t.target.Version {
-		if f.aim(next); full {
-			f.health.report(cleanUp, f.makeRoom(ctx))
-		}
+		f.jump(next, nil)
+	}
+	if full && (f.trip != t || f.lease.sparing()) {
+		f.health.report(cleanUp, f.makeRoom(ctx))
 	}
 }
 
 // makeRoom lets the collector have whatever the lease holds that the target doesn't need.
 func (f *follower) makeRoom(ctx context.Context) error {
+	if f.lease.sparing() {
+		if err := f.lease.spare(0); err != nil {
+			return err
+		}
+	}
 	return f.lease.renew(func() error {
 		if _, err := f.survey(ctx, f.trip.target); !errors.Is(err, store.ErrFull) {
 			return err

@@ -83,7 +83,8 @@ func (k *keeper) hold(version uint64) {
 
 // run counts time and expires what is due, until ctx ends.
 func (k *keeper) run(ctx context.Context, h *health) {
-	for last := time.Now(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		start := time.Now()
 		every, counting := k.pace()
 		var tick <-chan time.Time
 		if counting {
@@ -94,11 +95,7 @@ func (k *keeper) run(ctx context.Context, h *health) {
 		case <-k.wake:
 		case <-ctx.Done():
 		}
-		// A process that was frozen gave readers no chance to hold anything.
-		now := time.Now()
-		elapsed := min(now.Sub(last), 2*every)
-		last = now
-		h.report(cleanUp, k.advance(elapsed))
+		h.report(cleanUp, k.advance(retention.Counted(time.Since(start), every)))
 	}
 }
 

@@ -18,12 +18,27 @@ type lease struct {
 	store *store.Store
 	names []string // more than one after an unfinished renewal
 	since time.Time
+	// spared is a time during which the lease stands as it is. It is only an
+	// economy, so the wall clock will do.
+	spared struct {
+		From time.Time     `json:"from"`
+		For  time.Duration `json:"for"`
+	}
 }
 
-func openLease(s *store.Store) *lease {
+func openLease(s *store.Store) (*lease, error) {
 	others := func(name string) bool { return !strings.HasPrefix(name, leasePrefix) }
-	return &lease{store: s, names: slices.DeleteFunc(s.Leases(), others)}
+	l := &lease{store: s, names: slices.DeleteFunc(s.Leases(), others)}
+	return l, loadMeta(s, sparedKey, &l.spared)
 }
+
+// spare makes renew and release let go of nothing for the next d.
+func (l *lease) spare(d time.Duration) error {
+	l.spared.From, l.spared.For = time.Now(), d
+	return saveMeta(l.store, sparedKey, l.spared)
+}
+
+func (l *lease) sparing() bool { return time.Since(l.spared.From).Abs() < l.spared.For }
 
 // take opens the lease, unless it is open.
 func (l *lease) take() error {
@@ -44,6 +59,9 @@ func (l *lease) add() error {
 
 // renew replaces the lease by one that covers only what keep looks at.
 func (l *lease) renew(keep func() error) error {
+	if l.sparing() {
+		return keep()
+	}
 	if err := l.add(); err != nil {
 		return err
 	}
@@ -60,7 +78,7 @@ func (l *lease) renew(keep func() error) error {
 func (l *lease) release() error { return l.releaseAllBut(0) }
 
 func (l *lease) releaseAllBut(newest int) error {
-	for len(l.names) > newest {
+	for len(l.names) > newest && !l.sparing() {
 		if err := l.store.Release(l.names[0]); err != nil {
 			return err
 		}

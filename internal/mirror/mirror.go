@@ -79,7 +79,9 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.board, err = bulletin.Open(m.store, chain); err != nil {
 		return err
 	}
-	m.lease = openLease(m.store)
+	if m.lease, err = openLease(m.store); err != nil {
+		return err
+	}
 	if m.keeper, err = openKeeper(m.store); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (f *follower) seed(ctx context.Context, t *trip) error {
 		return err
 	}
 	t.fetched.Store(0)
-	t.total = before.missing
+	t.total = before.Bytes
 	beside.Go(func() {
 		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
 			f.health.setProgress(t.progress())
@@ -70,6 +70,6 @@ func (f *follower) seed(ctx context.Context, t *trip) error {
 		return err
 	}
 	t.seeded = true
-	f.log.Info("adopted", "reused", units.Bytes(before.missing-after.missing).String(), "to_download", units.Bytes(after.missing).String())
+	f.log.Info("adopted", "reused", units.Bytes(before.Bytes-after.Bytes).String(), "to_download", units.Bytes(after.Bytes).String())
 	return nil
 }

@@ -55,9 +55,11 @@ func (n *node) tickEvery() time.Duration {
 func (n *node) countTime(ctx context.Context) {
 	for {
 		tick := state.Tick{Since: view(n.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: n.tickEvery()}
+		start := time.Now()
 		if !sleep(ctx, tick.Elapsed) {
 			return
 		}
+		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
 		if len(view(n.replica, (*state.State).Roots)) < 2 || n.halt() != "" {
 			continue
 		}

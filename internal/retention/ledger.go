@@ -30,6 +30,15 @@ func TickEvery(period time.Duration) time.Duration {
 	return min(max(Extension(period), 50*time.Millisecond), time.Minute)
 }
 
+// Counted is how much of a sleep of at most one tick counts as running time. One
+// that overran by far was a freeze, in which readers could hold nothing.
+func Counted(slept, tick time.Duration) time.Duration {
+	if slept > 2*tick {
+		return 0
+	}
+	return min(slept, tick)
+}
+
 // Ledger holds one deadline for each retained version. The zero value is empty,
 // and its JSON form is stored.
 type Ledger struct {

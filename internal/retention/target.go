@@ -9,12 +9,11 @@ import (
 type Race struct {
 	// Left is what the target still lacks, in bytes.
 	Left uint64
-	// NewestLeft is the same for the newest version, or [Unmeasured]. It is
-	// worth measuring only when the tree has shrunk since the target.
+	// NewestLeft is the same for the newest version, or [Unmeasured].
 	NewestLeft uint64
-	// Rate is recent progress in bytes a second, or 0 if there is none to go by.
-	Rate float64
-	// Superseded is how long ago a newer version than the target was announced.
+	// Pace is the mirror's progress so far.
+	Pace Pace
+	// Superseded is how long the mirror has run since it heard of a newer version.
 	Superseded time.Duration
 	// Period is the target's retention.
 	Period time.Duration
@@ -29,26 +28,57 @@ const Unmeasured = math.MaxUint64
 // to the newest version. Jumping loses nothing that the two share, but a mirror
 // that always jumps may never finish anything.
 func (r Race) KeepTarget() bool {
-	heldFor := 2*r.Period - r.Superseded
 	switch {
-	case r.Expired || heldFor <= 0 || r.NewestLeft < r.Left:
+	case r.Expired || r.Overtaken():
 		return false
-	case r.Rate == 0 || float64(r.Left)/r.Rate <= heldFor.Seconds():
+	case r.InReach():
 		return true
 	}
-	// The target is out of reach, but so is the newest for now. Each jump costs
-	// a walk of what is unfinished, so don't make one for every publish.
-	return r.Superseded < Extension(r.Period)
+	// The newest is no nearer. Each jump costs a walk of what is unfinished, and a
+	// pace that was only just taken may be wrong, so make few.
+	return r.Superseded < r.Period/4
 }
 
-// Cutoffs divides a long transfer into passes, longest-unchanged files first:
-// those are the likeliest to be in whichever version is finally finished. Each
-// pass takes the files stamped at or before its cutoff. The ages fall by a
-// factor of four from half a year, and the last pass takes everything.
-func Cutoffs(targetStamp int64) []int64 {
-	var cutoffs []int64
-	for age := int64(1) << 24; age > 0; age /= 4 {
-		cutoffs = append(cutoffs, targetStamp-age)
+// Overtaken reports whether the newest version would be whole sooner than the
+// target, as after a revert, by more than the two measurements could differ.
+func (r Race) Overtaken() bool { return r.NewestLeft < r.Left-r.Left/20 }
+
+// InReach reports whether the target can arrive while holds still keep it.
+func (r Race) InReach() bool {
+	rate := r.Pace.hoped()
+	return !r.Expired && (rate == 0 || float64(r.Left) <= rate*(2*r.Period-r.Superseded).Seconds())
+}
+
+// WorthSparing reports whether a change of target leaves so much of a tree
+// behind that it should be kept for a retention, in case the change is a mistake
+// that gets reverted. before and after are the bytes held of each target.
+func WorthSparing(before, after, treeSize uint64) bool { return before > after+treeSize/20 }
+
+// Pace follows the rate of a mirror's transfers. The zero value has seen none.
+type Pace struct {
+	recent, sustained float64 // bytes a second
+	watched           time.Duration
+}
+
+// Observe takes the bytes that arrived in the time since the last call.
+func (p *Pace) Observe(bytes uint64, elapsed, period time.Duration) {
+	p.watched += elapsed
+	average := func(rate *float64, memory time.Duration) {
+		weight := min(1, elapsed.Seconds()/min(p.watched, memory).Seconds())
+		*rate += weight * (float64(bytes)/elapsed.Seconds() - *rate)
 	}
-	return append(cutoffs, math.MaxInt64)
+	average(&p.recent, time.Minute)
+	average(&p.sustained, period/2)
+}
+
+// Rate is that of about the last minute, in bytes a second.
+func (p Pace) Rate() float64 { return p.recent }
+
+// hoped errs high. Giving a target up wrongly may cost days, and a link that is
+// slow every evening would cause that daily; keeping one too long costs little.
+func (p Pace) hoped() float64 { return max(p.recent, p.sustained) }
+
+// Outlasts reports whether that many bytes would take longer than d.
+func (p Pace) Outlasts(bytes uint64, d time.Duration) bool {
+	return float64(bytes) > p.recent*d.Seconds()
 }

@@ -1,0 +1,56 @@
+package retention
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// smallestPass is the share of a backlog, as one part in this many, that is
+// worth another walk of the tree.
+const smallestPass = 50
+
+// Backlog is what a mirror lacks of a version, by the age of its files.
+type Backlog struct {
+	// Bytes is the total.
+	Bytes uint64
+
+	stamps []int64  // rising
+	upTo   []uint64 // the bytes stamped after the one before, and up to each
+}
+
+// NewBacklog returns an empty backlog for a version with the given stamp. It
+// tells apart ages that fall by a factor of four from half a year.
+func NewBacklog(stamp int64) *Backlog {
+	var stamps []int64
+	for age := int64(1) << 24; age > 0; age /= 4 {
+		stamps = append(stamps, stamp-age)
+	}
+	return &Backlog{stamps: append(stamps, math.MaxInt64), upTo: make([]uint64, len(stamps)+1)}
+}
+
+// Add counts missing bytes of a file with the given stamp.
+func (b *Backlog) Add(stamp int64, size uint64) {
+	i, _ := slices.BinarySearch(b.stamps, stamp)
+	b.upTo[i] += size
+	b.Bytes += size
+}
+
+// Cutoffs divides the backlog into passes, longest-unchanged files first: those
+// are the likeliest to be in whichever version is finally finished. Each pass
+// takes the files stamped at or before its cutoff, and one more takes the rest.
+//
+// The order matters only if the target may have to be given up, so a backlog
+// that is soon done gets no cutoffs.
+func (b *Backlog) Cutoffs(pace Pace, period time.Duration) (cutoffs []int64) {
+	if !pace.Outlasts(b.Bytes, period/2) {
+		return nil
+	}
+	var gathered, planned uint64
+	for i, size := range b.upTo {
+		if gathered += size; gathered-planned > b.Bytes/smallestPass && gathered < b.Bytes {
+			cutoffs, planned = append(cutoffs, b.stamps[i]), gathered
+		}
+	}
+	return cutoffs
+}
