@@ -145,6 +145,12 @@ func (h *Host) Sent() (uint64, error) {
 	return port.RxBytes, err
 }
 
+// Received returns the bytes that have got through the link to the host.
+func (h *Host) Received() (uint64, error) {
+	port, err := h.counters()
+	return port.TxBytes, err
+}
+
 // Carried returns the bytes that have crossed the host's link in both directions.
 func (h *Host) Carried() (uint64, error) {
 	port, err := h.counters()

@@ -1,0 +1,97 @@
+package slow
+
+import (
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// distinctBytes adds up the different files in a run of versions that small changes made.
+func (s *stage) distinctBytes(oldest, newest uint64) (bytes int64) {
+	bytes = int64(s.treeBytes(oldest))
+	for version := oldest; version < newest; version++ {
+		for _, file := range s.state(version).Next(standin.Small).Files() {
+			bytes += file.Size
+		}
+	}
+	return bytes
+}
+
+func disk(s *stage) {
+	const retained, every, turns = 576, 110 * time.Millisecond, 2.75
+	s.found(1, retained*every, s.tree(100e6))
+	m := s.addMirror("mirror")
+	m.start()
+	m.await(1)
+	s.churn(standin.Small, every)
+
+	type sample struct {
+		wire.Status
+		used uint64
+	}
+	servers, samples := append(s.originNodes(), m), map[*server][]sample{}
+	for s.head() < turns*retained {
+		s.sleep(4 * time.Second)
+		for _, server := range servers {
+			if status := server.status(); status.Oldest > 1 {
+				samples[server] = append(samples[server], sample{status, server.diskUse(".")})
+			}
+		}
+	}
+	published := s.distinctBytes(1, s.head())
+	for _, server := range servers {
+		var worst float64
+		var most uint64
+		fewest := retained * 2
+		for _, at := range samples[server] {
+			worst = max(worst, float64(at.used)/float64(s.distinctBytes(at.Oldest, at.Version)))
+			most, fewest = max(most, at.used), min(fewest, at.Retained)
+		}
+		// A mirror skips a version now and then, at this rate.
+		s.expect(len(samples[server]) > 10 && fewest >= retained*9/10 && worst <= 1.3,
+			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes; %v were published",
+			server.Name, fewest, units.Bytes(most), worst, units.Bytes(published))
+		status := server.status()
+		server.checkWhole(status.Oldest + retained/10)
+		server.checkWhole(status.Version)
+	}
+}
+
+func limits(s *stage) {
+	const down, up, room = 20 * roster.Mbit, 8 * roster.Mbit, 40e6
+	s.found(1, 20*time.Second, s.tree(1e6))
+	m, tree := s.addMirror("mirror", "--download-limit", "20Mbit", "--upload-limit", "8Mbit", "--disk-limit", "40MB"), s.storedTree()
+	near := func(what string, bytes uint64, limit units.Rate, move func()) {
+		start := time.Now()
+		move()
+		share := timeFor(bytes, limit).Seconds() / time.Since(start).Seconds()
+		s.expect(share > 0.8 && share <= 1.02, "%s ran at %.2f of its limit of %v", what, share, limit)
+	}
+	m.start()
+	s.until("the target", func() bool { return m.status().Progress != nil })
+	near("the download", tree, down, func() { m.await(1) })
+	catalog := s.catalog(1)
+	near("sending to two readers", 2*uint64(catalog.Size), up, func() {
+		read := func() { m.checkServed(1, catalog) }
+		other := s.beside(read)
+		read()
+		other()
+	})
+
+	var status wire.Status
+	for !status.DiskFull {
+		version := s.publish(standin.Routine)
+		s.until("a switch or a full disk", func() bool { status = m.status(); return status.DiskFull || status.Version == version })
+	}
+	m.checkServed(status.Version, s.state(status.Version).Tree().Serial())
+	status, used := m.status(), m.diskUse(".")
+	s.expect(used <= room*101/100, "at its disk limit of %v it used %v, and went on serving version %d of %d", units.Bytes(room), units.Bytes(used), status.Version, status.NewestKnown)
+	s.expect(strings.Contains(strings.Join(status.Problems, ""), "disk limit"), "/status said %q", status.Problems)
+	m.await(s.head())
+	s.until("the all-clear", func() bool { status = m.status(); return !status.DiskFull && len(status.Problems) == 0 })
+	s.expect(status.Oldest > 1, "once older versions had expired it caught up by itself")
+}
