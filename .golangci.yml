@@ -1,8 +1,107 @@
 version: "2"
+run:
+  allow-parallel-runners: true
 linters:
-  enable: [bodyclose, copyloopvar, errorlint, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
+  settings:
+    depguard:
+      # The layers of docs/architecture.md. A package may import its own layer and
+      # those below. One that is not listed here can be imported only by programs.
+      rules:
+        base:
+          files: ["**/internal/{fail,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: &upward [{ pkg: github.com/harborline/slipway, desc: "imports point down the layers" }]
+          allow:
+            - &fail github.com/harborline/slipway/internal/fail
+            - &durable github.com/harborline/slipway/internal/durable
+            - &units github.com/harborline/slipway/internal/units
+            - &progress github.com/harborline/slipway/internal/progress
+            - &spill github.com/harborline/slipway/internal/spill
+        formats:
+          files: ["**/internal/{object,manifest,trust,retention}/**", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: *upward
+          allow:
+            [
+              *fail, *durable, *units, *progress, *spill,
+              &object github.com/harborline/slipway/internal/object,
+              &manifest github.com/harborline/slipway/internal/manifest,
+              &trust github.com/harborline/slipway/internal/trust,
+              &retention github.com/harborline/slipway/internal/retention,
+            ]
+        parts:
+          files: ["**/internal/{config,credential,pathlist,pinlist,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: *upward
+          allow:
+            [
+              *fail, *durable, *units, *progress, *spill, *object, *manifest, *trust, *retention,
+              &config github.com/harborline/slipway/internal/config,
+              &credential github.com/harborline/slipway/internal/credential,
+              &pathlist github.com/harborline/slipway/internal/pathlist,
+              &pinlist github.com/harborline/slipway/internal/pinlist,
+              &store github.com/harborline/slipway/internal/store,
+              &fetch github.com/harborline/slipway/internal/fetch,
+              &wire github.com/harborline/slipway/internal/wire,
+              &control github.com/harborline/slipway/internal/control,
+              &bulletin github.com/harborline/slipway/internal/bulletin,
+              &fleet github.com/harborline/slipway/internal/fleet,
+            ]
+        services:
+          files: ["**/internal/{serve,session,transfer,consensus}/**", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: *upward
+          allow:
+            [
+              *fail, *durable, *units, *progress, *spill, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              &serve github.com/harborline/slipway/internal/serve,
+              &session github.com/harborline/slipway/internal/session,
+              &transfer github.com/harborline/slipway/internal/transfer,
+              &consensus github.com/harborline/slipway/internal/consensus,
+            ]
+        roles:
+          files: ["**/internal/{origin,mirror,publish,workcopy,mount}/**", "**/client/*.go", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: *upward
+          allow:
+            [
+              *fail, *durable, *units, *progress, *spill, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus,
+              &origin github.com/harborline/slipway/internal/origin,
+              &mirror github.com/harborline/slipway/internal/mirror,
+              &publish github.com/harborline/slipway/internal/publish,
+              &workcopy github.com/harborline/slipway/internal/workcopy,
+              &mount github.com/harborline/slipway/internal/mount,
+            ]
+        tools:
+          files: ["**/internal/{admin,localcluster}/**", "!**/cmd/**", "!$test"]
+          list-mode: lax
+          deny: *upward
+          allow:
+            [
+              *fail, *durable, *units, *progress, *spill, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *origin, *mirror, *publish, *workcopy, *mount,
+              &admin github.com/harborline/slipway/internal/admin,
+              &localcluster github.com/harborline/slipway/internal/localcluster,
+            ]
+        decisions:
+          files: ["**/internal/{object,manifest,trust,retention,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          deny:
+            - { pkg: os, desc: "formats and decisions have no disk" }
+            - { pkg: net/http, desc: "formats and decisions have no socket" }
+        readers:
+          files: ["**/client/*.go", "**/internal/{session,fetch,wire,bulletin,fleet,config}/*.go", "!**/cmd/**", "!$test"]
+          deny:
+            - { pkg: *store, desc: &light "the public client links no server" }
+            - { pkg: *serve, desc: *light }
+            - { pkg: *transfer, desc: *light }
+            - { pkg: *consensus, desc: *light }
+        product:
+          files: ["**/cmd/slipway/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/harborline/slipway/cmd/slipway-lab, desc: "the lab is outside the product" }
+            - { pkg: github.com/harborline/slipway/internal/test, desc: "only tests use these" }
 formatters:
   enable: [gofmt, goimports]
   settings:
