@@ -1,16 +1,19 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
 )
 
@@ -52,6 +55,23 @@ func (n *node) fill(spare int64) error {
 		if err := n.resize(max(used+spare, 1)); !errors.Is(err, unix.EINVAL) { // it has grown meanwhile
 			return err
 		}
+	}
+}
+
+// keepFull takes whatever space the node frees, as a runaway log would, until makeRoom is called.
+func (n *node) keepFull(ctx context.Context) (makeRoom func() error) {
+	ctx, stop := context.WithCancel(ctx)
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && process.Sleep(ctx, 20*time.Millisecond) {
+			err = n.fill(0)
+		}
+		ended <- err
+	}()
+	return func() error {
+		stop()
+		return errors.Join(<-ended, n.resize(diskSize))
 	}
 }
 

@@ -101,14 +101,17 @@ func (l *lane) flows(n *node, f *history.Fault) (flows []network.Flow) {
 // fill sometimes restarts the node too. It may refuse to start until there is room.
 func (l *lane) fill(n *node, f *history.Fault) (undo func() error, err error) {
 	err = n.fill(pick(l, []int64{0, 0, 16 << 10, 256 << 10}))
-	if !l.oneIn(4) {
-		return func() error { return n.resize(diskSize) }, err
+	makeRoom := func() error { return n.resize(diskSize) }
+	if l.oneIn(2) { // otherwise expiry makes room within seconds, which in real life takes days
+		f.Detail, makeRoom = "kept full", n.keepFull(l.ctx)
 	}
-	f.Detail = "and restarted"
+	if !l.oneIn(4) {
+		return makeRoom, err
+	}
 	killed, crashes := history.Fault{Span: f.Span, Kind: history.Kill, Server: n.URL}, n.Crashes()
 	n.Kill()
 	return func() error {
-		err := n.resize(diskSize)
+		err := makeRoom()
 		n.Kill()
 		n.fairCrashes += n.Crashes() - crashes
 		killed.End = l.recorder.Now()
