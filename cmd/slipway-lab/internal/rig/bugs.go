@@ -55,8 +55,8 @@ var bugs = map[string][]edit{
 	"ignore-conflicts": {{"manifest/apply.go", "return held.Same(expected) &&", "return true || held.Same(expected) &&"}},
 	// A node gives its own head as the origin's.
 	"read-stale": {{"origin/api.go", "n.raft.ReadBarrier(ctx); err != nil", "ctx.Err(); err != nil"}},
-	// Followers wait 7 s for a silent leader.
-	"elect-slowly": {{"consensus/replica/replica.go", "silenceTicks  = 15", "silenceTicks  = 70"}},
+	// Followers that have lost their leader wait 6 s before they stand.
+	"elect-slowly": {{"consensus/replica/election.go", "r.drain()\n\t\tr.election.due = r.soon()", "r.drain()\n\t\tr.election.due = r.soon() + 60"}},
 }
 
 // Bugs lists the bugs that can be planted.
