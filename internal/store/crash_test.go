@@ -35,7 +35,7 @@ type history struct {
 	promises
 }
 
-const lastVersion, pinnedTree, abandonedTree = 6, 50, 60
+const lastVersion, pinnedTree, abandonedTree = 8, 50, 60
 
 func newHistory(t fataler) *history {
 	h := &history{trees: map[uint64]*tree{pinnedTree: release(t, pinnedTree), abandonedTree: release(t, abandonedTree)}}

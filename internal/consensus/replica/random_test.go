@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 var (
@@ -126,28 +128,40 @@ func chaos(w *world) {
 	for _, n := range w.members() {
 		n.start()
 	}
+	w.after(limit/2, w.wipeStuckLeader)
+	w.commit(limit)
 	w.await(2*limit, "the operator to finish", replaced)
 	w.heal(limit)
 }
 
-// provenMajorityIsUp judges by the newest membership, and by each older one that
-// a running node still believes in.
+// provenMajorityIsUp judges by the newest membership.
 func (w *world) provenMajorityIsUp() bool {
-	memberships := [][]seat{w.newestSeats}
-	for _, n := range w.members() {
-		if n.replica != nil {
-			memberships = append(memberships, n.replica.seats())
+	var up int
+	for _, s := range w.newestSeats {
+		if r := w.nodes[s.ID-1].replica; s.Voter && r != nil && r.proven() {
+			up++
 		}
 	}
-	return !slices.ContainsFunc(memberships, func(seats []seat) bool {
-		var up int
-		for _, s := range seats {
-			if r := w.nodes[s.ID-1].replica; s.Voter && r != nil && r.proven() {
-				up++
-			}
+	return up > len(w.newestSeats)/2
+}
+
+// wipeStuckLeader is the operator's remedy for the one wait that doesn't end by
+// itself: every member is needed, and the unproven leader has lost the only copy
+// of an uncommitted entry's object.
+func (w *world) wipeStuckLeader() {
+	for _, n := range w.members() {
+		r := n.replica
+		if r == nil || r.proven() || !n.rolledBack || w.provenMajorityIsUp() {
+			continue
 		}
-		return up <= len(seats)/2
-	})
+		if slices.ContainsFunc(r.entriesFrom(w.newestCommit+1), func(e *pb.Entry) bool {
+			data, named := payload(e)
+			return named && !slices.ContainsFunc(w.members(), func(o *node) bool { return o.objects[binary.LittleEndian.Uint64(data)] })
+		}) {
+			n.wipe()
+			n.start()
+		}
+	}
 }
 
 // load proposes on whoever thinks that it leads, reads anywhere, and takes backups.
@@ -246,11 +260,9 @@ func (w *world) fault(minority int) {
 		}
 	case roll < 38 && len(others) < minority:
 		switch {
-		case w.chance(0.1): // only the objects, of the entries that have committed
+		case w.chance(0.1): // only the objects
 			n.reboot()
-			kept := maps.Clone(n.objects)
-			maps.DeleteFunc(kept, func(object uint64, _ bool) bool { return w.applied[object] })
-			n.rollBack(backup{n.disk, kept})
+			n.rollBack(backup{disk: n.disk})
 		case len(n.backups) > 0 && w.chance(0.6):
 			n.rollBack(pick(w, n.backups...))
 		default:

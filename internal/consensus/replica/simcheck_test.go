@@ -5,7 +5,6 @@ type history struct {
 	terms   map[uint64]uint64 // of committed entries, by index
 	hashes  map[uint64]uint64 // of the state machine, by index
 	leaders map[uint64]uint64 // boot ids, by term
-	applied map[uint64]bool   // objects
 	expired map[uint64]bool   // objects
 
 	newestCommit, commitTerm uint64 // the term is that of the first node to know
@@ -21,7 +20,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		terms: map[uint64]uint64{}, hashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
-		applied: map[uint64]bool{}, expired: map[uint64]bool{},
+		expired: map[uint64]bool{},
 	}
 }
 

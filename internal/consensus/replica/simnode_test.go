@@ -238,7 +238,6 @@ func (n *node) Apply(index uint64, data []byte, done func(any, error)) {
 		v, s := version{index, binary.LittleEndian.Uint64(data)}, &n.state
 		s.Hash, s.Retained = s.Hash*1000003+v.Object, append(s.Retained, v)
 		n.checkState(index, s.Hash)
-		n.applied[v.Object] = true
 		if len(s.Retained) > n.retained {
 			gone := s.Retained[0]
 			s.Retained, n.expired[gone.Object] = s.Retained[1:], true
