@@ -216,6 +216,9 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 	return err
 }
 
+// Yield has a leader step down and let another stand first. The sole voter stays.
+func (n *Node) Yield() { n.do((*replica.Replica).Yield) }
+
 func (n *Node) commit(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (any, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err

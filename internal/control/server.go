@@ -29,7 +29,13 @@ type Caller struct {
 	// Progress counts work done for the call. The client's timeout runs only
 	// while it stands still.
 	Progress *atomic.Uint64
+
+	term *atomic.Pointer[context.Context]
 }
+
+// WaitsOnlyDuring has the node fall silent once term ends, so that the caller
+// looks for another even if the call is stuck on a disk.
+func (c Caller) WaitsOnlyDuring(term context.Context) { c.term.Store(&term) }
 
 // Handle serves the call on mux.
 func (c Call[In, Out]) Handle(mux *http.ServeMux, serve func(context.Context, Caller, In) (Out, error)) {
@@ -51,10 +57,10 @@ func malformed(err error) error { return fail.As(fail.ErrUsage, "malformed reque
 // handle runs serve, sending pulses meanwhile, and replies with its result as JSON.
 func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (any, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		from := Caller{Identity: credential.Peer(*r.TLS), Progress: new(atomic.Uint64)}
+		from := Caller{Identity: credential.Peer(*r.TLS), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		r.Body = &stallLimited{r.Body, http.NewResponseController(w), from.Progress}
-		stop := startPulses(w, from.Progress)
+		stop := startPulses(w, from)
 		reply, err := serve(r, from)
 		stop()
 		if err != nil && r.Context().Err() != nil {
@@ -70,7 +76,7 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 	})
 }
 
-func startPulses(w http.ResponseWriter, progress *atomic.Uint64) (stop func()) {
+func startPulses(w http.ResponseWriter, to Caller) (stop func()) {
 	quit := make(chan struct{})
 	go func() {
 		ticker := time.NewTicker(pulse)
@@ -80,7 +86,10 @@ func startPulses(w http.ResponseWriter, progress *atomic.Uint64) (stop func()) {
 			case <-quit:
 				return
 			case <-ticker.C:
-				w.Header().Set(progressHeader, strconv.FormatUint(progress.Load(), 10))
+				if term := to.term.Load(); term != nil && (*term).Err() != nil {
+					continue
+				}
+				w.Header().Set(progressHeader, strconv.FormatUint(to.Progress.Load(), 10))
 				w.WriteHeader(http.StatusProcessing)
 			}
 		}

@@ -47,6 +47,7 @@ func (n *node) peerRoutes(mux *http.ServeMux) {
 	calls := http.NewServeMux()
 	fetchAheadCall.Handle(calls, n.fetchAhead)
 	relayCall.Handle(calls, n.relay)
+	roomCall.Handle(calls, n.room)
 	fleetCall.Handle(calls, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
 		id, isNode := peerID(r)
@@ -94,6 +95,7 @@ func (n *node) admit(ctx context.Context, from control.Caller, role credential.R
 	if t == nil {
 		return nil, control.Grant{}, n.elsewhere(errNotLeader)
 	}
+	from.WaitsOnlyDuring(t.ctx)
 	grant, err := n.authorize(from, role)
 	if err != nil { // a deposed leader may not have heard of the grant
 		if err := n.confirm(ctx); err != nil {

@@ -344,6 +344,23 @@ func TestAnOriginThatLostAVersionStops(t *testing.T) {
 	}
 }
 
+func TestAnOriginThatLostARotationReusesNoNumberForThoseWhoSawIt(t *testing.T) {
+	c := start(t, 1)
+	ctx, node := t.Context(), c.Nodes[0]
+	c.Publish(files{"f": "one"})
+	restore := backUp(t, node)
+	_, err := c.Admin.Rotate(ctx, c.RootKey)
+	check(t, err)
+	lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
+	check(t, err)
+	restore()
+	node.Start()
+	outcome, err := change{Request: request{Seen: lost.Root}, Files: files{"h": "other"}}.Send(ctx, c.Client(c.AdminKey))
+	if err == nil || !strings.Contains(err.Error(), "recover") {
+		t.Fatalf("publishing gave version %d, %v", outcome.Version, err)
+	}
+}
+
 func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
 	c := start(t, 3)
 	ctx := t.Context()

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -46,7 +47,29 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
 		return err
 	}
-	return r.reconcile()
+	if err := r.reconcile(); err != nil || len(peers) == 0 {
+		return err
+	}
+	return r.refill(ctx)
+}
+
+// refill fetches what the store has lost of the versions that it lists.
+func (r *replica) refill(ctx context.Context) error {
+	defer r.leases.use(catchUp)()
+	incomplete := r.store.Incomplete()
+	for _, root := range slices.Backward(view(r, (*state.State).Roots)) {
+		if slices.Contains(incomplete, root.Version) {
+			if err := r.fetchAndPin(ctx, root.Tree, 0); err != nil {
+				return fmt.Errorf("fetch version %d again: %w", root.Version, err)
+			}
+		}
+	}
+	// A damaged object may be garbage, so one that no peer has holds nothing up.
+	damaged, _ := r.store.Damaged()
+	if transfer.Mend(ctx, r.store, r.peers.pool, damaged, r.log) == nil && r.store.Stats().Damaged > 0 {
+		return errors.New("more of them are damaged")
+	}
+	return nil
 }
 
 // fetchVersions takes the newest first, as it holds most of the bytes and has

@@ -30,6 +30,7 @@ type use struct {
 	active int
 	last   time.Time
 	done   bool
+	bytes  uint64 // received
 }
 
 func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
@@ -60,6 +61,26 @@ func (l *leases) use(name string) (pause func()) {
 		u.active--
 		u.last = time.Now()
 	}
+}
+
+// inUse reports whether any work is under way.
+func (l *leases) inUse() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, u := range l.uses {
+		if u.active > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// receive adds to the bytes that have come for work under way, and returns their total.
+func (l *leases) receive(name string, bytes int) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.uses[name].bytes += uint64(bytes)
+	return l.uses[name].bytes
 }
 
 // drop says that the named work is over, once its parts under way have ended.

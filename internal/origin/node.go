@@ -11,6 +11,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
@@ -47,6 +49,8 @@ type Options struct {
 	Dir string
 	// MarkDir is for tests: see [consensus.Config].
 	MarkDir string
+	// FS is for tests: see [store.Options].
+	FS vfs.FS
 	Listeners
 	Logger *slog.Logger
 }
@@ -83,6 +87,7 @@ type node struct {
 	serial    chan struct{}          // held while a publish is judged against the head and committed
 	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	holds     holds
+	disk      diskHealth
 	// preparing counts the steps of publishes that are under way on this node.
 	preparing atomic.Int64
 
@@ -105,7 +110,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	if err := errors.Join(serverErr, clientErr); err != nil {
 		return err
 	}
-	objects, err := openStore(o.Dir, o.Logger)
+	objects, err := openStore(o.Dir, o.FS, o.Logger)
 	if err != nil {
 		return err
 	}
@@ -127,6 +132,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
+	n.disk.fs = cmp.Or(o.FS, vfs.Default)
 	n.observe()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{
@@ -139,7 +145,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group.Go(func() error { <-ctx.Done(); return raft.Close() })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, func(ctx context.Context) {
+	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.watchDisk, func(ctx context.Context) {
 		transfer.Repair(ctx, objects, peers.pool, o.Logger)
 	}} {
 		group.Go(func() error { loop(ctx); return nil })
@@ -150,11 +156,11 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	return nil
 }
 
-func openStore(dir string, log *slog.Logger) (*store.Store, error) {
+func openStore(dir string, fs vfs.FS, log *slog.Logger) (*store.Store, error) {
 	if err := errors.Join(durable.MkdirAll(dir, 0o700), durable.MkdirAll(filepath.Join(dir, logDirName), 0o700)); err != nil {
 		return nil, err // the log holds the online key
 	}
-	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 384 << 20})
+	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 384 << 20, FS: fs})
 }
 
 func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {

@@ -27,6 +27,9 @@ func (n *node) publish(ctx context.Context, from control.Caller, request control
 	if err == nil {
 		err = n.witness(request.Seen)
 	}
+	if err == nil {
+		err = n.checkKeyOf(ctx, request.Seen)
+	}
 	if err != nil {
 		return control.Outcome{}, err
 	}
@@ -43,6 +46,8 @@ func (n *node) publish(ctx context.Context, from control.Caller, request control
 		n.leases.drop(uploadName(from, request.ID))
 	} else if _, retry := errors.AsType[*control.RetryError](result.Err); result.Err != nil && !retry && t.ctx.Err() != nil {
 		result.Err = n.elsewhere(errors.New("this node no longer leads"))
+	} else {
+		result.Err = n.escalate(ctx, uploadName(from, request.ID), result.Err)
 	}
 	if result.Outcome.Made && !result.Outcome.Repeated {
 		t.register.Published(result.Outcome.Version, time.Now())
@@ -64,10 +69,28 @@ func (n *node) checkRequest(r control.Request) error {
 	return nil
 }
 
+// checkKeyOf refuses a publisher that has seen a later version under a key which
+// the origin doesn't know, as after losing a rotation. That root can't be
+// verified, so it stops nobody else.
+func (n *node) checkKeyOf(ctx context.Context, seen []byte) error {
+	root, err := trust.ParseRoot(seen)
+	if err != nil || root.Version <= n.head().Version {
+		return nil //nolint:nilerr // a publisher need not have seen any
+	}
+	if err := n.confirm(ctx); err != nil {
+		return err
+	}
+	if _, err := view(n.replica, (*state.State).Chain).OpenRoot(seen); errors.Is(err, trust.ErrUnknownKey) {
+		return fmt.Errorf("this publisher has seen version %d, under a key that the origin lacks (its head is %d), "+
+			"so the origin has lost data; run slipway recover", root.Version, n.head().Version)
+	}
+	return nil
+}
+
 // work changes while any publish is advancing, here or on its way to a peer. Work
-// on a disk counts throughout: syncing a large tree shows no sign of life.
+// on a disk counts throughout, for as long as that disk answers its probes.
 func (n *node) work() uint64 {
-	if n.preparing.Load() > 0 {
+	if n.preparing.Load() > 0 && !n.disk.stalled() {
 		return uint64(time.Now().UnixNano())
 	}
 	return n.peerReads.Load() + n.head().Version

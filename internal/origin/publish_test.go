@@ -328,3 +328,11 @@ func TestAStalledPublisherHoldsUpNobody(t *testing.T) {
 	check(t, <-done)
 	wantFiles(t, c.Nodes[0], 2, files{"quick": "q"})
 }
+
+func TestOverlappingPrefixesDoNotWeakenTheMassDeleteGuard(t *testing.T) {
+	c := start(t, 1)
+	c.Publish(files{"a/b/1": "1", "a/b/2": "2", "a/b/3": "3", "a/b/4": "4"})
+	client := c.Client(c.Grant(credential.Publisher, "p", "a/b", "a", "a"))
+	_, err := change{Request: request{Overwrite: true}, Delete: []string{"a/b"}}.Send(t.Context(), client)
+	wantError(t, err, control.ErrMassDelete)
+}

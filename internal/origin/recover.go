@@ -46,7 +46,7 @@ func Recover(ctx context.Context, c Config, dir string, rekey Rekey, log *slog.L
 	if _, err := os.Stat(filepath.Join(dir, logDirName)); err != nil {
 		return Recovered{}, fail.As(fail.ErrUsage, "%s is not an origin node's data folder: %w", dir, err)
 	}
-	objects, err := openStore(dir, log)
+	objects, err := openStore(dir, nil, log)
 	if err != nil {
 		return Recovered{}, err
 	}

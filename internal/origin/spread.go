@@ -45,11 +45,7 @@ func (n *node) spread(ctx context.Context, tree object.ID) {
 			counts <- err == nil && m.Voter
 		}()
 	}
-	for needed := voters / 2; needed > 0 && asked > 0; asked-- {
-		if <-counts {
-			needed--
-		}
-	}
+	awaitCount(counts, asked, voters/2)
 }
 
 func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchOrder) (control.None, error) {

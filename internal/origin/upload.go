@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/store"
 )
 
 func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (control.Ticket, error) {
@@ -63,6 +61,7 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 		return err
 	}
 	defer pause()
+	name := uploadName(from, request)
 	for record, err := range records {
 		if err != nil {
 			return err
@@ -71,12 +70,10 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 		if err == nil {
 			err = n.store.Put(o)
 		}
-		if errors.Is(err, store.ErrFull) { // don't let what can't land keep smaller publishes out
-			n.leases.drop(uploadName(from, request))
-		}
 		if err != nil {
-			return err
+			return n.escalate(ctx, name, err)
 		}
+		n.leases.receive(name, len(record.Data))
 	}
 	return nil
 }

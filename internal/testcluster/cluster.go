@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
@@ -23,6 +25,8 @@ const Timeout = time.Minute
 type Options struct {
 	Nodes     int
 	Retention time.Duration
+	// FS, if set, makes the file system under each first node's store.
+	FS func() vfs.FS
 }
 
 // A Cluster is a running origin. It stops when the test ends.
@@ -58,6 +62,9 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.must(err)
 	t.Cleanup(c.Admin.Close)
 	for _, n := range c.Nodes {
+		if o.FS != nil {
+			n.FS = o.FS()
+		}
 		n.Start()
 	}
 	c.Leader()

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/wire"
@@ -24,6 +26,7 @@ type Node struct {
 	ConfigFile string
 	Dir        string // its disk
 	MarkDir    string // what a restart of its machine would erase
+	FS         vfs.FS // under its store; nil for the real one
 
 	cluster *Cluster
 	held    *origin.Listeners // from choosing the ports to the first start
@@ -62,7 +65,7 @@ func (n *Node) Start() {
 	c.t.Helper()
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
-	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
 	if n.held != nil {
 		options.Listeners, n.held = *n.held, nil
 	} else {

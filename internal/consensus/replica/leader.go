@@ -130,8 +130,7 @@ func (r *Replica) tickLeader() {
 		// It may have lost the only copy of an entry's objects, and then only another
 		// leader can go on. The wait is longer than any one failure counts.
 		r.now-r.reign.fed > starvedTicks+silenceTicks:
-		r.election.restUntil = r.now + silenceTicks
-		r.stepDown()
+		r.giveWay()
 	}
 	if r.reign != nil {
 		r.releaseClaims()
@@ -165,6 +164,20 @@ func (r *Replica) hasSuccessor() bool {
 		}
 	}
 	return false
+}
+
+// Yield has this node give way, if it leads.
+func (r *Replica) Yield() {
+	if r.reign != nil {
+		r.giveWay()
+		r.settle()
+	}
+}
+
+// giveWay steps down, and lets the others stand first.
+func (r *Replica) giveWay() {
+	r.election.restUntil = r.now + silenceTicks
+	r.stepDown()
 }
 
 // stepDown ends this node's reign, unless it is the only voter. Raft has no call

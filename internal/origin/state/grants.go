@@ -122,5 +122,13 @@ func Covers(g control.Grant, scope control.Path) []control.Path {
 	if len(dirs) == 0 {
 		return []control.Path{scope}
 	}
-	return dirs
+	// In tree order a folder comes just before those inside it, which mustn't count twice.
+	slices.SortFunc(dirs, func(a, b control.Path) int { return manifest.ComparePaths(string(a), string(b)) })
+	outermost := dirs[:1]
+	for _, dir := range dirs[1:] {
+		if !manifest.Within(string(dir), string(outermost[len(outermost)-1])) {
+			outermost = append(outermost, dir)
+		}
+	}
+	return outermost
 }

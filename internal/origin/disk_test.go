@@ -1,0 +1,228 @@
+package origin_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A disk lies under a node's store, and runs a hook before each write.
+type disk struct {
+	vfs.FS
+	hook atomic.Pointer[func() error]
+	room atomic.Uint64
+}
+
+func newDisk(fs vfs.FS) *disk {
+	d := new(disk)
+	d.room.Store(1 << 40)
+	d.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hook := d.hook.Load(); hook != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return (*hook)()
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.room.Load()}, nil
+}
+
+func (d *disk) onWrite(hook func() error) { d.hook.Store(&hook) }
+func (d *disk) mend()                     { d.hook.Store(nil) }
+
+// hang blocks every write until the test ends.
+func (d *disk) hang(t *testing.T) {
+	d.onWrite(func() error { <-t.Context().Done(); return nil })
+}
+
+func diskOf(n *testcluster.Node) *disk { return n.FS.(*disk) }
+
+func startOnDisks(t *testing.T, nodes int) *testcluster.Cluster {
+	t.Parallel()
+	return testcluster.Start(t, testcluster.Options{Nodes: nodes, FS: func() vfs.FS { return newDisk(vfs.Default) }})
+}
+
+func TestALeaderWithABadDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*disk, *testing.T){
+		"full":    func(d *disk, _ *testing.T) { d.onWrite(func() error { return syscall.ENOSPC }) },
+		"failing": func(d *disk, _ *testing.T) { d.onWrite(func() error { return syscall.EIO }) },
+		"hung":    (*disk).hang,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startOnDisks(t, 3)
+			c.Publish(files{"f": "one"})
+			patient := c.Leader()
+			spoil(diskOf(patient), t)
+			want := files{"g": noise(1, 600_000)}
+			version := c.Publish(want)
+			if diskOf(patient).mend(); name != "hung" {
+				wantFiles(t, patient, version, want)
+			}
+		})
+	}
+}
+
+func TestAnUploadThatFitsNowhereDeposesNobody(t *testing.T) {
+	c := startOnDisks(t, 3)
+	leader := c.Leader()
+	for _, n := range c.Nodes {
+		diskOf(n).room.Store(10 << 20)
+	}
+	var writes atomic.Int32
+	diskOf(leader).onWrite(func() error {
+		if writes.Add(1) > 80 { // of some 128 kB each
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	_, err := change{Files: files{"f": noise(1, 20<<20)}}.Send(t.Context(), c.Client(c.AdminKey))
+	if err == nil || !strings.Contains(err.Error(), "no space left") || c.Leader() != leader {
+		t.Fatalf("got %v, and the lead went from %s to %s", err, leader.Address, c.Leader().Address)
+	}
+	diskOf(leader).mend()
+	c.Publish(files{"f": "small"})
+}
+
+func TestAHungDiskIsNoProgress(t *testing.T) {
+	c := startOnDisks(t, 1)
+	c.Publish(files{"f": "one", "g": "two"})
+	client, err := control.Open(c.Repo, c.AdminKey, 2*time.Second)
+	check(t, err)
+	defer client.Close()
+	diskOf(c.Nodes[0]).hang(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	_, err = change{Request: request{Overwrite: true}, Delete: []string{"f"}}.Send(ctx, client)
+	if wantError(t, err, fail.ErrUnknownOutcome); ctx.Err() != nil {
+		t.Fatal("the client's timeout never fired")
+	}
+}
+
+func TestANodeThatLostObjectsHasThemBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	for _, lost := range [][]string{{"packs"}, {"packs", "index"}} {
+		t.Run(strings.Join(lost, " and "), func(t *testing.T) {
+			c := startOnDisks(t, 3)
+			want := files{strings.Repeat("d/", 30) + "f": "one"}
+			version := c.Publish(want)
+			patient := follower(c)
+			patient.AwaitVersion(version)
+			patient.Stop()
+			check(t, os.RemoveAll(patient.MarkDir))
+			for _, part := range lost {
+				check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
+			}
+			diskOf(patient).onWrite(func() error { time.Sleep(30 * time.Millisecond); return nil })
+			patient.Start()
+			wantFiles(t, patient, version, want)
+		})
+	}
+}
+
+// A powerCut is what one node's disk would hold had the power gone at some moment.
+type powerCut struct {
+	store *vfs.MemFS
+	log   []byte // all that was written, which is the worst case for the order of writes
+}
+
+// head returns the last version in the log, having checked that it is whole.
+func (p powerCut) head(t *testing.T, n *testcluster.Node) (version uint64) {
+	t.Helper()
+	dir := t.TempDir()
+	defer os.RemoveAll(dir)
+	_, err := vfs.Clone(p.store, vfs.Default, filepath.Join(n.Dir, store.DirName), filepath.Join(dir, store.DirName))
+	check(t, errors.Join(err, os.Mkdir(filepath.Join(dir, "log"), 0o700), os.WriteFile(filepath.Join(dir, "log", "log"), p.log, 0o600)))
+	settings, err := origin.LoadConfig(n.ConfigFile)
+	check(t, err)
+	errSound := errors.New("the disk is sound")
+	_, err = origin.Recover(t.Context(), settings, dir, func(s origin.Survivor) (*trust.Chain, string, error) {
+		version = s.Head
+		return nil, "", errSound
+	}, slog.New(slog.DiscardHandler))
+	wantError(t, err, errSound)
+	return version
+}
+
+// At any write, a node's log names only trees that its store has durably, and is
+// not behind that store. At an acknowledgement, a majority have the version.
+func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
+	t.Parallel()
+	var disks []*vfs.MemFS
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: time.Second, FS: func() vfs.FS {
+		disks = append(disks, vfs.NewCrashableMem())
+		return newDisk(disks[len(disks)-1])
+	}})
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(1, 1))
+	cuts := make([][]powerCut, len(c.Nodes))
+	cut := func(i, survives int) powerCut { // mu holds back the store's next write
+		log, _ := os.ReadFile(filepath.Join(c.Nodes[i].Dir, "log", "log"))
+		return powerCut{disks[i].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: random}), log}
+	}
+	for i, n := range c.Nodes {
+		diskOf(n).onWrite(func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts[i] = append(cuts[i], cut(i, 50*(len(cuts[i])%2)))
+			return nil
+		})
+	}
+	const versions = 3
+	var acknowledged [versions + 1][]powerCut
+	for v := 1; v <= versions; v++ {
+		c.Publish(files{"f": fmt.Sprint(v), fmt.Sprint("d/", v): noise(byte(v), 2000)})
+		mu.Lock()
+		for i := range c.Nodes {
+			acknowledged[v] = append(acknowledged[v], cut(i, 0))
+		}
+		mu.Unlock()
+	}
+	for _, n := range c.Nodes {
+		awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("2")).String(), http.StatusNotFound)
+	}
+	for _, n := range c.Nodes {
+		n.Stop()
+	}
+	for i, n := range c.Nodes {
+		for _, p := range cuts[i] {
+			p.head(t, n)
+		}
+		t.Logf("checked %d power cuts", len(cuts[i]))
+	}
+	for v := uint64(1); v <= versions; v++ {
+		holders := 0
+		for i, p := range acknowledged[v] {
+			if p.head(t, c.Nodes[i]) >= v {
+				holders++
+			}
+		}
+		if holders < 2 {
+			t.Errorf("version %d was acknowledged when %d nodes had it", v, holders)
+		}
+	}
+}
