@@ -32,7 +32,9 @@ var binDir string
 func TestMain(m *testing.M) {
 	binDir = must(os.MkdirTemp("", "slipway-e2e"))
 	defer os.RemoveAll(binDir)
-	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/slipway").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-o", binDir, "../cmd/slipway")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // as it is released
+	if out, err := build.CombinedOutput(); err != nil {
 		log.Panicf("%v: %s", err, out)
 	}
 	m.Run()

@@ -38,6 +38,7 @@ func run(args []string) int {
 	root := &cobra.Command{
 		Use:           "slipway",
 		Long:          overview,
+		Version:       thisBuild().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
