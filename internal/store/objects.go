@@ -106,6 +106,11 @@ func (s *Store) adopt(old index.Item, stored index.Entry) {
 
 // set is the only way to change an entry, and keeps the totals true. It needs mu.
 func (s *Store) set(old index.Item, e index.Entry) {
+	// Replay cannot tell when an object was put, and shields them all. What a tree
+	// counts needs no shield, and with one would not go when that tree expires.
+	if s.recovering && e.Refs > 0 {
+		e.Seen = 0
+	}
 	s.index.Set(old.ID, e)
 	s.packs.account(old.Entry, -1)
 	s.packs.account(e, +1)

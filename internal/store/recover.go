@@ -21,6 +21,8 @@ func (s *Store) recover(saved []byte) error {
 			return fmt.Errorf("read the checkpoint: %w", err)
 		}
 	}
+	s.setRecovering(true)
+	defer s.setRecovering(false)
 	s.rebuilding.Store(true)
 	s.checkpointing.Lock()
 	err := s.restore(state)
@@ -61,6 +63,12 @@ func (s *Store) recover(saved []byte) error {
 		s.log.Warn("store could not check its versions", "error", err)
 	}
 	return nil
+}
+
+func (s *Store) setRecovering(recovering bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recovering = recovering
 }
 
 // restore installs a checkpoint's state, and adds the packs begun since.

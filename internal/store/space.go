@@ -44,8 +44,8 @@ func (s *Store) leanIndexSize() int64 { return s.packs.objects.Load() * index.En
 // shrinkIndex is for a full store, where ordinary merges find no room and each
 // object freed or moved would make the index larger.
 func (s *Store) shrinkIndex() error {
-	// Replay cannot tell when an object was put, so after a crash the open leases
-	// shield all that follows the checkpoint. A full store cannot afford that either.
+	// After a crash the open leases shield all the garbage that follows the
+	// checkpoint. A full store cannot afford that either.
 	if s.index.Pending() > 0 {
 		if err := s.checkpoint(); err != nil {
 			return err

@@ -49,7 +49,6 @@ func TestFullStoreServesAndRecovers(t *testing.T) {
 					fs.capacity = fs.used("/") // another program takes the last bytes
 				}
 				if restart {
-					check(t, s.Collect(ctx))
 					kill(s)
 					s = open(t, o)
 					wantErr(t, putAll(s, build(t, files{"big": noise(0, room/4)})), ErrFull)

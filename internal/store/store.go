@@ -108,6 +108,7 @@ type Store struct {
 	doubted    []object.ID         // held trees that may be uncounted, after a restart or a recount
 	deadEnd    *deadEnd
 	forgetting bool // see forgetCounts
+	recovering bool
 	damage     damage
 	arrivals   map[object.ID]*arrival
 }
