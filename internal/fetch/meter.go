@@ -104,10 +104,12 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	m, _ := request.Context().Value(meterKey{}).(*meter)
+	body := &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
 	if m != nil {
 		m.byByte.Store(true)
+		m.pool.withLink(func(l *link) { body.guess = l.capacity / 8 }) // others may share the link
 	}
-	response.Body = &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
+	response.Body = body
 	return response, nil
 }
 
@@ -118,13 +120,17 @@ type meteredBody struct {
 	meter   *meter        // nil unless a pool made the request
 	start   time.Time
 	read    int
+	guess   float64 // the rate, until something has been read
 }
 
-// piece is what has lately taken 50 ms to arrive. net/http returns from reading
+// piece is what has lately taken 150 ms to arrive. net/http returns from reading
 // a chunked body only with a full buffer or at the end of a chunk, so on a slow
 // link a large read would look like seconds of silence.
 func (b *meteredBody) piece() int {
-	const span, least = 50 * time.Millisecond, 2 << 10
+	const span, least = 150 * time.Millisecond, 2 << 10
+	if b.read == 0 {
+		return max(least, int(b.guess*span.Seconds()))
+	}
 	return max(least, int(float64(b.read)*float64(span)/float64(span+time.Since(b.start))))
 }
 

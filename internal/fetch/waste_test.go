@@ -54,7 +54,7 @@ func TestReadsShowProgressOnSlowLinksAndStayLargeOnFastOnes(t *testing.T) {
 			for got := 0; got < 2*len(buffer); reads++ {
 				start := time.Now()
 				n, _ := response.Body.Read(buffer)
-				if got += n; time.Since(start) > basePatience/4 {
+				if got += n; time.Since(start) > basePatience/2 {
 					t.Fatalf("at %v bytes a second, a read took %v", rate, time.Since(start))
 				}
 			}
