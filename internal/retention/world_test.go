@@ -1,3 +1,7 @@
+//go:build !race
+
+// The simulation shares nothing between goroutines, and the race detector makes it ten times slower.
+
 package retention
 
 import (

@@ -38,7 +38,7 @@ var bugs = map[string][]edit{
 	// A version gets half of its retention.
 	"expire-early": {{"retention/ledger.go", "l.Now+t.Period,", "l.Now+t.Period/2,"}},
 	// A mirror counts retention on the wall clock.
-	"trust-the-clock": {{"mirror/keeper.go", "min(now.Sub(last), 2*every)", "now.Round(0).Sub(last)"}},
+	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches files by their path alone.
 	"mix-versions": {
 		{"serve/content.go", "place{root.Tree, path}", "place{path: path}"},

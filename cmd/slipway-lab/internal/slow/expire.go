@@ -2,6 +2,7 @@ package slow
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/client"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -162,16 +164,48 @@ func downtime(s *stage) {
 		for _, server := range servers {
 			outage.end(server)
 		}
-		var waits []func()
-		for _, server := range []*server{servers[0], m} {
-			waits = append(waits, s.beside(func() {
-				server.awaitExpiry(old)
-				up := time.Since(start) - away
-				s.expect(up >= retention && up < 3*retention, "%s for %v, %s kept a version for %.1f s of uptime, owing %v", outage.name, away, server.Name, up.Seconds(), retention)
-			}))
-		}
-		for _, wait := range waits {
-			wait()
-		}
+		s.timeExpiry(fmt.Sprint(outage.name, " for ", away), old, start.Add(away), retention, servers[0], m)
+	}
+}
+
+// timeExpiry checks that each server keeps a version for the retention after since.
+func (s *stage) timeExpiry(trouble string, version uint64, since time.Time, retention time.Duration, servers ...*server) {
+	var waits []func()
+	for _, server := range servers {
+		waits = append(waits, s.beside(func() {
+			server.awaitExpiry(version)
+			up := time.Since(since)
+			s.expect(up >= retention && up < 3*retention, "%s, %s kept a version for %.1f s of running time, owing %v", trouble, server.Name, up.Seconds(), retention)
+		}))
+	}
+	for _, wait := range waits {
+		wait()
+	}
+}
+
+func clock(s *stage) {
+	if s.skipped = !rig.HasClock(s.Binary); s.skipped {
+		return
+	}
+	const retention, day = 10 * time.Second, 24 * time.Hour
+	s.found(3, retention, s.tree(1e6))
+	m, file := s.addMirror("mirror"), filepath.Join(s.Scratch, "clock")
+	servers := append(s.originNodes(), m)
+	s.must(rig.SetClock(file, 0))
+	for _, server := range servers {
+		server.Kill()
+		server.Env = append(server.Env, rig.ClockVariable+"="+file)
+		server.start()
+	}
+	m.await(1)
+	for _, offset := range []time.Duration{10 * day, -10 * day} {
+		old, start := s.head(), time.Now()
+		m.await(s.publish(standin.Routine))
+		s.sleep(retention / 4)
+		s.must(rig.SetClock(file, offset))
+		s.sleep(retention / 4)
+		m.Kill() // what it saved was by the old clock
+		m.start()
+		s.timeExpiry(fmt.Sprintf("with every clock set to %+d days", int(offset/day)), old, start, retention, servers[0], m)
 	}
 }

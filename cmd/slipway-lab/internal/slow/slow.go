@@ -36,7 +36,9 @@ var Scenarios = []Scenario{
 	{"straddle", "a transfer, a session and a response outlive expiry; an idle session doesn't", straddle},
 	{"failover", "a session moves to a mirror that skipped its version, and finishes from that version", failover},
 	{"downtime", "time spent killed or frozen is not taken from retention", downtime},
+	{"clock", "a wall clock that jumps days either way changes no retention (needs a binary from rig)", clock},
 	{"disk", "under endless churn, with 576 versions retained, the disk levels off", disk},
+	{"abandoned", "an upload and a target that were given up are freed", abandoned},
 	{"limits", "the download, upload and disk limits hold", limits},
 }
 
@@ -65,7 +67,9 @@ func Run(ctx context.Context, o Options, names []string) error {
 			mu.Lock()
 			defer mu.Unlock()
 			verdict := "ok"
-			if s.failed {
+			if s.skipped {
+				verdict = "not run"
+			} else if s.failed {
 				verdict, failed = "FAILED", append(failed, scenario.Name)
 			}
 			fmt.Fprintf(o.Report, "%s: %s in %v\n%s", scenario.Name, verdict, time.Since(start).Round(time.Second), s.findings.String())

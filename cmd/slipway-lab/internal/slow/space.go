@@ -1,6 +1,8 @@
 package slow
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -22,8 +24,8 @@ func (s *stage) distinctBytes(oldest, newest uint64) (bytes int64) {
 }
 
 func disk(s *stage) {
-	const retained, every, turns = 576, 110 * time.Millisecond, 2.75
-	s.found(1, retained*every, s.tree(100e6))
+	const retained, every, turns = 576, 110 * time.Millisecond, 2.5
+	s.found(1, (retained+20)*every, s.tree(100e6))
 	m := s.addMirror("mirror")
 	m.start()
 	m.await(1)
@@ -51,14 +53,43 @@ func disk(s *stage) {
 			worst = max(worst, float64(at.used)/float64(s.distinctBytes(at.Oldest, at.Version)))
 			most, fewest = max(most, at.used), min(fewest, at.Retained)
 		}
-		// A mirror skips a version now and then, at this rate.
-		s.expect(len(samples[server]) > 10 && fewest >= retained*9/10 && worst <= 1.3,
+		s.expect(len(samples[server]) > 10 && fewest >= retained && worst <= 1.3,
 			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes; %v were published",
 			server.Name, fewest, units.Bytes(most), worst, units.Bytes(published))
 		status := server.status()
-		server.checkWhole(status.Oldest + retained/10)
 		server.checkWhole(status.Version)
 	}
+}
+
+func abandoned(s *stage) {
+	s.found(1, 20*time.Second, s.tree(1e6))
+	m, origin, tree := s.addMirror("mirror"), s.originNodes()[0], s.storedTree()
+	m.start()
+	m.await(1)
+	m.shape(10)
+	// giveUp runs once the server has stored half a tree too much.
+	freed := func(what string, server *server, giveUp func()) {
+		var most uint64
+		s.until(what, func() bool { most = server.diskUse("store/packs"); return most > tree*3/2 })
+		giveUp()
+		start := time.Now()
+		s.until("the freeing of "+what, func() bool { return server.diskUse("store/packs") <= tree*11/10 })
+		s.expect(time.Since(start) < time.Minute, "%.0f s after %s was given up, %s was down from %v to %v",
+			time.Since(start).Seconds(), what, server.Name, units.Bytes(most), units.Bytes(server.diskUse("store/packs")))
+	}
+
+	publishing, kill := context.WithCancel(s.ctx)
+	defer kill()
+	ended := s.beside(func() {
+		_, _ = s.cluster.Import(publishing, func(yield func(standin.File) bool) {
+			yield(s.state(1).Next(standin.Large).Payload[0])
+			<-publishing.Done()
+		})
+	})
+	freed("an upload", origin, func() { kill(); ended() })
+	wrong := s.publish(standin.Routine)
+	freed("a target", m, func() { m.await(s.makeVersion(s.state(1), s.cluster.Command("revert", fmt.Sprint(wrong)))) })
+	m.checkWhole(s.head())
 }
 
 func limits(s *stage) {

@@ -35,6 +35,7 @@ type stage struct {
 	versions []standin.State // version n is at n-1
 	findings strings.Builder
 	failed   bool
+	skipped  bool
 }
 
 func play(ctx context.Context, o Options, scenario Scenario, number int) *stage {
