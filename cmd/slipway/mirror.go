@@ -60,6 +60,7 @@ Flags override it.`,
 			if settings.Once {
 				return errors.Join(syncOnce(cmd, m), m.Close())
 			}
+			relaxTimers()
 			listener, err := net.Listen("tcp", string(settings.Listen))
 			if err == nil {
 				err = m.Serve(cmd.Context(), listener)
