@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -53,6 +54,12 @@ func (s *Server) considerExpress(w *reply, r *http.Request) {
 
 // express serves c for as long as it can, and then hands it back or closes it.
 func (s *Server) express(c *conn) {
+	defer func() { // as net/http does, lose only this connection
+		if fault := recover(); fault != nil {
+			s.Logger.Error("panic serving a request", "panic", fault, "stack", string(debug.Stack()))
+			c.finish()
+		}
+	}()
 	in := bufio.NewReader(c)
 	var renewed time.Time
 	for now := time.Now(); s.stopping.Err() == nil; {

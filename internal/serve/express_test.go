@@ -106,6 +106,28 @@ func TestTheExpressLaneHonoursExpiry(t *testing.T) {
 	s.want(s.do("/v/1/a"), 410)
 }
 
+type panickingNode struct{ Node }
+
+func (n panickingNode) Hold(version uint64) {
+	if version == 2 {
+		panic("planted")
+	}
+}
+
+func TestAPanicInTheExpressLaneCostsOneConnection(t *testing.T) {
+	s := newSite(t, func(c *Config) { c.Node = panickingNode{c.Node} })
+	s.publish(files{"a": "1"})
+	s.publish(files{"a": "2"})
+	for range 2 * expressAfter {
+		s.wantBody(s.do("/v/1/a"), 200, "1")
+	}
+	if got := s.do("/v/2/a"); got.err == nil {
+		t.Errorf("got %d", got.code)
+	}
+	eventually(t, func() bool { return s.server.limits.connections.Load() == 0 })
+	s.wantBody(s.do("/v/1/a"), 200, "1")
+}
+
 // Whatever the lane takes for a request, net/http must read the same way.
 func FuzzExpress(f *testing.F) {
 	f.Add([]byte("GET /v/1/a%20b HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\nConnection: keep-alive\r\n\r\nGET"))

@@ -42,7 +42,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		}
 		defer s.limits.downloads.Release(1)
 	}
-	if wantsRanges(r) {
+	if wantsRanges(r) && c.file.Size > 0 {
 		// Ranges are of the file itself, so they are never compressed.
 		return body.serveRanges(w, r, modified)
 	}

@@ -78,7 +78,8 @@ func TestRefusalsAreDistinctAndUncached(t *testing.T) {
 func TestRangesAndConditionals(t *testing.T) {
 	s := newSite(t)
 	large := noise(2 << 20)
-	s.publish(files{"large": large, "small": large[:1000]})
+	s.publish(files{"large": large, "small": large[:1000], "empty": ""})
+	s.wantBody(s.do("/v/1/empty", "Range: bytes=-5"), 200, "", "Content-Range: ")
 	cut := int(s.chunks("large")[2].Offset)
 	for _, span := range [][2]int{{0, 0}, {cut - 1, cut - 1}, {cut - 1, cut}, {cut, cut}, {5, len(large) - 2}, {len(large) - 1, len(large) - 1}} {
 		s.wantBody(s.do("/v/1/large", fmt.Sprintf("Range: bytes=%d-%d", span[0], span[1])), 206, large[span[0]:span[1]+1],
@@ -93,6 +94,8 @@ func TestRangesAndConditionals(t *testing.T) {
 		s.wantBody(s.do(path, "Range: pages=1-2"), 200, content)
 		s.wantBody(s.do(path, "Range: bytes="+strings.Repeat("1-1,", maxRanges)+"2-2"), 200, content)
 		s.want(s.do(path, "Range: bytes=99999999-"), 416, "Cache-Control: no-store", fmt.Sprint("Content-Range: bytes */", len(content)))
+		s.want(s.do(path, "Range: bytes=-0"), 416, fmt.Sprint("Content-Range: bytes */", len(content)))
+		s.wantBody(s.do(path, "Range: bytes=-00, 1-2"), 206, content[1:3])
 		s.want(s.do(path, "If-Match: "+etag("other")), 412, "Cache-Control: no-store")
 		s.want(s.do(path, "If-None-Match: W/"+etag(content)), 304, "Cache-Control: public, max-age=172800, immutable")
 		s.want(s.do(path, "If-Modified-Since: "+date(1)), 304)
@@ -108,6 +111,18 @@ func TestRangesAndConditionals(t *testing.T) {
 			t.Errorf("part %d is wrong", i)
 		}
 	}
+}
+
+// Cut to the clock, as RFC 9110 asks, the times of two versions in one second
+// would be equal, and stock tools would keep the older file.
+func TestLastModifiedMayBeAheadOfTheClock(t *testing.T) {
+	s := newSite(t)
+	s.head.Version = 100_000_000 // which is stamped centuries from now
+	first, second := s.publish(files{"a": "1"}).Version, s.publish(files{"a": "2"}).Version
+	for range 2 * expressAfter {
+		s.wantBody(s.do(fmt.Sprintf("/v/%d/a", first)), 200, "1", "Last-Modified: "+date(int64(first)))
+	}
+	s.wantBody(s.do(fmt.Sprintf("/v/%d/a", second), "If-Modified-Since: "+date(int64(first))), 200, "2")
 }
 
 func TestRetargetingALinkMovesLastModifiedOn(t *testing.T) {

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"sync"
 	"time"
 )
 
+var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\b`)
+
 // serveRanges leaves ranges and conditionals to net/http.
 func (b *fileBody) serveRanges(w *reply, r *http.Request, modified time.Time) error {
+	// net/http would answer a range of the last 0 bytes with one that ends before it starts.
+	r.Header.Set("Range", emptySuffix.ReplaceAllString(r.Header.Get("Range"), "${1}"+b.length[0]+"-"))
 	// Several ranges are read by a goroutine that can outlive ServeContent.
 	reader := &seekableBody{fileBody: b}
 	http.ServeContent(spanWriter{w}, r, "", modified, reader)
