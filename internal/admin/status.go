@@ -3,10 +3,8 @@ package admin
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,9 +17,8 @@ import (
 )
 
 const (
-	nodeTimeout  = 2 * time.Second
-	pollEvery    = 100 * time.Millisecond
-	maxFleetView = 16 << 20
+	nodeTimeout = 2 * time.Second
+	pollEvery   = 100 * time.Millisecond
 )
 
 // Status is the origin and its fleet, as one node sees them. It comes from the
@@ -140,17 +137,6 @@ func askNode(ctx context.Context, url string) (s Status, err error) {
 		return s, err
 	}
 	s.listed = bytes.Count(list, []byte("\nmirror "))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+wire.PathFleet, nil)
-	if err != nil {
-		return s, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return s, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return s, fmt.Errorf("%s/fleet: %s", url, response.Status)
-	}
-	return s, json.NewDecoder(io.LimitReader(response.Body, maxFleetView)).Decode(&s.View)
+	s.View, err = node.Fleet(ctx)
+	return s, err
 }

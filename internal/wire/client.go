@@ -15,8 +15,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 )
+
+const maxFleetView = 16 << 20
 
 // Client talks to one server. Its methods are safe for concurrent use.
 //
@@ -50,15 +53,22 @@ func (c *Client) Head(ctx context.Context, fresh bool) (Head, error) {
 		req.query = url.Values{"fresh": {""}}
 	}
 	var head Head
-	err := c.do(ctx, req, decodeJSON(&head))
+	err := c.do(ctx, req, decodeJSON(&head, MaxDocument))
 	return head, err
 }
 
 // Status returns what the server says of itself.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	var status Status
-	err := c.do(ctx, request{path: PathStatus, versioned: true}, decodeJSON(&status))
+	err := c.do(ctx, request{path: PathStatus, versioned: true}, decodeJSON(&status, MaxDocument))
 	return status, err
+}
+
+// Fleet returns an origin node's copy of the leader's view of the mirrors.
+func (c *Client) Fleet(ctx context.Context) (fleet.View, error) {
+	var view fleet.View
+	err := c.do(ctx, request{path: PathFleet, versioned: true}, decodeJSON(&view, maxFleetView))
+	return view, err
 }
 
 // Root returns a version's signed root. It counts as a read of that version,
@@ -212,9 +222,9 @@ func (c *Client) document(ctx context.Context, path string) (doc []byte, err err
 	return doc, err
 }
 
-func decodeJSON(v any) func(io.Reader) error {
+func decodeJSON(v any, limit int64) func(io.Reader) error {
 	return func(body io.Reader) error {
-		doc, err := io.ReadAll(io.LimitReader(body, MaxDocument))
+		doc, err := io.ReadAll(io.LimitReader(body, limit))
 		if err != nil {
 			return err
 		}
