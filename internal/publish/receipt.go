@@ -109,6 +109,7 @@ func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest ob
 			r, err = m.settleReceipt(ctx, lock.Path(), digest)
 		}
 		if err == nil && r.Landed != nil && r.Changes == digest {
+			m.Logger.Warn("an interrupted run had already published these changes; to publish them anew, run this again", "version", r.Landed.Version)
 			m.own, m.adopted = lock, true
 			return r.Landed, nil
 		}
