@@ -139,6 +139,10 @@ func TestANodeThatLostObjectsHasThemBeforeItAnswers(t *testing.T) {
 			}
 			diskOf(patient).onWrite(func() error { time.Sleep(30 * time.Millisecond); return nil })
 			patient.Start()
+			patient.AwaitVersion(0) // proven
+			if status, err := patient.Reader().Status(t.Context()); err != nil || status.Version != version || status.Damaged > 0 {
+				t.Fatalf("proven at version %d with %d objects to fetch: %v", status.Version, status.Damaged, err)
+			}
 			wantFiles(t, patient, version, want)
 		})
 	}

@@ -31,9 +31,14 @@ type offer struct {
 
 // newestAt is the last moment at which the root is proven to have been the
 // newest. A replaying server can't move it forward.
-func (o offer) newestAt() time.Time {
-	at := time.Unix(o.root.Stamp, 0)
-	if o.heartbeat.Version <= o.root.Version && o.heartbeat.Time.After(at) {
+// A time far ahead proves nothing: after one jump of the origin's clock, stamps
+// stay ahead until that date, and every stale server would look fresh.
+func (o offer) newestAt() (at time.Time) {
+	credible := func(t time.Time) bool { return t.After(at) && time.Until(t) < staleAfter }
+	if stamp := time.Unix(o.root.Stamp, 0); credible(stamp) {
+		at = stamp
+	}
+	if o.heartbeat.Version <= o.root.Version && credible(o.heartbeat.Time) {
 		return o.heartbeat.Time
 	}
 	return at

@@ -283,3 +283,16 @@ func TestHistorySkipsGapsAndEndsAtExpiry(t *testing.T) {
 		t.Errorf("from the origin: %v", got)
 	}
 }
+
+func TestAStampFarAheadOfTheClockProvesNoFreshness(t *testing.T) {
+	t.Parallel()
+	repo := testrepo.New(t)
+	frozen := repo.NewMirror()
+	repo.Now = func() time.Time { return time.Now().Add(1000 * time.Hour) }
+	repo.Publish(files{"a": "1"}, frozen)
+	frozen.Beat()
+	repo.Now = time.Now // the leader's clock is set right
+	repo.List(frozen)
+	repo.Publish(files{"a": "2"})
+	pin(t, open(t, repo), 2)
+}
