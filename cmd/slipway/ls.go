@@ -104,7 +104,7 @@ type (
 	entryJSON struct {
 		Type        string    `json:"type"`
 		Size        uint64    `json:"size"`
-		Modified    string    `json:"modified"`
+		Modified    string    `json:"modified,omitempty"`
 		Executable  bool      `json:"executable,omitempty"`
 		SHA256      object.ID `json:"sha256,omitzero"`
 		Target      string    `json:"target,omitempty"`
@@ -120,5 +120,9 @@ func describe(e manifest.Entry) *entryJSON {
 	if e.Kind == manifest.Absent {
 		return nil
 	}
-	return &entryJSON{e.Kind.String(), e.Size, stampText(e.Stamp), e.Exec, e.Sum, e.Target, exactBytes(e.Target)}
+	described := &entryJSON{e.Kind.String(), e.Size, "", e.Exec, e.Sum, e.Target, exactBytes(e.Target)}
+	if e.Stamp != 0 { // a dry run's entries have none yet
+		described.Modified = stampText(e.Stamp)
+	}
+	return described
 }

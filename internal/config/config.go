@@ -69,6 +69,9 @@ func Decode(path string, v any) error {
 	}
 	if mistake, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := mistake.Position()
+		if lines := bytes.Split(text, []byte("\n")); line <= len(lines) && bytes.Contains(lines[line-1], []byte("\u00a0")) {
+			return fail.As(fail.ErrUsage, "%s:%d: a non-breaking space, as web pages have: type an ordinary one", path, line)
+		}
 		return fail.As(fail.ErrUsage, "%s:%d: %s", path, line, strings.TrimPrefix(mistake.Error(), "toml: "))
 	}
 	if err != nil {

@@ -64,6 +64,7 @@ func TestBadRepoIsExplained(t *testing.T) {
 	for want, saved := range map[string]string{
 		"has format 2":       strings.Replace(text, "format = 1", "format = 2\nnovel = 1", 1),
 		"is not a repo.toml": "",
+		"non-breaking space": strings.Replace(text, "format = 1", "format =\u00a01", 1),
 		"HOST:PORT":          strings.Replace(text, "a.example:7000", "http://a.example", 1),
 		"65534":              strings.Replace(text, ":7000", ":65535", 1),
 		"invalid signature":  strings.Replace(text, " 1 1000000000", " 2 1000000000", 1),
