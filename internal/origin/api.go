@@ -108,9 +108,13 @@ func (n *node) admit(ctx context.Context, from control.Caller, role credential.R
 
 // admitConfirmed is admit for a call that reads the state, and must not find it stale.
 func (n *node) admitConfirmed(ctx context.Context, from control.Caller, role credential.Role) (control.Grant, error) {
-	if _, _, err := n.admit(ctx, from, role); err != nil {
+	t, _, err := n.admit(ctx, from, role)
+	if err != nil {
 		return control.Grant{}, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)() // by then another node leads
 	if err := n.confirm(ctx); err != nil {
 		return control.Grant{}, err
 	}

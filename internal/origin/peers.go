@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -39,7 +40,8 @@ type peers struct {
 	secure *tls.Config
 	http   *http.Client
 	pool   *fetch.Pool
-	chain  *fetch.Pool // for fetching ahead, where the leader names the sources
+	// chained counts the bytes fetched ahead, for which the leader names the sources.
+	chained atomic.Uint64
 
 	mu      sync.Mutex
 	sources []consensus.Member // best first
@@ -57,12 +59,13 @@ func newPeers(self uint64, secure *tls.Config, log *slog.Logger) *peers {
 	}
 	return &peers{
 		self: self, secure: secure, http: &http.Client{Transport: transport},
-		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), chain: fetch.NewPool(fetch.PoolOptions{}), clients: map[string]*control.Client{},
+		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
 	}
 }
 
-// prefer makes these members the first to fetch from.
+// prefer makes these members the first to fetch from, even if they have failed before.
 func (p *peers) prefer(members ...consensus.Member) {
+	p.pool.Pardon()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.setSources(slices.Concat(members, p.sources))

@@ -61,9 +61,37 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 			sources = append(sources, n.peers.source(m))
 		}
 	}
-	n.peers.chain.SetSources(sources)
-	if err := n.fetchTree(ctx, order.Tree, n.peers.chain, chainWait); err != nil {
+	pool := newChain(sources)
+	defer func() { n.peers.chained.Add(pool.Received()) }()
+	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {
 		return control.None{}, err
 	}
 	return control.None{}, n.store.Sync()
+}
+
+// newChain returns a pool for one order, so that no member is passed over for
+// what it did in another role.
+func newChain(sources []fetch.Source) *fetch.Pool {
+	pool := fetch.NewPool(fetch.PoolOptions{})
+	if len(sources) > 1 {
+		sources[0] = predecessor{sources[0], pool}
+	}
+	pool.SetSources(sources)
+	return pool
+}
+
+// A predecessor is benched once it has kept its follower waiting in vain.
+// Otherwise one that can't fetch would cost chainWait at each level of the tree.
+type predecessor struct {
+	fetch.Source
+	pool *fetch.Pool
+}
+
+func (p predecessor) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	return p.Source.Objects(ctx, ids, wait, func(r object.Record) error {
+		if r.Codec == object.Missing {
+			p.pool.Bench(p, nil)
+		}
+		return each(r)
+	})
 }

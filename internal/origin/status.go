@@ -47,7 +47,7 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 // Status fills in the node's part of /status.
 func (n *node) Status() wire.Status {
 	standing, behind := n.standing.Load(), n.behind()
-	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.pool.Received() + n.peers.chain.Received(), DiskFull: errors.Is(behind, store.ErrFull)}
+	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.pool.Received() + n.peers.chained.Load(), DiskFull: errors.Is(behind, store.ErrFull)}
 	for _, problem := range []string{standing.Waiting, n.halt()} {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)

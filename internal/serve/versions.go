@@ -39,6 +39,8 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 		err = refusal{http.StatusGone, fmt.Sprintf("version %d has expired", version)}
 	case errors.Is(err, store.ErrNotHeld):
 		err = refusal{http.StatusConflict, fmt.Sprintf("this server doesn't hold version %d; another may", version)}
+	case errors.Is(err, fail.ErrUnavailable):
+		err = unavailable{fmt.Errorf("version %d: %w", version, err)}
 	}
 	return root, release, err
 }

@@ -110,8 +110,9 @@ func TestDamagedPacks(t *testing.T) {
 						t.Fatalf("incomplete versions: %v", s.Incomplete())
 					}
 					if loseIndex {
-						_, _, err := s.AcquireWhole(1)
-						wantErr(t, err, ErrNotHeld)
+						if _, _, err := s.AcquireWhole(1); !errors.Is(err, fail.ErrUnavailable) || errors.Is(err, ErrNotHeld) {
+							t.Fatalf("a version under repair gave %v", err)
+						}
 					}
 					check(t, s.scrub(ctx, unthrottled))
 					check(t, s.Collect(ctx))

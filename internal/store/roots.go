@@ -223,7 +223,7 @@ func (s *Store) Acquire(version uint64) (root trust.SignedRoot, release func(), 
 }
 
 // AcquireWhole is Acquire for a version that is to be offered to readers. One
-// that is [Store.Incomplete] counts as not held until it has been repaired.
+// that is [Store.Incomplete] is [fail.ErrUnavailable] until it has been repaired.
 func (s *Store) AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error) {
 	return s.acquire(version, true)
 }
@@ -239,7 +239,7 @@ func (s *Store) acquire(version uint64, whole bool) (root trust.SignedRoot, rele
 	case !exists:
 		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "this server does not hold version %d", version)
 	case whole && r.lacking[r.versions[i].Tree]:
-		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "the disk has lost part of it, so it is not offered until that has been fetched again")
+		return trust.SignedRoot{}, nil, fail.As(fail.ErrUnavailable, "the disk has lost part of it, so it is not offered until that has been fetched again")
 	}
 	tree, once := r.versions[i].Tree, new(sync.Once)
 	r.holds[tree]++

@@ -1,0 +1,42 @@
+package origin
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// oneAnswer is a source that answers every request with the same record.
+type oneAnswer struct {
+	name   string
+	record object.Record
+	asked  int
+}
+
+func (s *oneAnswer) String() string { return s.name }
+
+func (s *oneAnswer) Objects(_ context.Context, _ []object.ID, _ time.Duration, each func(object.Record) error) error {
+	s.asked++
+	return each(s.record)
+}
+
+func TestAFollowerWaitsForAStuckPredecessorOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := object.New([]byte("a node"))
+		stuck, leader := &oneAnswer{name: "stuck", record: object.Record{ID: o.ID, Codec: object.Missing}}, &oneAnswer{name: "leader", record: o.Record}
+		pool := newChain([]fetch.Source{stuck, leader})
+		const levels = 5
+		for range levels {
+			if _, err := pool.Get(t.Context(), o.ID); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if stuck.asked != 1 || leader.asked != levels {
+			t.Errorf("the predecessor was asked %d times, and the leader %d", stuck.asked, leader.asked)
+		}
+	})
+}
