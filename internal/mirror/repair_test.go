@@ -30,7 +30,7 @@ func TestVersionThatLostObjectsIsNotOfferedUntilRepaired(t *testing.T) {
 	u.refuse(wire.PathObjects)
 	m = start(t, c)
 	m.expect("/latest", 503, nil)
-	m.expect("/v/1/a/b/file", 409, nil)
+	m.expect("/v/1/a/b/file", 503, nil)
 	if s := m.status(); s.Version != 0 || !strings.Contains(strings.Join(s.Problems, ""), "lost part") {
 		t.Errorf("status: version %d, problems %q", s.Version, s.Problems)
 	}
