@@ -60,7 +60,7 @@ A trickling source and a slow link of one's own look alike, and any fixed deadli
 a source only when all requests together use under a quarter of what the link has been seen to carry. The rival starts
 from the far end of the batch, so a false alarm wastes only what is in flight where the two meet. A race that ends level
 lowers the estimate of the link. The cost: a pool with no history takes four times as long, 1.6 s, to question a source
-that is slow but above 16 kB/s.
+that is slow but above 16 kB/s. On a real 1 Mbit/s link that was not enough: see [skipping ahead](skip-ahead.md#false-races).
 
 ## Slow mirrors
 Most transfers end within 2 s, so all planning starts after that: saving the target, surveying what is left, comparing

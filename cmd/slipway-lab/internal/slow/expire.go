@@ -24,12 +24,9 @@ func (s *stage) pin(name string, version uint64, servers ...*server) *client.Ses
 	}
 	c, err := client.Open(s.cluster.Repo, o)
 	s.must(err)
-	session, err := c.Pin(s.ctx)
+	session, err := c.At(s.ctx, version)
 	s.must(err)
 	s.beside(func() { <-s.ctx.Done(); _ = errors.Join(session.Close(), c.Close()) })
-	if session.Version() != version {
-		s.must(errors.New("the session is not on the newest version"))
-	}
 	return session
 }
 
@@ -114,15 +111,16 @@ func failover(s *stage) {
 	pinned := s.publish(standin.Small)
 	first.start()
 	first.await(pinned)
-	first.shape(20)
-	session := s.pin("client", pinned, append([]*server{first, skipper}, s.originNodes()...)...)
 	for range 5 {
 		s.publish(standin.Small)
 	}
 	skipper.start()
 	skipper.await(s.head())
+	first.await(s.head())
+	first.shape(20)
 	s.expect(skipper.answer(pinned) == http.StatusConflict, "the second mirror skipped version %d", pinned)
 
+	session := s.pin("client", pinned, append([]*server{first, skipper}, s.originNodes()...)...)
 	file, err := session.Open(standin.CatalogPath)
 	s.must(err)
 	defer file.Close()
@@ -135,8 +133,25 @@ func failover(s *stage) {
 	s.checkFile(pinned, s.catalog(pinned), append(begun, rest...), err)
 	s.checkFiles(pinned, session.ReadFile)
 	fromOrigin, fromSkipper = s.sent()-fromOrigin, skipper.status().SentBytes-fromSkipper
-	s.expect(fromSkipper > 4*fromOrigin, "with its mirror killed inside a file, the session read all of version %d: %v from the second mirror, %v from the origin",
-		pinned, units.Bytes(fromSkipper), units.Bytes(fromOrigin))
+	replaced := s.replacedSince(pinned)
+	s.expect(fromOrigin <= replaced*11/10+1e6, "with its mirror killed inside a file, the session read all of version %d: %v from the second mirror, and %v from the origin for %v since replaced",
+		pinned, units.Bytes(fromSkipper), units.Bytes(fromOrigin), units.Bytes(replaced))
+}
+
+// replacedSince adds up the files of a version that later small changes have rewritten.
+func (s *stage) replacedSince(version uint64) (bytes uint64) {
+	rewritten := map[string]bool{}
+	for before := version; before < s.head(); before++ {
+		for _, file := range s.state(before).Next(standin.Small).Files() {
+			rewritten[file.Path] = true
+		}
+	}
+	for file := range s.state(version).Tree().All() {
+		if rewritten[file.Path] {
+			bytes += uint64(file.Size)
+		}
+	}
+	return bytes
 }
 
 func downtime(s *stage) {
