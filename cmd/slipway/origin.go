@@ -37,7 +37,9 @@ The same command restarts a node, whether its disk is current, old or empty.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(originHeapLimit)
 			}
-			return origin.Run(cmd.Context(), settings, origin.Options{Dir: dir, Listeners: listeners, Logger: newLogger()})
+			log := newLogger()
+			log.Info("origin node starting", "listen", listeners.Public.Addr().String())
+			return origin.Run(cmd.Context(), settings, origin.Options{Dir: dir, Listeners: listeners, Logger: log})
 		},
 	}
 	addNodeFlags(cmd, &configFile, &dir)

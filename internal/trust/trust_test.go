@@ -224,3 +224,12 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestBeforeCrossesRotationsAndRecoveries(t *testing.T) {
+	list := FirstKeyList("r", "a").Rotate("b", 5).Rotate("unused", 9).Recover("c", 9)
+	for version, want := range map[uint64]uint64{1: 0, 2: 1, 6: 5, 9: 8, EpochSize + 1: 9, EpochSize + 2: EpochSize + 1} {
+		if got := list.Before(version); got != want {
+			t.Errorf("before %d comes %d, not %d", version, want, got)
+		}
+	}
+}
