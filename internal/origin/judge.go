@@ -97,6 +97,9 @@ func awaitRepair(damage error) error {
 func (p *publication) permitted(ctx context.Context) changeSeq {
 	return func(yield func(manifest.Change, error) bool) {
 		for c, err := range p.changes(ctx) {
+			if err == nil && p.Revert != 0 && p.aboveGrant(c) {
+				continue
+			}
 			if err == nil {
 				err = cmp.Or(ctx.Err(), state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.New}))
 			}
@@ -105,6 +108,13 @@ func (p *publication) permitted(ctx context.Context) changeSeq {
 			}
 		}
 	}
+}
+
+// aboveGrant reports whether c removes a folder that the publisher may make but
+// not remove. A revert of the publish that made it leaves it in place.
+func (p *publication) aboveGrant(c manifest.Change) bool {
+	return c.Old.Kind == manifest.Dir && c.New.Kind == manifest.Absent &&
+		state.Permit(p.grant, c) != nil && state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.Old}) == nil
 }
 
 // guardDeletes refuses a publish that deletes over half of what it covers. A

@@ -336,3 +336,16 @@ func TestOverlappingPrefixesDoNotWeakenTheMassDeleteGuard(t *testing.T) {
 	_, err := change{Request: request{Overwrite: true}, Delete: []string{"a/b"}}.Send(t.Context(), client)
 	wantError(t, err, control.ErrMassDelete)
 }
+
+func TestAPublisherCanRevertThePublishThatMadeItsPrefix(t *testing.T) {
+	c := start(t, 1)
+	ctx, client := t.Context(), c.Client(c.Grant(credential.Publisher, "p", "a/b"))
+	made, err := change{Files: files{"a/b/f": "f"}}.Send(ctx, client)
+	check(t, err)
+	others := c.Publish(files{"a/other": "o"})
+	undone, err := change{Request: request{Revert: made.Version}}.Send(ctx, client)
+	check(t, err)
+	wantFiles(t, c.Nodes[0], undone.Version, files{"a/b/f": "", "a/other": "o"})
+	_, err = change{Request: request{Revert: others}}.Send(ctx, client)
+	wantError(t, err, control.ErrDenied)
+}
