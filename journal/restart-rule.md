@@ -64,9 +64,8 @@ Three checks were themselves wrong, and were corrected. The simulated operator g
 demand for a commit judged "a majority is up" only by what running nodes believed, and so by a long-gone membership when the only
 one was replaying its log; it now needs the newest membership too. And the stock-Raft runs complained about marks, which they don't use.
 
-One fault was narrowed. Losing a node's objects while it keeps its log now spares those of uncommitted entries, and the case of the
-only copy is a script. It resolves by itself only where the other nodes are a proven majority. If every member is needed as well,
-the cluster waits, says that it can't fetch the leader's objects, and should go on once that leader's data is wiped (not run).
+One fault was narrowed at first, to spare the objects of uncommitted entries. `audit.md` has a second opinion on these four changes,
+restores that fault, and describes the one wait that it can cause.
 
 **Wrong guesses.** We expected that making an unproven candidate win every vote would stop a term being led twice. It doesn't when
 no voter has seen the first reign's entries. The model had left open whether a vote must be bound to the candidate's boot: it must.

@@ -1,0 +1,65 @@
+# The audit
+
+A second reading of the finished code, by someone who wrote none of it, for wrong answers and lost data.
+
+## Fault tests that were changed after they failed
+
+Each change was undone, and the test run again.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The simulated operator finishes replacing a member | Right: a listed node that was never admitted can't pass a read. But the 40 s wait for the operator came before the demand for a commit, which stretched its limit from 20 s to 60 s. | A commit is demanded within 20 s of all members running. |
+| "A proven majority is up" also needs the newest membership | Right, since a commit needs that majority. It also excused any history in which a running node believed in an older one, which wasn't needed: 3,000 histories passed without. | Only the newest counts, so more histories must commit. |
+| Stock-Raft runs skip the mark check | As strict. Those runs must fail, and by losing an entry; a complaint about a mark ended them before they could. | Unchanged. |
+| The "lost objects" fault spares uncommitted entries | **Weaker.** With the whole fault, 2 of 3,000 histories stall (seed 179 of three nodes, 1206 of five). None is unsafe. | The whole fault is back; see below. |
+| The full-disk restart test collects before the kill | **Weaker, and it hid a bug.** A store killed while full took all that it replayed as shielded by the open lease, so expiry freed none of it. | The store is fixed, and the test kills at once. |
+| That test puts a larger object after the restart | As strict: it only makes the store say that it is full, and the refused tree must still fit afterwards. | Unchanged. |
+| The crash history has 6 versions, not 8 | Narrower: 2,217 power cuts against 3,033, to save 2 s. Eight pass. | Eight. |
+
+**The stall that remains.** It needs three things at once: a node keeps its log and loses its store, that store had the only copy of an
+entry not yet committed, and so many machines have restarted that every member is needed. That node has the longest log, so it leads,
+and nobody can fetch from it. It could drop the entry by itself, but a node that discards log entries on its own judgement is a new way
+to lose an acknowledged one. So the cluster waits and says why, and the operator empties that node's folder. The simulator now does
+the same, in just that state, and holds the cluster to the usual limit. Seeds 1 to 5,000 of each size pass, with 250,000 faults.
+
+## What was wrong
+
+| Bug | Fix |
+|---|---|
+| A node that had lost packs, with or without its index, was proven before it had them again. | The proof fetches them. A sole member, or a damaged object that no peer has, holds nothing up: waiting would turn one bad bit into an outage. |
+| A leader with a full or failing disk kept the lead and refused every publish. | It gives way if the others are a majority with room. |
+| Work on a hung disk counted as progress, so `--timeout` never fired. | While the store is in use, a small write probes it each second. After 2 s without an answer nothing counts as progress, and after 10 s the leader gives way. |
+| An origin that had lost a rotation couldn't verify the later root that a publisher showed it, so ignored it and used that number again. | It refuses that publisher. It doesn't halt, since anyone can make a root that fails to verify. |
+| After one jump of the leader's clock, stamps stay ahead, and clients took any stale mirror as fresh until that date. | A time over 10 minutes ahead proves nothing. |
+| Overlapping prefixes in a grant were counted twice, which let a publisher delete everything without the flag. | Only the outermost count. |
+| A publisher couldn't revert the publish that made the folders above its prefix. | The revert leaves those folders. |
+| A panic in the express lane ended the process. | It costs one connection. |
+| `Range: bytes=-0`, or any suffix of an empty file, got a 206 whose range ended before it began. That is `net/http`'s doing. | 416, and the whole empty file. |
+
+**Giving way needs a reason to think that another node would do better.** Resigning on every failed write would let one upload that
+fits nowhere depose each leader in turn. Worse, a new leader starts its count of time afresh, so with every disk full nothing would
+ever expire. So the leader asks its peers for their free space, compares it with what the failed upload had sent, and a node that has
+just failed claims to have none for two ticks.
+
+## Outside assumptions
+
+- **Raft** (etcd's, 3.7.0, with asynchronous storage). Writes are in order and synced before their responses, each response is bound
+  to the boot that asked, and hard state shares a record with its entries. Reads are asked again under the same context, which is safe
+  because this version confirms them by position, not by context. No mismatch.
+- **Syncs**, from `strace` of `init`, a node's first start, a publish of a tree and of a tar, and a read. Every replaced file is
+  written, synced, renamed and its folder synced, and every new folder's parent is synced. A publish goes: saved request; packs and
+  their folder; the pin; the entry; the commit index; the version; the reply; the floor; the printed number. The mark is written
+  before and after each write of the log. No mismatch.
+- **Power cuts.** The store's tests cut before every write of commit, expiry and compaction, and the log's read every torn prefix.
+  Nothing tested the order between the two, so now a three-node origin is cut at every write of its stores through publishes and
+  expiries. It fails if a store skips the sync of its packs. The log is on a real disk there, and keeps all that was written: the
+  worst case for that order, but no test of the log's own syncs, which rest on the simulator, a failed-sync test and the trace.
+- **HTTP.** Apart from the empty ranges, there is one departure, and it stays. RFC 9110 §8.8.2.1 says to cut a `Last-Modified` that is
+  ahead of the clock down to `Date`. The rule keeps a future time from masking a later change, which can't happen here, since a later
+  change has a higher stamp. Obeying it would give two versions in one second the same time, and then apt, pacman, wget and rclone
+  keep the older file and exit 0. Raising `Date` instead would meet the letter by misstating the time, and help no client.
+
+## Known, and left
+
+A run that finds an interrupted publish with the very same changes takes itself for the retry, however much later it comes. That is
+what makes a retry apply once, so it stays, but it now always says so.
