@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/wire"
@@ -79,10 +80,8 @@ func poll(ctx context.Context, repo config.Repo, timeout time.Duration, unmet fu
 		if time.Now().After(deadline) {
 			return status, fail.As(fail.ErrUnavailable, "%v", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.For(ctx, pollEvery) {
 			return status, ctx.Err()
-		case <-time.After(pollEvery):
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // A stream is one POST whose body is envelopes, each after its length. Its
@@ -68,10 +69,7 @@ func (n *Node) runLane(to Member, queue <-chan replica.Envelope) {
 				n.logger.Warn("can't talk to peer", "peer", to.ID, "addr", to.Addr, "error", err)
 			}
 		}
-		select {
-		case <-n.ctx.Done():
-		case <-time.After(redialDelay):
-		}
+		delay.For(n.ctx, redialDelay)
 		for len(queue) > 1 { // stale by now
 			<-queue
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Leads succeeds only on the leader.
@@ -91,8 +93,5 @@ func (s *search) note(try *attempt, err error) {
 // at once and a long outage draws few calls.
 func (s *search) pause(ctx context.Context) {
 	wait := min(max(time.Since(s.began)/20, shortestPause), longestPause)
-	select {
-	case <-ctx.Done():
-	case <-time.After(wait/2 + rand.N(wait)):
-	}
+	delay.For(ctx, wait/2+rand.N(wait))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/store"
 )
 
@@ -43,14 +44,14 @@ func (d *diskHealth) stalled() bool {
 // watchDisk makes a small durable write now and then while the store is in use,
 // since a large sync shows no sign of life until it ends.
 func (n *node) watchDisk(ctx context.Context) {
-	for sleep(ctx, probeEvery) {
+	for delay.For(ctx, probeEvery) {
 		if !n.leases.inUse() {
 			continue
 		}
 		n.disk.probing.Store(new(time.Now()))
 		probe, answered := context.WithCancel(ctx)
 		go func() {
-			for wait := hungAfter; sleep(probe, wait); wait = probeEvery {
+			for wait := hungAfter; delay.For(probe, wait); wait = probeEvery {
 				n.giveWay(probe, errHungDisk, 0)
 			}
 		}()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
@@ -99,7 +100,7 @@ func (n *node) takeOffice(ctx context.Context) bool {
 		if complain(ctx, err); err == nil {
 			return true
 		}
-		sleep(ctx, announceEvery)
+		delay.For(ctx, announceEvery)
 	}
 	return false
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/serve"
@@ -200,16 +201,7 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 
 // every calls work now and then at intervals, until ctx ends.
 func every(ctx context.Context, interval time.Duration, work func()) {
-	for ok := true; ok; ok = sleep(ctx, interval) {
+	for ok := true; ok; ok = delay.For(ctx, interval) {
 		work()
 	}
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(wait):
-	}
-	return ctx.Err() == nil
 }

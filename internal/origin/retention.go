@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/retention"
 )
@@ -56,7 +57,7 @@ func (n *node) countTime(ctx context.Context) {
 	for {
 		tick := state.Tick{Since: view(n.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: n.tickEvery()}
 		start := time.Now()
-		if !sleep(ctx, tick.Elapsed) {
+		if !delay.For(ctx, tick.Elapsed) {
 			return
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)

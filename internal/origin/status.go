@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/store"
@@ -103,7 +104,7 @@ func (n *node) relay(_ context.Context, _ control.Caller, holds []uint64) (relay
 
 // followLeader passes this node's holds to the leader, and posts what it signed.
 func (n *node) followLeader(ctx context.Context) {
-	for sleep(ctx, min(n.tickEvery()/2, announceEvery)) {
+	for delay.For(ctx, min(n.tickEvery()/2, announceEvery)) {
 		leader := n.standing.Load().Leader
 		if leader.ID == 0 || leader.ID == n.config.ID {
 			continue

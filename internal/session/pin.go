@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -79,10 +80,8 @@ func persist[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt fu
 		if !needsOrigin || !errors.Is(err, fail.ErrUnavailable) || time.Now().After(deadline) {
 			return result, err
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.For(ctx, retryPause) {
 			return result, fmt.Errorf("%w: %w", ctx.Err(), err)
-		case <-time.After(retryPause):
 		}
 	}
 }
