@@ -19,6 +19,11 @@ import (
 // reading until it has it all.
 const bulkRead = 8 << 10
 
+// Bytes left unread narrow TCP's window, which is scarce until the kernel has
+// seen the connection at work. So a read waits for no more than this share of
+// what has come so far.
+const warmShare = 16
+
 // coalescedConn wakes the process once for such a read, and not for each packet,
 // which on a slow link costs several times the work done with the bytes.
 type coalescedConn struct {
@@ -26,7 +31,8 @@ type coalescedConn struct {
 	raw syscall.RawConn
 	// chunked says that a chunked body is being read, with no TLS in between.
 	// Any other reader may ask for bytes that will never come.
-	chunked atomic.Bool
+	chunked  atomic.Bool
+	received uint64 // in large reads
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -72,14 +78,14 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 			switch got, readErr := syscall.Read(int(fd), p[n:]); {
 			case errors.Is(readErr, syscall.EAGAIN):
 				waited = true
-				wakeAt(fd, len(p)-n)
+				wakeAt(fd, min(uint64(len(p)-n), 1+c.received/warmShare))
 				return false
 			case readErr != nil:
 				err = os.NewSyscallError("read", readErr)
 			case got == 0:
 				err = io.EOF
 			default:
-				n += got
+				n, c.received = n+got, c.received+uint64(got)
 			}
 		}
 		if waited {
@@ -92,6 +98,6 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 
 // wakeAt has the kernel hold back its wake-up until that many bytes are queued,
 // or the connection ends.
-func wakeAt(fd uintptr, bytes int) {
-	_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) // fails only on a closed socket
+func wakeAt(fd uintptr, bytes uint64) {
+	_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, int(bytes)) // fails only on a closed socket
 }
