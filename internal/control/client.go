@@ -22,6 +22,7 @@ type Client struct {
 	origins atomic.Pointer[[]string]
 	timeout time.Duration
 	leader  atomic.Pointer[string] // nil until one is found
+	peer    bool                   // leader is one node for good, whether or not it leads
 	inDoubt sync.Map               // ids of requests that were sent whole and not answered
 }
 
@@ -41,7 +42,15 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 	return c, nil
 }
 
-// NewClient is [Open] for an origin node, which reaches its peers with no proxy.
+// NewPeer returns an origin node's client for one other node. It tries each call
+// once, and never turns to the leader.
+func NewPeer(node string, secure *tls.Config, timeout time.Duration) *Client {
+	c := NewClient([]string{node}, secure, timeout)
+	c.peer = true
+	return c
+}
+
+// NewClient is [Open] with no proxy.
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
 	c := &Client{timeout: timeout, http: &http.Transport{
 		TLSClientConfig:     secure,
@@ -92,7 +101,7 @@ func (c *Client) retry(parent context.Context, call func(*attempt) error) error 
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(c.timeout) }
 		err := call(try)
-		if _, again := errors.AsType[*RetryError](err); !again {
+		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
 			return err
 		}
 		if ctx.Err() == nil {

@@ -96,6 +96,18 @@ func TestFindsALeaderThatIsNotListed(t *testing.T) {
 	}
 }
 
+func TestAPeersCallsNeverGoToTheLeader(t *testing.T) {
+	f := newFixture(t)
+	follower := f.node(f.node("", answers(nil)), nil)
+	peer := NewPeer(follower, must(f.admin.ClientTLS(f.admin.CertificatePEM())), time.Minute)
+	defer peer.Close()
+	for range 2 {
+		if _, err := Leads.Do(t.Context(), peer, None{}); err == nil || err.Error() != "follower" {
+			t.Errorf("a call to a follower gave %v", err)
+		}
+	}
+}
+
 func TestAnOutcomeIsUnknownOnlyIfACopyMayStillLand(t *testing.T) {
 	turnedAway, proposed := &RetryError{Reason: "no leader"}, &RetryError{Reason: "deposed", Proposed: true}
 	conflict := Decided{&manifest.ConflictError{Paths: []string{"a\xff"}, Total: 1}}

@@ -105,7 +105,7 @@ func (p *peers) client(m consensus.Member) *control.Client {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.clients[m.Addr] == nil {
-		p.clients[m.Addr] = control.NewClient([]string{fromPeer(m).Address}, p.secure, peerTimeout)
+		p.clients[m.Addr] = control.NewPeer(fromPeer(m).Address, p.secure, peerTimeout)
 	}
 	return p.clients[m.Addr]
 }
