@@ -74,6 +74,12 @@ func TestJudge(t *testing.T) {
 		s.publish(span, "lab/4.1", ok, 4, nil, files{"c": "c4"})
 		s.land("lab/4.1")
 	}
+	undoneMeanwhile := func(s *story, killedAt float64) {
+		s.publish(at(killedAt, killedAt+0.1), "lab/4.1", history.Killed, 0, files{"b": "b1"}, files{"b": ""})
+		s.publish(at(3.1, 3.2), "lab/5.1", ok, 4, nil, nil).Revert = 3
+		s.land("lab/5.1")
+		s.publish(at(3.5, 3.6), "lab/4.2", ok, 4, files{"b": "b1"}, files{"b": ""})
+	}
 	tests := []struct {
 		name string
 		want judge.Promise // or none
@@ -83,6 +89,8 @@ func TestJudge(t *testing.T) {
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},
 		{"acknowledged as no change", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 3, nil, files{"c": "c4"}) }},
+		{"no change, since undone", "", func(s *story) { undoneMeanwhile(s, 3) }},
+		{"no change, but undone before", judge.Linearizable, func(s *story) { undoneMeanwhile(s, 3.3) }},
 		{"two roots", judge.OneNumber, func(s *story) { s.Roots = slices.Insert(s.Roots, 0, history.Root{Text: "version 3\n"}) }},
 		{"refused and landed", judge.AppliesOnce, func(s *story) { s.Publishes[1].Outcome = history.Unavailable }},
 		{"landed twice", judge.AppliesOnce, func(s *story) { change(s, at(3, 3.1)); s.Publishes[4].Change = "lab/2" }},

@@ -45,7 +45,7 @@ func (t *trial) checkPublishes() {
 			if made := landed[p.Change]; made != nil && made.Version <= p.Version && !t.versions.beyond(p.Version) {
 				continue
 			}
-			if v := t.versions.get(p.Version); v == nil || t.effect(p, v) != nothing {
+			if !slices.ContainsFunc(t.versions.list, func(v *version) bool { return t.idleAt(p, v) }) || t.versions.beyond(p.Version) {
 				t.fail(p.End, Saved, "%s was acknowledged as version %d, which doesn't hold its change", p.Tag, p.Version)
 			}
 		case history.Other, history.NotFound, history.Corrupt:
@@ -59,6 +59,28 @@ func (t *trial) checkPublishes() {
 			t.fail(r.End, Saved, "the head ended at %d, though %d was acknowledged", r.Version, acked)
 		}
 	}
+}
+
+// firstTry returns the earliest of an attempt and the undecided ones that it retries.
+func (t *trial) firstTry(p *history.Publish) *history.Publish {
+	first := p
+	for i := len(t.Publishes) - 1; i >= 0; i-- {
+		switch earlier := &t.Publishes[i]; {
+		case earlier.Change != p.Change || earlier.Start >= p.Start:
+		case earlier.Decided():
+			return first
+		case earlier.Outcome == history.Killed || earlier.Outcome == history.Unknown:
+			first = earlier
+		}
+	}
+	return first
+}
+
+// idleAt reports whether an acknowledged attempt that made no version is explained
+// by a head that already held its change. A retry prints the current number, even
+// if an earlier try met that head and the change has been undone since.
+func (t *trial) idleAt(p *history.Publish, head *version) bool {
+	return head.Version <= p.Version && t.effect(p, head) == nothing && (head.Version == p.Version || t.firstTry(p) != p)
 }
 
 // diskTrouble reports whether an origin node's disk was full during a span, or
@@ -159,9 +181,8 @@ func (t *trial) operations() (all []porcupine.Operation) {
 		case p.Outcome == history.OK && earlier != nil && earlier.Version <= p.Version:
 			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
 		case p.Outcome == history.OK:
-			observe(p.Span, name, func(head uint64) bool {
-				return head == p.Version && t.effect(p, t.versions.get(head)) == nothing
-			})
+			observe(history.Span{Start: t.firstTry(p).Start, End: p.End}, name, func(head uint64) bool { return t.idleAt(p, t.versions.get(head)) })
+			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
 		}
 	}
 	for _, r := range t.Reads {
