@@ -107,6 +107,8 @@ func rank(last bool) int {
 // reorder the tree.
 func class(rate float64) int { return int(math.Log2(rate + 1)) }
 
+// medianDownlink is that of the middle mirror. Measurements err low, so it takes
+// a good one from among the mirrors that are about as fast.
 func medianDownlink(seats []*seat) float64 {
 	if len(seats) == 0 {
 		return float64(assumedLink.Down)
@@ -116,7 +118,9 @@ func medianDownlink(seats []*seat) float64 {
 		downs[i] = s.down
 	}
 	slices.Sort(downs)
-	return downs[len(downs)/2]
+	middle := len(downs) / 2
+	alike, _ := slices.BinarySearch(downs, 2*downs[middle]+1)
+	return downs[(middle+alike)/2]
 }
 
 // streamRate weighs the two costs of a tree: a faster stream leaves room for
@@ -150,7 +154,13 @@ func hopsAt(rate float64, seats []*seat) float64 {
 	return hops
 }
 
-func (p *plan) demand(s *seat) float64 { return min(s.down, p.stream) }
+// demand is what s takes from its parent: the stream, unless it is far slower.
+func (p *plan) demand(s *seat) float64 {
+	if s.down < p.stream/2 {
+		return s.down
+	}
+	return p.stream
+}
 
 // place gives s a parent among the relays placed so far, so no cycle can form.
 func (p *plan) place(s *seat) {
@@ -223,7 +233,7 @@ func (p *plan) candidates(s *seat) []*seat {
 }
 
 // keepsUp reports whether r receives about as fast as s would take from it.
-func (p *plan) keepsUp(r, s *seat) bool { return r.down >= 0.75*p.demand(s) }
+func (p *plan) keepsUp(r, s *seat) bool { return r.down >= p.demand(s)/2 }
 
 func (s *seat) under(ancestor *seat) bool {
 	for s != nil && s != ancestor {

@@ -17,7 +17,7 @@ const (
 	fewestProbes    = 16
 	mirrorsPerProbe = 20
 	// probeLease is how long a server stays booked if the mirror never reports back.
-	probeLease = 15 * time.Second
+	probeLease = 30 * time.Second
 	// probeRetry is how soon a mirror that wants to measure asks again.
 	probeRetry = 2 * time.Second
 )

@@ -14,7 +14,7 @@ const (
 	// checkInEvery is how often an idle mirror reports.
 	checkInEvery = 10 * time.Second
 	// silentAfter is when a mirror stops being offered to anyone.
-	silentAfter = 5 * checkInEvery / 2
+	silentAfter = 3 * checkInEvery
 	// forgetAfter is when a silent mirror leaves the status page.
 	forgetAfter = 7 * 24 * time.Hour
 	// behindAfter is how long a mirror may lack what half the fleet has.

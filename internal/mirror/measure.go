@@ -14,10 +14,13 @@ import (
 )
 
 const (
-	firstRound = 32 << 10
-	lastRound  = 64 << 20
+	firstRound    = 32 << 10
+	lastRound     = 64 << 20
+	perConnection = 128 << 10
+	// slowStart is how many round trips a new connection may take to reach its rate.
+	slowStart = 16
 	// measureTimeout is within the time for which the origin books the server.
-	measureTimeout = 12 * time.Second
+	measureTimeout = 25 * time.Second
 )
 
 // measureLink times transfers to and from a fast server. limit is what the
@@ -46,8 +49,10 @@ func measureLink(ctx context.Context, server *wire.Client, limit fleet.Link, rec
 func measureRate(roundTrip time.Duration, limit units.Rate, other func() uint64, move func(size int) error) (units.Rate, error) {
 	limit = cmp.Or(limit, math.MaxUint64)
 	longEnough := 120*time.Millisecond + 4*roundTrip
-	connections := min(3+int(roundTrip/(5*time.Millisecond)), 32)
-	for size := firstRound; ; {
+	for size, warm := firstRound, false; ; {
+		// A long link needs many connections to fill it, but on a slow one they
+		// would only overflow its queue and wait out the losses.
+		connections := min(3+int(roundTrip/(5*time.Millisecond)), 1+size/perConnection, 32)
 		var round errgroup.Group
 		round.SetLimit(connections)
 		start, before := time.Now(), other()
@@ -60,10 +65,14 @@ func measureRate(roundTrip time.Duration, limit units.Rate, other func() uint64,
 		}
 		took := time.Since(start)
 		rate := float64(size) / max(took-roundTrip, took/2).Seconds()
-		if took >= longEnough || size == lastRound || float64(size) >= float64(limit)*longEnough.Seconds() {
+		switch {
+		case took < longEnough && size < lastRound && float64(size) < float64(limit)*longEnough.Seconds():
+			wanted := 1.3 * min(rate, float64(limit)) * longEnough.Seconds()
+			size, warm = min(max(int(wanted), size*3/2), 8*size, lastRound), false
+		case !warm && took < slowStart*roundTrip:
+			warm = true // the round may only have shown TCP's slow start, so make it again
+		default:
 			return min(units.Rate(rate+float64(other()-before)/took.Seconds()), limit), nil
 		}
-		wanted := 1.3 * min(rate, float64(limit)) * longEnough.Seconds()
-		size = min(max(int(wanted), size*3/2), 8*size, lastRound)
 	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,7 @@ const (
 // Options is what a run needs, whichever system it measures.
 type Options struct {
 	Mirrors  int
+	Distant  bool // each mirror is a random distance from the hub
 	Tree     standin.State
 	Schedule lag.Schedule
 	Scratch  string    // a tmpfs, for all data
@@ -56,13 +59,27 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 	if s.Origin, err = hub.AddHost(ctx, 0); err != nil {
 		return nil, err
 	}
-	err = s.Each(ctx, func(ctx context.Context, i int) (err error) {
-		if s.Hosts[i], err = hub.AddHost(ctx, i+1); err == nil {
+	err = s.Each(ctx, func(_ context.Context, i int) (err error) {
+		if s.Hosts[i], err = s.addMirrorHost(ctx, hub, i); err == nil {
 			s.Roster[i].URL = "http://" + s.Addr(i)
 		}
 		return err
 	})
 	return s, errors.Join(err, os.MkdirAll(s.Logs, 0o755), os.WriteFile(filepath.Join(o.Out, "mirrors.txt"), roster.Format(s.Roster), 0o644))
+}
+
+// addMirrorHost adds a host that lasts until ctx ends. A packet between two
+// distant mirrors crosses both of their links.
+func (s *Site) addMirrorHost(ctx context.Context, hub *network.Hub, mirror int) (*network.Host, error) {
+	if !s.Distant {
+		return hub.AddHost(ctx, mirror+1)
+	}
+	nearest, farthest := 5*time.Millisecond, 75*time.Millisecond
+	if !s.Roster[mirror].Fast() {
+		farthest = 225 * time.Millisecond
+	}
+	share := rand.New(rand.NewPCG(s.Tree.Seed, uint64(mirror))).Float64()
+	return hub.AddFarHost(ctx, mirror+1, nearest+time.Duration(share*float64(farthest-nearest)))
 }
 
 // Addr returns the HOST:PORT of a mirror.
