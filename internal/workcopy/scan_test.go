@@ -72,7 +72,7 @@ func commit(t *testing.T, c *Copy, listed []string, want ...string) {
 	if want != nil && !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	check(t, c.enter(edits, nil))
+	check(t, errors.Join(c.begin(1), c.enter(edits, nil)))
 }
 
 func TestAWideDirectory(t *testing.T) {
