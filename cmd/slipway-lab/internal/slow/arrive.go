@@ -163,8 +163,11 @@ func mistake(s *stage) {
 	wrong := s.publish(standin.Routine)
 	s.sleep(5 * time.Second)
 	start := time.Now()
-	m.await(s.makeVersion(s.state(1), s.cluster.Command("revert", fmt.Sprint(wrong))))
+	reverted := s.makeVersion(s.state(1), s.cluster.Command("revert", fmt.Sprint(wrong)))
+	s.until("word of the revert", func() bool { return m.status().NewestKnown == reverted })
+	heard := time.Since(start)
+	m.await(reverted)
 	took := time.Since(start)
-	s.expect(took < floor/4 && m.answer(wrong) == 409, "the mistake needed %.0f s; its revert was served in %.1f s", floor.Seconds(), took.Seconds())
+	s.expect(took < floor/4 && m.answer(wrong) == 409, "the mistake needed %.0f s; its revert was heard of in %.1f s and served in %.1f s", floor.Seconds(), heard.Seconds(), took.Seconds())
 	m.checkWhole(s.head())
 }

@@ -1,0 +1,70 @@
+# Skipping ahead
+
+## The problem
+A mirror on 1 Mbit/s needs 37 days for 400 GB. Meanwhile 10,000 versions are published, and each is gone from the origin within four
+days. Whatever it aims for will expire, and a mirror that always aims for the newest spends its link on files that change again.
+
+## Policies
+`internal/retention` has a simulated origin and mirror that move bytes and leave every decision to the real code: 20,000 packages of
+20 MB, 5 GB a day of Zipf churn, a publish every 5 minutes that rewrites a 10 MB index, and 48 h of retention with holds to 96 h. Chunks
+save nothing, and manifests are free. The rivals are in `experiments/skip-ahead`.
+
+Days to the first whole version; "never" is over 200. In the last column the link falls to a tenth for three hours a day.
+
+| Mbit/s | 37 | 10 | 2 | 1 | 0.5 | 0.5, 20 MB index | 0.5, busy evenings |
+|---|---|---|---|---|---|---|---|
+| The floor: the tree over the rate | 1.00 | 3.70 | 18.5 | 37.0 | 74.1 | 74.1 | 83.5 |
+| Always the newest | 1.01 | 3.91 | 25.0 | 81.4 | never | never | never |
+| The same, oldest files first | 1.00 | 3.72 | 18.9 | 38.7 | never | never | never |
+| The newest until 5 minutes remain, oldest first | 1.00 | 3.73 | 19.3 | 40.1 | 89.8 | never | 105.7 |
+| Finish the target, or jump when it expires | 1.00 | 3.70 | 19.7 | 42.8 | 106.3 | 106.4 | 127.3 |
+| The same, oldest first | 1.00 | 3.70 | 19.1 | 39.5 | 87.2 | 87.2 | 100.2 |
+| Keep a target in reach, in tree order | 1.00 | 3.70 | 19.8 | 44.2 | 123.5 | 124.4 | 159.5 |
+| In reach by the last minute's rate, else jump hourly; oldest first | 1.00 | 3.70 | 18.9 | 39.1 | 85.2 | 85.2 | 102.1 |
+| In reach by the better of that and the sustained rate, else hourly | 1.00 | 3.70 | 18.9 | 39.1 | 85.2 | 85.2 | 98.7 |
+| **The same, jumping every 12 h** | 1.00 | 3.70 | 18.9 | 39.2 | 85.4 | 85.4 | 99.2 |
+
+**The order matters far more than the choice of target.** Oldest first saves 38 days at 0.5 Mbit/s, and without it judging reach is worse
+than not judging at all: every jump starts again on the files that change most. With it, judging reach gains only 2% on waiting for the
+expiry. It stays because the same sum tells the volunteer, days earlier, that the link can't keep up.
+
+Jumping every 12 h makes 163 jumps at 0.5 Mbit/s where hourly makes 1,950, for 0.1% of the time. A jump costs a walk of the unfinished
+tree for each pass, and whatever was in flight. The price of keeping a target is a first version up to 96 h old.
+
+I expected a link that is slow every evening to stop a mirror from ever finishing, since a minute's rate was used to foretell four days.
+It cost 3%. It did make a real mirror drop a target that was in reach: it judged by its first three seconds, and with the false races
+below took 44 s for a copy that now takes 31 to 33. The rate was also overstated, 160 kB/s under a limit of 100, because each half second took the larger of two
+lumpy counters. A restart used to forget how long the target had been superseded, which cost 2% with a kill every five hours.
+
+## Mistakes that are reverted
+The newest version was at first measured against the target only if the tree had shrunk. A bad rebuild replaces bytes and adds none, so
+now every newer version is surveyed, in at most a twentieth of the time, and the mirror jumps if that one is 5% nearer.
+
+That jump has a trap. A mass delete is very near, so a first copy goes to it, and clean-up then frees all the rest. With half the packages
+deleted for 12 h on day 20, the copy at 1 Mbit/s took 50.2 days. It now keeps what a jump leaves behind for one retention, if that is over
+a twentieth of the tree, and takes 39.6. Nothing else is freed meanwhile unless the disk fills, so this is for first copies only: a mirror
+that has a version retains the deleted files anyway, and risks only one transfer's progress.
+
+## False races
+No simulation showed this one. On a real 1 Mbit/s link with six sources, a lone 10 MB publish took 203 to 238 s against a floor of 80,
+and crossed the link 2.4 to 2.8 times (`slipway-lab slow lone`). One run of each:
+
+| | A mirror just started | One whose link had been fast |
+|---|---|---|
+| Before | 238 s, 2.81 times the bytes | 203 s, 2.40 |
+| Call off a race that doesn't raise the total rate, and a rival that trails another; more patience on a slow link | 113 s, 1.33 | 92 s, 1.07 |
+| And read a body in pieces that follow its rate | 86 s, 1.02 | 87 s, 1.03 |
+
+I blamed packet loss, since the link dropped 44% of what it was sent. The larger cause of the false alarms was that `net/http` returns from
+a chunked read only with a full buffer. The pool saw each object arrive at once, after seconds of silence, and called in a rival. Racers
+that started from a stall went the same way through the batch, and none was ever cancelled. A source that lost such a race could also be
+reported to the origin as failing; now it is blamed only if the rival raised the total by half.
+
+The cost: once a link is known to be slow, a dead source is noticed after 4.6 s at 1 Mbit/s and 0.8 s at 10, not 0.4 s. Announcements
+still compete with content on a full link, so word of a revert took from 0.2 to 14 s to be acted on at 1 Mbit/s.
+
+## What else real processes found
+- A frozen mirror counted two ticks of the freeze against its versions, 1.5 s of a 10 s retention. A sleep that overruns now counts as nothing.
+- `--disk-limit 40MB` used 45, because the reserve for clean-up was not counted.
+- A tree of 40 kB a file, with changes of full size, lost 40% of its bytes during one first copy, so neither floors nor distinct bytes meant
+  anything. The disk peaked at 1.4 times the distinct bytes just after huge archives expired, and was at 1.1 four seconds later.
