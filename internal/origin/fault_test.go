@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -149,6 +150,28 @@ func TestAPublishWaitsForTheLeadersRepairs(t *testing.T) {
 	helper.Start()
 	want[deep+"g"] = "two"
 	wantFiles(t, helper, c.Publish(files{deep + "g": "two"}), want)
+}
+
+func TestAnUploadThatRotsIsAskedForAgain(t *testing.T) {
+	c := start(t, 3)
+	client, content := c.Client(c.AdminKey), noise(1, 1000)
+	rotting := change{Request: request{ID: begin(t, client)}, Files: files{"f": content}}
+	records, changes, err := rotting.Build()
+	check(t, errors.Join(err, client.Upload(t.Context(), rotting.ID, records)))
+	packs, _ := filepath.Glob(filepath.Join(c.Leader().Dir, store.DirName, "packs", "*"))
+	for _, pack := range packs {
+		data, err := os.ReadFile(pack)
+		check(t, errors.Join(err, os.WriteFile(pack, bytes.Replace(data, []byte(content), []byte(noise(2, 1000)), 1), 0o644)))
+	}
+	_, err = client.Publish(t.Context(), rotting.Request, testcluster.Sequence(changes))
+	if wantError(t, err, control.ErrIncomplete); !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the refusal came only from the next leader: %v", err)
+	}
+	outcome, err := rotting.Send(t.Context(), client)
+	if check(t, err); outcome.Version != 1 {
+		t.Fatalf("%+v", outcome)
+	}
+	wantFiles(t, follower(c), 1, rotting.Files)
 }
 
 func awaitStatus(t *testing.T, url string, want int) {

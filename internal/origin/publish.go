@@ -194,7 +194,10 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		}
 		group.Go(func() error { return p.pin(verdict) })
 		// Under ctx, so that the slower peers carry on after the majority is done.
-		n.spread(ctx, verdict.Next.Tree)
+		if !n.spread(ctx, verdict.Next.Tree) && n.store.Stats().Damaged > 0 {
+			// The damage may be to the only copy, and the entry would then hold up the log.
+			return incomplete(errors.New("its disk has damaged some"))
+		}
 		return nil
 	})
 	err = group.Wait()

@@ -23,10 +23,9 @@ type fetchOrder struct {
 }
 
 // spread has the other members fetch a tree, each from the one before it, so
-// that the leader's link carries one copy. It returns once enough of them for a
-// majority hold it, or all have answered; the rest go on until ctx ends. Nothing
-// depends on it but speed.
-func (n *node) spread(ctx context.Context, tree object.ID) {
+// that the leader's link carries one copy. It returns true once enough of them
+// for a majority hold it, and the rest go on until ctx ends. No promise depends on it.
+func (n *node) spread(ctx context.Context, tree object.ID) (enough bool) {
 	defer n.busy()()
 	members := n.standing.Load().Members
 	counts := make(chan bool, len(members))
@@ -45,7 +44,7 @@ func (n *node) spread(ctx context.Context, tree object.ID) {
 			counts <- err == nil && m.Voter
 		}()
 	}
-	awaitCount(counts, asked, voters/2)
+	return awaitCount(counts, asked, voters/2)
 }
 
 func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchOrder) (control.None, error) {
