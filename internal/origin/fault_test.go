@@ -2,9 +2,11 @@ package origin_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -172,6 +174,25 @@ func TestAnUploadThatRotsIsAskedForAgain(t *testing.T) {
 		t.Fatalf("%+v", outcome)
 	}
 	wantFiles(t, follower(c), 1, rotting.Files)
+}
+
+func TestAFetchForADeposedLeaderIsGivenUp(t *testing.T) {
+	c := start(t, 3)
+	c.Publish(files{"f": "one"})
+	deposed := c.Leader()
+	deposed.Stop()
+	silent, err := net.Listen("tcp", config.ControlAddr(deposed.Address))
+	check(t, err)
+	defer silent.Close()
+	c.Publish(files{"f": "two"})
+	settings, err := origin.LoadConfig(deposed.ConfigFile)
+	key := filepath.Join(t.TempDir(), "deposed.key")
+	check(t, errors.Join(err, os.WriteFile(key, []byte(settings.Credential), 0o600)))
+	order := map[string]any{"tree": object.Sum([]byte("a tree")), "from": []uint64{settings.ID}}
+	_, err = control.Call[any, control.None]("/v1/peer/fetch").Do(t.Context(), c.Client(key), order)
+	if err == nil || !strings.Contains(err.Error(), context.Canceled.Error()) {
+		t.Errorf("the order ended with %v", err)
+	}
 }
 
 func awaitStatus(t *testing.T, url string, want int) {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
@@ -18,7 +19,8 @@ const chainWait = 200 * time.Millisecond
 
 type fetchOrder struct {
 	Tree object.ID `json:"tree"`
-	// From are the members to ask, in order. The first may still be fetching too.
+	// From are the members to ask, in order. The first may still be fetching too,
+	// and the last is the leader.
 	From []uint64 `json:"from"`
 }
 
@@ -54,6 +56,14 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 	defer n.leases.use(order.Tree.String())()
 	defer n.busy()()
 	defer reportProgress(from, n.work)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		// A deposed leader may never answer or hang up, and its successor often
+		// makes the same tree, whose fetch would wait behind this one.
+		n.awaitLeaderBesides(ctx, order.From)
+		cancel()
+	}()
 	var sources []fetch.Source
 	for _, id := range order.From {
 		if m, known := n.member(id); known {
@@ -66,6 +76,20 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 		return control.None{}, err
 	}
 	return control.None{}, n.store.Sync()
+}
+
+// awaitLeaderBesides returns once a member leads that isn't the last of these, or ctx ends.
+func (n *node) awaitLeaderBesides(ctx context.Context, members []uint64) {
+	for ctx.Err() == nil {
+		changed := n.raft.Changed()
+		if leader := n.raft.Status().Leader.ID; leader != 0 && slices.Index(members, leader) != len(members)-1 {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // newChain returns a pool for one order, so that no member is passed over for
