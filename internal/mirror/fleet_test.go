@@ -34,15 +34,19 @@ func TestABadRelayIsRoutedAroundAndThenReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFlotilla(t, 1)
-			bad := f.parent(f.leaves[0])
+			leaf := f.leaves[0]
+			bad := f.parent(leaf)
 			bad.spoil.Store(&spoil)
-			for f.parent(f.leaves[0]) == bad {
+			for f.parent(leaf) == bad {
 				if f.version > 30 {
 					t.Fatal("the leaf keeps its parent")
 				}
+				before := leaf.sources.pool.Received()
 				f.originSends(topRelays, func() { f.publish(); f.await() })
-				if taken := bad.spoiled.Swap(0); taken > payload/2 || taken == 0 && f.version == 2 {
-					t.Fatalf("the leaf took %d bytes of version %d from the bad relay", taken, f.version)
+				offered, wasted := bad.spoiled.Swap(0), int64(leaf.sources.pool.Received()-before)-payload
+				// A liar can fill the socket's buffers unread, so only a trickle is counted where it is sent.
+				if wasted > payload/2 || name == "trickles" && offered > payload/2 || offered == 0 && f.version == 2 {
+					t.Fatalf("the bad relay offered %d bytes of version %d, and the leaf read %d too many", offered, f.version, wasted)
 				}
 				time.Sleep(time.Second) // a bench must end before it can be repeated
 			}
