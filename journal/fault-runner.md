@@ -1,0 +1,73 @@
+# The fault runner, and what it found
+
+The question was whether the promises hold for someone who sees only what the commands, the Go package and HTTP give back.
+[Testing](../docs/testing.md) lists the checks, and [the lab](../docs/lab.md#faults) the workload and the faults.
+
+## Design
+
+**The judge knows every version without asking the product.** Each attempt to publish has its own message, so a signed root says
+which attempt it came from, even one that was killed. The content of version N is then that of N-1 plus what the attempt sent, and a
+read is checked by a map lookup. The other way, a model in which each unanswered publish may or may not have landed, makes the search
+for an order exponential in the kills. Here the model's state is one number, and a 10 s history of 6,000 reads is judged in 0.06 s.
+
+**Faults wait for recovery.** With a new fault every second there is never a calm 5 s in which to see a stall. So after most faults the
+runner waits until every publish under way is decided, for up to twice the limit. A healthy system pays only its real recovery time.
+
+**Clocks.** A static Go binary ignores libfaketime, and time namespaces leave the wall clock alone. A build overlay adds a number from
+a mapped file to `time.Now`. It costs a rebuild of everything (34 s, 220 CPU-s), so the seeds in `go test` use the plain binary.
+
+**Disks.** Each server has a tmpfs, which is filled by remounting it at its present size. So power cuts aren't covered here.
+
+**Cost.** A 20 s run first took 55 CPU-s. The mirrors' link probes were the top of the profile, and each command started 32 threads.
+With rate limits on the mirrors, `GOMAXPROCS=2` and slower polling it takes 32.
+
+## Bugs found
+
+No run showed a lost publish, a wrong or mixed read, a step back or an early expiry. These are the rest.
+
+| Seeds | Seen | Cause | Fix |
+|---|---|---|---|
+| 5, 21 | After the leader's packs were cut, publishes exited 4 ("no such path") or 7 | Its own store's errors went to the caller | The caller is told to retry |
+| 5, 21 | Its repair took seconds | The store looked for lost objects once a second, and each look shows one more level of the tree | It looks again once the last is supplied |
+| 9, 31, 46 | One full disk, the leader's, stopped publishing for as long as it was full | The log has reserved room, so the leader never stepped down | It gives way if a majority of the others have room |
+| 27, 29 | A publish to a cut-off leader waited 3 s, though another led after 1.7 s | The wait for a quorum outlived the term | It ends with the term |
+| 27, 36, 48, 87 | Publishes took 2.2 or 6.5 s each once a former leader was cut off; a full leader didn't give way | After one failed call, a node's client for a peer looked for the leader and kept it. Orders to fetch ahead and questions about room went to the wrong node, often the asker | A peer's client has one address |
+| 26, 46 | Beside a follower that couldn't fetch, each publish took 1.2 s | The next follower in the chain waited 200 ms for it at each level of the tree | It is benched after one wait |
+| 25, 36 | A revert waited 14 s after the leader was cut off | A follower was still fetching a tree for the old leader. The new one made the same tree, and its fetch queued behind | A fetch ahead ends when another node leads |
+| 79 | One flipped bit stopped publishing for 6.9 s | It hit the only copy of an upload. The leader proposed it anyway, and stepped down 6.5 s later | It asks for the upload again |
+| 56, 72, 77 | A mirror under repair said 409 for a version that it had served | The wrong error; `/latest` already said 503 | 503 |
+
+The misdirected peer calls hid well, since fetching ahead is only for speed and the wrong node answered "done". The first guess was
+that the followers had benched their new leader for its earlier faults, and that was changed too. It was seed 36 failing again, with
+every publish taking the same 6.5 s, that pointed to a timeout and not to a slow source.
+
+## Where the runner was wrong
+
+- **It missed the full leader** at first. It counted any decided publish as progress, and conflicts and deletions need no room. And
+  with a retention of 3 s, expiry made room within the limit (4.3 s in the worst of 40 runs). Now each change is timed across its
+  retries, and half of the full disks are kept full.
+- **Two false alarms, both in the model.** Over `--base`, a file that was changed and changed back is a conflict, as the manual says;
+  the model had compared content. And a killed publish may be decided as no change and then undone by someone else; its retry rightly
+  prints the current number. Each has a case in the judge's tests, beside one that must still fail.
+- **Three planted bugs got by in four seeds.** An acknowledgement after 300 ms of silence needed a fault within the few milliseconds
+  of a commit. A longer election timeout was hidden by the streams' own 3 s. Both plants were made plainer, so the runner's power to
+  hit a window of milliseconds is unproven; the simulation in `internal/consensus/replica` is for those. The third, retention on
+  the wall clock, had met no forward jump on a running mirror, so clocks now jump three times as often.
+
+## Planted bugs
+
+Seeds 1 to 4 each.
+
+| Bug | Runs that failed | Broken, among others |
+|---|---|---|
+| `acknowledge-early` | 4 | saved, linearizable |
+| `vote-while-unproven` | 3 | saved, no number used twice, never back |
+| `switch-early` | 4 | whole |
+| `forget-the-floor` | 4 | never back |
+| `expire-early` | 4 | retention |
+| `trust-the-clock` | 3 | retention |
+| `mix-versions` | 4 | one version |
+| `trust-the-disk` | 2 | no wrong bytes |
+| `forget-the-id` | 1 | a change applies once |
+| `ignore-conflicts` | 4 | linearizable |
+| `read-stale` | 3 | linearizable |
