@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 )
 
@@ -87,7 +88,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		select {
 		case <-time.After(next):
 		case <-f.switched:
-			sleep(ctx, jitter(afterSwitch))
+			delay.For(ctx, jitter(afterSwitch))
 		case <-ctx.Done():
 			return
 		}

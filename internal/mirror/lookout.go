@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -26,7 +27,7 @@ const (
 
 // tend keeps the watches on the best sources as benches end, until ctx ends.
 func (m *Mirror) tend(ctx context.Context) {
-	for started := time.Now().Add(jitter(startingTime)); ctx.Err() == nil; sleep(ctx, tendEvery) {
+	for started := time.Now().Add(jitter(startingTime)); ctx.Err() == nil; delay.For(ctx, tendEvery) {
 		if m.sources.starting() {
 			m.sources.pool.Pardon()
 			m.sources.setStarting(time.Now().Before(started))
@@ -38,7 +39,7 @@ func (m *Mirror) tend(ctx context.Context) {
 // lookAround finds versions that none of the mirror's sources has, until ctx
 // ends. Without the origin, nothing else joins the branches of the tree.
 func (m *Mirror) lookAround(ctx context.Context) {
-	for last := time.Now(); ctx.Err() == nil; sleep(ctx, jitter(lookAroundCutOff)) {
+	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(lookAroundCutOff)) {
 		if m.cutOff() || time.Since(last) > lookAroundEvery {
 			last = time.Now()
 			m.askAround(ctx)

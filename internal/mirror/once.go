@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -99,7 +100,7 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	defer stop()
 	// A long run must hear of newer versions, in case its target expires.
 	beside.Go(func() {
-		if sleep(ctx, settlingTime); ctx.Err() == nil {
+		if delay.For(ctx, settlingTime) {
 			m.watch(ctx, 0)
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const firstPause = 20 * time.Millisecond
@@ -16,16 +18,9 @@ func (b *backoff) next() time.Duration {
 	return jitter(b.last)
 }
 
-func (b *backoff) pause(ctx context.Context) { sleep(ctx, b.next()) }
+func (b *backoff) pause(ctx context.Context) { delay.For(ctx, b.next()) }
 
 func (b *backoff) reset() { b.last = 0 }
 
 // jitter varies d by up to a quarter either way, so that mirrors don't act in step.
 func jitter(d time.Duration) time.Duration { return d - d/4 + rand.N(d/2+1) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
@@ -58,7 +59,7 @@ func (f *follower) seed(ctx context.Context, t *trip) error {
 	t.fetched.Store(0)
 	t.total = before.Bytes
 	beside.Go(func() {
-		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+		for ; ctx.Err() == nil; delay.For(ctx, time.Second) {
 			f.health.setProgress(t.progress())
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/transfer"
@@ -104,7 +105,7 @@ func (f *follower) keepHeld(ctx context.Context, t *trip) {
 	every := retention.RenewEvery(t.target.Retention)
 	// After a restart the target may be about to expire, or gone.
 	for wait := min(every, settlingTime); ; wait = every {
-		if sleep(ctx, wait); ctx.Err() != nil {
+		if !delay.For(ctx, wait) {
 			return
 		}
 		if f.board.State().Newest.Version > t.target.Version && errors.Is(f.holdAtOrigin(ctx, t.target.Version), fail.ErrExpired) {
@@ -120,7 +121,7 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 	fetchedBefore, receivedBefore := t.fetched.Load(), f.sources.pool.Received()
 	last, lastMoved := begun, uint64(0)
 	for {
-		if sleep(ctx, reviewEvery); ctx.Err() != nil {
+		if !delay.For(ctx, reviewEvery) {
 			return ctx.Err()
 		}
 		now, fetched := time.Now(), t.fetched.Load()-fetchedBefore

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -140,9 +141,9 @@ func (m *Mirror) followMirrorList(ctx context.Context) {
 		select {
 		case source := <-m.newerMirrorList:
 			if m.board.State().MirrorsNote != nil {
-				sleep(ctx, jitter(2*time.Second)) // lets the version announced with it go first
+				delay.For(ctx, jitter(2*time.Second)) // lets the version announced with it go first
 			}
-			sleep(ctx, time.Duration(m.takeMirrorList(ctx, source))*time.Second/mirrorListRate)
+			delay.For(ctx, time.Duration(m.takeMirrorList(ctx, source))*time.Second/mirrorListRate)
 		case <-ctx.Done():
 			return
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Forever is what remains to a version whose time has not begun to run.
+// Forever is longer than any retention.
 const Forever = time.Duration(math.MaxInt64)
 
 // Extension is what one hold adds: an hour under a retention of 48 h, and in
@@ -90,18 +90,6 @@ func (l *Ledger) Hold(version uint64) bool {
 	t := l.running(version)
 	t.Deadline = min(max(t.Deadline, l.Now)+Extension(t.Period), t.Limit)
 	return true
-}
-
-// Remaining is how long version has left if nobody holds it: [Forever] before
-// its term starts, and zero if it is not in the ledger.
-func (l *Ledger) Remaining(version uint64) time.Duration {
-	if t := l.running(version); t != nil {
-		return max(t.Deadline-l.Now, 0)
-	}
-	if _, found := l.search(version); found {
-		return Forever
-	}
-	return 0
 }
 
 // Due lists the versions whose time is up. They stay due until removed.

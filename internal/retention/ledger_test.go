@@ -32,9 +32,9 @@ func TestNoVersionExpiresEarlyOrOutlivesItsLimit(t *testing.T) {
 					}
 					ledger.Remove(version)
 				}
-				for _, version := range ledger.Versions() {
-					if left := ledger.Remaining(version); left != Forever && left > period {
-						t.Fatalf("version %d has %v left", version, left)
+				for _, term := range ledger.Terms {
+					if left := term.Deadline - ledger.Now; left > period {
+						t.Fatalf("version %d has %v left", term.Version, left)
 					}
 				}
 			},

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
 )
@@ -119,8 +120,8 @@ func (s *Store) rebuildIfDamaged() error {
 func (s *Store) keepScrubbing(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
 	for rest := rand.N(scrubStart); ; {
-		if err := sleep(ctx, rest); err != nil {
-			return err
+		if !delay.For(ctx, rest) {
+			return ctx.Err()
 		}
 		began := time.Now()
 		err := s.scrub(ctx, limiter)
@@ -206,13 +207,4 @@ func (s *Store) setScrubbed(number uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.damage.scrubbed = number
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }
