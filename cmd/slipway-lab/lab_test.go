@@ -15,6 +15,7 @@ import (
 // TestCommands runs the built lab against the built product. It checks that
 // everything was served and right, never how soon.
 func TestCommands(t *testing.T) {
+	t.Setenv("CGO_ENABLED", "0") // as it is released
 	dir := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", dir, ".", "../slipway").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
