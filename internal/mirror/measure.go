@@ -24,9 +24,11 @@ const (
 )
 
 // measureLink times transfers to and from a fast server. limit is what the
-// volunteer allows each way, where zero is no limit. received and sent count the
-// mirror's other traffic, which shares the link meanwhile.
-func measureLink(ctx context.Context, server *wire.Client, limit fleet.Link, received, sent func() uint64) (link fleet.Link, err error) {
+// volunteer allows each way, where zero is no limit. received counts the
+// mirror's other downloads, which share the link meanwhile. Its other uploads
+// go uncounted: the kernel takes them in bursts, which would make a weak relay
+// look strong.
+func measureLink(ctx context.Context, server *wire.Client, limit fleet.Link, received func() uint64) (link fleet.Link, err error) {
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
 	roundTrip := measureTimeout
@@ -39,7 +41,7 @@ func measureLink(ctx context.Context, server *wire.Client, limit fleet.Link, rec
 	}
 	link.Down, err = measureRate(roundTrip, limit.Down, received, func(size int) error { return server.Probe(ctx, 0, size) })
 	if err == nil {
-		link.Up, err = measureRate(roundTrip, limit.Up, sent, func(size int) error { return server.Probe(ctx, size, 0) })
+		link.Up, err = measureRate(roundTrip, limit.Up, func() uint64 { return 0 }, func(size int) error { return server.Probe(ctx, size, 0) })
 	}
 	return link, err
 }
@@ -64,7 +66,7 @@ func measureRate(roundTrip time.Duration, limit units.Rate, other func() uint64,
 			return 0, err
 		}
 		took := time.Since(start)
-		rate := float64(size) / max(took-roundTrip, took/2).Seconds()
+		rate := float64(size) / max(took-roundTrip/2, took/2).Seconds()
 		switch {
 		case took < longEnough && size < lastRound && float64(size) < float64(limit)*longEnough.Seconds():
 			wanted := 1.3 * min(rate, float64(limit)) * longEnough.Seconds()

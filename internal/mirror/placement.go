@@ -125,8 +125,7 @@ func (m *Mirror) takePlace(ctx context.Context, advice fleet.Advice) {
 func (m *Mirror) probe(ctx context.Context, p *placement, url string) {
 	client, closeIdle := newHTTPClient(m.config.DownloadLimit)
 	defer closeIdle()
-	sent := func() uint64 { return m.server.Sent().Bytes }
-	link, err := measureLink(ctx, wire.NewClient(url, client), m.limits(), m.sources.pool.Received, sent)
+	link, err := measureLink(ctx, wire.NewClient(url, client), m.limits(), m.sources.pool.Received)
 	p.nextProbe = time.Now().Add(jitter(probeGap))
 	if err != nil {
 		m.log.Debug("the link can't be measured", "against", url, "error", err)
