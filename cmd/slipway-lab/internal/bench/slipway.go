@@ -88,9 +88,11 @@ func (b *bench) withRepository(ctx context.Context, name string, retention time.
 	if err := errors.Join(err, s.cluster.StartOrigins()); err != nil {
 		return err
 	}
-	if s.mirror, err = s.cluster.AddMirror(ctx, "mirror", mirrorAddr, nil, "--no-relay"); err != nil {
+	if s.mirror, err = s.cluster.AddMirror(ctx, "mirror", mirrorAddr, nil); err != nil {
 		return err
 	}
+	// It stays out of the fleet, whose members measure their links when they join.
+	s.mirror.Command = s.reader(nil).Command("mirror", "--listen", mirrorAddr, "--data", s.mirror.Data)
 	if err := work(s, ctx); err != nil {
 		for _, server := range s.cluster.Servers() {
 			log, _ := os.ReadFile(server.Log) // only a help with err
