@@ -41,6 +41,20 @@ The misdirected peer calls hid well, since fetching ahead is only for speed and 
 that the followers had benched their new leader for its earlier faults, and that was changed too. It was seed 36 failing again, with
 every publish taking the same 6.5 s, that pointed to a timeout and not to a slow source.
 
+## The last 200 seeds, and one open stall
+
+    slipway-lab faults --binary ./slipway-rigged --seed 1 --runs 200 --parallel 12
+
+With those fixes, on 32 busy cores, this took 7.5 minutes: 13,451 faults (3,875 of them clock jumps), 13,209 versions from 20,772
+attempts, and 1,545,444 checked reads, besides 24,432 answers of "expired". No stall was excused. 199 runs passed.
+
+**Seed 152 stalled, and is not fixed.** Of five nodes, the leader's disk filled, and two others could not open connections to a
+third. The leader gave way, and the versions that each node offered show that the third took over. Its quorum was then itself, one
+sound node and the full one. Small publishes landed, but three waited 6.3 to 6.6 s. The likely cause is that the full node couldn't
+take them, and `spread` waited for the two that couldn't reach the leader. Not waiting would only move the stall into the log, where a
+leader whose objects no quorum can fetch steps down after 6.5 s. A fix must make such a leader give way sooner, without the lead going
+round for ever when every disk is full.
+
 ## Where the runner was wrong
 
 - **It missed the full leader** at first. It counted any decided publish as progress, and conflicts and deletions need no room. And
@@ -71,3 +85,4 @@ Seeds 1 to 4 each.
 | `forget-the-id` | 1 | a change applies once |
 | `ignore-conflicts` | 4 | linearizable |
 | `read-stale` | 3 | linearizable |
+| `elect-slowly` | 4 | no stall |
