@@ -17,22 +17,26 @@ const (
 	// down to their starting too, as when the whole fleet restarts. Meanwhile it
 	// neither complains of them nor turns to the origin in their place.
 	startingTime = 10 * time.Second
-	// tendEvery is how soon a watch returns to a source whose bench has ended.
+	// tendEvery is how soon a watch returns to an origin node whose bench has ended.
 	tendEvery = time.Second
 	// A mirror asks a relay at random what it holds every lookAroundEvery, or
 	// every lookAroundCutOff while it has reason to think that it is missing news.
-	lookAroundEvery  = time.Minute
+	lookAroundEvery  = 10 * time.Second
 	lookAroundCutOff = time.Second
 )
 
-// tend keeps the watches on the best sources as benches end, until ctx ends.
+// tend returns the watches to sources that have only restarted, until ctx ends.
 func (m *Mirror) tend(ctx context.Context) {
 	for started := time.Now().Add(jitter(startingTime)); ctx.Err() == nil; delay.For(ctx, tendEvery) {
-		if m.sources.starting() {
+		starting := m.sources.starting()
+		if starting {
 			m.sources.pool.Pardon()
 			m.sources.setStarting(time.Now().Before(started))
 		}
-		m.sources.rewatch()
+		// A relay may still be stalled, and a watch on it would hear nothing.
+		if best, _ := nth(m.sources.ranked(), 0); starting || best != nil && m.sources.isOrigin(best.String()) {
+			m.sources.rewatch()
+		}
 	}
 }
 
@@ -49,9 +53,7 @@ func (m *Mirror) lookAround(ctx context.Context) {
 
 // cutOff reports whether the origin, every source or a known version is out of reach.
 func (m *Mirror) cutOff() bool {
-	failing := m.sources.pool.Failing()
-	return m.health.failing(listening, syncing, checkingIn) ||
-		slices.ContainsFunc(m.sources.origins(), func(node *wire.Client) bool { return slices.Contains(failing, node.String()) })
+	return m.health.failing(listening, syncing, checkingIn) || slices.ContainsFunc(m.sources.pool.Failing(), m.sources.isOrigin)
 }
 
 // askAround makes a source of one relay, if that holds something worth having.

@@ -33,6 +33,10 @@ func (s *sources) origins() []*wire.Client {
 	return s.originNodes
 }
 
+func (s *sources) isOrigin(url string) bool {
+	return slices.ContainsFunc(s.origins(), func(node *wire.Client) bool { return node.String() == url })
+}
+
 // followOrigins has fetches and check-ins go to the origin's present members.
 func (m *Mirror) followOrigins(listed []string) {
 	m.sources.setOrigins(listed)
