@@ -33,7 +33,7 @@ clients. No session failed in any run.
 | No 1 Gbit/s class | tree | 3.96 | 4.99 | 4.45 | 1.31 | 70 |
 | | stripes | 3.70 | 5.42 | 4.61 | 1.79 | 153 |
 
-The last three pairs ran once each, and the tree's figure under failures depends on whom they hit: see the end.
+The last three pairs ran once each. A second run of the tree with `STOP` gave 1.63 s.
 
 ## Why the tree stays
 The tree's median is already the commit plus the 0.84 s that a 100 Mbit/s downlink needs, so spare uplink has nothing to buy. The
@@ -54,9 +54,11 @@ rest is reasoning, and was not profiled:
   shortlist of 48 and cheaper comparisons, `BenchmarkReplan` fell from 181 ms to 45 ms. Choosing parents is still quadratic.
 
 ## What the tree's choice costs
-It depends on the strong fifth of the fleet, and on knowing who they are. In two later runs of the product:
+It depends on the strong fifth of the fleet, and on knowing who they are. Later runs of the product showed two such costs:
 
 - A 50 Mbit/s uplink was measured at 117 and given a fast child, which then took 1.9 s for every publish. A source is raced only
   below a quarter of the link's rate, so a relay that overstates by less than that keeps its children.
-- With `STOP`, three of the twelve strong relays stalled, and two mirrors under one of them took 4.2 s, and their children 4.6 s.
-  That fits a mirror whose backups had stalled too, and which waits 3 s before it asks the origin.
+- A mirror listens to two sources, and hears nothing if both stall. So that a restarted origin would be heard, I had every watch
+  return to its source when a bench ended. With `STOP`, the slowest mirrors then took 4.6 s and 4.5 s in two runs, ending just after
+  the stalled relays woke, against 2.0 s and 1.7 s before. Now only an origin node is returned to (1.7 s, in one run), and a mirror
+  asks a relay at random every 10 s, which limits the silence.
