@@ -26,7 +26,7 @@ func inDays(d time.Duration) float64 { return float64(d) / float64(day) }
 
 func TestFirstCopyEndsNearItsFloor(t *testing.T) {
 	// The floor ignores what changes meanwhile, which at 0.5 Mbit/s is as much again as the tree.
-	for mbit, limit := range map[float64]float64{37: 1.01, 10: 1.01, 2: 1.03, 1: 1.06, 0.5: 1.16} {
+	for mbit, limit := range map[float64]float64{37: 1.01, 10: 1.01, 2: 1.03, 1: 1.06, 0.5: 1.155} {
 		for name, trouble := range troubles {
 			t.Run(fmt.Sprint(mbit, " Mbit, ", name), func(t *testing.T) {
 				t.Parallel()

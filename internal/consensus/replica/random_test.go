@@ -158,6 +158,10 @@ func (w *world) wipeStuckLeader() {
 			data, named := payload(e)
 			return named && !slices.ContainsFunc(w.members(), func(o *node) bool { return o.objects[binary.LittleEndian.Uint64(data)] })
 		}) {
+			if r.reign == nil { // it keeps giving way and being elected again
+				w.after(tick, w.wipeStuckLeader)
+				return
+			}
 			n.wipe()
 			n.start()
 		}
