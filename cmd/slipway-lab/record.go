@@ -15,9 +15,9 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 func init() {
@@ -65,7 +65,7 @@ that they send and get. Have every server back by the end: each is then read in 
 		w, err := workload.Start(lasting, o)
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "recording in %s/ for %v\n", header.Folder, *length)
-			process.Sleep(cmd.Context(), *length)
+			delay.For(cmd.Context(), *length)
 			w.Finish(lasting, slices.Concat(header.Origins, header.Mirrors))
 		}
 		return errors.Join(err, o.Recorder.Close())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -72,12 +73,8 @@ func (b *Board) Save() error {
 // Run saves the Board now and then, and when ctx ends, which is when it returns.
 // Only that last save's failure is reported: losing one costs only time.
 func (b *Board) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-time.After(saveInterval):
-			_ = b.Save()
-		case <-ctx.Done():
-			return b.Save()
-		}
+	for delay.For(ctx, saveInterval) {
+		_ = b.Save()
 	}
+	return b.Save()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const peerPort = 8000
@@ -28,7 +29,7 @@ func (b *bench) withServer(ctx context.Context, c process.Command, settings, add
 		return err
 	}
 	defer server.Stop(stopGrace)
-	for server.Running() && process.Sleep(ctx, 10*time.Millisecond) {
+	for server.Running() && delay.For(ctx, 10*time.Millisecond) {
 		if conn, err := net.Dial("tcp", addr); err == nil {
 			return errors.Join(conn.Close(), work())
 		}

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/client"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const (
@@ -58,7 +58,7 @@ func (s *slipway) sessions(ctx context.Context) error {
 		publishing, stop := context.WithCancel(ctx)
 		var group errgroup.Group
 		group.Go(func() (err error) {
-			for state := s.Tree; err == nil && process.Sleep(publishing, publishEvery); {
+			for state := s.Tree; err == nil && delay.For(publishing, publishEvery); {
 				next := state.Next(standin.Small)
 				state = next.After
 				err = c.publishNext(ctx, state, slices.Values(next.Files()))
@@ -102,7 +102,7 @@ func (c *crowd) arrive(ctx context.Context, rate int, length time.Duration) ([]c
 	due := time.Now()
 	for i := range costs {
 		due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate)))
-		process.Sleep(ctx, time.Until(due))
+		delay.For(ctx, time.Until(due))
 		began := due
 		group.Go(func() error {
 			err := c.session(ctx)

@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const (
@@ -195,7 +196,7 @@ func (s *slipway) await(ctx context.Context, server *cluster.Server) error {
 	if err := server.Start(); err != nil {
 		return err
 	}
-	for start := time.Now(); server.Running() && process.Sleep(ctx, time.Since(start)/50); {
+	for start := time.Now(); server.Running() && delay.For(ctx, time.Since(start)/50); {
 		if latest, err := cluster.Latest(ctx, s.web, server.URL); err == nil && latest == s.head {
 			return nil
 		}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // A lane is a series of faults that runs beside the others.
@@ -33,17 +33,17 @@ func (l *lane) oneIn(n int) bool { return l.IntN(n) == 0 }
 
 // sleep waits for a random time, up to the longest.
 func (l *lane) sleep(longest time.Duration) {
-	process.Sleep(l.ctx, time.Duration(l.Int64N(int64(longest))))
+	delay.For(l.ctx, time.Duration(l.Int64N(int64(longest))))
 }
 
 // next waits for a random time, and reports whether the run is still on.
 func (l *lane) next(longest time.Duration) bool {
-	return process.Sleep(l.ctx, min(time.Duration(l.Int64N(int64(longest))), l.Length-l.recorder.Now())) && l.recorder.Now() < l.Length
+	return delay.For(l.ctx, min(time.Duration(l.Int64N(int64(longest))), l.Length-l.recorder.Now())) && l.recorder.Now() < l.Length
 }
 
 func (l *lane) await(patience time.Duration, done func() bool) bool {
 	for deadline := l.recorder.Now() + patience; !done(); {
-		if l.recorder.Now() > deadline || !process.Sleep(l.ctx, 20*time.Millisecond) {
+		if l.recorder.Now() > deadline || !delay.For(l.ctx, 20*time.Millisecond) {
 			return false
 		}
 	}

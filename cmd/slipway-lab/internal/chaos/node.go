@@ -13,8 +13,8 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const diskSize = 1 << 30
@@ -64,7 +64,7 @@ func (n *node) keepFull(ctx context.Context) (makeRoom func() error) {
 	ended := make(chan error, 1)
 	go func() {
 		var err error
-		for err == nil && process.Sleep(ctx, 20*time.Millisecond) {
+		for err == nil && delay.For(ctx, 20*time.Millisecond) {
 			err = n.fill(0)
 		}
 		ended <- err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Options describes a new repository.
@@ -159,7 +160,7 @@ func (s *Server) Await(ctx context.Context, version uint64) error {
 		if latest, err := Latest(ctx, direct, s.URL); err == nil && latest >= version {
 			return nil
 		}
-		if !process.Sleep(ctx, 20*time.Millisecond+time.Since(start)/20) {
+		if !delay.For(ctx, 20*time.Millisecond+time.Since(start)/20) {
 			return fmt.Errorf("wait for version %d on %s: %w", version, s.Name, ctx.Err())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -51,7 +52,7 @@ type RoleCost struct {
 // meter is a sideshow that fills in the cost.
 func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 	return func(ctx context.Context, r *lag.Record) error {
-		if !process.Sleep(ctx, time.Until(r.Publishes[s.Schedule.Warmup].Due)) {
+		if !delay.For(ctx, time.Until(r.Publishes[s.Schedule.Warmup].Due)) {
 			return nil
 		}
 		start, before := time.Now(), usage(roles)
@@ -99,7 +100,7 @@ func (c *Cost) watchMachine(ctx context.Context, scratch string) error {
 	}
 	var first, last float64
 	var start, lastAt time.Time
-	for ok := true; ok; ok = process.Sleep(ctx, 500*time.Millisecond) {
+	for ok := true; ok; ok = delay.For(ctx, 500*time.Millisecond) {
 		var disk unix.Statfs_t
 		stat, err := proc.Stat()
 		if err = errors.Join(err, unix.Statfs(scratch, &disk)); err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Strikes says when to kill the origin's leader and a tenth of the relays.
@@ -35,8 +35,8 @@ func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Ser
 
 	return func(ctx context.Context, r *lag.Record) error {
 		for n := site.Schedule.Warmup; s.Every > 0 && n < len(r.Publishes); n += s.Every {
-			delay := time.Duration(random.Float64() * float64(s.Within))
-			if !process.Sleep(ctx, time.Until(r.Publishes[n].Due.Add(delay))) {
+			after := time.Duration(random.Float64() * float64(s.Within))
+			if !delay.For(ctx, time.Until(r.Publishes[n].Due.Add(after))) {
 				return nil
 			}
 			leader, err := c.Leader(ctx)
@@ -58,7 +58,7 @@ func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Ser
 				}
 			}
 			fmt.Fprintf(site.Progress, "struck %s and %d relays, %.2f s into a publish\n", leader.Name, len(chosen), time.Since(r.Publishes[n].Due).Seconds())
-			process.Sleep(ctx, outage)
+			delay.For(ctx, outage)
 			killing.Wait()
 			for _, victim := range victims {
 				victim.Resume()

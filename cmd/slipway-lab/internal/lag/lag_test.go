@@ -14,10 +14,10 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // timed is a system whose publishes and mirrors each take a fixed time.
@@ -35,7 +35,7 @@ func (s timed) Publish(_ context.Context, p Publish) (uint64, error) {
 
 func (s timed) Follow(ctx context.Context, r *Record, mirror int) error {
 	for r.Origin.Await(ctx, r.Served[mirror].Count()+1) {
-		if target := r.Origin.Count(); process.Sleep(ctx, s.mirrors[mirror]) {
+		if target := r.Origin.Count(); delay.For(ctx, s.mirrors[mirror]) {
 			r.Served[mirror].Reach(target, time.Now())
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Schedule says what is published when.
@@ -109,7 +109,7 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 	group.Go(func() error {
 		for n := range r.Publishes {
 			p := &r.Publishes[n]
-			if !process.Sleep(running, time.Until(p.Due)) || !prepared.Await(running, n+1) {
+			if !delay.For(running, time.Until(p.Due)) || !prepared.Await(running, n+1) {
 				return nil
 			}
 			version, err := system.Publish(running, *p)
@@ -119,7 +119,7 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 			p.Version = version
 			r.Origin.Reach(n+1, time.Now())
 		}
-		process.Sleep(running, r.Schedule.Drain)
+		delay.For(running, r.Schedule.Drain)
 		finish()
 		return nil
 	})

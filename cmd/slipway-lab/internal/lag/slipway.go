@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Slipway is the product as a [System]: its command line publishes, and a plain
@@ -80,7 +80,7 @@ func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
 		waited := time.Since(next.Due)
 		pause := max(s.Poll, waited*3/100, time.Millisecond)
 		// A random pause keeps the readers of all mirrors out of step.
-		process.Sleep(ctx, max(pause/2+mathrand.N(pause), soonest(next, r.Mirrors[mirror])-waited))
+		delay.For(ctx, max(pause/2+mathrand.N(pause), soonest(next, r.Mirrors[mirror])-waited))
 		latest, err := cluster.Latest(ctx, client, url)
 		if err != nil {
 			continue

@@ -16,10 +16,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // StandardRate is the whole fleet's sessions an hour.
@@ -81,7 +81,7 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	random, choose := rand.New(rand.NewPCG(o.Seed, 'l')), chooser(o.Mirrors)
 	start := time.Now()
 	var running sync.WaitGroup
-	for due := start; o.PerHour > 0 && process.Sleep(ctx, time.Until(due)); {
+	for due := start; o.PerHour > 0 && delay.For(ctx, time.Until(due)); {
 		p, began := newPlan(random, choose), due
 		running.Go(func() {
 			s := r.run(abort, p)

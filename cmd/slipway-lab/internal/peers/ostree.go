@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // OSTree has each mirror pull an archive repository from its parent's static
@@ -67,7 +68,7 @@ func (o OSTree) Commit(ctx context.Context, n *Node, staged string, _ []string) 
 func (OSTree) Update(ctx context.Context, n *Node, _ []string) (err error) {
 	for range 20 {
 		_, err = ostree(ctx, n, "pull", "--mirror", "--disable-static-deltas", "--url=http://"+serverAddr(n.Parent), "parent", branch)
-		if err == nil || !process.Sleep(ctx, 50*time.Millisecond) {
+		if err == nil || !delay.For(ctx, 50*time.Millisecond) {
 			break
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Rsync pushes the changed paths to a daemon on each mirror.
@@ -36,7 +37,7 @@ func (r Rsync) Start(ctx context.Context, n *Node) error {
 		return err
 	}
 	context.AfterFunc(ctx, daemon.Kill)
-	for daemon.Running() && process.Sleep(ctx, 10*time.Millisecond) {
+	for daemon.Running() && delay.For(ctx, 10*time.Millisecond) {
 		if conn, err := net.Dial("tcp", serverAddr(n)); err == nil {
 			return conn.Close()
 		}

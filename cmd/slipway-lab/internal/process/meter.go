@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // watchMemory samples a process until the returned function is called, which
@@ -17,7 +19,7 @@ func watchMemory(pid int) (peak func() uint64) {
 	result := make(chan uint64)
 	go func() {
 		var most uint64
-		for start := time.Now(); Sleep(ctx, min(2*time.Millisecond+time.Since(start)/20, 100*time.Millisecond)); {
+		for start := time.Now(); delay.For(ctx, min(2*time.Millisecond+time.Since(start)/20, 100*time.Millisecond)); {
 			most = max(most, familyPeak(pid))
 		}
 		result <- most

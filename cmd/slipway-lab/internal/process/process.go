@@ -201,12 +201,3 @@ func UsageOf(pid int) Usage {
 	status, _ := proc.NewStatus()
 	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), status.VmHWM}
 }
-
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const hostsEach = 10
@@ -88,14 +89,14 @@ func (s *stage) must(err error) {
 }
 
 func (s *stage) sleep(d time.Duration) {
-	process.Sleep(s.ctx, d)
+	delay.For(s.ctx, d)
 	s.must(s.ctx.Err())
 }
 
 // until waits for something to hold.
 func (s *stage) until(what string, holds func() bool) {
 	for !holds() {
-		if !process.Sleep(s.ctx, 50*time.Millisecond) {
+		if !delay.For(s.ctx, 50*time.Millisecond) {
 			s.must(fmt.Errorf("wait for %s: %w", what, s.ctx.Err()))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // Options says where a workload runs. The servers are in the recorder's header.
@@ -121,7 +122,7 @@ func (w *Workload) scratch(kind string) string {
 func (w *Workload) noteHiccups(ctx context.Context) {
 	const every, allowance = 20 * time.Millisecond, 10 * time.Millisecond
 	work := make([]byte, 256<<10)
-	for due := w.Recorder.Now() + every; process.Sleep(ctx, every); due = w.Recorder.Now() + every {
+	for due := w.Recorder.Now() + every; delay.For(ctx, every); due = w.Recorder.Now() + every {
 		sha256.Sum256(work)
 		if now := w.Recorder.Now(); now-due > allowance {
 			w.Recorder.Hiccup(history.Hiccup{Start: due, End: now})
@@ -157,5 +158,5 @@ func Choices(seed uint64, name string) *rand.Rand {
 
 // rest sleeps for about the given time, and reports false if ctx ended.
 func (a *actor) rest(ctx context.Context, mean time.Duration) bool {
-	return process.Sleep(ctx, mean/2+time.Duration(a.Int64N(int64(mean))))
+	return delay.For(ctx, mean/2+time.Duration(a.Int64N(int64(mean))))
 }
