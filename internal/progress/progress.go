@@ -46,14 +46,19 @@ func Show(w io.Writer, status func() string) (stop func()) {
 	})
 }
 
-// fit makes text safe to draw over itself: printable, and too short to wrap.
-func fit(text string, width int) string {
-	runes := []rune(strings.Map(func(r rune) rune {
+// Printable replaces whatever a terminal might obey with question marks.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return '?'
-	}, text))
+	}, text)
+}
+
+// fit makes text safe to draw over itself: printable, and too short to wrap.
+func fit(text string, width int) string {
+	runes := []rune(Printable(text))
 	if width > 0 && len(runes) >= width {
 		runes = runes[:width-1]
 	}
