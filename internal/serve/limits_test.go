@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -115,17 +116,23 @@ func TestRelayingLeavesClientsHalfOfTheUploadLimit(t *testing.T) {
 				})
 			}
 		}
+		var peak units.Rate
+		for range seconds {
+			time.Sleep(time.Second)
+			_, last := u.meter.read(time.Now())
+			peak = max(peak, last)
+		}
 		writers.Wait()
 		for _, class := range []trafficClass{clients, relaying} {
 			if share := float64(sent[class].Load()) / (limit * seconds); share < 0.49 || share > 0.51 {
 				t.Errorf("class %d got %.3f of the limit", class, share)
 			}
 		}
-		if got := u.meter.read(time.Now()); got.Peak < limit || got.Peak > limit*1.03 || got.Bytes < limit*seconds {
-			t.Errorf("measured %+v", got)
+		if total, _ := u.meter.read(time.Now()); peak < limit || peak > limit*1.03 || total < limit*seconds {
+			t.Errorf("measured %d bytes, at up to %v", total, peak)
 		}
-		if got := u.meter.read(time.Now().Add(time.Hour)); got.Peak != 0 || got.Rate != 0 {
-			t.Errorf("an hour later, measured %+v", got)
+		if _, last := u.meter.read(time.Now().Add(time.Hour)); last != 0 {
+			t.Errorf("an hour later, measured %v", last)
 		}
 	})
 }

@@ -106,7 +106,8 @@ func (d homeData) Ailing() bool {
 }
 
 func (s *Server) homePage(w *reply, r *http.Request, _ string) error {
-	data := homeData{frame: s.frame("Status", "./"), Rate: s.Sent().Rate, Limit: s.UploadLimit, BaseURL: s.baseURL(r)}
+	data := homeData{frame: s.frame("Status", "./"), Limit: s.UploadLimit, BaseURL: s.baseURL(r)}
+	_, data.Rate = s.uplink.meter.read(time.Now())
 	data.Status, data.Root = s.status(r.Context())
 	data.Versions = newestFirst(s.Store.Versions(), recentVersions)
 	if s.Fleet != nil {

@@ -44,7 +44,7 @@ func TestSignedDocumentsComeBackAsSigned(t *testing.T) {
 	check(errors.Join(s.board.PostHeartbeat(beat), s.board.PostMirrors(list)))
 	head := must(s.client.Head(ctx, false))
 	for i, pair := range [][2][]byte{
-		{head.Root, root.Note}, {head.Heartbeat, beat}, {must(s.client.Root(ctx, 1)), root.Note}, {must(s.client.Heartbeat(ctx)), beat},
+		{head.Root, root.Note}, {head.Heartbeat, beat}, {must(s.client.Root(ctx, 1)), root.Note}, {[]byte(s.want(s.do("GET /heartbeat"), 200).body), beat},
 		{must(s.client.Mirrors(ctx)), list}, {must(s.client.KeyList(ctx, head.KeySeq)), s.board.Chain().Note(1)},
 	} {
 		if !slices.Equal(pair[0], pair[1]) {

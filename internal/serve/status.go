@@ -49,7 +49,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	}
 	stats := s.Store.Stats()
 	st.Damaged, st.DiskBytes, st.DiskFull = stats.Damaged, uint64(stats.DiskBytes), st.DiskFull || stats.Full
-	st.SentBytes = s.Sent().Bytes
+	st.SentBytes, _ = s.uplink.meter.read(time.Now())
 	return st, root
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -81,26 +80,13 @@ func (s *Server) probe(w *reply, r *http.Request, _ string) error {
 	return err
 }
 
-// Traffic is what a server has sent.
-type Traffic struct {
-	Bytes uint64
-	// Rate is that of the last whole second.
-	Rate units.Rate
-	// Peak is the best second of the last five minutes. It counts bytes as the
-	// kernel takes them, so a short burst can exceed what the link carries.
-	Peak units.Rate
-}
-
-// Sent reports how much and how fast Run has been sending.
-func (s *Server) Sent() Traffic { return s.uplink.meter.read(time.Now()) }
-
 // meter counts bytes by the second.
 type meter struct {
-	mu      sync.Mutex
-	start   time.Time
-	total   uint64
-	second  int // since start
-	seconds [300]units.Rate
+	mu         sync.Mutex
+	start      time.Time
+	total      uint64
+	second     int        // since start
+	this, last units.Rate // that second's bytes, and those of the one before
 }
 
 func (m *meter) add(now time.Time, n int) {
@@ -108,21 +94,20 @@ func (m *meter) add(now time.Time, n int) {
 	defer m.mu.Unlock()
 	m.advance(now)
 	m.total += uint64(n)
-	m.seconds[m.second%len(m.seconds)] += units.Rate(n)
+	m.this += units.Rate(n)
 }
 
-func (m *meter) read(now time.Time) Traffic {
+// read returns all the bytes, and the rate of the last whole second.
+func (m *meter) read(now time.Time) (total uint64, last units.Rate) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.advance(now)
-	last := (m.second + len(m.seconds) - 1) % len(m.seconds)
-	return Traffic{Bytes: m.total, Rate: m.seconds[last], Peak: slices.Max(m.seconds[:])}
+	return m.total, m.last
 }
 
 func (m *meter) advance(now time.Time) {
 	second := int(now.Sub(m.start) / time.Second)
-	for m.second = max(m.second, second-len(m.seconds)); m.second < second; {
-		m.second++
-		m.seconds[m.second%len(m.seconds)] = 0
+	for m.second = max(m.second, second-2); m.second < second; m.second++ {
+		m.this, m.last = 0, m.this
 	}
 }

@@ -28,11 +28,6 @@ func (s *Session) List(ctx context.Context, dir manifest.Entry) iter.Seq2[manife
 	})
 }
 
-// Diff yields, in tree order, the changes that turn another tree into this version's.
-func (s *Session) Diff(ctx context.Context, from object.ID) iter.Seq2[manifest.Change, error] {
-	return s.DiffTrees(ctx, from, s.root.Tree)
-}
-
 // DiffTrees yields, in tree order, the changes between any two directory nodes.
 func (s *Session) DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error] {
 	leads := []lead{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}

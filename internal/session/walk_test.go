@@ -74,7 +74,7 @@ func TestDiffFetchesOnlyWhatDiffers(t *testing.T) {
 		older, newer := repo.Head, repo.Publish(change)
 		s := pin(t, open(t, repo, repo.Origin), newer.Version)
 		requests, sent := repo.Origin.Requests(wire.PathObjects), repo.Origin.Sent.Load()
-		got := must(collect(s.Diff(t.Context(), older.Tree)))
+		got := must(collect(s.DiffTrees(t.Context(), older.Tree, newer.Tree)))
 		requests, sent = repo.Origin.Requests(wire.PathObjects)-requests, repo.Origin.Sent.Load()-sent
 
 		plain := pin(t, open(t, repo, repo.Origin), newer.Version)

@@ -254,7 +254,6 @@ type Stats struct {
 	Objects   int64
 	LiveBytes int64 // the objects as stored
 	DiskBytes int64 // packs, with what compaction has yet to reclaim, and the index
-	Packs     int
 	Versions  int
 	Damaged   int  // objects known to be unreadable, or missing from a held tree
 	Full      bool // the last new object was refused for lack of room
@@ -269,7 +268,6 @@ func (s *Store) Stats() Stats {
 	stats.DiskBytes, stats.Damaged = s.diskBytes(), s.damage.flagged+len(s.damage.wanted)
 	for _, p := range s.packs.all() {
 		stats.LiveBytes += p.Live
-		stats.Packs++
 	}
 	return stats
 }

@@ -82,11 +82,6 @@ func (c *Client) KeyList(ctx context.Context, seq uint64) ([]byte, error) {
 	return c.document(ctx, PathKeyList+strconv.FormatUint(seq, 10))
 }
 
-// Heartbeat returns the server's newest signed heartbeat.
-func (c *Client) Heartbeat(ctx context.Context) ([]byte, error) {
-	return c.document(ctx, PathHeartbeat)
-}
-
 // Mirrors returns the server's newest signed mirror list.
 func (c *Client) Mirrors(ctx context.Context) ([]byte, error) {
 	return c.document(ctx, PathMirrors)

@@ -71,9 +71,6 @@ func ParseState(text []byte) (State, error) {
 	return s, nil
 }
 
-// Changes counts the changes since the tree was first made.
-func (s State) Changes() int { return s.Small + s.Routine + s.Large }
-
 // Tree lists and computes the files of a State. It is immutable.
 type Tree struct {
 	State
