@@ -73,7 +73,7 @@ We also took the commit index for a hint that needs no sync, as Raft does. That 
 took one caller's commit from 0.8 to 1.7 ms, and 64 callers' from 0.13 to 0.15 ms an entry. Having the origin ask for the sync
 before each expiry would save that, but would leave a rule for every caller to remember.
 
-After the last fix, seeds 1 to 100,000 on three nodes and on five showed no violation and no stall: 5 million faults, 8.1 million
+After the last fix, and with that fault still narrowed, seeds 1 to 100,000 on three nodes and on five showed no violation and no stall: 5 million faults, 8.1 million
 acknowledged entries, 12.9 million reads, 740,000 snapshots fetched and 239,000 members replaced. The command is in
 `docs/consensus.md`; `go test` runs 40 seeds of each size.
 

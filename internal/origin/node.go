@@ -7,7 +7,7 @@
 //     the log entry which names it. So an acknowledged version is whole on a majority.
 //   - Publishes are checked and copied to a majority side by side. Only the last
 //     step, against the head, is taken one at a time.
-//   - A node that is not proven answers nothing but status and metrics.
+//   - A node that is not proven offers no version, and takes no publish.
 package origin
 
 import (

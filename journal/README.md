@@ -1,0 +1,32 @@
+# The journal
+
+Why each design was chosen: the problem, the options with their numbers, and the wrong guesses. A page's figures are from the code of
+its time; [the manual](../README.md#documentation) describes today's. [`experiments/`](experiments) has the designs that lost.
+
+| Area | Page | Question |
+|---|---|---|
+| Formats | [manifest-shape](manifest-shape.md) | A tree for each directory, or one keyed by path? |
+| | [chunk-size](chunk-size.md) | How finely should an index be cut, and an archive? |
+| | [keys-and-notes](keys-and-notes.md) | How are signed notes encoded, and keys bounded? |
+| Store | [store-layout](store-layout.md) | What holds 30 million objects in little memory: an index of its own, or Pebble? |
+| | [collector](collector.md) | Reference counts, or mark and sweep? |
+| Origin | [consensus-library](consensus-library.md) | Which Raft library? |
+| | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
+| | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
+| | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
+| Fleet | [baseline](baseline.md) | How slow is it with no relays, and how fast are the peers? |
+| | [fleet-tree](fleet-tree.md) | How are mirrors arranged to feed each other? |
+| | [fleet-rival](fleet-rival.md) | One tree, or stripes over every uplink? |
+| | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
+| | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
+| | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
+| Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
+| | [client-sessions](client-sessions.md) | When is an offered version good enough? |
+| | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |
+| | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
+| | [client-mount](client-mount.md) | How can rsync read whole versions without a second copy? |
+| Evidence | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
+| | [real-machines](real-machines.md) | What shows only on a real fleet? |
+| | [real-input](real-input.md) | Does the main job work on real packages? |
+| | [fault-runner](fault-runner.md) | What broke under faults, and does the judge notice? |
+| | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
