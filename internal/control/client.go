@@ -43,10 +43,10 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 }
 
 // NewPeer returns an origin node's client for one other node. It tries each call
-// once, and never turns to the leader.
-func NewPeer(node string, secure *tls.Config, timeout time.Duration) *Client {
-	c := NewClient([]string{node}, secure, timeout)
-	c.peer = true
+// once, and never turns to the leader. It connects as like does.
+func NewPeer(node string, like *http.Transport, timeout time.Duration) *Client {
+	c := NewClient([]string{node}, like.TLSClientConfig, timeout)
+	c.peer, c.http.DialContext, c.http.TLSHandshakeTimeout = true, like.DialContext, like.TLSHandshakeTimeout
 	return c
 }
 

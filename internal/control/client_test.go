@@ -99,7 +99,7 @@ func TestFindsALeaderThatIsNotListed(t *testing.T) {
 func TestAPeersCallsNeverGoToTheLeader(t *testing.T) {
 	f := newFixture(t)
 	follower := f.node(f.node("", answers(nil)), nil)
-	peer := NewPeer(follower, must(f.admin.ClientTLS(f.admin.CertificatePEM())), time.Minute)
+	peer := NewPeer(follower, &http.Transport{TLSClientConfig: must(f.admin.ClientTLS(f.admin.CertificatePEM()))}, time.Minute)
 	defer peer.Close()
 	for range 2 {
 		if _, err := Leads.Do(t.Context(), peer, None{}); err == nil || err.Error() != "follower" {

@@ -48,6 +48,7 @@ func (n *node) peerRoutes(mux *http.ServeMux) {
 	fetchAheadCall.Handle(calls, n.fetchAhead)
 	relayCall.Handle(calls, n.relay)
 	roomCall.Handle(calls, n.room)
+	fitCall.Handle(calls, n.fitToLead)
 	fleetCall.Handle(calls, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
 		id, isNode := peerID(r)

@@ -24,16 +24,30 @@ const (
 	// A disk is stalled once a probe has taken stalledAfter, and hung at hungAfter.
 	stalledAfter = 2 * time.Second
 	hungAfter    = 10 * time.Second
+	// refusalLasts is longer than the log waits to try an entry's fetch again.
+	refusalLasts = 1500 * time.Millisecond
 	// spareRoom is what a successor needs beyond the upload that failed.
 	spareRoom = 4 << 20
 )
 
 // diskHealth is what a node knows of the disk under its store.
 type diskHealth struct {
-	fs       vfs.FS
-	probing  atomic.Pointer[time.Time] // since when, if a probe is under way
-	failedAt atomic.Pointer[time.Time]
+	fs        vfs.FS
+	probing   atomic.Pointer[time.Time] // since when, if a probe is under way
+	failedAt  atomic.Pointer[time.Time] // when it last failed an upload
+	refusedAt atomic.Pointer[time.Time] // when it failed the last entry's fetch, if it did
 }
+
+// noteFetch records how the fetch for an entry ended.
+func (d *diskHealth) noteFetch(err error) {
+	if isDiskFault(err) {
+		d.refusedAt.Store(new(time.Now()))
+	} else if err == nil {
+		d.refusedAt.Store(nil)
+	}
+}
+
+func within(limit time.Duration, of *time.Time) bool { return of != nil && time.Since(*of) < limit }
 
 // stalled reports whether work on the disk has stopped, as opposed to being long.
 func (d *diskHealth) stalled() bool {
@@ -67,7 +81,7 @@ var errHungDisk = fmt.Errorf("one write to the store has taken over %v", hungAft
 // lead stays put for long enough that time is counted and versions expire.
 func (n *node) room(context.Context, control.Caller, control.None) (uint64, error) {
 	distrustFor := 2*n.tickEvery() + peerTimeout
-	if failed := n.disk.failedAt.Load(); n.disk.stalled() || failed != nil && time.Since(*failed) < distrustFor {
+	if n.disk.stalled() || within(distrustFor, n.disk.failedAt.Load()) || within(refusalLasts, n.disk.refusedAt.Load()) {
 		return 0, nil
 	}
 	usage, err := n.disk.fs.GetDiskUsage(n.dir)
@@ -77,7 +91,7 @@ func (n *node) room(context.Context, control.Caller, control.None) (uint64, erro
 // escalate returns the error of a call for the named upload. If that is the
 // disk's fault and other members could do the work, it sends the caller to them.
 func (n *node) escalate(ctx context.Context, upload string, err error) error {
-	if !slices.ContainsFunc(diskFaults, func(fault error) bool { return errors.Is(err, fault) }) {
+	if !isDiskFault(err) {
 		return err
 	}
 	n.disk.failedAt.Store(new(time.Now()))
@@ -89,46 +103,7 @@ func (n *node) escalate(ctx context.Context, upload string, err error) error {
 	return err
 }
 
-var diskFaults = []error{store.ErrFull, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
-
-// giveWay resigns the lead if the other members are a majority with room for
-// more than this node received, and reports whether it no longer leads. So an
-// upload that fits nowhere is refused, and deposes nobody.
-func (n *node) giveWay(ctx context.Context, why error, received uint64) bool {
-	standing := n.raft.Status()
-	if !standing.Leading {
-		return true
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	fits := make(chan bool, len(standing.Members))
-	voters, asked := 0, 0
-	for _, m := range standing.Members {
-		if m.Voter {
-			voters++
-		}
-		if m.Voter && m.Proven && m.ID != n.config.ID {
-			asked++
-			go func() {
-				room, err := roomCall.Do(ctx, n.peers.client(m.Member), control.None{})
-				fits <- err == nil && room > received+received/8+spareRoom
-			}()
-		}
-	}
-	if !awaitCount(fits, asked, voters/2+1) {
-		return false
-	}
-	n.log.Warn("giving up the lead, as this disk can't take publishes and the others' can", "error", why)
-	n.raft.Yield()
-	return true
-}
-
-// awaitCount reports whether enough of some answers are yes, as soon as they are.
-func awaitCount(answers <-chan bool, asked, needed int) bool {
-	for ; needed > 0 && asked > 0; asked-- {
-		if <-answers {
-			needed--
-		}
-	}
-	return needed == 0
+func isDiskFault(err error) bool {
+	faults := []error{store.ErrFull, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
+	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
 }

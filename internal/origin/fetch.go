@@ -26,7 +26,8 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	}
 	r.peers.prefer(from)
 	defer r.leases.use(tree.String())()
-	if err := r.fetchAndPin(ctx, tree, index); err != nil {
+	err = r.fetchAndPin(ctx, tree, index)
+	if r.disk.noteFetch(err); err != nil {
 		return err
 	}
 	r.leases.drop(tree.String())

@@ -81,6 +81,7 @@ func (n *node) lead(ctx context.Context) {
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	ticking.Go(func() { n.countTime(ctx) })
+	ticking.Go(func() { every(ctx, reviewEvery, func() { n.reviewLead(ctx) }) })
 	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
 	every(ctx, announceEvery, func() { complain(ctx, n.announce(ctx, t)) })
 }

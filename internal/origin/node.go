@@ -52,9 +52,14 @@ type Options struct {
 	MarkDir string
 	// FS is for tests: see [store.Options].
 	FS vfs.FS
+	// Dial is for tests. It connects to the other nodes.
+	Dial Dial
 	Listeners
 	Logger *slog.Logger
 }
+
+// Dial is like [net.Dialer.DialContext].
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Listeners are a node's two ports.
 type Listeners struct{ Public, Control net.Listener }
@@ -88,7 +93,6 @@ type node struct {
 	serial    chan struct{}          // held while a publish is judged against the head and committed
 	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	holds     holds
-	disk      diskHealth
 	// preparing counts the steps of publishes that are under way on this node.
 	preparing atomic.Int64
 
@@ -116,12 +120,14 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, objects.Close()) }()
-	peers := newPeers(c.ID, asClient, o.Logger)
+	peers := newPeers(c.ID, asClient, o.Dial, o.Logger)
 	defer peers.close()
 	r, err := newReplica(c, objects, peers, o.Logger)
 	if err != nil {
 		return err
 	}
+
+	r.disk.fs = cmp.Or(o.FS, vfs.Default)
 
 	logConfig := c.logConfig(o.Dir, o.Logger)
 	logConfig.MarkDir, logConfig.Client = o.MarkDir, peers.http
@@ -133,7 +139,6 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
-	n.disk.fs = cmp.Or(o.FS, vfs.Default)
 	n.observe()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{

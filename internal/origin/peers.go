@@ -36,10 +36,10 @@ type relayed struct {
 
 // peers reaches the other origin nodes.
 type peers struct {
-	self   uint64
-	secure *tls.Config
-	http   *http.Client
-	pool   *fetch.Pool
+	self      uint64
+	transport *http.Transport
+	http      *http.Client
+	pool      *fetch.Pool
 	// chained counts the bytes fetched ahead, for which the leader names the sources.
 	chained atomic.Uint64
 
@@ -48,9 +48,12 @@ type peers struct {
 	clients map[string]*control.Client
 }
 
-func newPeers(self uint64, secure *tls.Config, log *slog.Logger) *peers {
+func newPeers(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *peers {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: peerTimeout}).DialContext
+	}
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: peerTimeout}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: peerTimeout,
 		MaxIdleConnsPerHost: 32,
@@ -58,7 +61,7 @@ func newPeers(self uint64, secure *tls.Config, log *slog.Logger) *peers {
 		ReadBufferSize:      64 << 10,
 	}
 	return &peers{
-		self: self, secure: secure, http: &http.Client{Transport: transport},
+		self: self, transport: transport, http: &http.Client{Transport: transport},
 		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
 	}
 }
@@ -98,14 +101,14 @@ func (p *peers) setSources(members []consensus.Member) {
 }
 
 func (p *peers) source(m consensus.Member) fetch.Source {
-	return wire.NewClient("https://"+m.Addr+peerReads, &http.Client{Transport: fetch.Transport(p.http.Transport, 0)})
+	return wire.NewClient("https://"+m.Addr+peerReads, &http.Client{Transport: fetch.Transport(p.transport, 0)})
 }
 
 func (p *peers) client(m consensus.Member) *control.Client {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.clients[m.Addr] == nil {
-		p.clients[m.Addr] = control.NewPeer(fromPeer(m).Address, p.secure, peerTimeout)
+		p.clients[m.Addr] = control.NewPeer(fromPeer(m).Address, p.transport, peerTimeout)
 	}
 	return p.clients[m.Addr]
 }

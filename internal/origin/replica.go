@@ -24,6 +24,7 @@ type replica struct {
 	peers  *peers
 	leases *leases
 	pins   *pins
+	disk   diskHealth
 	log    *slog.Logger
 	first  *trust.Chain // as far as key list 1
 

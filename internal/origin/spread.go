@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
@@ -31,22 +32,31 @@ func (n *node) spread(ctx context.Context, tree object.ID) (enough bool) {
 	defer n.busy()()
 	members := n.standing.Load().Members
 	counts := make(chan bool, len(members))
-	voters, asked, from := 0, 0, []uint64{n.config.ID}
+	asked, from := 0, []uint64{n.config.ID}
 	for _, m := range members {
-		if m.Voter {
-			voters++
-		}
 		if m.ID == n.config.ID || !m.Reachable || !m.Proven {
 			continue
 		}
 		order := fetchOrder{tree, from}
 		asked, from = asked+1, []uint64{m.ID, n.config.ID}
 		go func() {
+			// One that is no longer heard can't count for the entry, and may be long in failing.
+			ctx, cancel := n.until(ctx, func(s consensus.Status) bool { return !hears(s, m.ID) })
+			defer cancel()
 			_, err := fetchAheadCall.Do(ctx, n.peers.client(m.Member), order)
 			counts <- err == nil && m.Voter
 		}()
 	}
-	return awaitCount(counts, asked, voters/2)
+	return awaitCount(ctx, counts, asked, n.majority()-1)
+}
+
+func hears(s consensus.Status, id uint64) bool {
+	for _, m := range s.Members {
+		if m.ID == id {
+			return m.Reachable
+		}
+	}
+	return false
 }
 
 func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchOrder) (control.None, error) {
@@ -56,14 +66,12 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 	defer n.leases.use(order.Tree.String())()
 	defer n.busy()()
 	defer reportProgress(from, n.work)()
-	ctx, cancel := context.WithCancel(ctx)
+	// A deposed leader may never answer or hang up, and its successor often
+	// makes the same tree, whose fetch would wait behind this one.
+	ctx, cancel := n.until(ctx, func(s consensus.Status) bool {
+		return s.Leader.ID != 0 && slices.Index(order.From, s.Leader.ID) != len(order.From)-1
+	})
 	defer cancel()
-	go func() {
-		// A deposed leader may never answer or hang up, and its successor often
-		// makes the same tree, whose fetch would wait behind this one.
-		n.awaitLeaderBesides(ctx, order.From)
-		cancel()
-	}()
 	var sources []fetch.Source
 	for _, id := range order.From {
 		if m, known := n.member(id); known {
@@ -78,18 +86,23 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 	return control.None{}, n.store.Sync()
 }
 
-// awaitLeaderBesides returns once a member leads that isn't the last of these, or ctx ends.
-func (n *node) awaitLeaderBesides(ctx context.Context, members []uint64) {
-	for ctx.Err() == nil {
-		changed := n.raft.Changed()
-		if leader := n.raft.Status().Leader.ID; leader != 0 && slices.Index(members, leader) != len(members)-1 {
-			return
+// until returns a context that also ends once the node's standing meets a condition.
+func (n *node) until(ctx context.Context, met func(consensus.Status) bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil {
+			changed := n.raft.Changed()
+			if met(n.raft.Status()) {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+	}()
+	return ctx, cancel
 }
 
 // newChain returns a pool for one order, so that no member is passed over for

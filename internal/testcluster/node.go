@@ -31,6 +31,7 @@ type Node struct {
 	cluster *Cluster
 	held    *origin.Listeners // from choosing the ports to the first start
 	stop    func()
+	cuts    sync.Map // the addresses that it can't reach
 }
 
 var firstPair, pairsTaken = rand.Uint32(), atomic.Uint32{}
@@ -65,7 +66,7 @@ func (n *Node) Start() {
 	c.t.Helper()
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
-	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
 	if n.held != nil {
 		options.Listeners, n.held = *n.held, nil
 	} else {
