@@ -41,19 +41,38 @@ The misdirected peer calls hid well, since fetching ahead is only for speed and 
 that the followers had benched their new leader for its earlier faults, and that was changed too. It was seed 36 failing again, with
 every publish taking the same 6.5 s, that pointed to a timeout and not to a slow source.
 
-## The last 200 seeds, and one open stall
+## 200 seeds, and one more stall
 
     slipway-lab faults --binary ./slipway-rigged --seed 1 --runs 200 --parallel 12
 
 With those fixes, on 32 busy cores, this took 7.5 minutes: 13,451 faults (3,875 of them clock jumps), 13,209 versions from 20,772
 attempts, and 1,545,444 checked reads, besides 24,432 answers of "expired". No stall was excused. 199 runs passed.
 
-**Seed 152 stalled, and is not fixed.** Of five nodes, the leader's disk filled, and two others could not open connections to a
-third. The leader gave way, and the versions that each node offered show that the third took over. Its quorum was then itself, one
-sound node and the full one. Small publishes landed, but three waited 6.3 to 6.6 s. The likely cause is that the full node couldn't
-take them, and `spread` waited for the two that couldn't reach the leader. Not waiting would only move the stall into the log, where a
-leader whose objects no quorum can fetch steps down after 6.5 s. A fix must make such a leader give way sooner, without the lead going
-round for ever when every disk is full.
+**Seed 152 stalled.** Of five nodes, the leader's disk filled, and two others could not open connections to a third, which took over.
+Its quorum was then itself, one sound node and the full one. Ten versions landed, but three publishes waited 6.3 to 6.6 s.
+
+Those three all began in the 1.5 s before the leader stopped counting the two as reachable, so it ordered them to fetch ahead. A follower
+at work reports progress, and these were at work on two connection attempts of 3 s each. The full node evidently missed the fetch ahead,
+and had room again when the entries came. We had blamed the log's 6.5 s limit too, but the lead never moved: that was a second stall,
+waiting for a disk that stays full. The history has no trace of the fetches, so both were rebuilt in `succession_test.go`, with links
+that lose what is sent. There a pooled connection takes 20 s to fail.
+
+| Two can't reach the leader, and a third's disk is | One publish before (s) | The whole test after, under `-race` (s) |
+|---|---|---|
+| Full for a second | 23 | 2.0 to 2.3 |
+| Full | 32 | 2.7 to 3.2 |
+| Failing, with room to spare | 32 | 2.6 to 2.7 |
+
+- `spread` stops waiting for a member that is no longer heard, since it couldn't count for the entry anyway.
+- The leader keeps asking itself whether it is in touch with a majority that has room. If not, it asks the others the same, and gives way
+  if one says yes. Both sides use one test, so a leader that passes stays, and when nobody passes nobody moves. It is about disks and
+  links, not about how long a fetch has run, so a long transfer deposes nobody.
+
+Two simpler rules were rejected without being built. A shorter limit in the log can't tell whether anyone would do better, and would pass
+the lead round faster when every disk is full. Giving way when `spread` fails misses a link that is cut between it and the entry.
+
+The price is four small calls a second to each follower, idle or not. The successor is elected, not named, so the lead may pass through
+the full node first. A follower with over 4 MiB free counts as having room until an entry's fetch fails on it.
 
 ## Where the runner was wrong
 
