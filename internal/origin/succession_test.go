@@ -52,8 +52,8 @@ func TestALeaderWhoseQuorumNeedsAFullDiskGivesWay(t *testing.T) {
 	}
 }
 
+// It is held to the promised time, so the other tests don't run beside it.
 func TestAPublishOutlastsAFullDiskAndTwoCutLinks(t *testing.T) {
-	t.Parallel()
 	const limit = 5 * time.Second
 	for name, spoil := range map[string]func(*disk){
 		"full": (*disk).fill,
