@@ -166,7 +166,7 @@ func openStore(dir string, fs vfs.FS, log *slog.Logger) (*store.Store, error) {
 	if err := errors.Join(durable.MkdirAll(dir, 0o700), durable.MkdirAll(filepath.Join(dir, logDirName), 0o700)); err != nil {
 		return nil, err // the log holds the online key
 	}
-	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 384 << 20, FS: fs})
+	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 96 << 20, FS: fs})
 }
 
 func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
