@@ -8,18 +8,29 @@ import (
 	"github.com/harborline/slipway/internal/units"
 )
 
-// replanEvery bounds the work of planning when the fleet keeps changing.
-const replanEvery = time.Second
+const (
+	// replanEvery bounds the work of planning when the fleet keeps changing.
+	replanEvery = time.Second
+	// longTransfer is how many bytes a mirror must still lack to be left alone.
+	longTransfer = 200e6
+	// deepest is the depth of a mirror whose reported parents lead nowhere, or in a cycle.
+	deepest = 32
+)
 
 // advise tells a mirror that has just reported where to fetch from.
 func (r *Register) advise(m *member, now time.Time) Advice {
+	// A mirror in a long transfer is just behind its parent. A new parent may be
+	// far behind it, and it would turn to the origin; so it is neither moved nor
+	// measured until it has nearly finished, or its parent fails.
+	undisturbed := m.Left > longTransfer && r.hasSoundParent(m, now)
+	m.Measure = m.Measure && !undisturbed
 	advice := Advice{Told: m.told, Next: checkInEvery, Probe: r.bookProbe(m, now)}
 	if m.Measure {
 		advice.Next = probeRetry
 	}
 	// A new leader has heard from few mirrors, and a plan for those alone would
 	// tear up a tree that works.
-	if !r.Settled(now) && m.Parent != "" && r.inherited {
+	if undisturbed || !r.Settled(now) && m.Parent != "" && r.inherited {
 		return advice
 	}
 	if now.Sub(r.planned) > replanEvery {
@@ -36,6 +47,14 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		advice.Next = min(advice.Next, checkInEvery/3)
 	}
 	return advice
+}
+
+func (r *Register) hasSoundParent(m *member, now time.Time) bool {
+	parent := r.byURL[m.Parent]
+	if parent == nil {
+		return slices.Contains(r.origins, m.Parent)
+	}
+	return parent.alive(now) && r.standingOf(parent, now).relay && m.shuns[m.Parent].IsZero() && r.reportedDepth(m) < deepest
 }
 
 // standing is everything about a mirror that a plan depends on.
@@ -123,7 +142,6 @@ func (r *Register) seatFor(m *member, now time.Time) *seat {
 
 // reportedDepth follows the parents that mirrors report, up to the origin.
 func (r *Register) reportedDepth(m *member) int {
-	const deepest = 32 // reports may form a cycle
 	for depth := 1; m != nil && depth < deepest; depth, m = depth+1, r.byURL[m.Parent] {
 		if slices.Contains(r.origins, m.Parent) {
 			return depth

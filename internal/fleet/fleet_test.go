@@ -160,6 +160,22 @@ func TestANewLeaderKeepsTheTree(t *testing.T) {
 	}
 }
 
+func TestALongTransferKeepsItsParentUntilThatFails(t *testing.T) {
+	w := standardFleet(t, 100)
+	before := w.parents()
+	for _, m := range w.mirrors {
+		m.Left, m.Link.Up = 20e9, units.Rate(1+w.random.IntN(900))*mbit
+	}
+	if w.run(time.Minute); w.moved(before) > 0 {
+		t.Fatalf("%d mirrors were moved in mid-transfer", w.moved(before))
+	}
+	top := w.children(origins[0])[0]
+	top.dead = true
+	if w.run(time.Minute); len(w.children(top.URL)) > 0 {
+		t.Error("a dead relay kept its children")
+	}
+}
+
 func TestComplaints(t *testing.T) {
 	w := standardFleet(t, 100)
 	accused := w.children(origins[0])[0]
