@@ -33,12 +33,17 @@ type disk struct {
 	vfs.FS
 	hook atomic.Pointer[func() error]
 	room atomic.Uint64
+	// noNewPacks refuses objects, and lets the store open.
+	noNewPacks atomic.Bool
 }
 
 func newDisk(fs vfs.FS) *disk {
 	d := new(disk)
 	d.room.Store(1 << 40)
 	d.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if d.noNewPacks.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(op.Path, ".pack") {
+			return syscall.ENOSPC
+		}
 		if hook := d.hook.Load(); hook != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return (*hook)()
 		}
@@ -146,6 +151,26 @@ func TestANodeThatLostObjectsHasThemBeforeItAnswers(t *testing.T) {
 			wantFiles(t, patient, version, want)
 		})
 	}
+}
+
+func TestANodeThatCannotStoreWhatItLostIsNotProven(t *testing.T) {
+	c := startOnDisks(t, 3)
+	want := files{"f": "one"}
+	version := c.Publish(want)
+	patient := follower(c)
+	patient.AwaitVersion(version)
+	patient.Stop()
+	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+	diskOf(patient).noNewPacks.Store(true)
+	patient.Start()
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if _, err := patient.Reader().Head(t.Context(), false); err == nil {
+			t.Fatal("it offers a version whose objects it lacks")
+		}
+	}
+	diskOf(patient).noNewPacks.Store(false)
+	patient.AwaitVersion(version)
+	wantFiles(t, patient, version, want)
 }
 
 // A powerCut is what one node's disk would hold had the power gone at some moment.

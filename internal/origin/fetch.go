@@ -65,9 +65,14 @@ func (r *replica) refill(ctx context.Context) error {
 			}
 		}
 	}
-	// A damaged object may be garbage, so one that no peer has holds nothing up.
 	damaged, _ := r.store.Damaged()
-	if transfer.Mend(ctx, r.store, r.peers.pool, damaged, r.log) == nil && r.store.Stats().Damaged > 0 {
+	before := r.store.Stats().Damaged
+	err := transfer.Mend(ctx, r.store, r.peers.pool, damaged, r.log)
+	if _, peersLack := errors.AsType[*fetch.IncompleteError](err); err != nil && !peersLack {
+		return fmt.Errorf("replace damaged objects: %w", err)
+	}
+	// A damaged object may be garbage, so once peers give no more, the rest hold nothing up.
+	if left := r.store.Stats().Damaged; left > 0 && (err == nil || left < before) {
 		return errors.New("more of them are damaged")
 	}
 	return nil
