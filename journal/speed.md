@@ -31,7 +31,8 @@ no leak. The budget was buying nothing that we could measure.
 | 384 MiB | 221 MiB | 706 MiB | 21.1 s | 34 ms |
 | **96 MiB** | 232 MiB | 273 MiB | 20.6 s | 30 ms |
 
-It means more index merges in a very large import, and fewer cached nodes for readers that fall back to the origin. Neither was measured.
+We feared more index merges in a very large import, but 20 million files then took 213 s and 328 MiB on a lightly loaded machine, against 240 s and
+703 MiB before. Readers that fall back to the origin find fewer cached nodes, which was not measured.
 
 ## The misses
 - **Cold copy, 2.5 times rsync.** rsync took 93 s here, not the 287 s that the target was set from, with `--inplace` on an idle machine. Five times would be 19 s,
