@@ -45,7 +45,7 @@ func (s *stage) copyWithKills(m *server, stored uint64, rate units.Rate, kills i
 
 func firstCopy(s *stage) {
 	const intervals, kills = 288, 4
-	s.found(1, 4*time.Minute, s.tree(500e6))
+	s.found(1, 4*time.Minute, s.levelTree(500e6))
 	m, tree := s.addMirror("mirror"), s.storedTree()
 	rate := m.shape(37)
 	s.churn(standin.Small, timeFor(tree, rate)/intervals*9/10) // the changes may shrink the tree
@@ -68,6 +68,23 @@ func firstCopy(s *stage) {
 		behind = max(behind, s.head()-min(s.head(), m.status().Version))
 	}
 	s.expect(behind <= 5, "caught up %.0f s later, and then stayed within %d versions of the head", caughtUp.Seconds(), behind)
+}
+
+// shrinking is held to the tree that it began on, since a mirror can't know
+// which of the files that it fetches will be replaced.
+func shrinking(s *stage) {
+	s.found(1, 4*time.Minute, s.tree(500e6))
+	m, tree := s.addMirror("mirror"), s.storedTree()
+	rate := m.shape(37)
+	floor := timeFor(tree, rate)
+	s.churn(standin.Small, floor/320)
+	c := s.copyWithKills(m, tree, rate, 4)
+
+	s.expect(c.took <= floor*11/10 && c.fetched <= tree*11/10, "%.3f times the floor and %.3f times the bytes of the %v that it began on",
+		c.took.Seconds()/floor.Seconds(), float64(c.fetched)/float64(tree), units.Bytes(tree))
+	s.expect(c.version > 0, "%.3f and %.3f times those of the %v that it served, after %d publishes",
+		c.took.Seconds()/c.floor.Seconds(), float64(c.fetched)/float64(c.tree), units.Bytes(c.tree), s.head()-1)
+	m.checkWhole(m.await(s.head()).Version)
 }
 
 func outlast(s *stage) {

@@ -24,9 +24,12 @@ func (s *stage) pin(name string, version uint64, servers ...*server) *client.Ses
 	}
 	c, err := client.Open(s.cluster.Repo, o)
 	s.must(err)
-	session, err := c.At(s.ctx, version)
+	session, err := c.Pin(s.ctx)
 	s.must(err)
 	s.beside(func() { <-s.ctx.Done(); _ = errors.Join(session.Close(), c.Close()) })
+	if session.Version() != version {
+		s.must(errors.New("the session is not on the newest version"))
+	}
 	return session
 }
 
@@ -111,16 +114,15 @@ func failover(s *stage) {
 	pinned := s.publish(standin.Small)
 	first.start()
 	first.await(pinned)
+	first.shape(20)
+	session := s.pin("client", pinned, append([]*server{first, skipper}, s.originNodes()...)...)
 	for range 5 {
 		s.publish(standin.Small)
 	}
 	skipper.start()
 	skipper.await(s.head())
-	first.await(s.head())
-	first.shape(20)
 	s.expect(skipper.answer(pinned) == http.StatusConflict, "the second mirror skipped version %d", pinned)
 
-	session := s.pin("client", pinned, append([]*server{first, skipper}, s.originNodes()...)...)
 	file, err := session.Open(standin.CatalogPath)
 	s.must(err)
 	defer file.Close()

@@ -29,6 +29,7 @@ type Scenario struct {
 // Scenarios lists them all.
 var Scenarios = []Scenario{
 	{"first-copy", "a first copy that takes 288 publishes, with kills, costs at most 1.1 times its floor", firstCopy},
+	{"shrinking", "if the tree shrinks meanwhile, it costs at most 1.1 times the tree that it began on", shrinking},
 	{"outlast", "a first copy that outlasts retention many times over still ends", outlast},
 	{"outpaced", "a mirror that needs four gaps for each publish keeps completing versions", outpaced},
 	{"lone", "with several sources to race, a lone publish crosses 10 and 1 Mbit/s near its floor", lone},

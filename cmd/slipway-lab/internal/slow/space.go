@@ -12,19 +12,21 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// distinctBytes adds up the different files in a run of versions that small changes made.
-func (s *stage) distinctBytes(oldest, newest uint64) (bytes int64) {
-	bytes = int64(s.treeBytes(oldest))
-	for version := oldest; version < newest; version++ {
-		for _, file := range s.state(version).Next(standin.Small).Files() {
-			bytes += file.Size
+// distinctBytes returns a function that adds up the different files in a run of
+// the versions so far, which small changes made.
+func (s *stage) distinctBytes() func(oldest, newest uint64) uint64 {
+	added := make([]uint64, s.head()+1) // by all changes up to each version
+	for version := 2; version < len(added); version++ {
+		added[version] = added[version-1]
+		for _, file := range s.state(uint64(version - 1)).Next(standin.Small).Files() {
+			added[version] += uint64(file.Size)
 		}
 	}
-	return bytes
+	return func(oldest, newest uint64) uint64 { return s.treeBytes(oldest) + added[newest] - added[oldest] }
 }
 
 func disk(s *stage) {
-	const retained, every, turns = 576, 110 * time.Millisecond, 2.5
+	const retained, every, turns, limit = 576, 110 * time.Millisecond, 2.5, 1.3
 	s.found(1, (retained+20)*every, s.tree(100e6))
 	m := s.addMirror("mirror")
 	m.start()
@@ -37,27 +39,30 @@ func disk(s *stage) {
 	}
 	servers, samples := append(s.originNodes(), m), map[*server][]sample{}
 	for s.head() < turns*retained {
-		s.sleep(4 * time.Second)
+		s.sleep(time.Second)
 		for _, server := range servers {
 			if status := server.status(); status.Oldest > 1 {
 				samples[server] = append(samples[server], sample{status, server.diskUse(".")})
 			}
 		}
 	}
-	published := s.distinctBytes(1, s.head())
+	head := s.head()
+	distinct := s.distinctBytes()
 	for _, server := range servers {
 		var worst float64
 		var most uint64
-		fewest := retained * 2
+		fewest, over := retained*2, 0
 		for _, at := range samples[server] {
-			worst = max(worst, float64(at.used)/float64(s.distinctBytes(at.Oldest, at.Version)))
+			ratio := float64(at.used) / float64(distinct(at.Oldest, at.Version))
+			if worst = max(worst, ratio); ratio > limit {
+				over++
+			}
 			most, fewest = max(most, at.used), min(fewest, at.Retained)
 		}
-		s.expect(len(samples[server]) > 10 && fewest >= retained && worst <= 1.3,
-			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes; %v were published",
-			server.Name, fewest, units.Bytes(most), worst, units.Bytes(published))
-		status := server.status()
-		server.checkWhole(status.Version)
+		s.expect(len(samples[server]) > 40 && fewest >= retained && worst <= limit,
+			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes, and over %v for %d of %d s; %v were published",
+			server.Name, fewest, units.Bytes(most), worst, limit, over, len(samples[server]), units.Bytes(distinct(1, head)))
+		server.checkWhole(server.await(head).Version)
 	}
 }
 

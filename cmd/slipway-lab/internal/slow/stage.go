@@ -117,9 +117,16 @@ func (s *stage) addHost() *network.Host {
 }
 
 // tree returns a stand-in tree of about that many bytes, besides its 10 MB
-// catalog. Its files are full size, so that changes leave its size much the same.
+// catalog. Changes replace its huge archives with small ones, so it shrinks in leaps.
 func (s *stage) tree(bytes uint64) standin.State {
-	return standin.State{Seed: s.Seed, Files: max(int(bytes/10_000), 200), Bytes: bytes, IndexSize: 4000}
+	return standin.State{Seed: s.Seed, Files: max(int(bytes/40_000), 200), Bytes: bytes, IndexSize: 4000}
+}
+
+// levelTree has smaller files, so that changes leave its size much the same.
+func (s *stage) levelTree(bytes uint64) standin.State {
+	tree := s.tree(bytes)
+	tree.Files *= 4
+	return tree
 }
 
 // found starts an origin and publishes the tree as version 1.
