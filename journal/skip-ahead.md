@@ -66,5 +66,6 @@ still compete with content on a full link, so word of a revert took from 0.2 to 
 ## What else real processes found
 - A frozen mirror counted two ticks of the freeze against its versions, 1.5 s of a 10 s retention. A sleep that overruns now counts as nothing.
 - `--disk-limit 40MB` used 45, because the reserve for clean-up was not counted.
-- A tree of 40 kB a file, with changes of full size, lost 40% of its bytes during one first copy, so neither floors nor distinct bytes meant
-  anything. The disk peaked at 1.4 times the distinct bytes just after huge archives expired, and was at 1.1 four seconds later.
+- A tree of 40 kB a file, with changes of full size, lost 40% of its bytes during one first copy, so it has two floors. The
+  disk peaked at 1.4 times the distinct bytes just after huge archives expired, and was at 1.1 four seconds later. A tree of 10 kB a file
+  hides both, so [the audit](audit.md#tests-that-were-changed-later) put the first one back.
