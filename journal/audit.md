@@ -30,7 +30,7 @@ A second pass, over the changes since the first.
 |---|---|---|
 | The simulator wipes a stuck leader | As strict on safety, and it excuses only the stall above: in seeds 1 to 1,500 of each size it fired twice. It didn't check that the node leads. | It does. The stall stays: only the origin can tell that objects are lost, and having it cut the log is no small or safe change. |
 | The lab's `slow` trees went from 40 kB a file to 10 | **Weaker, and it hid a miss.** See below. | 40 kB again, but for `first-copy`. `disk` fails on some seeds, and the manual says so. |
-| A first copy's floor is that of the version served, and its bytes are counted on the link | Stricter: the trees only shrink, and the link counts headers and waste. With the old tree (seed 2) 715 MB became 431, and the copy took 0.90 of the first floor but 1.50 of the second. No mirror can know which files will go. | Unchanged. `shrinking` runs the old tree against the old floor, and prints both. |
+| A first copy's floor is that of the version served, and its bytes are counted on the link | Stricter wherever the tree shrinks, and the link counts headers and waste. With the old tree (seed 2) 715 MB became 431, and the copy took 0.90 of the first floor but 1.50 of the second. No mirror can know which files will go. | Unchanged. `shrinking` runs the old tree against the old floor, and prints both. |
 | `failover` opened its session after both mirrors were up | **Weaker**: the session no longer began with its second mirror down, nor with `Pin`. The old order passed all 11 runs, on 6 seeds. | The old order. |
 | It bounds the origin's bytes by what has since been replaced, not by a fifth of all | Right, and tighter where little was replaced. Seed 4 replaces 12 MB of 38, which only the origin has. | Unchanged. |
 | The simulated first copy at 0.5 Mbit/s may take 1.16 times its floor, not 1.15 | Looser, but 1.15 was out of reach: jumping every 12, 6, 3 or 1 h gives 1.150 to 1.154. | 1.155, and the manual says that this rate is past 1.1. |
@@ -57,7 +57,7 @@ The runner's other changes (timing across retries, disks kept full, more clock j
 Expiry marks first and frees later, so a large enough archive passes any ratio for a moment. Faster housekeeping only shortens that moment,
 and costs an idle origin a sync each second, so it was not kept.
 
-**Two suspicions.** A mirror's small update was seen to move 7 to 13 MB. That was one link probe, averaged over nine updates; without it, 236 kB
+**Two suspicions.** A mirror's small update was seen to move 7 to 13 MB. That was its joining link probe, averaged over the updates; without it, 236 kB
 move for a payload of 203. And the proof does refill a store: with that step taken out, both cases of its test fail. But it took *any* failure
 to replace damaged objects as "no peer has them", so a node that had lost its packs and had a full disk was proven at once. That is fixed, with
 a test. A node is still proven if no peer that has the objects can be reached during one whole attempt.
