@@ -91,6 +91,11 @@ func TestJudge(t *testing.T) {
 		{"acknowledged as no change", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 3, nil, files{"c": "c4"}) }},
 		{"no change, since undone", "", func(s *story) { undoneMeanwhile(s, 3) }},
 		{"no change, but undone before", judge.Linearizable, func(s *story) { undoneMeanwhile(s, 3.3) }},
+		{"no change, with a stale number", judge.Linearizable, func(s *story) {
+			undoneMeanwhile(s, 3)
+			s.publish(at(3.3, 3.4), "lab/6.1", ok, 5, nil, files{"c": "c5"})
+			s.land("lab/6.1")
+		}},
 		{"two roots", judge.OneNumber, func(s *story) { s.Roots = slices.Insert(s.Roots, 0, history.Root{Text: "version 3\n"}) }},
 		{"refused and landed", judge.AppliesOnce, func(s *story) { s.Publishes[1].Outcome = history.Unavailable }},
 		{"landed twice", judge.AppliesOnce, func(s *story) { change(s, at(3, 3.1)); s.Publishes[4].Change = "lab/2" }},
@@ -127,6 +132,12 @@ func TestJudge(t *testing.T) {
 			s.land("lab/4.1")
 			s.read(3.2, "c", newest, 4, ok, files{"a": "a1", "b": ""})
 			s.publish(at(4, 4.1), "lab/5.1", history.Conflict, 0, nil, files{"a": "a5"}).Base = 1
+		}},
+		{"changed back, and overwritten", judge.Linearizable, func(s *story) {
+			s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, nil).Revert = 2
+			s.land("lab/4.1")
+			s.publish(at(4, 4.1), "lab/5.1", ok, 5, nil, files{"a": "a5"}).Base = 1
+			s.land("lab/5.1")
 		}},
 		{"a misleading error", judge.ClearErrors, func(s *story) { s.read(3, "c", named, 2, history.NotFound, nil) }},
 		{"slow with a minority down", judge.NoStall, func(s *story) { s.fault(at(3, 20), history.Pause, "o1"); change(s, at(3, 8.1)) }},

@@ -181,8 +181,13 @@ func (t *trial) operations() (all []porcupine.Operation) {
 		case p.Outcome == history.OK && earlier != nil && earlier.Version <= p.Version:
 			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
 		case p.Outcome == history.OK:
-			observe(history.Span{Start: t.firstTry(p).Start, End: p.End}, name, func(head uint64) bool { return t.idleAt(p, t.versions.get(head)) })
-			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
+			// The number is that of the head that held the change, or else the current one.
+			tries, printed := history.Span{Start: t.firstTry(p).Start, End: p.End}, p.Span
+			if v := t.versions.get(p.Version); v != nil && t.idleAt(p, v) {
+				printed = tries
+			}
+			observe(tries, name, func(head uint64) bool { return t.idleAt(p, t.versions.get(head)) })
+			observe(printed, name, func(head uint64) bool { return head == p.Version })
 		}
 	}
 	for _, r := range t.Reads {
