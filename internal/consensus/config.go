@@ -108,7 +108,8 @@ type StateMachine interface {
 	// has since expired it should fail, and is then given a newer snapshot.
 	FetchSnapshot(ctx context.Context, from Member, index uint64, snapshot []byte) error
 	// FetchRetained returns nil once this node holds the objects of every version
-	// that the applied state retains. A node is not proven before.
+	// that the applied state retains. A node is not proven before. The peers are
+	// the other voters.
 	FetchRetained(ctx context.Context, peers []Member) error
 }
 

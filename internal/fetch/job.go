@@ -226,5 +226,19 @@ func (j *job) shortfall() *IncompleteError {
 	if len(reasons) > shown {
 		reasons = append(reasons[:shown], fmt.Sprintf("and %d more", len(reasons)-shown))
 	}
-	return &IncompleteError{IDs: ids, kind: kind, reasons: cmp.Or(strings.Join(reasons, "; "), "none is known")}
+	return &IncompleteError{IDs: ids, Refusals: j.fewestRefusals(ids), kind: kind, reasons: cmp.Or(strings.Join(reasons, "; "), "none is known")}
+}
+
+func (j *job) fewestRefusals(ids []object.ID) int {
+	fewest := len(j.histories)
+	for _, id := range ids {
+		refusals := 0
+		for _, h := range j.histories {
+			if h.refused[id] != nil {
+				refusals++
+			}
+		}
+		fewest = min(fewest, refusals)
+	}
+	return fewest
 }

@@ -170,6 +170,9 @@ func distinct(ids []object.ID) []object.ID {
 // fail.ErrUnavailable.
 type IncompleteError struct {
 	IDs []object.ID
+	// Refusals is how many sources, at the least, answered for each of them that
+	// they have no sound copy. The other sources didn't answer.
+	Refusals int
 
 	kind    error
 	reasons string // what each source did
@@ -194,5 +197,6 @@ func (e *IncompleteError) merge(other *IncompleteError) *IncompleteError {
 		e, other = other, e
 	}
 	e.IDs = append(e.IDs, other.IDs...)
+	e.Refusals = min(e.Refusals, other.Refusals)
 	return e
 }

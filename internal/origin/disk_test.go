@@ -35,6 +35,7 @@ type disk struct {
 	room atomic.Uint64
 	// noNewPacks refuses objects, and lets the store open.
 	noNewPacks atomic.Bool
+	unreadable atomic.Bool // its packs
 }
 
 func newDisk(fs vfs.FS) *disk {
@@ -43,6 +44,9 @@ func newDisk(fs vfs.FS) *disk {
 	d.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if d.noNewPacks.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(op.Path, ".pack") {
 			return syscall.ENOSPC
+		}
+		if d.unreadable.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".pack") {
+			return syscall.EIO
 		}
 		if hook := d.hook.Load(); hook != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return (*hook)()
@@ -163,14 +167,60 @@ func TestANodeThatCannotStoreWhatItLostIsNotProven(t *testing.T) {
 	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
 	diskOf(patient).noNewPacks.Store(true)
 	patient.Start()
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-		if _, err := patient.Reader().Head(t.Context(), false); err == nil {
-			t.Fatal("it offers a version whose objects it lacks")
-		}
-	}
+	wantNoOffer(t, patient, 3*time.Second)
 	diskOf(patient).noNewPacks.Store(false)
 	patient.AwaitVersion(version)
 	wantFiles(t, patient, version, want)
+}
+
+func TestANodeThatCannotReachWhatItLostIsNotProven(t *testing.T) {
+	c := startOnDisks(t, 3)
+	want := files{"f": "one"}
+	version := c.Publish(want)
+	leader, patient := c.Leader(), follower(c)
+	for _, n := range c.Nodes {
+		if n.AwaitVersion(version); n != leader && n != patient {
+			patient.Cut(n)
+		}
+	}
+	patient.Stop()
+	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+	diskOf(leader).unreadable.Store(true)
+	patient.Start()
+	wantNoOffer(t, patient, 9*time.Second) // a fetch gives up on the cut link after 6 s
+	diskOf(leader).unreadable.Store(false)
+	patient.AwaitVersion(version)
+	wantFiles(t, patient, version, want)
+}
+
+func TestAnObjectThatNoPeerHasHoldsUpNoProof(t *testing.T) {
+	c := startOnDisks(t, 3)
+	version := c.Publish(files{"f": "one"})
+	patient := follower(c)
+	for _, n := range c.Nodes {
+		n.AwaitVersion(version)
+		diskOf(n).unreadable.Store(n != patient)
+	}
+	patient.Stop()
+	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+	patient.Start()
+	testcluster.Eventually(t, func() error {
+		status, err := patient.Reader().Status(t.Context())
+		if err == nil && status.Damaged == 0 {
+			t.Fatal("it has nothing to fetch")
+		}
+		_, err = patient.Reader().Head(t.Context(), false)
+		return err
+	})
+}
+
+func wantNoOffer(t *testing.T, n *testcluster.Node, during time.Duration) {
+	t.Helper()
+	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if _, err := n.Reader().Head(t.Context(), false); err == nil {
+			t.Fatal("it offers a version whose objects it lacks")
+		}
+	}
 }
 
 // A powerCut is what one node's disk would hold had the power gone at some moment.

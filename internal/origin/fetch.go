@@ -51,11 +51,11 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.reconcile(); err != nil || len(peers) == 0 {
 		return err
 	}
-	return r.refill(ctx)
+	return r.refill(ctx, len(peers))
 }
 
 // refill fetches what the store has lost of the versions that it lists.
-func (r *replica) refill(ctx context.Context) error {
+func (r *replica) refill(ctx context.Context, peers int) error {
 	defer r.leases.use(catchUp)()
 	incomplete := r.store.Incomplete()
 	for _, root := range slices.Backward(view(r, (*state.State).Roots)) {
@@ -68,10 +68,11 @@ func (r *replica) refill(ctx context.Context) error {
 	damaged, _ := r.store.Damaged()
 	before := r.store.Stats().Damaged
 	err := transfer.Mend(ctx, r.store, r.peers.pool, damaged, r.log)
-	if _, peersLack := errors.AsType[*fetch.IncompleteError](err); err != nil && !peersLack {
+	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
+	if short, ok := errors.AsType[*fetch.IncompleteError](err); err != nil && (!ok || short.Refusals <= peers/2) {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
-	// A damaged object may be garbage, so once peers give no more, the rest hold nothing up.
+	// A damaged object may be garbage, so those that the peers lack hold nothing up.
 	if left := r.store.Stats().Damaged; left > 0 && (err == nil || left < before) {
 		return errors.New("more of them are damaged")
 	}

@@ -80,7 +80,7 @@ func (r *Replica) runProof() {
 	}
 	f := Fetch{Kind: FetchRetained}
 	for _, s := range r.seats() {
-		if s.ID != r.id {
+		if s.ID != r.id && s.Voter {
 			f.From = append(f.From, r.member(s.ID))
 		}
 	}
