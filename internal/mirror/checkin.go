@@ -103,7 +103,7 @@ func (m *Mirror) report() fleet.Report {
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: held, Root: state.Newest.Note, Stopped: status.DiskFull,
-		Link: place.link(m.limits()), Measure: place.wantsMeasuring(m.fleet.lagging()), Trouble: m.sources.trouble(),
+		Link: place.link(m.limits()), Measure: place.wantsMeasuring(m.fleet.doubtsLink()), Trouble: m.sources.trouble(),
 	}
 	if len(place.Sources) > 0 {
 		report.Parent = place.Sources[0]

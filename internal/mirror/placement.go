@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A link is measured again after longestTrust, or sooner if transfers fall
-	// short of it: after shortestTrust, doubled each time that it proves right.
+	// A link is measured again after longestTrust, or sooner if transfers
+	// belie it: after shortestTrust, doubled each time that it proves right.
 	shortestTrust = 10 * time.Second
 	longestTrust  = 24 * time.Hour
 	// probeGap parts the probes of one measurement, and follows one that failed.
@@ -39,35 +39,41 @@ type placement struct {
 	nextProbe time.Time
 }
 
-// pace compares a mirror's transfers with what the plan expects of them.
+// pace compares a mirror's transfers with what its measured link leads it to expect.
 type pace struct {
-	expected units.Rate
-	short    int // transfers in a row that fell far short
+	planned, downlink units.Rate
+	surprises         int // transfers in a row that were far off
 }
 
-// notePace takes the size and length of a transfer.
-func (f *membership) notePace(bytes uint64, took time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if took >= shortPace && float64(bytes) < float64(f.pace.expected)*took.Seconds()/3 {
-		f.pace.short++
+// note takes the size and length of a transfer.
+func (p *pace) note(bytes uint64, took time.Duration) {
+	rate := units.Rate(float64(bytes) / took.Seconds())
+	if took >= shortPace && (rate < p.planned/3 || rate > 2*p.downlink) {
+		p.surprises++
 	} else {
-		f.pace.short = 0
+		p.surprises = 0
 	}
 }
 
-// lagging reports whether the link may have become slower than it was measured.
-func (f *membership) lagging() bool {
+func (f *membership) notePace(bytes uint64, took time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.pace.short >= 2
+	f.pace.note(bytes, took)
 }
 
-func (f *membership) expect(rate units.Rate, afresh bool) {
+// doubtsLink reports whether the link seems not to be what it was measured as.
+func (f *membership) doubtsLink() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.pace.expected = cmp.Or(rate, f.pace.expected); afresh {
-		f.pace.short = 0
+	return f.pace.surprises >= 2
+}
+
+func (f *membership) expect(advice fleet.Advice) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pace.planned, f.pace.downlink = cmp.Or(advice.Rate, f.pace.planned), f.place.Link.Down
+	if advice.Probe != "" {
+		f.pace.surprises = 0
 	}
 }
 
@@ -81,9 +87,9 @@ func (p *placement) link(limit fleet.Link) fleet.Link {
 	return fleet.Link{Down: least(p.Link.Down, limit.Down), Up: least(p.Link.Up, limit.Up)}
 }
 
-func (p *placement) wantsMeasuring(lagging bool) bool {
+func (p *placement) wantsMeasuring(doubted bool) bool {
 	age := time.Since(p.Measured).Abs()
-	return time.Now().After(p.nextProbe) && (p.probes > 0 || age > longestTrust || lagging && age > p.trust)
+	return time.Now().After(p.nextProbe) && (p.probes > 0 || age > longestTrust || doubted && age > p.trust)
 }
 
 // record takes one probe's result. A busy or slow server only ever makes a link
@@ -112,7 +118,7 @@ func (m *Mirror) takePlace(ctx context.Context, advice fleet.Advice) {
 		m.sources.advise(p.Sources)
 	}
 	m.fleet.settle()
-	m.fleet.expect(advice.Rate, advice.Probe != "")
+	m.fleet.expect(advice)
 	if advice.Probe != "" {
 		m.probe(ctx, p, advice.Probe)
 	}
