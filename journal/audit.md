@@ -60,7 +60,22 @@ and costs an idle origin a sync each second, so it was not kept.
 **Two suspicions.** A mirror's small update was seen to move 7 to 13 MB. That was its joining link probe, averaged over the updates; without it, 236 kB
 move for a payload of 203. And the proof does refill a store: with that step taken out, both cases of its test fail. But it took *any* failure
 to replace damaged objects as "no peer has them", so a node that had lost its packs and had a full disk was proven at once. That is fixed, with
-a test. A node is still proven if no peer that has the objects can be reached during one whole attempt.
+a test. A peer that couldn't be reached still counted as one that lacks them; see the third pass.
+
+## A third pass
+
+The same changes again, this time by looking for a wrong history or a planted bug that the old test caught and the new one doesn't.
+
+| Change | Verdict | Now |
+|---|---|---|
+| "Changed and changed back" over a base is a conflict | As strict: one answer is still the only right one. But no case failed if the conflict was ignored. | One does. |
+| A killed publish may be a no-op at an earlier head | Needed, but **weaker than it had to be**. The retry could print any number from that head to the current one, so a stale answer passed. | It must print one of those two. A stale one has its case, which the old model passed. |
+| A liar's cost is what the leaf read | As strict. A leaf changed to read on after a bad object wastes 2.1 MB, against a limit of 1.0, and fails. What the liar writes into socket buffers is no longer bounded, and costs the leaf nothing. | Unchanged. |
+
+**Silence is not "I lack it".** A rebooted node that had lost its packs was proven after 6 s if its leader couldn't read them and the
+other peer was out of reach. Waiting for every peer would let one dead node and one bad bit of garbage block a proof for good. So a
+majority of the other voters must answer that they lack each object. Any such majority includes a holder of whatever was acknowledged,
+and in a cluster of three or five, the entry that names the node's boot needed as many.
 
 ## What was wrong
 
