@@ -51,11 +51,11 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.reconcile(); err != nil || len(peers) == 0 {
 		return err
 	}
-	return r.refill(ctx, len(peers))
+	return r.refill(ctx, peers)
 }
 
 // refill fetches what the store has lost of the versions that it lists.
-func (r *replica) refill(ctx context.Context, peers int) error {
+func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
 	defer r.leases.use(catchUp)()
 	incomplete := r.store.Incomplete()
 	for _, root := range slices.Backward(view(r, (*state.State).Roots)) {
@@ -67,9 +67,15 @@ func (r *replica) refill(ctx context.Context, peers int) error {
 	}
 	damaged, _ := r.store.Damaged()
 	before := r.store.Stats().Damaged
-	err := transfer.Mend(ctx, r.store, r.peers.pool, damaged, r.log)
+	var voters []fetch.Source // a member that is still joining proves nothing by lacking an object
+	for _, m := range peers {
+		voters = append(voters, r.peers.source(m))
+	}
+	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.log})
+	pool.SetSources(voters)
+	err := transfer.Mend(ctx, r.store, pool, damaged, r.log)
 	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
-	if short, ok := errors.AsType[*fetch.IncompleteError](err); err != nil && (!ok || short.Refusals <= peers/2) {
+	if short, ok := errors.AsType[*fetch.IncompleteError](err); err != nil && (!ok || short.Refusals <= len(voters)/2) {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
 	// A damaged object may be garbage, so those that the peers lack hold nothing up.
