@@ -16,7 +16,22 @@ The figures are in [Performance](../docs/performance.md). This is how they were 
 
 Only the small publish gained by more than the noise. At 2 million files `baseline` ran once, and was stopped for lack of time after importing in 47 s
 and copying in 28 s. That is **quicker** than today's 54 to 57 s and 37 s. It ran last, on memory that the VM had already touched, and today's
-ran early, when `dd` into tmpfs made only 529 MB/s. That may be all of it, but it needs alternating runs at full size.
+ran early, when `dd` into tmpfs made only 529 MB/s. That may be all of it: the runs below found no loss, but none of them held the full 20 GB.
+
+### Did the late changes cost anything?
+We suspected coalesced reads and timer slack of slowing the cold copy and small files. "Off" is `b717506` with those two disabled. The builds took turns, all
+with `CGO_ENABLED=0`, on a shared VM whose load went from 4 to 49: `slipway-lab bench import copy http --seed 7 --binary BUILD`.
+
+| | `baseline` | `b717506` | Off |
+|---|---|---|---|
+| `--files 200000`, six cores: import, s | 7.8, 8.6, 9.3 | 7.3, 7.2, 7.5 | 7.5, 8.1, 7.7 |
+| Cold copy, s | 2.7, 3.1, 3.5 | 2.6, 2.9, 2.7 | 3.0, 2.5, 3.1 |
+| Small files, thousands a second | 38, 45, 47 | 71, 82, 57 | 56, 70, 60 |
+| `--stream --files 2000000 --bytes 2GB --index 1kB`, eight cores: import, s | 37, 35 | 27, 24 | |
+| Cold copy, s | 20.5, 13.8 | 17.5, 13.5 | |
+| Small files, thousands a second | 30, 31 | 46, 44 | |
+
+The guess was wrong. Switching them off gained nothing, so both stay.
 
 ## Changes
 **Uploads in full TLS records.** A profile of the 20-million-file import had 18 to 20% of the publisher's and origin's CPU under `net.Buffers.WriteTo`. It was
@@ -47,8 +62,18 @@ We feared more index merges in a very large import, but 20 million files then to
   less what compression saves. rsync's blocks are finer. A delta codec would close the gap, and records have a byte for one.
 - **Small files.** The ratio to nginx falls with the tree: 0.55 at 200,000 files and 0.38 at 2 million. The verified cache holds some 10,000 files, and a
   miss costs an index read, a pack read and a zstd frame ([HTTP reader](http-reader.md)). nginx has the kernel's unbounded cache.
-- **25 files at 100 ms.** Four exchanges, but 6.2 round trips at 10,000 files and 7.4 at 2 million. The likely rest is slow start, since a new connection
-  sends 14 kB at first and a lookup in a larger tree brings more nodes. No trace was taken.
+  At 2 million tiny files a profile had 25% of the mirror's CPU in loading manifest nodes, whose cache is 16 MiB, 10% in reading files, and 30% in the `write`.
+  A larger node cache is untried: the mirror already peaks at 126 MiB there, under a heap limit of 165.
+- **25 files at 100 ms.** Four exchanges, but 6.2 round trips at 10,000 files and 7.4 at 2 million. The rest is TCP's slow start, under the lookup's reply.
+  A trace at 40,000 files showed one connection, and no request for keys or mirrors: start-up 18 ms, connect 108, `/head` 107, `/lookup` **312** for 52 kB,
+  and `/objects` 123 for 22 kB. Medians of nine from `slipway-lab bench import copy far-get --files 40000 --seed 7`, with BBR unless said:
+
+  | `b717506` | Off | `baseline` | Reno | `initcwnd 100` on the mirror's route |
+  |---|---|---|---|---|
+  | 663 ms | 668 | 675 | 638 | **441** |
+
+  A delaying proxy hides this, since it ends each connection nearby. The cost is still ours, because the proof is over twice the size of the files. Smaller
+  nodes ([shape](manifest-shape.md)) would cut it, and so might splitting a lookup over several connections. Neither was tried here.
 - **Cold copy at 300 ms.** Sampled each second on a 2 GB copy at 1 Gbit/s, the first 8 s brought almost nothing, the middle ran at 650 to 1,000 Mbit/s with a
   dip to 150, and the last 3 s were a tail. The busy connections retransmitted about a fifth of their bytes: 48 BBR flows overrun the lab's 50 ms queue.
   [Transfer](transfer.md) got 89% once under way, through a queue of 300 ms. Headers alone cap the figure at 96.5%. Fewer, longer requests are untried.
