@@ -31,6 +31,9 @@ const (
 	regulars       = 128
 	sessionTimeout = 2 * time.Minute
 	maxFiles       = 400
+	// maxUnderWay bounds memory, as each session holds the index. One that is due
+	// beyond it counts as failed.
+	maxUnderWay = 400
 )
 
 // Options describes a load.
@@ -67,6 +70,7 @@ type runner struct {
 	mu       sync.Mutex
 	idle     []*user // longest idle first
 	users    int
+	underWay int
 	sessions []Session
 }
 
@@ -135,6 +139,11 @@ func chooser(mirrors []roster.Mirror) func(*rand.Rand) roster.Mirror {
 // run runs a session as a returning client if the plan says so and one is idle.
 func (r *runner) run(ctx context.Context, p plan) Session {
 	r.mu.Lock()
+	if r.underWay == maxUnderWay {
+		r.mu.Unlock()
+		return Session{Mirror: p.mirrors[0].Name, Err: fmt.Errorf("%d sessions were already under way", maxUnderWay)}
+	}
+	r.underWay++
 	var u *user
 	if p.returning = p.returning && len(r.idle) > 0; p.returning {
 		u, r.idle = r.idle[0], r.idle[1:]
@@ -150,6 +159,7 @@ func (r *runner) run(ctx context.Context, p plan) Session {
 	s.Err = r.session(ctx, p, u, &s)
 
 	r.mu.Lock()
+	r.underWay--
 	stays := len(r.idle) < regulars
 	if stays {
 		r.idle = append(r.idle, u)
