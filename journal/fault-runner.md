@@ -74,6 +74,23 @@ the lead round faster when every disk is full. Giving way when `spread` fails mi
 The price is four small calls a second to each follower, idle or not. The successor is elected, not named, so the lead may pass through
 the full node first. A follower with over 4 MiB free counts as having room until an entry's fetch fails on it.
 
+## The same 200 seeds, after the last fixes
+
+Someone who wrote neither the runner nor the stall's fix ran the same command once on `7b49eee`, with the judge
+[tightened](audit.md#a-third-pass). It took 7.3 minutes, and all 200 runs passed, with no stall excused.
+
+| | |
+|---|---|
+| Faults | 13,989: 3,911 clock jumps, 2,074 kills, 1,171 wipes, 801 reboots, 798 cuts, 795 flips, 786 isolations, 763 rollbacks, 669 stops, 638 pauses, 632 full disks, 615 one-way cuts, 208 rotations, 64 joins, 64 retirements |
+| Attempts to publish | 22,406: 15,162 acknowledged, 4,297 conflicts, 2,773 killed, and 174 that failed beside a full disk |
+| Versions | 15,139 |
+| Reads | 1,791,606 checked, and 27,548 told "expired" |
+| Longest wait of a publish with a quorum | 3.0 s |
+| Longest gap between decided publishes, with or without one | 5.4 s |
+
+Seeds 1001 to 1096 had passed on `35bb014`, a few commits earlier: 6,709 faults, 7,324 versions and 864,481 reads. A seed doesn't fix the
+interleaving, and the stall came once in 200 runs, so this says little about its fix. The evidence for that is `succession_test.go`.
+
 ## Where the runner was wrong
 
 - **It missed the full leader** at first. It counted any decided publish as progress, and conflicts and deletions need no room. And
