@@ -47,7 +47,7 @@ two minutes as mirrors noticed and measured again. They measured badly under loa
 still held their unshaped figures. The plan therefore aimed low and gave many gigabit relays six or seven children instead of four. That, with a reader
 up to 150 ms away, is the likely reason for missing 4 s; the simulation with true figures gives 3.0 s at 600 mirrors.
 
-The load generator ran its 32 GB machine out of memory during the run of 100 publishes, and that was noticed only afterwards. Each session holds
+The load generator ran its 32 GB machine out of memory about a minute into the run of 100 publishes, and that was noticed only afterwards. Each session holds
 the 32 MB index, so a backlog is the likely cause; it is now bounded. Forty more publishes were run with the load in place.
 
 ## The large change
