@@ -156,22 +156,6 @@ func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) 
 	return nil
 }
 
-// Lookup calls each with the manifest nodes that l needs, parents first. It is
-// a shortcut: the server may leave any out, and proves nothing by doing so.
-func (c *Client) Lookup(ctx context.Context, l Lookup, each func(object.Record) error) error {
-	query := url.Values{"version": {strconv.FormatUint(l.Version, 10)}}
-	for _, part := range l.split() {
-		req := request{path: PathLookup, query: query, body: part.body(), versioned: true}
-		err := c.do(ctx, req, func(body io.Reader) error {
-			return readRecords(bufio.NewReaderSize(body, 16<<10), MaxNodeBytes, each)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // readRecords reads records to the end of r. Together they may take limit bytes.
 func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) error {
 	for {
