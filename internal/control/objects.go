@@ -26,12 +26,8 @@ func withRequest(path, id string) string { return path + "?id=" + url.QueryEscap
 // Missing returns those of ids, at most MaxIDs, that the origin lacks. The
 // others are kept for the request as if it had uploaded them.
 func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error) {
-	body := make([]byte, 0, len(ids)*idSize)
-	for _, id := range ids {
-		body = append(body, id[:]...)
-	}
 	var bits []byte
-	if err := c.do(ctx, withRequest(missingPath, request), fromBytes(body), &bits); err != nil {
+	if err := c.do(ctx, withRequest(missingPath, request), fromIDs(ids), &bits); err != nil {
 		return nil, err
 	}
 	if len(bits) != (len(ids)+7)/8 {
@@ -49,16 +45,9 @@ func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) (
 // HandleMissing serves [Client.Missing]. The function says whether each object is held.
 func HandleMissing(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, ids []object.ID) (held []bool, err error)) {
 	handle(mux, missingPath, func(r *http.Request, from Caller) (any, error) {
-		body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, int64(MaxIDs*idSize)))
-		if err == nil && len(body)%idSize != 0 {
-			err = io.ErrUnexpectedEOF
-		}
+		ids, err := readIDs(r.Body, 1)
 		if err != nil {
-			return nil, malformed(err)
-		}
-		ids := make([]object.ID, len(body)/idSize)
-		for i := range ids {
-			ids[i] = object.ID(body[i*idSize:])
+			return nil, err
 		}
 		held, err := serve(r.Context(), from, r.URL.Query().Get("id"), ids)
 		bits := make([]byte, (len(ids)+7)/8)
@@ -105,4 +94,28 @@ func Stream[T any](r *bufio.Reader, read func(*bufio.Reader) (T, error)) iter.Se
 
 func fromBytes(body []byte) func() io.Reader {
 	return func() io.Reader { return bytes.NewReader(body) }
+}
+
+func fromIDs(ids []object.ID) func() io.Reader {
+	body := make([]byte, 0, len(ids)*idSize)
+	for _, id := range ids {
+		body = append(body, id[:]...)
+	}
+	return fromBytes(body)
+}
+
+// readIDs reads up to MaxIDs, which come in groups of the given size.
+func readIDs(from io.ReadCloser, group int) ([]object.ID, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, from, int64(MaxIDs*idSize)))
+	if err == nil && len(body)%(group*idSize) != 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return nil, malformed(err)
+	}
+	ids := make([]object.ID, len(body)/idSize)
+	for i := range ids {
+		ids[i] = object.ID(body[i*idSize:])
+	}
+	return ids, nil
 }
