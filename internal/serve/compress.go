@@ -19,24 +19,36 @@ import (
 // store's frames are sent as they are.
 const minGzip = 64 << 10
 
-// accepts reports whether the client names a content coding as acceptable.
-func accepts(r *http.Request, coding string) bool {
-	for _, field := range r.Header["Accept-Encoding"] {
-		for item := range strings.SplitSeq(field, ",") {
-			name, weight, weighted := strings.Cut(item, ";")
-			if strings.EqualFold(strings.TrimSpace(name), coding) {
-				_, weight, _ = strings.Cut(weight, "=")
-				q, err := strconv.ParseFloat(strings.TrimSpace(weight), 64)
-				return !weighted || err == nil && q > 0
-			}
+// preferred returns the coding on offer that the client weighs highest, or ""
+// if it would rather have none. Of equals, the first wins.
+func preferred(r *http.Request, offers ...string) (coding string) {
+	best := 0.0
+	for _, offer := range offers {
+		if q := weight(r, offer); q > best {
+			coding, best = offer, q
 		}
 	}
-	return false
+	if weight(r, "identity") > best {
+		return ""
+	}
+	return coding
 }
 
-// weak gives the ETag of a compressed file. It still names the content, but no
-// longer these bytes, so nobody resumes from it.
-func weak(etag string) string { return "W/" + etag }
+// weight returns the quality that Accept-Encoding gives a coding by name.
+func weight(r *http.Request, coding string) float64 {
+	for item := range strings.SplitSeq(strings.ToLower(strings.Join(r.Header["Accept-Encoding"], ",")), ",") {
+		name, parameter, weighted := strings.Cut(item, ";")
+		if name = strings.TrimSpace(name); name != coding && (coding != "gzip" || name != "x-gzip") {
+			continue
+		}
+		if !weighted {
+			return 1
+		}
+		q, _ := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(parameter), "q="), 64) // nonsense is 0
+		return q
+	}
+	return 0
+}
 
 // encoded marks a body as compressed.
 func encoded(h http.Header, coding string) {
@@ -73,13 +85,15 @@ var gzippers = sync.Pool{New: func() any {
 // gzipped sends what write produces under gzip, and reports whether it did: not
 // if the client doesn't accept it, or all the compressors are busy.
 func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error) (sent bool, err error) {
-	if !r.ProtoAtLeast(1, 1) || !accepts(r, "gzip") || !s.limits.gzippers.TryAcquire(1) {
+	if !r.ProtoAtLeast(1, 1) || preferred(r, "gzip") == "" || !s.limits.gzippers.TryAcquire(1) {
 		return false, nil
 	}
 	defer s.limits.gzippers.Release(1)
+	if encoded(w.Header(), "gzip"); r.Method == http.MethodHead {
+		return true, nil
+	}
 	z := gzippers.Get().(*gzip.Writer)
 	defer gzippers.Put(z)
-	encoded(w.Header(), "gzip")
 	return true, buffered(w, func(out *bufio.Writer) error {
 		z.Reset(out)
 		if err := write(z); err != nil {
@@ -93,10 +107,10 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error)
 // each time, so that a client can tell if it was cut off.
 func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) error {
 	w.Header()["Vary"] = varyOnEncoding
-	if r.Method == http.MethodHead {
+	if w.settle() {
 		return nil
 	}
-	if sent, err := s.gzipped(w, r, write); sent {
+	if sent, err := s.gzipped(w, r, write); sent || r.Method == http.MethodHead {
 		return err
 	}
 	if !r.ProtoAtLeast(1, 1) { // which nginx speaks to its upstreams unless told not to

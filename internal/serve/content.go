@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
@@ -22,14 +21,15 @@ const (
 
 // content is what a response needs to know of a file.
 type content struct {
-	file         manifest.Entry
-	etag, length []string // header values
-	text         bool
+	file manifest.Entry
+	text bool
 	// compressible says that the store found the first chunk worth compressing.
 	compressible bool
 	// whole is a small file's verified object. Its ID is zero for a larger one.
 	whole object.Object
 }
+
+func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
 
 // place is a path as a client spelled it, in one tree.
 type place struct {
@@ -83,8 +83,6 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry) (*content
 	}
 	c := &content{
 		file:         file,
-		etag:         []string{`"` + file.Sum.String() + `"`},
-		length:       []string{strconv.FormatUint(file.Size, 10)},
 		text:         strings.HasPrefix(http.DetectContentType(first.Plain), "text/"),
 		compressible: first.Codec == object.Zstd,
 	}

@@ -36,7 +36,7 @@ func (s *Server) considerExpress(w *reply, r *http.Request) {
 	if !ok {
 		return
 	}
-	if c.smallRun++; !w.small || r.Close || r.ContentLength != 0 || !r.ProtoAtLeast(1, 1) {
+	if c.smallRun++; !w.small || w.last || r.Close || r.ContentLength != 0 {
 		c.smallRun = 0
 	}
 	if c.smallRun < expressAfter || w.flush() != nil {
@@ -108,12 +108,12 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 	}
 	s.metrics.observeRead(time.Since(asked))
 	return true, buffered(out, func(w *bufio.Writer) error {
-		head := asked.UTC().AppendFormat(append(w.AvailableBuffer(), "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
+		head := responseDate(asked, file.Stamp).AppendFormat(append(w.AvailableBuffer(), "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
 		head = time.Unix(file.Stamp, 0).UTC().AppendFormat(append(head, "\r\nLast-Modified: "...), http.TimeFormat)
 		head = strconv.AppendUint(append(head, "\r\nSlipway-Version: "...), root.Version, 10)
 		head = appendCacheControl(append(head, "\r\nCache-Control: "...), root)
-		head = append(append(head, "\r\nEtag: "...), c.etag[0]...)
-		head = append(append(head, "\r\nContent-Length: "...), c.length[0]...)
+		head = append(append(head, "\r\nEtag: "...), c.etag()...)
+		head = strconv.AppendUint(append(head, "\r\nContent-Length: "...), file.Size, 10)
 		if c.text {
 			head = append(head, "\r\nContent-Type: text/plain; charset=utf-8\r\nVary: Accept-Encoding"...)
 		} else {

@@ -63,7 +63,6 @@ func TestTheExpressLaneChangesNoAnswer(t *testing.T) {
 		request("GET /v/2/damaged"), request("GET /v/2/text?x"), request("GET /latest"), request("GET /v/2/text", "range: bytes=1-2"),
 		request("GET /v/2/text", "Accept-Encoding: zStd"), request("GET /v/2/text", "If-Modified-Since: "+date(2)),
 		request("GET /v/2/text", fmt.Sprint("Content-Length: ", len(smuggled))) + smuggled,
-		request("GET /v/2/text", "Transfer-Encoding: chunked") + "0\r\n\r\n",
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	alone := map[string]response{}
@@ -143,7 +142,7 @@ func FuzzExpress(f *testing.F) {
 			t.Fatal(err)
 		}
 		if r.URL.Path != "/v/"+req.rest || (r.Method == http.MethodHead) != req.headOnly || r.ContentLength != 0 || r.Close ||
-			conditional(r.Header) || wantsRanges(r) || accepts(r, "zstd") || !bytes.Equal(must(io.ReadAll(in)), data[length:]) {
+			conditional(r.Header) || r.Header["Range"] != nil || preferred(r, "zstd") != "" || !bytes.Equal(must(io.ReadAll(in)), data[length:]) {
 			t.Errorf("took %q for %+v", data, req)
 		}
 	})

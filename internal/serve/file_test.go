@@ -113,14 +113,14 @@ func TestRangesAndConditionals(t *testing.T) {
 	}
 }
 
-// Cut to the clock, as RFC 9110 asks, the times of two versions in one second
-// would be equal, and stock tools would keep the older file.
-func TestLastModifiedMayBeAheadOfTheClock(t *testing.T) {
+// Cut to the clock, the times of two versions in one second would be equal, and
+// stock tools would keep the older file.
+func TestAStampAheadOfTheClockRaisesTheDate(t *testing.T) {
 	s := newSite(t)
 	s.head.Version = 100_000_000 // which is stamped centuries from now
 	first, second := s.publish(files{"a": "1"}).Version, s.publish(files{"a": "2"}).Version
 	for range 2 * expressAfter {
-		s.wantBody(s.do(fmt.Sprintf("/v/%d/a", first)), 200, "1", "Last-Modified: "+date(int64(first)))
+		s.wantBody(s.do(fmt.Sprintf("/v/%d/a", first)), 200, "1", "Last-Modified: "+date(int64(first)), "Date: "+date(int64(first)))
 	}
 	s.wantBody(s.do(fmt.Sprintf("/v/%d/a", second), "If-Modified-Since: "+date(int64(first))), 200, "2")
 }
@@ -148,7 +148,7 @@ func TestTextIsCompressedForThoseWhoAsk(t *testing.T) {
 	s.publish(contents)
 	s.publish(files{"archive": noise(100 << 10)})
 	for path, content := range contents {
-		got := s.want(s.do("/v/2/"+path, "Accept-Encoding: gzip, ZSTD;q=0.5"), 200, "Content-Encoding: zstd", "Etag: W/"+etag(content), "Vary: Accept-Encoding")
+		got := s.want(s.do("/v/2/"+path, "Accept-Encoding: gzip;q=0.5, ZSTD;q=0.5"), 200, "Content-Encoding: zstd", "Etag: W/"+etag(content), "Vary: Accept-Encoding")
 		if plain := must(must(zstd.NewReader(nil)).DecodeAll([]byte(got.body), nil)); string(plain) != content || len(got.body) >= len(content) {
 			t.Errorf("%s: %d bytes of zstd gave %d, want %d", path, len(got.body), len(plain), len(content))
 		}

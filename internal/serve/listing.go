@@ -43,6 +43,7 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 		up = "../../" // the status page
 	}
 	asPage(w.Header())
+	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
 	return s.stream(w, r, func(out io.Writer) error {
 		return buffered(out, func(out *bufio.Writer) error {
 			fmt.Fprintf(out, listingHead, html.EscapeString(visible("/"+path)), root.Version, html.EscapeString(root.Repository), up)

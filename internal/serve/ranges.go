@@ -1,82 +1,113 @@
 package serve
 
 import (
-	"bytes"
+	"bufio"
+	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
-	"regexp"
-	"sync"
-	"time"
+	"strconv"
+	"strings"
 )
 
-var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\b`)
+// maxRanges is the most ranges that one request gets, since each may cost a
+// chunk's hashing. A request for more gets the whole file, as RFC 9110 allows.
+const maxRanges = 64
 
-// serveRanges leaves ranges and conditionals to net/http.
-func (b *fileBody) serveRanges(w *reply, r *http.Request, modified time.Time) error {
-	// net/http would answer a range of the last 0 bytes with one that ends before it starts.
-	r.Header.Set("Range", emptySuffix.ReplaceAllString(r.Header.Get("Range"), "${1}"+b.length[0]+"-"))
-	// Several ranges are read by a goroutine that can outlive ServeContent.
-	reader := &seekableBody{fileBody: b}
-	http.ServeContent(spanWriter{w}, r, "", modified, reader)
-	return reader.close()
-}
+// extent is the bytes of a file from one offset up to another.
+type extent struct{ from, to uint64 }
 
-// spanWriter takes a single range straight from a seekableBody, a chunk at a
-// time, where net/http would copy it through a small buffer.
-type spanWriter struct{ *reply }
-
-func (w spanWriter) ReadFrom(r io.Reader) (int64, error) {
-	if limited, ok := r.(*io.LimitedReader); ok {
-		if body, ok := limited.R.(*seekableBody); ok {
-			return limited.N, body.copyTo(w.reply, limited.N)
+// parseRanges returns the parts of a file that a Range field asks for, which
+// are none if it is invalid or can't be satisfied. honour is false for a field
+// that is to be ignored (RFC 9110 §14.2).
+func parseRanges(field string, size uint64) (parts []extent, honour bool) {
+	unit, set, _ := strings.Cut(field, "=")
+	if !strings.EqualFold(unit, "bytes") || size == 0 || strings.Count(set, ",") >= maxRanges {
+		return nil, false
+	}
+	var total uint64
+	for spec := range strings.SplitSeq(set, ",") {
+		if spec = strings.Trim(spec, " \t"); spec == "" {
+			continue
+		}
+		part, valid := parseRange(spec, size)
+		if !valid {
+			return nil, true
+		}
+		if part.from < part.to {
+			parts, total = append(parts, part), total+part.to-part.from
 		}
 	}
-	return io.Copy(w.reply, r)
+	return parts, total <= size // overlapping ranges must not multiply the file
 }
 
-var errFinished = errors.New("the response is over")
-
-// seekableBody is a fileBody as an io.ReadSeeker. It remembers its first failure,
-// which http.ServeContent would drop.
-type seekableBody struct {
-	*fileBody
-	mu     sync.Mutex
-	offset int64
-	err    error
-}
-
-func (b *seekableBody) Seek(offset int64, whence int) (int64, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: b.offset, io.SeekEnd: int64(b.file.Size)}[whence]
-	return b.offset, nil
-}
-
-func (b *seekableBody) Read(p []byte) (int, error) {
-	into := bytes.NewBuffer(p[:0])
-	if err := b.copyTo(into, int64(len(p))); err != nil || into.Len() > 0 {
-		return into.Len(), err
+// parseRange reads FIRST-LAST, FIRST- or -LENGTH, and cuts it to the file.
+func parseRange(spec string, size uint64) (part extent, valid bool) {
+	first, last, dashed := strings.Cut(spec, "-")
+	from, fromOK := parseOffset(first)
+	to, toOK := parseOffset(last)
+	switch {
+	case first == "":
+		return extent{size - min(to, size), size}, toOK
+	case last == "":
+		return extent{from, size}, dashed && fromOK
 	}
-	return 0, io.EOF
+	return extent{from, min(to, size-1) + 1}, fromOK && toOK && from <= to
 }
 
-// copyTo writes the next n bytes, or as many as there are.
-func (b *seekableBody) copyTo(w io.Writer, n int64) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if end := min(b.offset+n, int64(b.file.Size)); b.err == nil && b.offset < end {
-		b.err = b.writeSpan(w, uint64(b.offset), uint64(end))
-		b.offset = end
+// parseOffset takes a number that is too large for the largest there is.
+func parseOffset(digits string) (uint64, bool) {
+	n, err := strconv.ParseUint(digits, 10, 64)
+	return n, err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(digits, "0123456789") == ""
+}
+
+// ranges returns the parts of the file that a request is to get, if it isn't
+// the whole. coded says that the whole might be compressed, so that a date
+// doesn't tell which bytes the client has.
+func (b *fileBody) ranges(r *http.Request, coded bool) (parts []extent, partial bool) {
+	if validator := r.Header["If-Range"]; validator != nil && validator[0] != b.etag() {
+		if date, ok := oneDate(validator); !ok || coded || date.Unix() != b.file.Stamp {
+			return nil, false
+		}
 	}
-	return b.err
+	if r.Method != http.MethodGet {
+		return nil, false
+	}
+	return parseRanges(r.Header.Get("Range"), b.file.Size)
 }
 
-// close stops further reads, and returns the first failure.
-func (b *seekableBody) close() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	err := b.err
-	b.err = errFinished
-	return err
+// serveRanges sends parts of the file itself, never compressed.
+func (b *fileBody) serveRanges(w *reply, parts []extent) error {
+	h := w.Header()
+	if len(parts) == 0 {
+		h.Set("Content-Range", fmt.Sprint("bytes */", b.file.Size))
+		w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+		return w.send(plainText, fmt.Appendf(nil, "the file has %d bytes\n", b.file.Size))
+	}
+	w.WriteHeader(http.StatusPartialContent)
+	describe := func(part extent) string { return fmt.Sprintf("bytes %d-%d/%d", part.from, part.to-1, b.file.Size) }
+	if part := parts[0]; len(parts) == 1 {
+		h.Set("Content-Range", describe(part))
+		h.Set("Content-Length", strconv.FormatUint(part.to-part.from, 10))
+		return b.writeSpan(w, part)
+	}
+	boundary := rand.Text()
+	heads, tail := make([]string, len(parts)), "\r\n--"+boundary+"--\r\n"
+	length := uint64(len(tail))
+	for i, part := range parts {
+		heads[i] = "\r\n--" + boundary + "\r\nContent-Type: " + h.Get("Content-Type") + "\r\nContent-Range: " + describe(part) + "\r\n\r\n"
+		length += uint64(len(heads[i])) + part.to - part.from
+	}
+	h.Set("Content-Type", "multipart/byteranges; boundary="+boundary)
+	h.Set("Content-Length", strconv.FormatUint(length, 10))
+	return buffered(w, func(out *bufio.Writer) error {
+		for i, part := range parts {
+			_, _ = out.WriteString(heads[i]) // an error sticks
+			if err := b.writeSpan(out, part); err != nil {
+				return err
+			}
+		}
+		_, err := out.WriteString(tail)
+		return err
+	})
 }

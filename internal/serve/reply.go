@@ -18,11 +18,15 @@ import (
 // failure before then can still be an error response.
 type reply struct {
 	http.ResponseWriter
-	status int
-	begun  bool
-	small  bool // it was a small file, whole and plain
-	asked  time.Time
-	delay  time.Duration // until the reply began
+	// conditions are the headers of a request whose preconditions have yet to be weighed.
+	conditions http.Header
+	settled    bool // they were, and have taken the body's place
+	status     int
+	begun      bool
+	last       bool // the connection is to end with it
+	small      bool // it was a small file, whole and plain
+	asked      time.Time
+	delay      time.Duration // until the reply began
 }
 
 // Header values that many responses share. net/http doesn't change them.
@@ -37,12 +41,35 @@ var (
 func (w *reply) WriteHeader(status int) { w.status = status }
 
 func (w *reply) Write(p []byte) (int, error) {
-	w.begin()
+	if w.begin(); w.settled {
+		return len(p), nil
+	}
 	return w.ResponseWriter.Write(p)
 }
 
+// settle answers with 304 or 412 if the preconditions call for it, and reports
+// whether it did. Every response gets this as it begins; a handler whose body
+// is costly asks sooner, once it has set its validators.
+func (w *reply) settle() bool {
+	conditions, h := w.conditions, w.Header()
+	if w.conditions = nil; conditions == nil || w.status != http.StatusOK {
+		return false
+	}
+	if w.status = weighConditions(conditions, h); w.status == http.StatusOK {
+		return false
+	}
+	for _, name := range [...]string{"Content-Encoding", "Content-Length", "Content-Type", "Last-Modified"} {
+		delete(h, name)
+	}
+	if w.status == http.StatusPreconditionFailed {
+		_ = w.send(plainText, []byte("the request's precondition is false\n")) // the client has left
+	}
+	w.settled = true
+	return true
+}
+
 func (w *reply) begin() {
-	if w.begun {
+	if w.settle(); w.begun {
 		return
 	}
 	h := w.Header()
@@ -51,6 +78,9 @@ func (w *reply) begin() {
 		h["Cache-Control"] = noStore
 	}
 	h["X-Content-Type-Options"] = noSniff
+	if w.last {
+		h.Set("Connection", "close")
+	}
 	w.begun, w.delay = true, time.Since(w.asked)
 	w.ResponseWriter.WriteHeader(w.status)
 }

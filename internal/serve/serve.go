@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -146,6 +147,8 @@ var routes = []route{
 
 var noRoute = route{name: "other"}
 
+var knownMethods = strings.Fields("GET HEAD POST PUT DELETE CONNECT OPTIONS TRACE PATCH")
+
 // findRoute is used in place of http.ServeMux, which redirects any path with
 // "//" or "/./" in it to one that has lost a proxy's prefix. apt sends both.
 func findRoute(path string) (*route, string) {
@@ -168,6 +171,12 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now()}
+	// A proxy may have framed such a request otherwise (RFC 9112 §6.1), and net/http
+	// hides the evidence: a length beside chunks, or chunks in HTTP/1.0.
+	w.last = r.TransferEncoding != nil || !r.ProtoAtLeast(1, 1)
+	if rt.method == http.MethodGet && conditional(r.Header) {
+		w.conditions = r.Header
+	}
 	err := s.dispatch(rt, w, r, rest)
 	cutOff := err != nil && w.begun
 	if err != nil && !w.begun {
@@ -184,6 +193,8 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
 	switch protocol := r.Header[wire.HeaderProtocol]; {
+	case !slices.Contains(knownMethods, r.Method):
+		return refusal{http.StatusNotImplemented, "no such method"}
 	case rt == &noRoute:
 		return refusal{http.StatusNotFound, "no such page; files are under /v/VERSION/"}
 	case r.Method != rt.method && (r.Method != http.MethodHead || rt.method != http.MethodGet):
