@@ -40,14 +40,20 @@ var firstPair, pairsTaken = rand.Uint32(), atomic.Uint32{}
 // chooses, so that a stopped node's stay free.
 func nextPort() uint32 { return 10000 + 2*((firstPair+pairsTaken.Add(1))%5000) }
 
+// Listen takes a free pair of ports for a node.
+func Listen() (listeners origin.Listeners, err error) {
+	const tries = 100
+	for range tries {
+		if listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", nextPort())); err == nil {
+			break
+		}
+	}
+	return listeners, err
+}
+
 func (c *Cluster) newNode() *Node {
 	c.t.Helper()
-	const tries = 100
-	var listeners origin.Listeners
-	err := errors.New("no port tried")
-	for try := 0; err != nil && try < tries; try++ {
-		listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", nextPort()))
-	}
+	listeners, err := Listen()
 	c.must(err)
 	address, i := listeners.Public.Addr().String(), len(c.Nodes)
 	n := &Node{
