@@ -54,7 +54,7 @@ func NewPeer(node string, like *http.Transport, timeout time.Duration) *Client {
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
 	c := &Client{timeout: timeout, http: &http.Transport{
 		TLSClientConfig:     secure,
-		MaxIdleConnsPerHost: 16,
+		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     64 << 10,
 	}}

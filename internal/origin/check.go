@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/control"
@@ -17,29 +20,51 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// These hold at most 128 MiB for one publish.
 const (
-	filesAtOnce = 16
-	runsAhead   = 8
+	runsAhead = 8
 	// runBytes is how much of a file one goroutine reads: a text file's chunks
 	// are too small to be worth handing over one by one.
-	runBytes = 512 << 10
+	runBytes = 256 << 10
+	// maxMidstates take 300 bytes each, 40 MB in all. A leaf covers a whole file,
+	// or about 4 MB of an archive or 500 kB of text.
+	maxMidstates = 1 << 17
 )
 
-// checkFiles proves that each chunked file's chunks add up to the size and the
-// SHA-256 that its entry claims. A file of one object is named by that hash, and
-// sealing checks its size.
-func checkFiles(ctx context.Context, s *store.Store, changes changeSeq) error {
+// filesAtOnce, with runsAhead, holds about 100 MiB at most for one publish.
+func filesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
+
+// A checker proves that chunked files have the SHA-256 that their entries claim.
+// A file of one object is named by that hash, and sealing checks its size.
+//
+// It remembers the hash's state after each leaf of a chunk list, so it hashes a
+// file only from the first leaf that it has not seen in that place. Each state
+// is its own work on verified chunks, and none is taken on a publisher's word.
+type checker struct {
+	objects   reusable
+	midstates *lru.Cache[object.ID, []byte] // by [control.Leaf.Through]
+}
+
+func newChecker(s *store.Store) *checker {
+	midstates, _ := lru.New[object.ID, []byte](maxMidstates) // fails only for a size below 1
+	return &checker{reusable{s}, midstates}
+}
+
+// knows reports whether hashing can go on from the named content.
+func (c *checker) knows(through object.ID) bool {
+	return through.IsZero() || c.midstates.Contains(through)
+}
+
+func (c *checker) checkFiles(ctx context.Context, changes changeSeq) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(filesAtOnce, runtime.GOMAXPROCS(0)))
-	for c, err := range changes {
+	group.SetLimit(filesAtOnce())
+	for change, err := range changes {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		if c.New.Kind == manifest.File && !c.New.Tree.IsZero() {
+		if change.New.Kind == manifest.File && !change.New.Tree.IsZero() {
 			group.Go(func() error {
-				if err := checkFile(ctx, s, c.New); err != nil {
-					return fmt.Errorf("%q: %w", c.Path, err)
+				if err := c.checkFile(ctx, change.New); err != nil {
+					return fmt.Errorf("%q: %w", change.Path, err)
 				}
 				return nil
 			})
@@ -48,52 +73,138 @@ func checkFiles(ctx context.Context, s *store.Store, changes changeSeq) error {
 	return group.Wait()
 }
 
-// checkFile hashes in order, while the chunks ahead are read and decoded side by side.
-func checkFile(ctx context.Context, s *store.Store, file manifest.Entry) error {
-	group, ctx := errgroup.WithContext(ctx)
-	ahead := make(chan chan [][]byte, runsAhead)
-	read := func(run []manifest.Chunk) {
-		done := make(chan [][]byte, 1)
-		ahead <- done
-		group.Go(func() (err error) {
-			parts := make([][]byte, len(run))
-			for i := 0; i < len(run) && err == nil; i++ {
-				parts[i], err = manifest.ReadChunk(ctx, reusable{s}, run[i])
-			}
-			done <- parts
-			return err
-		})
-	}
-	group.Go(func() error {
-		defer close(ahead)
-		var run []manifest.Chunk
-		for chunk, err := range manifest.Chunks(ctx, reusable{s}, file, 0) {
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			if run = append(run, chunk); chunk.Offset+chunk.Size-run[0].Offset >= runBytes {
-				read(run)
-				run = nil
-			}
-		}
-		read(run)
-		return nil
-	})
-	whole := sha256.New()
-	for done := range ahead {
-		for _, part := range <-done {
-			whole.Write(part)
-		}
-	}
-	if err := group.Wait(); errors.Is(err, fail.ErrNotFound) {
+func (c *checker) checkFile(ctx context.Context, file manifest.Entry) error {
+	sum, err := c.hash(ctx, c.objects, object.ID{}, leaves(ctx, c.objects, file))
+	switch {
+	case errors.Is(err, fail.ErrNotFound):
 		return incomplete(err)
-	} else if err != nil {
-		return err
-	}
-	if object.ID(whole.Sum(nil)) != file.Sum {
+	case err == nil && sum != file.Sum:
 		return fail.As(fail.ErrCorrupt, "the content does not have the SHA-256 that the publisher gave")
 	}
+	return err
+}
+
+// leaves yields the leaves of a file's chunk list, whose sizes are checked on the way.
+func leaves(ctx context.Context, nodes manifest.Loader, file manifest.Entry) iter.Seq2[object.ID, error] {
+	return func(yield func(object.ID, error) bool) {
+		walk := &lastLoaded{Loader: nodes}
+		for _, err := range manifest.Chunks(ctx, walk, file, 0) {
+			if (err != nil || !walk.id.IsZero()) && !yield(walk.id, err) {
+				return
+			}
+			walk.id = object.ID{}
+		}
+	}
+}
+
+type lastLoaded struct {
+	manifest.Loader
+	id object.ID
+}
+
+func (l *lastLoaded) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	l.id = id
+	return l.Loader.Load(ctx, id)
+}
+
+// A stretch is part of a file on its way to the hash: a known state, or else bytes.
+type stretch struct {
+	midstate []byte
+	parts    [][]byte
+	ends     object.ID // the content that it completes, if it is a leaf's last
+	err      error
+}
+
+// hash returns the SHA-256 of the named content followed by some leaves. It
+// hashes in order, while the chunks ahead are read and decoded side by side.
+func (c *checker) hash(ctx context.Context, from object.Getter, before object.ID, leaves iter.Seq2[object.ID, error]) (_ object.ID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ahead := make(chan chan stretch, runsAhead)
+	queue := func(prepare func() stretch) {
+		done := make(chan stretch, 1)
+		ahead <- done
+		go func() { done <- prepare() }()
+	}
+	go func() {
+		defer close(ahead)
+		if err := c.plan(ctx, from, before, leaves, queue); err != nil {
+			queue(func() stretch { return stretch{err: err} })
+		}
+	}()
+
+	whole := sha256.New()
+	for done := range ahead {
+		s := <-done
+		if err = cmp.Or(err, s.err); err == nil && s.midstate != nil {
+			err = whole.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.midstate)
+		}
+		if err != nil {
+			cancel()
+			continue
+		}
+		for _, part := range s.parts {
+			whole.Write(part)
+		}
+		if !s.ends.IsZero() {
+			midstate, _ := whole.(encoding.BinaryMarshaler).MarshalBinary() // never fails
+			c.midstates.Add(s.ends, midstate)
+		}
+	}
+	return object.ID(whole.Sum(nil)), err
+}
+
+// plan queues the stretches of [checker.hash].
+func (c *checker) plan(ctx context.Context, from object.Getter, before object.ID, leaves iter.Seq2[object.ID, error], queue func(func() stretch)) error {
+	resume := func(through object.ID) bool {
+		midstate, known := c.midstates.Get(through)
+		if known {
+			queue(func() stretch { return stretch{midstate: midstate} })
+		}
+		return known
+	}
+	if !before.IsZero() && !resume(before) {
+		return errors.New("the content before this leaf has been forgotten")
+	}
+	for id, err := range leaves {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if before = (control.Leaf{ID: id, Before: before}).Through(); resume(before) {
+			continue
+		}
+		leaf, err := c.objects.Load(ctx, id)
+		if err != nil {
+			return err
+		} else if !leaf.ChunkList || leaf.Height > 0 {
+			return fail.As(fail.ErrCorrupt, "node %s is not the leaf of a chunk list", id)
+		}
+		for links := leaf.Links; len(links) > 0; {
+			var run []manifest.Link
+			var ends object.ID
+			if run, links = cutRun(links); len(links) == 0 {
+				ends = before
+			}
+			queue(func() stretch { return readRun(ctx, from, run, ends) })
+		}
+	}
 	return nil
+}
+
+func cutRun(links []manifest.Link) (run, rest []manifest.Link) {
+	n := 0
+	for size := uint64(0); n < len(links) && size < runBytes; n++ {
+		size += links[n].Size
+	}
+	return links[:n], links[n:]
+}
+
+func readRun(ctx context.Context, from object.Getter, run []manifest.Link, ends object.ID) stretch {
+	s := stretch{parts: make([][]byte, len(run)), ends: ends, err: ctx.Err()}
+	for i := 0; i < len(run) && s.err == nil; i++ {
+		s.parts[i], s.err = manifest.ReadChunk(ctx, from, manifest.Chunk{ID: run[i].ID, Size: run[i].Size})
+	}
+	return s
 }
 
 // reusable reads a store in which a damaged object is merely one to upload again.

@@ -25,12 +25,13 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 		return err
 	}
 	r.peers.prefer(from)
-	defer r.leases.use(tree.String())()
+	upload := uploadName(command.By, command.Publish.ID)
+	defer r.leases.borrow(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
 	if r.disk.noteFetch(err); err != nil {
 		return err
 	}
-	r.leases.drop(tree.String())
+	r.leases.drop(upload)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -35,8 +36,12 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	}
 	storing, applying := errgroup.WithContext(ctx)
 	storing.SetLimit(nodesAtOnce)
+	p.newNodes = nil
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {
+			if len(p.newNodes) < fetch.MaxBatch {
+				p.newNodes = append(p.newNodes, node.ID)
+			}
 			storing.Go(func() error {
 				err := n.store.Put(node.Compress())
 				_ = n.store.Seal(applying, node.ID) // a head start: the root's seal is what counts
@@ -64,6 +69,9 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	}
 	if p.DryRun {
 		return verdict, nil
+	}
+	if p.salvaging {
+		return verdict, n.fetchTree(ctx, result.Root.Tree, n.peers.pool, 0)
 	}
 	err = n.store.Seal(ctx, result.Root.Tree)
 	if missing, ok := errors.AsType[*store.MissingError](err); ok {

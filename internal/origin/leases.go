@@ -25,7 +25,12 @@ type leases struct {
 	uses    map[string]*use
 }
 
+// borrowedFor is how long a follower keeps an upload that the leader no longer
+// speaks of. It is time for the publisher to find a new leader.
+const borrowedFor = 30 * time.Second
+
 type use struct {
+	own    bool // and not only on a leader's behalf
 	lease  string
 	active int
 	last   time.Time
@@ -36,7 +41,7 @@ type use struct {
 func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
 	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}}
 	for _, name := range s.Leases() { // work cut off by a restart may be taken up again
-		l.uses[name], l.current = &use{lease: name, last: time.Now()}, name
+		l.uses[name], l.current = &use{own: true, lease: name, last: time.Now()}, name
 	}
 	if l.current == "" {
 		return l, l.rotate(time.Now())
@@ -46,7 +51,12 @@ func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
 
 // use shields what the named work puts or finds, until it has been dropped or
 // abandoned. Call the result when this part of the work ends.
-func (l *leases) use(name string) (pause func()) {
+func (l *leases) use(name string) (pause func()) { return l.begin(name, true) }
+
+// borrow is use for the leader's work, which lapses soon unless it is renewed.
+func (l *leases) borrow(name string) (pause func()) { return l.begin(name, false) }
+
+func (l *leases) begin(name string, own bool) (pause func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	u := l.uses[name]
@@ -55,11 +65,35 @@ func (l *leases) use(name string) (pause func()) {
 		l.uses[name] = u
 	}
 	u.active++
+	u.own = u.own || own
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		u.active--
 		u.last = time.Now()
+	}
+}
+
+// unfinished names this node's own work.
+func (l *leases) unfinished() (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, u := range l.uses {
+		if u.own && (!u.done || u.active > 0) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// renew says that the leader is still keeping the named work.
+func (l *leases) renew(names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range names {
+		if u := l.uses[name]; u != nil && !u.own {
+			u.last = time.Now()
+		}
 	}
 }
 
@@ -103,7 +137,7 @@ func (l *leases) rotate(now time.Time) error {
 	}
 	needed := []string{l.current}
 	for name, u := range l.uses {
-		if u.active == 0 && (u.done || now.Sub(u.last) > l.idle) {
+		if idle := now.Sub(u.last); u.active == 0 && (u.done || idle > l.idle || !u.own && idle > borrowedFor) {
 			delete(l.uses, name)
 		} else {
 			needed = append(needed, u.lease)

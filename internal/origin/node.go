@@ -5,8 +5,8 @@
 // the network around it, and keeps these invariants:
 //   - A tree is whole, synced and pinned on a node before that node counts for
 //     the log entry which names it. So an acknowledged version is whole on a majority.
-//   - Publishes are checked and copied to a majority side by side. Only the last
-//     step, against the head, is taken one at a time.
+//   - Publishes are checked and copied to a majority side by side, and while they
+//     are uploaded. Only the last step, against the head, is taken one at a time.
 //   - A node that is not proven offers no version, and takes no publish.
 package origin
 
@@ -93,6 +93,9 @@ type node struct {
 	serial    chan struct{}          // held while a publish is judged against the head and committed
 	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	holds     holds
+	checker   *checker
+	// background is the work on uploads that outlasts their calls.
+	background sync.WaitGroup
 	// preparing counts the steps of publishes that are under way on this node.
 	preparing atomic.Int64
 
@@ -139,6 +142,8 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
+	n.checker = newChecker(objects)
+	defer n.background.Wait()
 	n.observe()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{

@@ -32,6 +32,8 @@ const (
 type relayed struct {
 	Heartbeat []byte `json:"heartbeat,omitempty"`
 	Mirrors   []byte `json:"mirrors,omitempty"`
+	// Uploads are those under way, whose forwarded objects are still wanted.
+	Uploads []string `json:"uploads,omitempty"`
 }
 
 // peers reaches the other origin nodes.

@@ -36,18 +36,20 @@ func (n *node) publish(ctx context.Context, from control.Caller, request control
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	defer n.leases.use(uploadName(from, request.ID))()
+	upload := uploadName(from.Identity, request.ID)
+	defer n.leases.use(upload)()
+	defer t.intakes.end(upload)
 	defer reportProgress(from, n.work)()
 
-	p := &publication{node: n, by: from.Identity, grant: grant, Request: request}
+	p := &publication{node: n, by: from.Identity, grant: grant, intake: n.intake(t, upload), Request: request}
 	defer p.close()
 	result := p.run(ctx, body)
 	if _, refused := errors.AsType[control.Decided](result.Err); result.Landed || refused || request.DryRun {
-		n.leases.drop(uploadName(from, request.ID))
+		n.leases.drop(upload)
 	} else if _, retry := errors.AsType[*control.RetryError](result.Err); result.Err != nil && !retry && t.ctx.Err() != nil {
 		result.Err = n.elsewhere(errors.New("this node no longer leads"))
 	} else {
-		result.Err = n.escalate(ctx, uploadName(from, request.ID), result.Err)
+		result.Err = n.escalate(ctx, upload, result.Err)
 	}
 	if result.Outcome.Made && !result.Outcome.Repeated {
 		t.register.Published(result.Outcome.Version, time.Now())
@@ -99,12 +101,16 @@ func (n *node) work() uint64 {
 // A publication is one request on its way to the log.
 type publication struct {
 	control.Request
-	node  *node
-	by    credential.Identity
-	grant control.Grant
+	node   *node
+	by     credential.Identity
+	grant  control.Grant
+	intake *intake
 
 	changes func(context.Context) changeSeq
 	base    *object.ID
+	// newNodes are the first manifests that the last judgement made.
+	newNodes  []object.ID
+	salvaging bool // judge asks the peers for what is missing
 
 	mu      sync.Mutex
 	cleanup []func()
@@ -133,6 +139,9 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 		return p.dryRun(ctx)
 	}
 	verdict, err := p.prepare(ctx)
+	if errors.Is(err, control.ErrIncomplete) && p.salvage(ctx) {
+		verdict, err = p.prepare(ctx)
+	}
 	if err != nil {
 		return state.Result{Err: err}
 	}
@@ -185,7 +194,8 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 	if p.Revert == 0 {
 		group.Go(func() error {
 			defer n.busy()()
-			return checkFiles(checking, n.store, p.changes(checking))
+			p.intake.halt()
+			return n.checker.checkFiles(checking, p.changes(checking))
 		})
 	}
 	group.Go(func() (err error) {
@@ -194,7 +204,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		}
 		group.Go(func() error { return p.pin(verdict) })
 		// Under ctx, so that the slower peers carry on after the majority is done.
-		if !n.spread(ctx, verdict.Next.Tree) && n.store.Stats().Damaged > 0 {
+		if !p.intake.spread(ctx, verdict.Next.Tree, p.newNodes) && n.store.Stats().Damaged > 0 {
 			// The damage may be to the only copy, and the entry would then hold up the log.
 			return incomplete(errors.New("its disk has damaged some"))
 		}
@@ -202,6 +212,15 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 	})
 	err = group.Wait()
 	return verdict, err
+}
+
+// salvage reports whether the peers could supply what this node lacks of the
+// upload, which may have begun under another leader. A pipe can't send it again.
+func (p *publication) salvage(ctx context.Context) bool {
+	p.salvaging = true
+	defer func() { p.salvaging = false }()
+	_, err := p.judge(ctx, p.node.head())
+	return err == nil
 }
 
 // busy counts local work as progress until its result is called.

@@ -11,43 +11,59 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// fetchAheadCall has a follower fetch a tree that the leader is about to
-// propose, so that its entry won't hold up the log.
+// fetchAheadCall has a follower fetch what the leader is about to propose, so
+// that its entry won't hold up the log.
 const fetchAheadCall control.Call[fetchOrder, control.None] = "/v1/peer/fetch"
 
 // chainWait is how long a follower waits for the one before it to get an object.
 const chainWait = 200 * time.Millisecond
 
 type fetchOrder struct {
-	Tree object.ID `json:"tree"`
+	Upload string `json:"upload"` // names the lease
+	// Objects are fetched first. With a Tree, they save a round trip for each of its levels.
+	Objects []object.ID `json:"objects,omitempty"`
+	Tree    object.ID   `json:"tree,omitzero"`
 	// From are the members to ask, in order. The first may still be fetching too,
 	// and the last is the leader.
 	From []uint64 `json:"from"`
 }
 
-// spread has the other members fetch a tree, each from the one before it, so
-// that the leader's link carries one copy. It returns true once enough of them
-// for a majority hold it, and the rest go on until ctx ends. No promise depends on it.
-func (n *node) spread(ctx context.Context, tree object.ID) (enough bool) {
-	defer n.busy()()
-	members := n.standing.Load().Members
-	counts := make(chan bool, len(members))
-	asked, from := 0, []uint64{n.config.ID}
-	for _, m := range members {
-		if m.ID == n.config.ID || !m.Reachable || !m.Proven {
-			continue
+// chain lists the followers in the order in which bytes pass through them.
+func (n *node) chain() (chain []consensus.Member) {
+	for _, m := range n.standing.Load().Members {
+		if m.ID != n.config.ID && m.Reachable && m.Proven && m.Voter {
+			chain = append(chain, m.Member)
 		}
-		order := fetchOrder{tree, from}
-		asked, from = asked+1, []uint64{m.ID, n.config.ID}
+	}
+	return chain
+}
+
+// spread has the followers fetch the rest of a tree, each from the one before it,
+// so that the leader's link carries one copy. It returns true once enough of them
+// for a majority hold it, and the rest go on until ctx ends. No promise depends on it.
+func (f *forwarder) spread(ctx context.Context, tree object.ID, newNodes []object.ID) (enough bool) {
+	n := f.node
+	defer n.busy()()
+	chain, objects := n.chain(), append(f.handOver(), newNodes...)
+	counts := make(chan bool, len(chain))
+	from := []uint64{n.config.ID}
+	for _, m := range chain {
+		order := fetchOrder{Upload: f.upload, Objects: objects, Tree: tree, From: from}
+		from = []uint64{m.ID, n.config.ID}
 		go func() {
-			// One that is no longer heard can't count for the entry, and may be long in failing.
-			ctx, cancel := n.until(ctx, func(s consensus.Status) bool { return !hears(s, m.ID) })
-			defer cancel()
-			_, err := fetchAheadCall.Do(ctx, n.peers.client(m.Member), order)
-			counts <- err == nil && m.Voter
+			f.awaitParcels(ctx, m.ID)
+			counts <- n.order(ctx, m, order) == nil
 		}()
 	}
-	return awaitCount(ctx, counts, asked, n.majority()-1)
+	return awaitCount(ctx, counts, len(chain), n.majority()-1)
+}
+
+func (n *node) order(ctx context.Context, m consensus.Member, order fetchOrder) error {
+	// One that is no longer heard can't count for the entry, and may be long in failing.
+	ctx, cancel := n.until(ctx, func(s consensus.Status) bool { return !hears(s, m.ID) })
+	defer cancel()
+	_, err := fetchAheadCall.Do(ctx, n.peers.client(m), order)
+	return err
 }
 
 func hears(s consensus.Status, id uint64) bool {
@@ -60,10 +76,7 @@ func hears(s consensus.Status, id uint64) bool {
 }
 
 func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchOrder) (control.None, error) {
-	if whole, err := n.store.Whole(order.Tree); whole || err != nil {
-		return control.None{}, err
-	}
-	defer n.leases.use(order.Tree.String())()
+	defer n.leases.borrow(order.Upload)()
 	defer n.busy()()
 	defer reportProgress(from, n.work)()
 	// A deposed leader may never answer or hang up, and its successor often
@@ -80,10 +93,25 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 	}
 	pool := newChain(sources)
 	defer func() { n.peers.chained.Add(pool.Received()) }()
-	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {
-		return control.None{}, err
+	err := n.obey(ctx, order, pool)
+	if isDiskFault(err) {
+		n.leases.drop(order.Upload) // don't let what can't land keep smaller publishes out
 	}
-	return control.None{}, n.store.Sync()
+	return control.None{}, err
+}
+
+func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) error {
+	lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
+		held, _ := n.store.Has(id) // Put meets the same error
+		return held
+	})
+	if err := pool.FetchArriving(ctx, lacking, chainWait, n.store.Put); order.Tree.IsZero() {
+		return err // the tree may not need them all, and its fetch says if it does
+	}
+	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {
+		return err
+	}
+	return n.store.Sync()
 }
 
 // until returns a context that also ends once the node's standing meets a condition.

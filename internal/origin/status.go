@@ -93,7 +93,7 @@ func (n *node) ownFleet() (fleet.View, error) {
 // relay answers a follower's relayCall.
 func (n *node) relay(_ context.Context, _ control.Caller, holds []uint64) (relayed, error) {
 	if n.term.Load() == nil {
-		return relayed{}, errNotLeader
+		return relayed{Uploads: n.leases.unfinished()}, errNotLeader
 	}
 	for _, version := range holds {
 		n.Hold(version)
@@ -115,6 +115,7 @@ func (n *node) followLeader(ctx context.Context) {
 			n.holds.add(holds...)
 			continue
 		}
+		n.leases.renew(news.Uploads)
 		// Either is refused if this node has yet to apply a rotation, and comes again.
 		posted := n.board.State()
 		if !bytes.Equal(news.Heartbeat, posted.HeartbeatNote) {

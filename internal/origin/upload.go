@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,21 +27,21 @@ func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (
 }
 
 // uploadName names a request's use of the store.
-func uploadName(from control.Caller, request string) string { return from.Name + "/" + request }
+func uploadName(by credential.Identity, request string) string { return by.Name + "/" + request }
 
 // receive admits one call of an upload, and shields the objects that it touches.
-func (n *node) receive(ctx context.Context, from control.Caller, request string) (pause func(), err error) {
-	if _, _, err = n.admit(ctx, from, credential.Publisher); err == nil {
+func (n *node) receive(ctx context.Context, from control.Caller, request string) (t *term, pause func(), err error) {
+	if t, _, err = n.admit(ctx, from, credential.Publisher); err == nil {
 		err = state.CheckRequestID(request)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return n.leases.use(uploadName(from, request)), nil
+	return t, n.leases.use(uploadName(from.Identity, request)), nil
 }
 
 func (n *node) held(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
-	pause, err := n.receive(ctx, from, request)
+	_, pause, err := n.receive(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +57,14 @@ func (n *node) held(ctx context.Context, from control.Caller, request string, id
 }
 
 func (n *node) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
-	pause, err := n.receive(ctx, from, request)
+	t, pause, err := n.receive(ctx, from, request)
 	if err != nil {
 		return err
 	}
 	defer pause()
-	name := uploadName(from, request)
+	name := uploadName(from.Identity, request)
+	in := n.intake(t, name)
+	defer in.dispatch(leastParcel)
 	for record, err := range records {
 		if err != nil {
 			return err
@@ -74,19 +77,29 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 			return n.escalate(ctx, name, err)
 		}
 		n.leases.receive(name, len(record.Data))
+		in.forward(record)
 	}
 	return nil
 }
 
+func (n *node) foretell(ctx context.Context, from control.Caller, request string, leaves []control.Leaf) error {
+	t, _, err := n.admit(ctx, from, credential.Publisher)
+	// A hint may come after its publish is decided, so it opens no lease.
+	if name := uploadName(from.Identity, request); err == nil && slices.Contains(n.leases.unfinished(), name) {
+		n.intake(t, name).foretell(leaves)
+	}
+	return err
+}
+
 func (n *node) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
-	pause, err := n.receive(ctx, from, request)
+	_, pause, err := n.receive(ctx, from, request)
 	if err != nil {
 		return control.Settlement{}, err
 	}
 	defer pause()
 	result := n.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
-		n.leases.drop(uploadName(from, request))
+		n.leases.drop(uploadName(from.Identity, request))
 	}
 	return result.Settlement, result.Err
 }

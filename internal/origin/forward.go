@@ -1,0 +1,116 @@
+package origin
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// A parcel goes once it has parcelBytes or fetch.MaxBatch objects, or has
+	// leastParcel when a call ends. Less than that waits to go with the tree.
+	parcelBytes = 1 << 20
+	leastParcel = 64 << 10
+	// parcelsAtOnce to each member fill 1 Gbit/s at a round trip of 30 ms.
+	parcelsAtOnce = 8
+	// maxParcels bounds one upload's backlog to 32 MiB of IDs. What doesn't fit
+	// goes with the tree, and the members' links have no lack of work meanwhile.
+	maxParcels = 1024
+)
+
+// A forwarder passes an upload down the chain of followers while it arrives. Each
+// is told of a parcel only once the one before it holds that, so none has cause
+// to turn to the leader, whose link carries one copy.
+type forwarder struct {
+	node    *node
+	upload  string
+	ctx     context.Context
+	backlog context.Context // ends when the tree takes over from the parcels not yet begun
+	cutOff  context.CancelFunc
+	parcels *semaphore.Weighted
+
+	mu    sync.Mutex
+	open  []object.ID
+	bytes int                            // of the open parcel
+	lanes map[uint64]*semaphore.Weighted // the parcels that each member is fetching
+}
+
+func (n *node) newForwarder(ctx context.Context, upload string) *forwarder {
+	f := &forwarder{node: n, upload: upload, ctx: ctx, parcels: semaphore.NewWeighted(maxParcels), lanes: map[uint64]*semaphore.Weighted{}}
+	f.backlog, f.cutOff = context.WithCancel(ctx)
+	return f
+}
+
+// forward adds an object that the store now holds.
+func (f *forwarder) forward(r object.Record) {
+	f.mu.Lock()
+	f.open, f.bytes = append(f.open, r.ID), f.bytes+len(r.Data)
+	f.mu.Unlock()
+	f.dispatch(parcelBytes)
+}
+
+// dispatch sends the open parcel if it is full, or has the given number of bytes.
+func (f *forwarder) dispatch(least int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.bytes < least && len(f.open) < fetch.MaxBatch {
+		return
+	}
+	parcel := f.open
+	f.open, f.bytes = nil, 0
+	if chain := f.node.chain(); len(chain) > 0 && f.parcels.TryAcquire(1) {
+		f.node.background.Go(func() {
+			defer f.parcels.Release(1)
+			f.pass(parcel, chain)
+		})
+	}
+}
+
+func (f *forwarder) pass(parcel []object.ID, chain []consensus.Member) {
+	leader := f.node.config.ID
+	from := []uint64{leader}
+	for _, m := range chain {
+		lane := f.lane(m.ID)
+		if lane.Acquire(f.backlog, 1) != nil {
+			return
+		}
+		if f.node.order(f.ctx, m, fetchOrder{Upload: f.upload, Objects: parcel, From: from}) == nil {
+			from = []uint64{m.ID, leader}
+		}
+		lane.Release(1)
+	}
+}
+
+func (f *forwarder) lane(member uint64) *semaphore.Weighted {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lanes[member] == nil {
+		f.lanes[member] = semaphore.NewWeighted(parcelsAtOnce)
+	}
+	return f.lanes[member]
+}
+
+// handOver begins no more parcels, and returns the open one.
+func (f *forwarder) handOver() []object.ID {
+	f.cutOff()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	parcel := f.open
+	f.open, f.bytes = nil, 0
+	return parcel
+}
+
+// awaitParcels gives a member's parcels a moment to arrive, or its fetch of the
+// tree would ask for the same objects.
+func (f *forwarder) awaitParcels(ctx context.Context, member uint64) {
+	ctx, cancel := context.WithTimeout(ctx, chainWait)
+	defer cancel()
+	if lane := f.lane(member); lane.Acquire(ctx, parcelsAtOnce) == nil {
+		lane.Release(parcelsAtOnce)
+	}
+}
