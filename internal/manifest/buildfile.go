@@ -1,122 +1,159 @@
 package manifest
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"hash"
 	"io"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/object"
 )
 
-// pipelineStep is how many bytes of chunks go from one goroutine to the next
-// at a time. A smaller file is built on its caller's.
-const pipelineStep = 512 << 10
+// A Sink takes the parts of files. Its calls never overlap.
+type Sink interface {
+	// Put takes an object, after those that it points to. The bytes are only lent.
+	Put(o object.Object) error
+	// Leaf names the object just put as the next piece of a chunk list's lowest level.
+	Leaf(id object.ID, firstOfFile bool)
+}
 
-// BuildFile cuts a file into objects, passes each to put after the ones it
-// points to, and returns the file's entry. Calls of put never overlap.
-//
-// Cutting, hashing the chunks and hashing the whole cost about the same, so
-// for a large file they run side by side.
+// PutFunc is a Sink that takes no notice of leaves.
+type PutFunc func(object.Object) error
+
+// Put calls the function.
+func (f PutFunc) Put(o object.Object) error { return f(o) }
+
+// Leaf does nothing.
+func (PutFunc) Leaf(object.ID, bool) {}
+
+// Discard is a Sink that keeps nothing.
+var Discard Sink = PutFunc(func(object.Object) error { return nil })
+
+// BuildFile is [StreamFile] for a put that keeps its objects.
 func BuildFile(r io.Reader, put func(object.Object) error) (Entry, error) {
-	b := &fileBuilder{list: builder{chunkList: true, put: put}}
-	err := object.Split(r, b.cut)
-	if b.toName != nil {
-		close(b.toName)
-		close(b.toSum)
-		if failure := b.helpers.Wait(); failure != nil {
+	return StreamFile(r, PutFunc(func(o object.Object) error { return put(o.Clone()) }))
+}
+
+// StreamFile cuts a file into objects, and returns its entry.
+//
+// Cutting, hashing the whole and hashing the chunks cost about the same, so a
+// file of several runs passes through a goroutine for each.
+func StreamFile(r io.Reader, sink Sink) (Entry, error) {
+	b := &fileBuilder{sink: sink, file: Entry{Kind: File, Sum: emptySum}}
+	err := object.SplitRuns(r, b.take)
+	if b.stages != nil {
+		close(b.runs)
+		if failure := b.stages.Wait(); failure != nil {
 			err = failure
 		}
 	}
-	if err == nil {
-		err = b.name(b.held)
+	if err != nil || b.whole == nil {
+		return b.file, err
 	}
-	file := Entry{Kind: File, Size: b.size, Sum: emptySum}
-	switch {
-	case err != nil || b.chunks == 0:
-	case b.chunks == 1: // most files are hashed once
-		file.Sum = b.last
-	default:
-		b.sum(b.held)
-		var top Link
-		top, err = b.list.finish()
-		file.Sum, file.Tree = object.ID(b.whole.Sum(nil)), top.ID
-	}
-	return file, err
+	top, err := b.list.finish()
+	b.file.Sum, b.file.Tree = object.ID(b.whole.Sum(nil)), top.ID
+	return b.file, err
 }
 
 type fileBuilder struct {
-	size, passed uint64   // bytes cut, and of those, handed to the helpers
-	held         [][]byte // the chunks in between
-	chunks       int
+	sink  Sink
+	file  Entry
+	whole hash.Hash // nil for a file of one object
+	list  builder
+	later bool // a leaf has been reported
 
-	helpers       errgroup.Group
-	toName, toSum chan [][]byte // nil until the helpers start
-	failed        atomic.Bool
-
-	list  builder   // name's
-	last  object.ID // name's
-	whole hash.Hash // sum's
+	stages  *errgroup.Group // nil for a file of one run
+	stopped <-chan struct{}
+	runs    chan *object.Run
 }
 
-func (b *fileBuilder) cut(chunk []byte) error {
-	if b.size += uint64(len(chunk)); b.size > MaxFileSize {
+func (b *fileBuilder) take(run *object.Run) error {
+	for _, chunk := range run.Chunks {
+		b.file.Size += uint64(len(chunk))
+	}
+	switch {
+	case b.file.Size > MaxFileSize:
 		return errors.New("the file is over the limit of 1 TiB")
+	case b.stages != nil:
+	case run.Last && len(run.Chunks) <= 1: // most files are hashed once
+		defer run.Return()
+		if len(run.Chunks) == 0 {
+			return nil
+		}
+		only := object.New(run.Chunks[0])
+		b.file.Sum = only.ID
+		return b.sink.Put(only)
+	default:
+		b.whole, b.list = sha256.New(), builder{chunkList: true, put: b.putNode}
+		if run.Last {
+			b.sum(run)
+			return b.name(run)
+		}
+		b.startStages()
 	}
-	if b.held, b.chunks = append(b.held, bytes.Clone(chunk)), b.chunks+1; b.size-b.passed <= pipelineStep {
+	return pass(b.runs, run, b.stopped)
+}
+
+func (b *fileBuilder) startStages() {
+	stages, ctx := errgroup.WithContext(context.Background())
+	b.stages, b.stopped, b.runs = stages, ctx.Done(), make(chan *object.Run, 1)
+	summed := make(chan *object.Run, 1)
+	stages.Go(func() error {
+		defer close(summed)
+		for run := range b.runs {
+			b.sum(run)
+			if err := pass(summed, run, b.stopped); err != nil {
+				return err
+			}
+		}
 		return nil
-	}
-	if b.toName == nil {
-		b.toName = b.help(b.name)
-		b.toSum = b.help(func(chunks [][]byte) error { b.sum(chunks); return nil })
-	}
-	b.toName <- b.held
-	b.toSum <- b.held
-	if b.held, b.passed = nil, b.size; b.failed.Load() {
+	})
+	stages.Go(func() error {
+		for run := range summed {
+			if err := b.name(run); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func pass(to chan<- *object.Run, run *object.Run, stopped <-chan struct{}) error {
+	select {
+	case to <- run:
+		return nil
+	case <-stopped:
 		return errStopped
 	}
-	return nil
 }
 
-// help starts a goroutine that does work until it fails, and drains the rest.
-func (b *fileBuilder) help(work func([][]byte) error) chan [][]byte {
-	steps := make(chan [][]byte, 1)
-	b.helpers.Go(func() (err error) {
-		for chunks := range steps {
-			if err == nil {
-				err = work(chunks)
-			}
-			if err != nil {
-				b.failed.Store(true)
-			}
-		}
-		return err
-	})
-	return steps
+func (b *fileBuilder) sum(run *object.Run) {
+	for _, chunk := range run.Chunks {
+		b.whole.Write(chunk)
+	}
 }
 
-// name hashes chunks, puts them and lists them.
-func (b *fileBuilder) name(chunks [][]byte) error {
-	for _, data := range chunks {
+// name hashes a run's chunks, puts them and lists them.
+func (b *fileBuilder) name(run *object.Run) error {
+	defer run.Return()
+	for _, data := range run.Chunks {
 		chunk := object.New(data)
-		if err := b.list.put(chunk); err != nil {
+		if err := b.sink.Put(chunk); err != nil {
 			return err
 		}
-		b.last = chunk.ID
 		b.list.addLink(0, Link{ID: chunk.ID, Size: uint64(len(data))})
 	}
 	return b.list.err
 }
 
-func (b *fileBuilder) sum(chunks [][]byte) {
-	if b.whole == nil {
-		b.whole = sha256.New()
+func (b *fileBuilder) putNode(node object.Object) error {
+	err := b.sink.Put(node)
+	if height := node.Plain[2]; err == nil && height == 0 {
+		b.sink.Leaf(node.ID, !b.later)
+		b.later = true
 	}
-	for _, data := range chunks {
-		b.whole.Write(data)
-	}
+	return err
 }

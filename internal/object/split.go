@@ -6,8 +6,7 @@ import (
 	"io"
 	"sync"
 
-	chunkers "github.com/PlakarKorp/go-cdc-chunkers"
-	_ "github.com/PlakarKorp/go-cdc-chunkers/chunkers/fastcdc" // registers the algorithm
+	"github.com/PlakarKorp/go-cdc-chunkers/chunkers/fastcdc"
 )
 
 const (
@@ -17,53 +16,119 @@ const (
 	maxUncut = 64 << 10
 )
 
+// A cutter is FastCDC at one size. It cuts exactly where the library's
+// "fastcdc-v1.0.0" does, but in its caller's memory.
+type cutter struct {
+	min, normal, max int
+	strict, loose    uint64 // the hash's bits that must be zero, up to and from the normal size
+}
+
 // Text is edited in place, so small chunks keep an edit small. Archives are
 // replaced whole, so large chunks keep the index small.
 var (
-	textChunks   = chunkers.ChunkerOpts{MinSize: MinChunk, NormalSize: 16 << 10, MaxSize: 64 << 10}
-	binaryChunks = chunkers.ChunkerOpts{MinSize: 64 << 10, NormalSize: 128 << 10, MaxSize: MaxSize}
+	textCutter   = cutter{MinChunk, 16 << 10, 64 << 10, 0x8888888888888888, 0x8421084210842100}
+	binaryCutter = cutter{64 << 10, 128 << 10, MaxSize, 0x9249249249249200, 0x8888888888888880}
 )
 
-type splitBuffers struct {
-	head bytes.Buffer
-	scan [2 * MaxSize]byte
+// cutterFor chooses by the start of a file.
+func cutterFor(head []byte) cutter {
+	switch {
+	case len(head) <= maxUncut:
+		return cutter{min: maxUncut, normal: maxUncut, max: maxUncut}
+	case bytes.IndexByte(head[:maxUncut+1], 0) < 0:
+		return textCutter
+	}
+	return binaryCutter
 }
 
-var splitPool = sync.Pool{New: func() any { return new(splitBuffers) }}
-
-// Split cuts a file by its content and passes emit each chunk, which is valid
-// only during the call. An empty file has no chunk.
-func Split(r io.Reader, emit func(chunk []byte) error) error {
-	buffers := splitPool.Get().(*splitBuffers)
-	defer splitPool.Put(buffers)
-
-	head := &buffers.head
-	head.Reset()
-	if _, err := head.ReadFrom(io.LimitReader(r, maxUncut+1)); err != nil || head.Len() == 0 {
-		return err
+// cut returns the length of the chunk that starts data. If that is all of data,
+// and under c.max, more bytes might lengthen it.
+func (c cutter) cut(data []byte) int {
+	start, normal, end := min(c.min, len(data)), min(c.normal, len(data)), min(c.max, len(data))
+	n, hash := roll(data[start:normal], 0, c.strict)
+	if start+n < normal {
+		return start + n
 	}
-	if head.Len() <= maxUncut {
-		return emit(head.Bytes())
-	}
+	n, _ = roll(data[normal:end], hash, c.loose)
+	return normal + n
+}
 
-	sizes := textChunks
-	if bytes.IndexByte(head.Bytes(), 0) >= 0 {
-		sizes = binaryChunks
+// roll adds bytes to the gear hash, and counts those before the one that clears mask.
+func roll(data []byte, hash, mask uint64) (int, uint64) {
+	gear, i := &fastcdc.G, 0
+	for ; i < len(data)-1; i += 2 { // two at a time halves the chain of dependent sums
+		first := gear[data[i]]
+		both := 2*first + gear[data[i+1]]
+		if (2*hash+first)&mask == 0 || (4*hash+both)&mask == 0 {
+			break
+		}
+		hash = 4*hash + both
 	}
-	chunker := must(chunkers.NewChunkerBuffer("fastcdc-v1.0.0", io.MultiReader(head, r), &sizes, buffers.scan[:]))
-	for {
-		chunk, err := chunker.Next()
-		last := errors.Is(err, io.EOF)
-		if err != nil && !last {
+	for ; i < len(data); i++ {
+		if hash = 2*hash + gear[data[i]]; hash&mask == 0 {
+			return i, hash
+		}
+	}
+	return len(data), hash
+}
+
+// A Run is consecutive chunks of a file, in borrowed memory.
+type Run struct {
+	Chunks [][]byte
+	Last   bool // of its file
+	memory []byte
+}
+
+var runs = sync.Pool{New: func() any { return &Run{memory: make([]byte, 2*MaxSize)} }}
+
+// Return gives up the run and its chunks.
+func (r *Run) Return() { runs.Put(r) }
+
+// SplitRuns cuts a file by its content, and hands the runs to emit in order.
+// There is always a last run, which may have no chunk.
+func SplitRuns(r io.Reader, emit func(*Run) error) error {
+	var c cutter
+	for run, held := runs.Get().(*Run), 0; ; {
+		var err error
+		for n := 0; err == nil && held < len(run.memory); held += n {
+			n, err = r.Read(run.memory[held:])
+		}
+		if run.Last = errors.Is(err, io.EOF); err != nil && !run.Last {
 			return err
 		}
-		if len(chunk) > 0 {
+		rest := run.memory[:held]
+		if c.max == 0 {
+			c = cutterFor(rest)
+		}
+		for run.Chunks = run.Chunks[:0]; len(rest) > 0; {
+			n := c.cut(rest)
+			if n == len(rest) && !run.Last {
+				break
+			}
+			run.Chunks, rest = append(run.Chunks, rest[:n:n]), rest[n:]
+		}
+		if run.Last {
+			return emit(run)
+		}
+		next := runs.Get().(*Run)
+		held = copy(next.memory, rest)
+		if err := emit(run); err != nil {
+			return err
+		}
+		run = next
+	}
+}
+
+// Split passes emit each chunk of a file, which is valid only during the call.
+// An empty file has no chunk.
+func Split(r io.Reader, emit func(chunk []byte) error) error {
+	return SplitRuns(r, func(run *Run) error {
+		defer run.Return()
+		for _, chunk := range run.Chunks {
 			if err := emit(chunk); err != nil {
 				return err
 			}
 		}
-		if last {
-			return nil
-		}
-	}
+		return nil
+	})
 }

@@ -91,7 +91,7 @@ func (c *conveyor) flush() error {
 }
 
 // hash does jobs until there are no more.
-func (c *conveyor) hash(put putFunc, into *members, tally *workcopy.Tally) error {
+func (c *conveyor) hash(sink manifest.Sink, into *members, tally *workcopy.Tally) error {
 	for {
 		j, more, err := receive(c.ctx, c.jobs)
 		if !more {
@@ -103,7 +103,7 @@ func (c *conveyor) hash(put putFunc, into *members, tally *workcopy.Tally) error
 		}
 		for _, m := range j.members {
 			if exec := m.Exec; m.Kind == manifest.File {
-				if m.Entry, err = manifest.BuildFile(io.LimitReader(content, int64(m.Size)), put); err != nil {
+				if m.Entry, err = manifest.StreamFile(io.LimitReader(content, int64(m.Size)), sink); err != nil {
 					return err
 				}
 				m.Exec = exec

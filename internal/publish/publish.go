@@ -40,6 +40,7 @@ type Origin interface {
 	Begin(ctx context.Context) (control.Ticket, error)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
+	Foretell(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }
@@ -71,11 +72,10 @@ type Publisher struct {
 }
 
 type (
-	putFunc = func(object.Object) error
 	changes = iter.Seq2[manifest.Change, error]
-	// A source reads everything that is to be published. It takes one putFunc
+	// A source reads everything that is to be published. It takes one sink
 	// for each of its goroutines. It is called again when the leader changes.
-	source func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error
+	source func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error
 )
 
 // A memory keeps a request on disk for as long as its outcome is unknown.
@@ -95,7 +95,7 @@ func (p *Publisher) Revert(ctx context.Context, version uint64) error {
 
 // DeleteOnly publishes a change that brings no files.
 func (p *Publisher) DeleteOnly(ctx context.Context) error {
-	return p.runOnce(ctx, func(context.Context, func() putFunc, *workcopy.Edits) error { return nil })
+	return p.runOnce(ctx, func(context.Context, func() manifest.Sink, *workcopy.Edits) error { return nil })
 }
 
 func (p *Publisher) run(ctx context.Context, read source, m memory) error {
@@ -152,7 +152,7 @@ func (p *Publisher) prepare(ctx context.Context, read source, m memory, edits *w
 	})
 	work.Go(func() error {
 		if p.Request.DryRun {
-			return read(ctx, func() putFunc { return func(object.Object) error { return nil } }, edits)
+			return read(ctx, func() manifest.Sink { return manifest.Discard }, edits)
 		}
 		uploads := newUploader(ctx, work, p.Origin, begin, &p.Progress.sent)
 		if err := read(ctx, uploads.newLane, edits); err != nil {

@@ -23,10 +23,10 @@ var errCutOff = errors.New("the tar is cut off")
 // the last counts.
 func (p *Publisher) Tar(ctx context.Context, input io.Reader) error {
 	rewind := replayable(input)
-	return p.runOnce(ctx, func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error {
+	return p.runOnce(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
 		members := newMembers(p.StateDir)
 		defer members.close()
-		if err := readTar(ctx, rewind(), newPut, members, &p.Progress.read); err != nil {
+		if err := readTar(ctx, rewind(), newSink, members, &p.Progress.read); err != nil {
 			return err
 		}
 		return members.resolve(into)
@@ -48,12 +48,12 @@ func (u unending) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func readTar(ctx context.Context, r io.Reader, newPut func() putFunc, into *members, tally *workcopy.Tally) error {
+func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	belt := newConveyor(ctx)
 	for range workcopy.Workers() {
-		put := newPut()
-		hashers.Go(func() error { return belt.hash(put, into, tally) })
+		sink := newSink()
+		hashers.Go(func() error { return belt.hash(sink, into, tally) })
 	}
 	// Nobody waits for the reader after a failure: it may be blocked on a pipe.
 	split := make(chan error, 1)

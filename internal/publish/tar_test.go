@@ -62,8 +62,8 @@ func unpack(t testing.TB, scratch string, archive []byte) (map[string]string, er
 	members, edits := newMembers(scratch), workcopy.NewEdits(scratch)
 	defer members.close()
 	defer edits.Close()
-	newPut := func() putFunc { return func(object.Object) error { return nil } }
-	if err := readTar(context.Background(), bytes.NewReader(archive), newPut, members, new(workcopy.Tally)); err != nil {
+	newSink := func() manifest.Sink { return manifest.Discard }
+	if err := readTar(context.Background(), bytes.NewReader(archive), newSink, members, new(workcopy.Tally)); err != nil {
 		return nil, err
 	}
 	if err := members.resolve(edits); err != nil {

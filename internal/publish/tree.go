@@ -43,10 +43,10 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	}); err != nil {
 		return err
 	}
-	return p.run(ctx, func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error {
+	return p.run(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
 		var unknown atomic.Uint64
 		var example string
-		err := wc.Scan(ctx, workcopy.Scan{Only: only, NewPut: newPut, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
+		err := wc.Scan(ctx, workcopy.Scan{Only: only, NewSink: newSink, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
 			if unknown.Add(1) == 1 {
 				example = path
 			}
@@ -89,8 +89,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	} else if only != nil {
 		defer only.Close()
 	}
-	return p.runOnce(ctx, func(ctx context.Context, newPut func() putFunc, into *workcopy.Edits) error {
-		return workcopy.Scan{Only: only, NewPut: newPut, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
+	return p.runOnce(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
+		return workcopy.Scan{Only: only, NewSink: newSink, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
 			return errors.Join(checkSpelling(tree, path), into.Add(manifest.Change{Path: path}))
 		}}.Unrecorded(ctx, tree)
 	})

@@ -9,11 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// A batch goes once it is this large. With one filling and one in flight for
+// A batch holds at most this much. With one filling and one in flight for
 // each of 32 workers, and their compressed copies, that is about 200 MB.
 const (
 	batchBytes   = 2 << 20
@@ -29,6 +30,7 @@ type uploader struct {
 	begin  func() (control.Ticket, error)
 	sent   *atomic.Uint64
 	slots  chan struct{} // one for each batch in flight
+	spare  chan *batch   // with room for all that the lanes and slots can hold
 
 	mu       sync.Mutex
 	lanes    []*lane
@@ -40,71 +42,126 @@ func newUploader(ctx context.Context, work *errgroup.Group, origin Origin, begin
 	return &uploader{
 		ctx: ctx, work: work, origin: origin, begin: begin, sent: sent,
 		slots:    make(chan struct{}, workcopy.Workers()),
+		spare:    make(chan *batch, 2*workcopy.Workers()),
 		inFlight: map[object.ID]struct{}{},
 	}
 }
 
-// A lane is one goroutine's open batch. Keeping lanes apart keeps the files of
-// a directory together in the origin's packs.
-type lane struct {
-	*uploader
+// A batch is objects in memory of its own, and the leaves among them.
+type batch struct {
+	memory  []byte
 	objects []object.Object
-	bytes   int
+	leaves  []control.Leaf
 }
 
-func (u *uploader) newLane() putFunc {
+// newBatch reuses one if it can: fresh memory costs more than hashing it does.
+func (u *uploader) newBatch() *batch {
+	select {
+	case b := <-u.spare:
+		return &batch{b.memory[:0], b.objects[:0], b.leaves[:0]}
+	default:
+		return &batch{memory: make([]byte, 0, batchBytes)}
+	}
+}
+
+// A lane is one goroutine's [manifest.Sink]. Keeping lanes apart keeps the files
+// of a directory together in the origin's packs.
+type lane struct {
+	*uploader
+	open     *batch        // nil if it would be empty
+	before   object.ID     // of the next leaf
+	uploaded chan struct{} // closed once the batches so far are done with
+}
+
+func (u *uploader) newLane() manifest.Sink {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	l := &lane{uploader: u}
 	u.lanes = append(u.lanes, l)
-	return l.put
+	return l
 }
 
-func (l *lane) put(o object.Object) error {
-	l.objects, l.bytes = append(l.objects, o), l.bytes+o.Size
-	if l.bytes < batchBytes && len(l.objects) < batchObjects {
-		return nil
+func (l *lane) Put(o object.Object) error {
+	if l.open != nil && (len(l.open.memory)+o.Size > batchBytes || len(l.open.objects) == batchObjects) {
+		if err := l.dispatch(); err != nil {
+			return err
+		}
 	}
-	return l.dispatch()
+	if l.open == nil {
+		l.open = l.newBatch()
+	}
+	b := l.open
+	b.memory = append(b.memory, o.Plain...)
+	o.Plain = b.memory[len(b.memory)-o.Size:]
+	o.Data = o.Plain
+	b.objects = append(b.objects, o)
+	return nil
+}
+
+func (l *lane) Leaf(id object.ID, firstOfFile bool) {
+	leaf := control.Leaf{ID: id}
+	if !firstOfFile {
+		leaf.Before = l.before
+	}
+	l.open.leaves, l.before = append(l.open.leaves, leaf), leaf.Through()
 }
 
 // flush starts what is left in the lanes, which must be idle, in few batches.
+// Their leaves are dropped, since the request itself is about to follow.
 func (u *uploader) flush() error {
-	last := &lane{uploader: u}
+	var last *lane
 	for _, l := range u.lanes {
-		for _, o := range l.objects {
-			if err := last.put(o); err != nil {
-				return err
+		switch {
+		case l.open == nil:
+		case last == nil:
+			last, l.open.leaves = l, nil
+		default:
+			for _, o := range l.open.objects {
+				if err := last.Put(o); err != nil {
+					return err
+				}
 			}
 		}
-		l.objects = nil
+	}
+	if last == nil {
+		return nil
 	}
 	return last.dispatch()
 }
 
 func (l *lane) dispatch() error {
-	batch := l.objects
-	l.objects, l.bytes = nil, 0
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.ctx.Done():
-		return context.Cause(l.ctx)
+	if err := send(l.ctx, l.slots, struct{}{}); err != nil {
+		return err
 	}
+	b, earlier, uploaded := l.open, l.uploaded, make(chan struct{})
+	l.open, l.uploaded = nil, uploaded
 	l.work.Go(func() error {
 		defer func() { <-l.slots }()
-		return l.send(batch)
+		ticket, err := l.begin()
+		if err == nil {
+			err = l.send(ticket.ID, b.objects)
+		}
+		if err == nil && earlier != nil { // a leaf's chunks may have gone in it
+			_, _, err = receive(l.ctx, earlier)
+		}
+		if err != nil {
+			return err
+		}
+		close(uploaded)
+		_ = l.origin.Foretell(l.ctx, ticket.ID, b.leaves) // only a hint
+		l.spare <- b
+		return nil
 	})
 	return nil
 }
 
-func (u *uploader) send(batch []object.Object) error {
+func (u *uploader) send(request string, batch []object.Object) error {
 	batch, ids := u.claim(batch)
 	defer u.release(ids)
-	ticket, err := u.begin()
-	if err != nil || len(ids) == 0 {
-		return err
+	if len(ids) == 0 {
+		return nil
 	}
-	missing, err := u.origin.Missing(u.ctx, ticket.ID, ids)
+	missing, err := u.origin.Missing(u.ctx, request, ids)
 	if err != nil || len(missing) == 0 {
 		return err
 	}
@@ -115,7 +172,7 @@ func (u *uploader) send(batch []object.Object) error {
 			records, size = append(records, o.Record), size+len(o.Data)
 		}
 	}
-	err = u.origin.Upload(u.ctx, ticket.ID, records)
+	err = u.origin.Upload(u.ctx, request, records)
 	u.sent.Add(uint64(size))
 	return err
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 )
 
 // A fingerprint is a file's change time, modification time, inode and size.
@@ -169,9 +168,9 @@ func (f *folder) stat(name string) (known, error) {
 // OnlyKinds explains the refusal of a special file.
 const OnlyKinds = "a tree holds only files, symlinks and directories"
 
-// read completes what stat said of a file, and passes its objects to put. It
+// read completes what stat said of a file, and passes its objects to sink. It
 // fails unless the file stayed as it was from the stat to the end of the read.
-func (f *folder) read(ctx context.Context, file known, put func(object.Object) error) (known, error) {
+func (f *folder) read(ctx context.Context, file known, sink manifest.Sink, progress *atomic.Uint64) (known, error) {
 	settled := file.seen.settle()
 	// O_NONBLOCK is for a pipe that has taken the file's place.
 	fd, err := unix.Openat(f.fd, file.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -179,7 +178,7 @@ func (f *folder) read(ctx context.Context, file known, put func(object.Object) e
 		return known{}, f.errorf(file.Name, "cannot be read: %w", err)
 	}
 	defer unix.Close(fd)
-	e, err := manifest.BuildFile(io.LimitReader(fileReader{ctx, f, file.Name, fd}, int64(file.Size)), put)
+	e, err := manifest.StreamFile(io.LimitReader(fileReader{ctx, f, file.Name, fd, progress}, int64(file.Size)), sink)
 	if err != nil {
 		return known{}, err
 	}
@@ -200,6 +199,7 @@ type fileReader struct {
 	in   *folder
 	name string
 	fd   int
+	read *atomic.Uint64
 }
 
 func (r fileReader) Read(p []byte) (int, error) {
@@ -214,6 +214,7 @@ func (r fileReader) Read(p []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	default:
+		r.read.Add(uint64(n))
 		return n, nil
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 )
 
 const (
@@ -48,10 +47,10 @@ type Scan struct {
 	// Unknown, if set, sees each of Only's paths that is neither on disk nor in
 	// the record. It is called from many goroutines.
 	Unknown func(path string) error
-	// NewPut, if set, gives each worker a place for the objects of the files it reads.
-	NewPut func() func(object.Object) error
-	Into   *Edits
-	Tally  *Tally
+	// NewSink, if set, gives each worker a place for the objects of the files it reads.
+	NewSink func() manifest.Sink
+	Into    *Edits
+	Tally   *Tally
 
 	// obstacles has a non-directory above one of Only's paths scanned too.
 	obstacles bool
@@ -88,7 +87,7 @@ type task struct {
 type worker struct {
 	*crew
 	record *cursor
-	put    func(object.Object) error
+	sink   manifest.Sink
 	buffer [8 << 10]byte // about batchSize directory entries
 }
 
@@ -118,9 +117,9 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 }
 
 func (c *crew) work(rec record) {
-	w := &worker{crew: c, record: rec.cursor(), put: discard}
-	if c.NewPut != nil {
-		w.put = c.NewPut()
+	w := &worker{crew: c, record: rec.cursor(), sink: manifest.Discard}
+	if c.NewSink != nil {
+		w.sink = c.NewSink()
 	}
 	for t := range c.tasks {
 		if err := t.do(w); err != nil || w.record.err != nil {
@@ -133,8 +132,6 @@ func (c *crew) work(rec record) {
 		c.abort(err)
 	}
 }
-
-func discard(object.Object) error { return nil }
 
 // share queues a task, or does it at once if the others have enough to do.
 func (w *worker) share(in *folder, do func(*worker) error) error {
@@ -248,10 +245,7 @@ func (w *worker) visit(dir *folder, old, now known) error {
 }
 
 func (w *worker) readFile(dir *folder, old, file known) error {
-	now, err := dir.read(w.ctx, file, func(o object.Object) error {
-		w.Tally.Bytes.Add(uint64(o.Size))
-		return w.put(o)
-	})
+	now, err := dir.read(w.ctx, file, w.sink, &w.Tally.Bytes)
 	if err != nil {
 		return err
 	}

@@ -132,10 +132,10 @@ func TestAFileThatChangesWhileReadFailsTheScan(t *testing.T) {
 	c := open(t, "busy")
 	before, err := os.Stat("busy")
 	check(t, err)
-	_, err = scan(t, c, Scan{NewPut: func() func(object.Object) error {
-		return func(object.Object) error {
+	_, err = scan(t, c, Scan{NewSink: func() manifest.Sink {
+		return manifest.PutFunc(func(object.Object) error {
 			return errors.Join(os.WriteFile("busy", []byte("y"), 0), os.Chtimes("busy", before.ModTime(), before.ModTime()))
-		}
+		})
 	}})
 	if err == nil || !strings.Contains(err.Error(), `busy" changed while it was being read`) {
 		t.Errorf("got %v", err)

@@ -6,6 +6,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -134,7 +135,7 @@ func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) err
 		return err
 	}
 	if now.Kind == manifest.File {
-		if now, err = dir.read(ctx, now, discard); err != nil {
+		if now, err = dir.read(ctx, now, manifest.Discard, new(atomic.Uint64)); err != nil {
 			return err
 		}
 	}
