@@ -19,12 +19,6 @@ import (
 // rest is found again in its packs.
 const maxDeferred = 16384
 
-// letGo says when the collector first found a counted tree no longer held.
-type letGo struct {
-	noticed bool
-	epoch   uint32
-}
-
 // Collect frees what nothing needs any more, and returns the space to the disk.
 // Its cost follows what it frees. It may be stopped, or the power cut, at any
 // point. Maintain calls it as needed.
@@ -71,17 +65,13 @@ func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 func (s *Store) uncount() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	horizon := s.horizon()
-	for tree, when := range s.counted {
+	// A restart may forget what the older leases have relied on, so they keep
+	// everything. But a writer that is waiting for room would wait on its own for ever.
+	if s.horizon() <= s.restarted && !s.reserve.starved.Load() {
+		return nil
+	}
+	for tree := range s.counted {
 		if s.roots.isHeld(tree) {
-			continue
-		}
-		if !when.noticed {
-			when = letGo{true, s.epoch}
-			s.counted[tree] = when
-		}
-		// A writer that is waiting for room would wait on its own lease for ever.
-		if when.epoch >= horizon && !s.reserve.starved.Load() {
 			continue
 		}
 		found, err := s.index.Get(tree)

@@ -21,7 +21,7 @@ type damage struct {
 	listed   map[object.ID]struct{} // some of those
 	wanted   map[object.ID]struct{} // needed by a held tree, with no entry at all
 	changed  chan struct{}          // closed when either set gains an ID
-	supplied chan struct{}          // gets a value when the last wanted object is put
+	supplied chan<- struct{}        // gets a value when the last wanted object is put
 	scrubbed uint32                 // the last pack of the scrub's current pass
 }
 
@@ -40,10 +40,7 @@ func (d *damage) account(old index.Item, e index.Entry) {
 	}
 	if _, wanted := d.wanted[old.ID]; wanted && readable(e) {
 		if delete(d.wanted, old.ID); len(d.wanted) == 0 {
-			select {
-			case d.supplied <- struct{}{}:
-			default:
-			}
+			signal(d.supplied) // only the next collection shows what the lost nodes led to
 		}
 	}
 }

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// collectGap spaces collections, so that a burst of changes shares one.
+	// collectGap spaces collections, so that a burst of changes shares one. An
+	// expiry does not wait: it may free much of the disk.
 	collectGap = time.Second
 	// tick is how often stray writes are synced. An object that nothing has
 	// ever referenced lasts at least this long, even with no lease.
@@ -58,7 +59,7 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(collectGap):
-		case <-s.damage.supplied: // only the next look shows what the lost nodes led to
+		case <-s.urgent:
 		}
 		if err == nil && s.repairing() {
 			s.nudge()

@@ -23,7 +23,7 @@ type model struct {
 	versions map[uint64]*tree
 	pins     map[string]*tree
 	readers  []reader
-	leases   map[string][]*tree // what was put or let go since each began
+	leases   map[string][]*tree // what was put since each began
 }
 
 type reader struct {
@@ -72,6 +72,15 @@ func (m *model) Publish(t *rapid.T) {
 	m.shield(tr)
 }
 
+// Find asks for a version's tree as a writer would, which the leases then keep.
+func (m *model) Find(t *rapid.T) {
+	tr := m.versions[m.drawVersion(t)]
+	if whole, err := m.store.Whole(tr.id); !whole {
+		t.Fatalf("a version is not whole: %v", err)
+	}
+	m.shield(tr)
+}
+
 // CommitUnsent commits a tree without putting it: the store must refuse unless
 // it happens to have all of it.
 func (m *model) CommitUnsent(t *rapid.T) {
@@ -81,6 +90,7 @@ func (m *model) CommitUnsent(t *rapid.T) {
 	if err := m.store.Commit(rootOf(t, m.next, tr.id)); !errors.As(err, &missing) {
 		check(t, err)
 		m.versions[m.next] = tr
+		m.shield(tr)
 		return
 	}
 	for _, id := range missing.IDs {
@@ -101,7 +111,6 @@ func (m *model) Upload(t *rapid.T) {
 func (m *model) Expire(t *rapid.T) {
 	version := m.drawVersion(t)
 	check(t, m.store.Expire(version))
-	m.shield(m.versions[version])
 	delete(m.versions, version)
 	_, _, err := m.store.Acquire(version)
 	wantErr(t, err, fail.ErrExpired)
@@ -127,14 +136,12 @@ func (m *model) Pin(t *rapid.T) {
 	check(t, putAll(m.store, tr))
 	check(t, m.store.Pin(name, tr.id))
 	m.pins[name] = tr
+	m.shield(tr)
 }
 
 func (m *model) Unpin(t *rapid.T) {
 	name := drawName(t)
 	check(t, m.store.Unpin(name))
-	if tr := m.pins[name]; tr != nil {
-		m.shield(tr)
-	}
 	delete(m.pins, name)
 }
 

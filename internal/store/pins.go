@@ -62,9 +62,8 @@ func (s *Store) Pins() map[string]object.ID {
 }
 
 // Lease protects work in progress: until Release, nothing is freed that is put,
-// found by Has or Whole, or let go from now on. Only when the store is full are
-// trees freed that were merely let go. A lease that is already open keeps its
-// start. It survives restarts, and after the next Sync a power cut.
+// sealed, or found by Has or Whole from now on. A lease that is already open
+// keeps its start. It survives restarts, and after the next Sync a power cut.
 func (s *Store) Lease(name string) error {
 	return s.edit(func() error {
 		if _, open := s.leases[name]; open {

@@ -37,8 +37,7 @@ func (s *Store) countHeld(ctx context.Context) error {
 func (s *Store) noteLacking(tree object.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, counted := s.counted[tree]
-	s.roots.setLacking(tree, !counted)
+	s.roots.setLacking(tree, !s.counted[tree])
 }
 
 // doubtHeld makes countHeld look at every tree now held, even if only by a
@@ -54,8 +53,7 @@ func (s *Store) uncounted() []object.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.doubted = slices.DeleteFunc(s.doubted, func(tree object.ID) bool {
-		_, counted := s.counted[tree]
-		return counted || tree.IsZero() || !s.roots.isHeld(tree)
+		return s.counted[tree] || tree.IsZero() || !s.roots.isHeld(tree)
 	})
 	return slices.Clone(s.doubted)
 }
@@ -116,7 +114,7 @@ func (s *Store) recount(ctx context.Context) error {
 // then begins it again, and a failure calls for a rebuild.
 func (s *Store) forgetCounts() error {
 	s.mu.Lock()
-	s.forgetting, s.counted, s.deadEnd = true, map[object.ID]letGo{}, nil
+	s.forgetting, s.counted, s.deadEnd = true, map[object.ID]bool{}, nil
 	s.doubtHeld()
 	s.mu.Unlock()
 	var stuck error

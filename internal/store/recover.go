@@ -80,9 +80,10 @@ func (s *Store) restore(state checkpointState) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.epoch = max(s.epoch, state.Epoch)
-	s.counted, s.garbage = map[object.ID]letGo{}, nil
+	s.restarted = s.epoch
+	s.counted, s.garbage = map[object.ID]bool{}, nil
 	for _, tree := range state.Counted {
-		s.counted[tree] = letGo{}
+		s.counted[tree] = true
 	}
 	s.forgetting, s.deadEnd = state.Forgetting, nil
 	s.doubtHeld()

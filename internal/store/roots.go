@@ -126,7 +126,7 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.counted[tree]; !ok {
+	if !s.counted[tree] {
 		found, err := s.index.Get(tree)
 		if err != nil {
 			return err
@@ -135,8 +135,8 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 			return &MissingError{[]object.ID{tree}} // freed since it was sealed
 		}
 		s.addRef(found.Item)
+		s.counted[tree] = true
 	}
-	s.counted[tree] = letGo{}
 	s.roots.setLacking(tree, false)
 	return nil
 }
@@ -183,7 +183,7 @@ func (s *Store) addVersion(root trust.SignedRoot) (added bool, err error) {
 
 func versionKey(version uint64) string { return versionPrefix + strconv.FormatUint(version, 10) }
 
-// Expire durably ends a version. What only it used is freed later, once its
+// Expire durably ends a version. What only it used is freed as soon as its
 // readers are gone. From then on it counts as expired, and so does every lower
 // version that the store does not hold.
 func (s *Store) Expire(version uint64) error {
@@ -209,6 +209,7 @@ func (s *Store) Expire(version uint64) error {
 	if err := s.record(s.catalog.Set, versionKey(version), nil); err != nil {
 		return err
 	}
+	defer signal(s.urgent)
 	defer s.unhold(r.versions[i].Tree)
 	r.Lock()
 	defer r.Unlock()

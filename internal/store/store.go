@@ -78,6 +78,7 @@ type Store struct {
 	nodes      *manifest.Cache
 	tableLimit int           // changed index entries that call for a checkpoint
 	wake       chan struct{} // tells Maintain that there may be work
+	urgent     chan struct{} // and that it should not wait for more
 	helpers    chan struct{} // a token for each goroutine that Seal may add
 	background sync.WaitGroup
 
@@ -101,11 +102,12 @@ type Store struct {
 	// mu orders changes to index entries and guards what is derived from them.
 	mu         sync.Mutex
 	packs      packTable
-	epoch      uint32              // rises with each lease
-	leases     map[string]uint32   // the epoch in which each began
-	counted    map[object.ID]letGo // the trees whose roots have a reference for being held
-	garbage    []object.ID         // objects that have lost their last reference
-	doubted    []object.ID         // held trees that may be uncounted, after a restart or a recount
+	epoch      uint32             // rises with each lease
+	restarted  uint32             // the epoch in which the index was last recovered
+	leases     map[string]uint32  // the epoch in which each began
+	counted    map[object.ID]bool // the trees whose roots have a reference for being held
+	garbage    []object.ID        // objects that have lost their last reference
+	doubted    []object.ID        // held trees that may be uncounted, after a restart or a recount
 	deadEnd    *deadEnd
 	forgetting bool // see forgetCounts
 	recovering bool
@@ -134,12 +136,13 @@ func newStore(dir string, o Options) *Store {
 		dir:        disk.Dir{FS: cmp.Or(o.FS, vfs.Default), Path: dir},
 		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
 		wake:       make(chan struct{}, 1),
+		urgent:     make(chan struct{}, 1),
 		helpers:    make(chan struct{}, parallelism()-1),
 		arrivals:   map[object.ID]*arrival{},
 	}
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)
-	s.damage.changed, s.damage.supplied = make(chan struct{}), make(chan struct{}, 1)
+	s.damage.changed, s.damage.supplied = make(chan struct{}), s.urgent
 	return s
 }
 
@@ -239,9 +242,11 @@ func (s *Store) usable() error {
 	return nil
 }
 
-func (s *Store) nudge() {
+func (s *Store) nudge() { signal(s.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

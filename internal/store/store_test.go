@@ -121,9 +121,12 @@ func TestMaintain(t *testing.T) {
 		defer kill(s)
 		publish(t, s, 1, old)
 		publish(t, s, 2, kept)
+		check(t, s.Lease("unrelated"))
+		synctest.Wait()
 		check(t, s.Expire(1))
-		time.Sleep(2 * collectGap)
+		synctest.Wait() // no time passes
 		wantOnly(t, s, kept)
+		check(t, s.Release("unrelated"))
 
 		check(t, s.Put(stray))
 		time.Sleep(tick)
