@@ -80,8 +80,11 @@ func (c *Client) Close() error { return c.reader.Close() }
 
 // Pin opens a session on the newest version on offer, never one below what this
 // client has seen. ctx bounds the session's reads too; see [Session.WithContext].
-func (c *Client) Pin(ctx context.Context) (*Session, error) {
-	return bind(ctx)(c.reader.Pin(ctx))
+//
+// Any names given are those that the caller expects to read first. They are asked
+// for along with the version, which saves round trips and changes nothing else.
+func (c *Client) Pin(ctx context.Context, expected ...string) (*Session, error) {
+	return bind(ctx)(c.reader.Pin(ctx, expected...))
 }
 
 // PinOrigin is Pin for the origin's head, which includes every publish
@@ -91,8 +94,8 @@ func (c *Client) PinOrigin(ctx context.Context) (*Session, error) {
 }
 
 // At is Pin for a given version, which may be older than one already seen.
-func (c *Client) At(ctx context.Context, version uint64) (*Session, error) {
-	return bind(ctx)(c.reader.At(ctx, version))
+func (c *Client) At(ctx context.Context, version uint64, expected ...string) (*Session, error) {
+	return bind(ctx)(c.reader.At(ctx, version, expected...))
 }
 
 func bind(ctx context.Context) func(*session.Session, error) (*Session, error) {

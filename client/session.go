@@ -63,10 +63,11 @@ func (s *Session) path(name string) (string, error) {
 }
 
 // find returns what name leads to, under the name given.
-func (s *Session) find(op, name string, follow bool) (item manifest.Item, err error) {
+// With no resolver, a symlink at the end is not followed.
+func (s *Session) find(op, name string, resolve func(context.Context, string) (manifest.Item, error)) (item manifest.Item, err error) {
 	path, err := s.path(name)
-	if err == nil && follow && path != "" {
-		item, err = s.session.Resolve(s.ctx, path)
+	if err == nil && resolve != nil && path != "" {
+		item, err = resolve(s.ctx, path)
 	} else if err == nil {
 		item.Entry, err = s.session.Lstat(s.ctx, path)
 	}
@@ -86,7 +87,7 @@ func pathError(op, name string, err error) error {
 
 // Open implements [fs.FS].
 func (s *Session) Open(name string) (fs.File, error) {
-	item, err := s.find("open", name, true)
+	item, err := s.find("open", name, s.session.ResolveToRead)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func (s *Session) Open(name string) (fs.File, error) {
 
 // ReadFile implements [fs.ReadFileFS].
 func (s *Session) ReadFile(name string) ([]byte, error) {
-	item, err := s.find("open", name, true)
+	item, err := s.find("open", name, s.session.ResolveToRead)
 	if err != nil {
 		return nil, err
 	}
@@ -128,10 +129,12 @@ func (s *Session) ReadDir(name string) ([]fs.DirEntry, error) {
 }
 
 // Stat implements [fs.StatFS]. The result is an [Info].
-func (s *Session) Stat(name string) (fs.FileInfo, error) { return info(s.find("stat", name, true)) }
+func (s *Session) Stat(name string) (fs.FileInfo, error) {
+	return info(s.find("stat", name, s.session.Resolve))
+}
 
 // Lstat implements [fs.ReadLinkFS]. The result is an [Info].
-func (s *Session) Lstat(name string) (fs.FileInfo, error) { return info(s.find("lstat", name, false)) }
+func (s *Session) Lstat(name string) (fs.FileInfo, error) { return info(s.find("lstat", name, nil)) }
 
 func info(item manifest.Item, err error) (fs.FileInfo, error) {
 	if err != nil {
@@ -142,14 +145,14 @@ func info(item manifest.Item, err error) (fs.FileInfo, error) {
 
 // ReadLink implements [fs.ReadLinkFS].
 func (s *Session) ReadLink(name string) (string, error) {
-	item, err := s.find("readlink", name, false)
+	item, err := s.find("readlink", name, nil)
 	if err == nil && item.Kind != manifest.Symlink {
 		err = pathError("readlink", name, fs.ErrInvalid)
 	}
 	return item.Target, err
 }
 
-// Prefetch fetches many files together, in two round trips, so that reading
+// Prefetch fetches many files together, in one or two exchanges, so that reading
 // them afterwards needs none. It keeps about 24 MB; larger files are fetched
 // when read. A name that isn't a file is no error until it is opened.
 func (s *Session) Prefetch(names ...string) error {
@@ -183,12 +186,16 @@ func (s *Session) Walk(name string) iter.Seq2[Info, error] {
 // with their times and executable bits. It follows no symlink beneath dir, and
 // no partial file takes a final name.
 func (s *Session) Download(dir string, names ...string) error {
-	paths := func(yield func(string, error) bool) {
+	paths, err := session.SortPaths(func(yield func(string, error) bool) {
 		for _, name := range names {
 			if path, err := s.path(name); !yield(path, pathError("download", name, err)) {
 				return
 			}
 		}
+	})
+	if err != nil {
+		return err
 	}
+	defer paths.Close()
 	return s.session.Download(s.ctx, dir, s.session.Select(s.ctx, paths), session.Hooks{})
 }

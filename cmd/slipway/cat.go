@@ -25,6 +25,7 @@ func newCatCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		flags.expected = paths
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			if len(paths) > 1 {
 				if err := s.Prefetch(ctx, paths); err != nil {
@@ -32,7 +33,7 @@ func newCatCommand() *cobra.Command {
 				}
 			}
 			for i, path := range paths {
-				item, err := s.Resolve(ctx, path)
+				item, err := s.ResolveToRead(ctx, path)
 				if err != nil {
 					return err
 				}

@@ -54,6 +54,12 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 				pathlist.Read(listFile, cmd.InOrStdin(), nul)(yield)
 			}
 		}
+		selection, err := session.SortPaths(paths)
+		if err != nil {
+			return err
+		}
+		defer selection.Close()
+		flags.expected = selection.First
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			var done atomic.Uint64
 			var hooks session.Hooks
@@ -63,7 +69,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 			stop := progress.Show(cmd.ErrOrStderr(), func() string {
 				return fmt.Sprintf("%d paths written, %s received", done.Load(), units.Bytes(s.Received()))
 			})
-			err := s.Download(ctx, dir, s.Select(ctx, paths), hooks)
+			err := s.Download(ctx, dir, s.Select(ctx, selection), hooks)
 			if stop(); err != nil {
 				return err
 			}

@@ -32,6 +32,7 @@ A name that holds a control character is quoted; -0 and --json keep any name exa
 		if err != nil {
 			return err
 		}
+		flags.expected = paths
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			return list(cmd, nul, func(l *lister) error {
 				return eachListed(ctx, s, paths[0], recursive, func(item manifest.Item, shown string) error {

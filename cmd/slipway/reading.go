@@ -27,6 +27,8 @@ import (
 type readFlags struct {
 	version string
 	mirrors []string
+	// expected are paths that the command will read, to be asked for along with the version.
+	expected []string
 }
 
 func addReadFlags(cmd *cobra.Command) *readFlags {
@@ -102,9 +104,9 @@ func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *s
 	return f.withReader(func(r *session.Reader) (err error) {
 		var s *session.Session
 		if named {
-			s, err = r.At(cmd.Context(), version)
+			s, err = r.At(cmd.Context(), version, f.expected...)
 		} else {
-			s, err = r.Pin(cmd.Context())
+			s, err = r.Pin(cmd.Context(), f.expected...)
 		}
 		if err != nil {
 			return err

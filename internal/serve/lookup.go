@@ -2,17 +2,27 @@ package serve
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// maxLookupSteps bounds the nodes visited for one request, symlinks and all.
-const maxLookupSteps = 32 * wire.MaxBatch
+const (
+	// maxLookupSteps bounds the nodes visited for one request, symlinks and all.
+	maxLookupSteps = 32 * wire.MaxBatch
+	// maxLookupContent is how much content a reply carries. The rest is left to
+	// /objects, which a client can resume and race.
+	maxLookupContent = 128 << 10
+	// maxListedFile is the largest file whose whole chunk list is sent. Of a
+	// larger one, a client fetches the parts that it reads.
+	maxListedFile = 128 << 20
+)
 
 var errLookupFull = errors.New("the lookup has reached its limit")
 
@@ -32,10 +42,11 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	// A server that skipped the version may still have most of its nodes.
-	if _, release, err := s.Store.AcquireWhole(version); err == nil {
+	l.Depth = wire.Depth(r.URL.Query().Get("depth"))
+	// A server that skipped the version may still have most of the tree named.
+	if root, release, err := s.acquireLookedUp(r.Context(), version); err == nil {
 		defer release()
-		s.Node.Hold(version)
+		l.Tree = cmp.Or(l.Tree, root.Tree)
 	}
 	w.speakProtocol()
 	return buffered(w, func(out *bufio.Writer) error {
@@ -51,6 +62,16 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 	})
 }
 
+func (s *Server) acquireLookedUp(ctx context.Context, version uint64) (root trust.SignedRoot, release func(), err error) {
+	if version == 0 {
+		return s.acquireLatest(ctx, false)
+	}
+	if root, release, err = s.Store.AcquireWhole(version); err == nil {
+		s.Node.Hold(version)
+	}
+	return root, release, err
+}
+
 // proof is a manifest.Loader that sends the client each node that it loads.
 type proof struct {
 	batch
@@ -59,18 +80,33 @@ type proof struct {
 	err   error // ends the reply, where a node that can't be read ends one path
 }
 
-// resolve sends the folders' nodes first, so that one huge file's chunk list
-// can't crowd other paths out.
+// resolve sends the folders' nodes first, so that one file's chunk list or
+// content can't crowd other paths out.
 func (p *proof) resolve(l wire.Lookup) {
-	var chunkLists []object.ID
+	var content []manifest.Ref
+	var chunked []manifest.Entry
 	for _, path := range l.Paths {
-		_, entry, err := manifest.Tree{Nodes: p, Root: l.Tree}.Resolve(p.ctx, path)
-		if err == nil && entry.Kind == manifest.File && !entry.Tree.IsZero() {
-			chunkLists = append(chunkLists, entry.Tree)
+		_, entry, _ := manifest.Tree{Nodes: p, Root: l.Tree}.Resolve(p.ctx, path)
+		switch ref, ok := entry.Ref(); {
+		case !ok || l.Depth == wire.Entries:
+		case ref.Node && entry.Kind == manifest.File:
+			chunked = append(chunked, entry)
+		case l.Depth == wire.Content && (ref.Node || ref.Size <= maxLookupContent):
+			content = append(content, ref)
 		}
 	}
-	for _, id := range chunkLists {
-		p.chunkList(id)
+	for _, file := range chunked {
+		if file.Size <= maxListedFile {
+			p.chunkList(file.Tree)
+		} else {
+			p.send(file.Tree)
+		}
+	}
+	full := p.bytes + maxLookupContent
+	for _, ref := range content {
+		if p.bytes < full {
+			p.send(ref.ID)
+		}
 	}
 }
 
@@ -86,17 +122,28 @@ func (p *proof) chunkList(id object.ID) {
 }
 
 func (p *proof) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	if p.steps++; p.err == nil && (p.steps > maxLookupSteps || p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes) {
+	if p.steps++; p.err == nil && p.steps > maxLookupSteps {
 		p.err = errLookupFull
 	}
 	if p.err != nil {
 		return nil, p.err
 	}
 	node, err := p.server.Store.Nodes().Load(ctx, id)
-	if err != nil || p.known[id] {
-		return node, err
+	if err != nil {
+		return nil, err
 	}
-	p.known[id] = true
-	_, p.err = p.sendIfHeld(id)
+	p.send(id)
 	return node, p.err
+}
+
+// send adds an object to the reply, unless the client has it.
+func (p *proof) send(id object.ID) {
+	switch {
+	case p.err != nil || p.known[id]:
+	case p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes:
+		p.err = errLookupFull
+	default:
+		p.known[id] = true
+		_, p.err = p.sendIfHeld(id)
+	}
 }

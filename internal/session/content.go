@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,13 +35,14 @@ type span struct {
 type piece struct {
 	manifest.Chunk
 	cacheable bool
+	// Set by plan:
+	index  int  // among the caller's pieces
+	cached slot // where the disk cache has it
 }
 
 // cacheable reports whether a file goes through the disk cache. Only a file of
 // several chunks can come back changed in part.
 func cacheable(file manifest.Entry) bool { return !file.Tree.IsZero() && file.Size <= maxCachedFile }
-
-func (s *Session) onDisk(p piece) bool { return p.cacheable && s.reader.cache.has(p.ID) }
 
 // save adds an object to the disk cache, while the session's allowance lasts.
 func (s *Session) save(o object.Object) {
@@ -56,7 +57,7 @@ func (s *Session) pieces(ctx context.Context, sp span) (pieces []piece, err erro
 		if err != nil {
 			return nil, err
 		}
-		if pieces = append(pieces, piece{chunk, cacheable(sp.file)}); chunk.Offset+chunk.Size >= sp.to {
+		if pieces = append(pieces, piece{Chunk: chunk, cacheable: cacheable(sp.file)}); chunk.Offset+chunk.Size >= sp.to {
 			break
 		}
 	}
@@ -142,69 +143,95 @@ func (s *Session) saveList(ctx context.Context, file manifest.Item) {
 }
 
 // cachedList returns the nodes that saveList stored for path.
-func (s *Session) cachedList(path string) []object.ID {
-	ids, _ := wire.ParseIDs(s.reader.cache.get(listKey(path)))
+func (r *Reader) cachedList(path string) []object.ID {
+	ids, _ := wire.ParseIDs(r.cache.get(listKey(path)))
 	return ids
 }
 
-// fetchPieces calls each for every piece, by its index, with its verified
-// object from the disk cache or a server. Calls may be concurrent.
-func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int, object.Object) error) error {
-	deliver := func(i int, o object.Object) error {
-		if uint64(o.Size) != pieces[i].Size {
-			return fail.As(fail.ErrCorrupt, "malformed manifest: chunk %s holds %d bytes, not %d", o.ID, o.Size, pieces[i].Size)
+// plan sorts pieces into those to be fetched and runs of those that the disk
+// cache has. A run fits in an object.Buffer.
+func (s *Session) plan(pieces []piece) (remote []piece, runs [][]piece) {
+	cache, room := s.reader.cache, uint64(0)
+	cursor := sync.OnceValue(cache.cursor)
+	for i, p := range pieces {
+		if p.index = i; p.cacheable {
+			p.cached = cache.find(p.ID, cursor())
 		}
-		return each(i, o)
+		if uint64(p.cached.length) != p.Size {
+			remote = append(remote, p)
+			continue
+		}
+		if p.Size > room {
+			runs, room = append(runs, nil), object.MaxSize
+		}
+		runs[len(runs)-1], room = append(runs[len(runs)-1], p), room-p.Size
 	}
-	var local, ids []object.ID
-	uses := make(map[object.ID][]int, len(pieces))
-	fromServer := func(o object.Object) (err error) {
-		if pieces[uses[o.ID][0]].cacheable {
+	return remote, runs
+}
+
+// readRun calls each for every piece of a run, by its index, with its verified
+// object. That lies in buffer, unless the cache had lost it. Calls may be concurrent.
+func (s *Session) readRun(ctx context.Context, run []piece, buffer *object.Buffer, each func(int, object.Object) error) error {
+	var lost []piece
+	free := buffer[:]
+	for _, p := range run {
+		s.reader.cache.read(p.ID, p.cached, free[:p.Size])
+		if o := object.New(free[:p.Size:p.Size]); o.ID != p.ID {
+			lost = append(lost, p)
+		} else if err := each(p.index, o); err != nil {
+			return err
+		}
+		free = free[p.Size:]
+	}
+	return s.fetchPieces(ctx, lost, each)
+}
+
+// fetchPieces is readRun for pieces that are in memory or must come from a server.
+func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int, object.Object) error) error {
+	uses := make(map[object.ID][]piece, len(pieces))
+	var distinct []piece
+	for _, p := range pieces {
+		if uses[p.ID] = append(uses[p.ID], p); len(uses[p.ID]) == 1 {
+			distinct = append(distinct, p)
+		}
+	}
+	deliver := func(o object.Object) (err error) {
+		if uses[o.ID][0].cacheable {
 			s.save(o)
 		}
-		for _, i := range uses[o.ID] {
-			err = errors.Join(err, deliver(i, o))
+		for _, p := range uses[o.ID] {
+			if uint64(o.Size) != p.Size {
+				return fail.As(fail.ErrCorrupt, "malformed manifest: chunk %s holds %d bytes, not %d", o.ID, o.Size, p.Size)
+			}
+			err = errors.Join(err, each(p.index, o))
 		}
 		return err
 	}
-	var requests [][]object.ID
-	var size uint64
-	for i, p := range pieces {
-		if uses[p.ID] = append(uses[p.ID], i); len(uses[p.ID]) > 1 {
-			continue
-		}
-		if s.onDisk(p) {
-			local = append(local, p.ID)
-			continue
-		}
-		if size+p.Size > requestBytes || len(ids) == fetch.MaxBatch {
-			requests, ids, size = append(requests, ids), nil, 0
-		}
-		ids, size = append(ids, p.ID), size+p.Size
-	}
-
 	group, ctx := errgroup.WithContext(ctx)
-	for _, ids := range append(requests, ids) {
-		group.Go(func() error { return s.fetch(ctx, ids, fromServer) })
-	}
-	const perReader = 512 // hashing is the cost of a hit, so it is spread over cores
-	for part := range slices.Chunk(local, perReader) {
+	for _, ids := range s.cutRequests(distinct) {
+		s.requests.Add(1)
 		group.Go(func() error {
-			var lost []object.ID
-			for _, id := range part {
-				o, ok := s.reader.cache.object(id)
-				if !ok {
-					lost = append(lost, id)
-					continue
-				}
-				for _, i := range uses[id] {
-					if err := deliver(i, o); err != nil {
-						return err
-					}
-				}
-			}
-			return s.fetch(ctx, lost, fromServer)
+			defer s.requests.Add(-1)
+			return s.fetch(ctx, ids, deliver)
 		})
 	}
 	return group.Wait()
+}
+
+// cutRequests spreads pieces over the lanes that are idle, or over as many more
+// requests as their size and number take.
+func (s *Session) cutRequests(pieces []piece) (requests [][]object.ID) {
+	var total, size uint64
+	for _, p := range pieces {
+		total += p.Size
+	}
+	lanes := lanesFor(int(total), int(s.lanes.Load()-s.requests.Load()))
+	share := (total + uint64(lanes) - 1) / uint64(lanes)
+	for _, p := range pieces {
+		if len(requests) == 0 || size >= share || size+p.Size > requestBytes || len(requests[len(requests)-1]) == fetch.MaxBatch {
+			requests, size = append(requests, nil), 0
+		}
+		requests[len(requests)-1], size = append(requests[len(requests)-1], p.ID), size+p.Size
+	}
+	return requests
 }

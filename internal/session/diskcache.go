@@ -37,7 +37,10 @@ type diskCache struct {
 }
 
 // slot says where a value was written.
-type slot struct{ position, length int64 }
+type slot struct {
+	position, length int64
+	old              bool // the ring is a third of the way round to it
+}
 
 func newDiskCache(path string, capacity int64) *diskCache {
 	return &diskCache{path: path, capacity: capacity}
@@ -87,7 +90,7 @@ func (c *diskCache) probe(key object.ID) (found slot, offset int64, ok bool) {
 	var oldest slot
 	for i := 0; i < bucketSize; i += slotSize {
 		b := bucket[i:]
-		s := slot{int64(binary.BigEndian.Uint64(b[slotKeySize+4:])), int64(binary.BigEndian.Uint32(b[slotKeySize:]))}
+		s := slot{position: int64(binary.BigEndian.Uint64(b[slotKeySize+4:])), length: int64(binary.BigEndian.Uint32(b[slotKeySize:]))}
 		if [slotKeySize]byte(b) == [slotKeySize]byte(key[:]) {
 			return s, start + int64(i), true
 		}
@@ -98,34 +101,33 @@ func (c *diskCache) probe(key object.ID) (found slot, offset int64, ok bool) {
 	return slot{}, offset, false
 }
 
-// find returns key's slot and how many bytes have been written since.
-func (c *diskCache) find(key object.ID) (s slot, age int64, ok bool) {
-	if s, _, ok = c.probe(key); ok {
-		age = c.cursor() - s.position
+// find returns key's slot as of the cursor given, or an empty one.
+func (c *diskCache) find(key object.ID, cursor int64) slot {
+	s, _, ok := c.probe(key)
+	age := cursor - s.position
+	if !ok || s.position < 0 || s.length > object.MaxSize || age < s.length || age > c.capacity {
+		return slot{}
 	}
-	return s, age, ok && s.position >= 0 && s.length <= object.MaxSize && age >= s.length && age <= c.capacity
+	s.old = age > c.capacity/3
+	return s
 }
 
-// has reports whether get is likely to succeed.
-func (c *diskCache) has(key object.ID) bool {
-	_, _, ok := c.find(key)
-	return ok
+// read fills value from key's slot, unverified. A value that is still in use is
+// written afresh well before the ring comes round to it.
+func (c *diskCache) read(key object.ID, s slot, value []byte) {
+	if _, err := c.open().ReadAt(value, c.ringOffset(s.position)); err == nil && s.old && c.find(key, c.cursor()) == s {
+		c.put(key, value)
+	}
 }
 
-// get returns what is stored under key, unverified, or nil. A value that is
-// still in use is written afresh well before the ring comes round to it.
+// get returns what is stored under key, unverified, or nil.
 func (c *diskCache) get(key object.ID) []byte {
-	s, age, ok := c.find(key)
-	if !ok {
+	s := c.find(key, c.cursor())
+	if s.length == 0 {
 		return nil
 	}
 	value := make([]byte, s.length)
-	if _, err := c.open().ReadAt(value, c.ringOffset(s.position)); err != nil {
-		return nil
-	}
-	if age > c.capacity/3 {
-		c.put(key, value)
-	}
+	c.read(key, s, value)
 	return value
 }
 

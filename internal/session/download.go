@@ -149,11 +149,18 @@ func (d *download) write(ctx context.Context, b *batch) error {
 		}
 	}
 	var mu sync.Mutex // guards at
-	err := d.session.fetchPieces(ctx, pieces, func(i int, o object.Object) error {
+	fill := func(i int, o object.Object) error {
 		mu.Lock()
 		defer mu.Unlock()
 		return d.fill(at, owners[i], o.Plain, pieces[i].Offset)
-	})
+	}
+	remote, runs := d.session.plan(pieces)
+	err := d.session.fetchPieces(ctx, remote, fill)
+	for i := 0; i < len(runs) && err == nil; i++ {
+		buffer := object.BorrowBuffer()
+		err = d.session.readRun(ctx, runs[i], buffer, fill)
+		buffer.Return()
+	}
 	if err == nil {
 		close(b.finished)
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -22,6 +23,9 @@ const (
 	keptBehind = 2 << 20
 	// listsAhead is how many windows' worth of chunk list is fetched at a time.
 	listsAhead = 8
+	// cachedAhead is how far ahead the disk cache is read and hashed, a run to a
+	// core. Fresh memory costs more than the hash, so a few buffers go round.
+	cachedAhead = 8 * object.MaxSize
 )
 
 // File reads one file's verified bytes. It is safe for concurrent use. A read
@@ -37,6 +41,8 @@ type File struct {
 
 	mu       sync.Mutex
 	window   []*arrival // consecutive chunks, fetched or on their way
+	unread   []*run     // those of them that the disk cache has, not yet begun
+	begun    []*run
 	fetching context.Context
 	abandon  context.CancelFunc
 	next     uint64 // where the window ends
@@ -50,6 +56,14 @@ type arrival struct {
 	ready chan struct{}
 	data  []byte
 	err   error
+}
+
+// run is some arrivals that are read from the disk cache into one buffer.
+type run struct {
+	pieces   []piece
+	arrivals arrivals
+	buffer   *object.Buffer
+	finished atomic.Bool
 }
 
 // Open returns a reader of a file in this version. ctx bounds all its reads.
@@ -122,6 +136,7 @@ func (f *File) await(offset, length uint64) (*arrival, error) {
 		f.abandon()
 		f.fetching, f.abandon = context.WithCancel(f.ctx)
 		f.window, f.next, f.listed, f.ahead = nil, offset, 0, min(length, f.MaxAhead)
+		f.unread, f.begun = nil, nil
 		if offset == 0 {
 			f.ahead = max(f.ahead, minAhead)
 		}
@@ -138,9 +153,28 @@ func (f *File) await(offset, length uint64) (*arrival, error) {
 		f.window[0] = nil
 		f.window = f.window[1:]
 	}
+	f.turnRuns(offset)
 	a := f.window[sort.Search(len(f.window), func(i int) bool { return f.window[i].Offset > offset })-1]
 	<-a.ready
 	return a, a.err
+}
+
+// turnRuns takes back the buffers that have left the window, and begins the runs
+// that a reader at offset is nearing.
+func (f *File) turnRuns(offset uint64) {
+	for ; len(f.begun) > 0 && f.begun[0].pieces[len(f.begun[0].pieces)-1].Offset < f.window[0].Offset; f.begun[0], f.begun = nil, f.begun[1:] {
+		if r := f.begun[0]; r.finished.Load() {
+			r.buffer.Return()
+		}
+	}
+	for ; len(f.unread) > 0 && f.unread[0].pieces[0].Offset < offset+cachedAhead; f.unread[0], f.unread = nil, f.unread[1:] {
+		r, ctx := f.unread[0], f.fetching
+		r.buffer, f.begun = object.BorrowBuffer(), append(f.begun, r)
+		go func() {
+			r.arrivals.fail(r.pieces, f.session.readRun(ctx, r.pieces, r.buffer, r.arrivals.fill))
+			r.finished.Store(true)
+		}()
+	}
 }
 
 // extend starts to fetch the chunks from the window's end up to an offset.
@@ -160,25 +194,36 @@ func (f *File) extend(to uint64) error {
 	if err != nil {
 		return err
 	}
-	arrivals := make([]*arrival, len(pieces))
+	due := make(arrivals, len(pieces))
 	for i, p := range pieces {
-		arrivals[i] = &arrival{Chunk: p.Chunk, ready: make(chan struct{})}
+		due[i] = &arrival{Chunk: p.Chunk, ready: make(chan struct{})}
 		f.next = p.Offset + p.Size
 	}
-	f.window = append(f.window, arrivals...)
-	go func() {
-		err := s.fetchPieces(ctx, pieces, func(i int, o object.Object) error {
-			a := arrivals[i]
-			arrivals[i], a.data = nil, o.Plain
-			close(a.ready)
-			return nil
-		})
-		for _, a := range arrivals {
-			if a != nil {
-				a.err = err
-				close(a.ready)
-			}
-		}
-	}()
+	f.window = append(f.window, due...)
+	remote, runs := s.plan(pieces)
+	for _, pieces := range runs {
+		f.unread = append(f.unread, &run{pieces: pieces, arrivals: due})
+	}
+	go func() { due.fail(remote, s.fetchPieces(ctx, remote, due.fill)) }()
 	return nil
+}
+
+// arrivals are those still due, by the index of their pieces.
+type arrivals []*arrival
+
+func (due arrivals) fill(i int, o object.Object) error {
+	a := due[i]
+	due[i], a.data = nil, o.Plain
+	close(a.ready)
+	return nil
+}
+
+// fail gives err to those of the pieces that haven't come.
+func (due arrivals) fail(pieces []piece, err error) {
+	for _, p := range pieces {
+		if a := due[p.index]; a != nil {
+			a.err = err
+			close(a.ready)
+		}
+	}
 }

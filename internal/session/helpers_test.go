@@ -32,9 +32,9 @@ func openWith(t *testing.T, o Options, mirrors ...*testrepo.Server) *Reader {
 	return r
 }
 
-func pin(t *testing.T, r *Reader, want uint64) *Session {
+func pin(t *testing.T, r *Reader, want uint64, expected ...string) *Session {
 	t.Helper()
-	s, err := r.Pin(t.Context())
+	s, err := r.Pin(t.Context(), expected...)
 	if err != nil {
 		t.Fatal(err)
 	}

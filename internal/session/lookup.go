@@ -10,12 +10,26 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// pathsAtOnce is how many paths are located together. Their nodes must fit in recent.
-const pathsAtOnce = 2048
+const (
+	// pathsAtOnce is how many paths are located together. Their nodes must fit in recent.
+	pathsAtOnce = 2048
+	// maxExpected is how many of the paths given to Pin or At are asked for early.
+	maxExpected = 256
+)
 
 // Resolve returns the entry at path, following symlinks, and its real path.
 func (s *Session) Resolve(ctx context.Context, path string) (manifest.Item, error) {
-	if err := s.locate(ctx, []string{path}); err != nil {
+	return s.resolve(ctx, path, wire.Entries)
+}
+
+// ResolveToRead is Resolve for a path that is about to be read or listed. The
+// same exchange brings a small file, a chunk list or a folder's top node.
+func (s *Session) ResolveToRead(ctx context.Context, path string) (manifest.Item, error) {
+	return s.resolve(ctx, path, wire.Content)
+}
+
+func (s *Session) resolve(ctx context.Context, path string, depth wire.Depth) (manifest.Item, error) {
+	if err := s.locate(ctx, []string{path}, depth); err != nil {
 		return manifest.Item{}, err
 	}
 	resolved, entry, err := s.Tree().Resolve(ctx, path)
@@ -24,7 +38,7 @@ func (s *Session) Resolve(ctx context.Context, path string) (manifest.Item, erro
 
 // Lstat is Resolve that doesn't follow a symlink at the end of a clean path.
 func (s *Session) Lstat(ctx context.Context, path string) (manifest.Entry, error) {
-	if err := s.locate(ctx, []string{path}); err != nil {
+	if err := s.locate(ctx, []string{path}, wire.Entries); err != nil {
 		return manifest.Entry{}, err
 	}
 	return s.lstat(ctx, path)
@@ -46,13 +60,13 @@ func (s *Session) lstat(ctx context.Context, path string) (manifest.Entry, error
 	return entry, err
 }
 
-// Prefetch brings the named files into memory, as far as they fit, in two round
-// trips. Paths that are absent or are not files are ignored.
+// Prefetch brings the named files into memory, as far as they fit, in one or two
+// exchanges. Paths that are absent or are not files are ignored.
 func (s *Session) Prefetch(ctx context.Context, paths []string) error {
 	var files []manifest.Entry
 	room := uint64(recentBytes / 2)
 	for batch := range slices.Chunk(paths, pathsAtOnce) {
-		if err := s.locate(ctx, batch); err != nil {
+		if err := s.locate(ctx, batch, wire.Content); err != nil {
 			return err
 		}
 		for _, path := range batch {
@@ -79,32 +93,35 @@ func (s *Session) PrefetchEntries(ctx context.Context, files []manifest.Entry) e
 		if err != nil {
 			return err
 		}
-		all = append(all, slices.DeleteFunc(pieces, s.onDisk)...)
+		all = append(all, pieces...)
 	}
-	return s.fetchPieces(ctx, all, func(_ int, o object.Object) error {
+	remote, _ := s.plan(all)
+	return s.fetchPieces(ctx, remote, func(_ int, o object.Object) error {
 		s.recent.add(o)
 		return nil
 	})
 }
 
 // locate brings to hand the nodes on the way to each path. A server that holds
-// the version sends them all in one round trip. What it leaves out is fetched
-// by hash, a round trip for each level.
-func (s *Session) locate(ctx context.Context, paths []string) error {
+// the version sends them all in one exchange. What it leaves out is fetched by
+// hash, a round trip for each level.
+func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) error {
 	if err := s.hold.touch(ctx); err != nil {
 		return err
 	}
-	paths, _ = s.unresolved(ctx, paths)
-	if len(paths) == 0 {
-		return nil
+	if early := s.early.Swap(nil); early != nil {
+		// Any other failure may be for its many connections, or for Pin's context.
+		if err := s.await(ctx, early); errors.Is(err, errSilent) {
+			s.blame(early.server, err)
+		}
 	}
-	s.lookup(ctx, paths)
+	paths = s.lookup(ctx, paths, depth)
 	// Not fetching a node twice ends the loop even if memory can't hold them all.
 	fetched := map[object.ID]bool{}
 	for {
-		var next []object.ID
-		paths, next = s.unresolved(ctx, paths)
-		if next = slices.DeleteFunc(next, func(id object.ID) bool { return fetched[id] }); len(next) == 0 {
+		t := s.trace(ctx, s.root.Tree, paths)
+		next := slices.DeleteFunc(t.lacking, func(id object.ID) bool { return fetched[id] })
+		if paths = t.stuck; len(next) == 0 {
 			return nil
 		}
 		for _, id := range next {
@@ -116,50 +133,82 @@ func (s *Session) locate(ctx context.Context, paths []string) error {
 	}
 }
 
-// unresolved returns the paths that need a node not at hand, and those nodes.
-func (s *Session) unresolved(ctx context.Context, paths []string) (left []string, next []object.ID) {
-	tree := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}
-	for _, path := range paths {
-		_, _, err := tree.Resolve(ctx, path)
-		if id, ok := errors.AsType[notAtHand](err); ok {
-			left, next = append(left, path), append(next, object.ID(id))
+// lookup asks the holder for the paths that need it, and failing that one more
+// server. It is only a shortcut, and returns the paths that may still lack a node.
+func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) []string {
+	const attempts = 2
+	var failed server
+	for range attempts {
+		if paths = s.trace(ctx, s.root.Tree, paths).stuck; len(paths) == 0 {
+			break
 		}
+		sources := s.reader.pool.Sources()
+		c := s.holder
+		if s.holderFailed.Load() {
+			c = sources[0].(server)
+		}
+		if same(c, failed) {
+			break
+		}
+		l, open := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}, int(s.lanes.Load())
+		if !same(c, sources[0].(server)) && depth == wire.Content {
+			l.Depth, open = wire.Lists, 1 // content is for the first source to give
+		}
+		if len(paths) >= manyPaths {
+			open = maxLanes
+		}
+		err := s.await(ctx, s.reader.inquire(ctx, c, s.memory, l, lanesFor(len(paths)*pathBytes, open)))
+		if err == nil || errors.Is(err, errOverdue) || ctx.Err() != nil {
+			break
+		}
+		s.blame(c, err)
+		failed = c
 	}
-	return left, next
+	return paths
 }
 
-// lookup is only a shortcut, so its failure is no error.
-func (s *Session) lookup(ctx context.Context, paths []string) {
-	request := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Paths: paths}
-	if s.recent.has(s.root.Tree) {
-		request.Have = append(request.Have, s.root.Tree)
+func same(a, b server) bool { return a != nil && b != nil && a.String() == b.String() }
+
+// await waits for an inquiry, and notes the lanes that it leaves open.
+func (s *Session) await(ctx context.Context, q *inquiry) error {
+	err := q.await(ctx, s.patience)
+	if err == nil && same(q.server, s.reader.pool.Sources()[0].(server)) {
+		s.lanes.Store(max(s.lanes.Load(), int32(q.lanes)))
 	}
+	return err
+}
+
+func (s *Session) blame(c server, err error) {
+	s.holderFailed.Store(true)
+	s.lanes.Store(0)
+	s.reader.pool.Bench(c, err)
+}
+
+// trail is how far some paths can be resolved without a server.
+type trail struct {
+	passed  []object.ID // the nodes at hand on their way
+	stuck   []string    // the paths that need another
+	lacking []object.ID // for each of those, the node that it needs next
+
+	atHand manifest.Loader
+	seen   map[object.ID]bool
+}
+
+func (m *memory) trace(ctx context.Context, tree object.ID, paths []string) *trail {
+	t := &trail{atHand: m.atHand, seen: map[object.ID]bool{}}
 	for _, path := range paths {
-		request.Have = append(request.Have, s.cachedList(path)...)
-	}
-	const attempts = 2
-	var servers []server
-	if !s.holderFailed.Load() {
-		servers = append(servers, s.holder)
-	}
-	for _, source := range s.reader.pool.Sources() {
-		if len(servers) < attempts && (len(servers) == 0 || source.String() != servers[0].String()) {
-			servers = append(servers, source.(server))
+		_, _, err := manifest.Tree{Nodes: t, Root: tree}.Resolve(ctx, path)
+		if id, ok := errors.AsType[notAtHand](err); ok {
+			t.stuck, t.lacking = append(t.stuck, path), append(t.lacking, object.ID(id))
 		}
 	}
-	_, _, _ = first(ctx, growing(servers, 1), func(ctx context.Context, c server) (struct{}, error) {
-		err := c.Lookup(ctx, request, func(record object.Record) error {
-			o, err := record.Verify()
-			if err == nil {
-				s.recent.add(o)
-			}
-			return err
-		})
-		// Being asked second and outrun by the first is no fault.
-		if err != nil && (c == servers[0] || ctx.Err() == nil) {
-			s.holderFailed.Store(true)
-			s.reader.pool.Bench(c, err)
-		}
-		return struct{}{}, err
-	})
+	return t
+}
+
+func (t *trail) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := t.atHand.Load(ctx, id)
+	if err == nil && !t.seen[id] {
+		t.seen[id], t.passed = true, append(t.passed, id)
+	}
+	return node, err
 }

@@ -48,13 +48,15 @@ func (o offer) newestAt() (at time.Time) {
 func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 
 // Pin opens a session on the newest version on offer, never below the floor.
-func (r *Reader) Pin(ctx context.Context) (*Session, error) {
+// Paths that the caller expects to read are asked for meanwhile, which saves a
+// round trip or more and has no bearing on the version chosen.
+func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
 	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
 		l := r.lineup(ctx)
 		if l.named() {
-			return r.pin(ctx, l, [][]server{l.mirrors}, false, lingerNamed)
+			return r.pin(ctx, l, [][]server{l.mirrors}, false, lingerNamed, expected)
 		}
-		return r.pin(ctx, l, append(growing(l.mirrors, firstWave), growing(l.origins, 1)...), false, lingerListed)
+		return r.pin(ctx, l, append(growing(l.mirrors, firstWave), growing(l.origins, 1)...), false, lingerListed, expected)
 	})
 }
 
@@ -64,9 +66,9 @@ func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 	return persist(ctx, r, true, func() (*Session, error) {
 		l := r.known()
 		if l.named() {
-			return r.pin(ctx, l, growing(r.servers(l.originURLs), 1), true, 0)
+			return r.pin(ctx, l, growing(r.servers(l.originURLs), 1), true, 0, nil)
 		}
-		return r.pin(ctx, l, growing(l.origins, 1), true, 0)
+		return r.pin(ctx, l, growing(l.origins, 1), true, 0, nil)
 	})
 }
 
@@ -86,7 +88,7 @@ func persist[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt fu
 	}
 }
 
-func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizable bool, linger time.Duration) (*Session, error) {
+func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
 	floor, err := r.state.floor()
 	if err != nil {
 		return nil, err
@@ -94,6 +96,8 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 	if l.named() {
 		l.feed(r.pool) // so that the pool hears of those that fail here
 	}
+	early := r.inquireEarly(ctx, waves[0][0], 0, expected)
+	defer early.cancelIf(&err)
 	replies := canvass(ctx, waves, func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
 		if err != nil && (!errors.Is(ctx.Err(), context.Canceled) || l.named()) {
@@ -140,7 +144,7 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 	if floor.Version > best.root.Version { // another process got further meanwhile
 		best = offer{root: floor}
 	}
-	return r.newSession(best, l, holders), nil
+	return r.newSession(best, l, holders, early), nil
 }
 
 func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offer, error) {
@@ -162,13 +166,16 @@ func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offe
 	return offer{root, heartbeat, head.MirrorsAt}, nil
 }
 
-// At opens a session on the version named, which may be below the floor.
-func (r *Reader) At(ctx context.Context, version uint64) (*Session, error) {
+// At opens a session on the version named, which may be below the floor. It
+// takes expected paths as Pin does.
+func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*Session, error) {
 	if version == 0 {
 		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
-	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
+	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (_ *Session, err error) {
 		l := r.lineup(ctx)
+		early := r.inquireEarly(ctx, l.waves()[0][0], version, expected)
+		defer early.cancelIf(&err)
 		root, holder, err := r.findRoot(ctx, l, version)
 		if err != nil {
 			return nil, err
@@ -176,7 +183,7 @@ func (r *Reader) At(ctx context.Context, version uint64) (*Session, error) {
 		if _, err := r.state.raise(root); err != nil {
 			return nil, err
 		}
-		return r.newSession(offer{root: root}, l, []server{holder}), nil
+		return r.newSession(offer{root: root}, l, []server{holder}, early), nil
 	})
 }
 

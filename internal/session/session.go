@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -37,6 +38,11 @@ type Session struct {
 	holderFailed atomic.Bool
 	hold         hold
 
+	early    atomic.Pointer[inquiry] // begun before the session, until it is awaited
+	patience time.Duration           // with a lookup that isn't moving
+	lanes    atomic.Int32            // connections open to the pool's first source
+	requests atomic.Int32            // for pieces, under way
+
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache
 }
@@ -51,12 +57,15 @@ func newMemory() *memory {
 	return &memory{recent, manifest.NewCache(recent, decodedBytes)}
 }
 
-func (r *Reader) newSession(o offer, l lineup, holders []server) *Session {
-	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], memory: r.shared}
-	if s.memory == nil {
-		s.memory = newMemory()
+func (r *Reader) newSession(o offer, l lineup, holders []server, early *inquiry) *Session {
+	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], memory: early.into}
+	// The root took a connection and an exchange, as a lookup may.
+	s.patience = wavePatience + min(time.Since(early.started), 2*wavePatience)
+	if slices.Contains(holders, early.server) && early.lanes > 0 {
+		s.early.Store(early)
+	} else {
+		early.cancel()
 	}
-	s.hold.start(s, o.newestAt())
 	if l.named() {
 		if i := slices.IndexFunc(l.mirrors, func(c server) bool { return slices.Contains(holders, c) }); i >= 0 {
 			s.holder = l.mirrors[i]
@@ -65,6 +74,7 @@ func (r *Reader) newSession(o offer, l lineup, holders []server) *Session {
 	} else {
 		s.servers.feed(r.pool)
 	}
+	s.hold.start(s, o.newestAt())
 	return s
 }
 
@@ -81,6 +91,9 @@ func (s *Session) Received() uint64 { return s.reader.pool.Received() }
 // Close lets the version go. Later reads fail with fs.ErrClosed.
 func (s *Session) Close() error {
 	s.hold.release()
+	if early := s.early.Swap(nil); early != nil {
+		early.cancel()
+	}
 	return nil
 }
 

@@ -41,6 +41,18 @@ func TestBadServerCostsSecondsNotCorrectness(t *testing.T) {
 				t.Errorf("took %v: it waited the bad server out", took)
 			}
 		})
+		t.Run(name+" when asked early", func(t *testing.T) {
+			t.Parallel()
+			repo := testrepo.New(t)
+			bad, small := repo.NewMirror(), content[:20<<10]
+			repo.Publish(files{"dir/file": small}, bad)
+			bad.Break(fault)
+			start := time.Now()
+			wantFile(t, pin(t, open(t, repo, bad, repo.Origin), 1, "dir/file"), "dir/file", small)
+			if took := time.Since(start); took >= askTimeout {
+				t.Errorf("took %v: it waited the bad server out", took)
+			}
+		})
 	}
 }
 
@@ -185,8 +197,8 @@ func TestDiskCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 			}
 		}
 	}
-	if size := must(os.Stat(path)).Size(); b.has(unused.ID) || size > capacity+capacity/100 {
-		t.Errorf("after four times its capacity, it has %d bytes and the oldest object: %v", size, b.has(unused.ID))
+	if size := must(os.Stat(path)).Size(); b.get(unused.ID) != nil || size > capacity+capacity/100 {
+		t.Errorf("after four times its capacity, it has %d bytes and the oldest object: %v", size, b.get(unused.ID) != nil)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/spill"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // scouted runs a traversal with a scout that follows the leads.
@@ -40,7 +41,7 @@ func (s *Session) DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[m
 // followed, and those beneath it are not.
 func (s *Session) Walk(ctx context.Context, path string) iter.Seq2[manifest.Item, error] {
 	return func(yield func(manifest.Item, error) bool) {
-		dir, err := s.Resolve(ctx, path)
+		dir, err := s.ResolveToRead(ctx, path)
 		if err != nil {
 			yield(manifest.Item{}, err)
 			return
@@ -78,13 +79,12 @@ func (s *Session) expand(ctx context.Context, items []manifest.Item, themselves 
 	})
 }
 
-// Select yields the entries at some clean paths and everything beneath them,
-// once each and in tree order. It reads all the paths first. A symlink that a
-// path ends in is not followed.
-func (s *Session) Select(ctx context.Context, paths iter.Seq2[string, error]) iter.Seq2[manifest.Item, error] {
+// Select yields the entries at some paths and everything beneath them, once each
+// and in tree order. A symlink that a path ends in is not followed.
+func (s *Session) Select(ctx context.Context, paths *Paths) iter.Seq2[manifest.Item, error] {
 	return func(yield func(manifest.Item, error) bool) {
 		var outer *manifest.Item
-		for batch, err := range sortedBatches(paths) {
+		for batch, err := range paths.batches {
 			var items []manifest.Item
 			if err == nil {
 				items, outer, err = s.outermost(ctx, batch, outer)
@@ -105,7 +105,7 @@ func (s *Session) Select(ctx context.Context, paths iter.Seq2[string, error]) it
 // outermost looks up sorted paths, and drops those within an earlier one. outer
 // is the last item kept.
 func (s *Session) outermost(ctx context.Context, paths []string, outer *manifest.Item) (items []manifest.Item, last *manifest.Item, err error) {
-	if err := s.locate(ctx, paths); err != nil {
+	if err := s.locate(ctx, paths, wire.Content); err != nil {
 		return nil, nil, err
 	}
 	for _, path := range paths {
@@ -123,35 +123,50 @@ func (s *Session) outermost(ctx context.Context, paths []string, outer *manifest
 	return items, outer, nil
 }
 
-// sortedBatches yields any number of paths in tree order, pathsAtOnce at a time.
-func sortedBatches(paths iter.Seq2[string, error]) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
-		sorter := spill.New(os.TempDir())
-		defer sorter.Close()
-		for path, err := range paths {
-			if err == nil {
-				err = sorter.Add([]byte(strings.ReplaceAll(path, "/", "\x00")), nil)
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
+// Paths is any number of clean paths, sorted in bounded memory. It can be selected once.
+type Paths struct {
+	// First are the first few that were given, for Pin or At to expect.
+	First  []string
+	sorter *spill.Sorter
+}
+
+// SortPaths reads all the paths.
+func SortPaths(paths iter.Seq2[string, error]) (*Paths, error) {
+	p := &Paths{sorter: spill.New(os.TempDir())}
+	for path, err := range paths {
+		if err == nil {
+			err = p.sorter.Add([]byte(strings.ReplaceAll(path, "/", "\x00")), nil)
 		}
-		var batch []string
-		for pair, err := range sorter.All() {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if batch = append(batch, strings.ReplaceAll(string(pair.Key), "\x00", "/")); len(batch) == pathsAtOnce {
-				if !yield(batch, nil) {
-					return
-				}
-				batch = nil
-			}
+		if err != nil {
+			p.Close()
+			return nil, err
 		}
-		yield(batch, nil)
+		if len(p.First) < maxExpected {
+			p.First = append(p.First, path)
+		}
 	}
+	return p, nil
+}
+
+// Close frees what the paths take on disk.
+func (p *Paths) Close() { p.sorter.Close() }
+
+// batches yields the paths in tree order, pathsAtOnce at a time.
+func (p *Paths) batches(yield func([]string, error) bool) {
+	var batch []string
+	for pair, err := range p.sorter.All() {
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		if batch = append(batch, strings.ReplaceAll(string(pair.Key), "\x00", "/")); len(batch) == pathsAtOnce {
+			if !yield(batch, nil) {
+				return
+			}
+			batch = nil
+		}
+	}
+	yield(batch, nil)
 }
 
 // splitPath cuts a clean path at its last slash.

@@ -23,14 +23,14 @@ func collect[T any](seq iter.Seq2[T, error]) (all []T, err error) {
 	return all, nil
 }
 
-func pathsOf(paths ...string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+func pathsOf(paths ...string) *Paths {
+	return must(SortPaths(func(yield func(string, error) bool) {
 		for _, path := range paths {
 			if !yield(path, nil) {
 				return
 			}
 		}
-	}
+	}))
 }
 
 // manyFolders has 3,000 folders, some of them twins, and one wide folder.

@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,16 +15,33 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// Lookup asks for every manifest node needed to resolve Paths in Tree and, for
-// files, to list their chunks.
+// Depth says how far a lookup goes beyond each path's entry. A server that
+// doesn't know the depth asked for goes to Lists.
+type Depth string
+
+const (
+	// Entries is only the nodes that resolve the path.
+	Entries Depth = "entries"
+	// Lists adds a file's chunk list.
+	Lists Depth = "lists"
+	// Content adds a folder's top node, or a file that is one object.
+	Content Depth = "content"
+)
+
+// Lookup asks for the objects that lead to Paths in Tree.
 type Lookup struct {
 	// Version, unless 0, is the version being read, which the server then holds.
 	Version uint64
-	Tree    object.ID
+	// Tree, if zero, is that of Version, or else of the server's newest. So a
+	// client can ask before it has a root.
+	Tree  object.ID
+	Depth Depth
 	// Have are nodes that the client holds, at most MaxBatch. The server leaves
 	// them out, and with a node of a chunk list everything beneath it.
 	Have  []object.ID
 	Paths []string
+	// Progress, if set, gets the reply's bytes as they arrive.
+	Progress io.Writer
 }
 
 const lookupHeader = IDSize + 2
@@ -54,7 +72,7 @@ func (l Lookup) split() []Lookup {
 	return parts
 }
 
-// ParseLookup reads the body of a request to /lookup. Version is in the query.
+// ParseLookup reads the body of a request to /lookup. Version and Depth are in the query.
 func ParseLookup(body []byte) (Lookup, error) {
 	if len(body) < lookupHeader {
 		return Lookup{}, errors.New("the body must start with a tree id and a count")
@@ -78,14 +96,14 @@ func ParseLookup(body []byte) (Lookup, error) {
 	return l, nil
 }
 
-// Lookup calls each with the manifest nodes that l needs, parents first. It is
+// Lookup calls each with the objects that l asks for, parents first. It is
 // a shortcut: the server may leave any out, and proves nothing by doing so.
 func (c *Client) Lookup(ctx context.Context, l Lookup, each func(object.Record) error) error {
-	query := url.Values{"version": {strconv.FormatUint(l.Version, 10)}}
+	query := url.Values{"version": {strconv.FormatUint(l.Version, 10)}, "depth": {string(l.Depth)}}
 	for _, part := range l.split() {
 		req := request{path: PathLookup, query: query, body: part.body(), versioned: true}
 		err := c.do(ctx, req, func(body io.Reader) error {
-			return readRecords(bufio.NewReaderSize(body, 16<<10), MaxNodeBytes, each)
+			return readRecords(bufio.NewReaderSize(io.TeeReader(body, cmp.Or(l.Progress, io.Discard)), 16<<10), MaxNodeBytes, each)
 		})
 		if err != nil {
 			return err

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// A new TCP connection carries firstFlight bytes in its first round trip, and
+// twice as many in each after. So small transfers are spread over several
+// connections, their lanes, whose flights add up.
+const (
+	firstFlight = 14 << 10
+	maxLanes    = 8
+	// pathBytes is about what a lookup brings for a path in a large tree.
+	pathBytes = 6 << 10
+	// manyPaths take so many flights on one lane that more are worth a round trip to open.
+	manyPaths = 64
+)
+
+// lanesFor says over how many connections to ask for some bytes, when so many are open.
+func lanesFor(bytes, open int) int {
+	return max(1, min((bytes+firstFlight-1)/firstFlight, open))
+}
+
+// inquiry is a lookup under way at one server. What it brings is checked against
+// its hash and put in memory, where only a verified root can lead to it.
+type inquiry struct {
+	server  server
+	into    *memory
+	lanes   int
+	cancel  context.CancelFunc
+	started time.Time
+
+	moved atomic.Int64
+	done  chan struct{}
+	err   error // set once done
+}
+
+// inquire starts a lookup. Each lane gets neighbouring paths, which share nodes.
+func (r *Reader) inquire(ctx context.Context, c server, into *memory, l wire.Lookup, lanes int) *inquiry {
+	ctx, cancel := context.WithCancel(ctx)
+	paths := slices.Compact(slices.SortedFunc(slices.Values(l.Paths), manifest.ComparePaths))
+	q := &inquiry{server: c, into: into, lanes: min(lanes, len(paths)), cancel: cancel, started: time.Now(), done: make(chan struct{})}
+	var group errgroup.Group
+	for i := range q.lanes {
+		part := l
+		part.Progress = q
+		part.Paths = paths[i*len(paths)/q.lanes : (i+1)*len(paths)/q.lanes]
+		for _, path := range part.Paths {
+			part.Have = append(part.Have, r.cachedList(path)...)
+		}
+		part.Have = append(part.Have, into.trace(ctx, l.Tree, part.Paths).passed...)
+		group.Go(func() error { return c.Lookup(ctx, part, q.receive) })
+	}
+	go func() {
+		defer close(q.done)
+		defer cancel()
+		q.err = group.Wait()
+	}()
+	return q
+}
+
+// inquireEarly looks paths up in a version whose root hasn't come yet, or with
+// version 0 in the newest, at the server that will be asked for it first. The
+// lanes open beside that request's connection, so they cost no round trip.
+func (r *Reader) inquireEarly(ctx context.Context, c server, version uint64, paths []string) *inquiry {
+	into := r.shared
+	if into == nil {
+		into = newMemory()
+	}
+	paths = paths[:min(len(paths), maxExpected)]
+	return r.inquire(ctx, c, into, wire.Lookup{Version: version, Depth: wire.Content, Paths: paths}, lanesFor(len(paths)*pathBytes, maxLanes))
+}
+
+// cancelIf ends an early inquiry whose session failed to open.
+func (q *inquiry) cancelIf(failed *error) {
+	if *failed != nil {
+		q.cancel()
+	}
+}
+
+// Write counts a reply's bytes.
+func (q *inquiry) Write(p []byte) (int, error) {
+	q.moved.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func (q *inquiry) receive(record object.Record) error {
+	o, err := record.Verify()
+	if err == nil {
+		q.into.recent.add(o)
+	}
+	return err
+}
+
+var errOverdue = errors.New("the lookup is taking long")
+
+// await returns how the inquiry ended. It gives up with errSilent on a server
+// that brings less than a flight in a spell of patience, and with errOverdue on
+// one that goes on for long, as any would over a slow link.
+func (q *inquiry) await(ctx context.Context, patience time.Duration) error {
+	defer q.cancel()
+	spell := time.NewTicker(patience)
+	defer spell.Stop()
+	for overdue := time.After(askTimeout); ; {
+		select {
+		case <-q.done:
+			return q.err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-overdue:
+			return errOverdue
+		case <-spell.C:
+			if q.moved.Swap(0) < firstFlight {
+				return errSilent
+			}
+		}
+	}
+}
