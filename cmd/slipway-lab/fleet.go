@@ -19,7 +19,8 @@ func newFleetCommand() *cobra.Command {
 		Short: "Measure lag on the standard shaped fleet, on this machine (as root)",
 		Example: `  slipway-lab fleet --binary ./slipway --mirrors 60 --count 10
   slipway-lab fleet --binary ./slipway --kill-every 5
-  slipway-lab fleet --binary ./slipway --change small --interval 1s --count 120`,
+  slipway-lab fleet --binary ./slipway --change small --interval 1s --count 120
+  slipway-lab fleet --binary ./slipway --mirrors 40 --files 50000 --bytes 500MB --stagger 20s --count 1`,
 		Args: cobra.NoArgs,
 	}
 	addBinaryFlags(cmd, &o.Binary, &o.Poll)
@@ -27,7 +28,9 @@ func newFleetCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Origins, "origins", 3, "origin nodes")
 	flags.DurationVar(&o.Retention, "retention", 20*time.Second, "how long superseded versions are kept")
-	flags.BoolVar(&o.SeedUnshaped, "seed-unshaped", false, "shape the links after seeding, not before")
+	flags.BoolVar(&o.Seeding.Unshaped, "seed-unshaped", false, "shape the links after seeding, not before")
+	flags.DurationVar(&o.Seeding.After, "seed-after", 0, "publish the tree this long after the mirrors have started, not before they start")
+	flags.DurationVar(&o.Seeding.Stagger, "stagger", 0, "spread the mirrors' starts over this time")
 	flags.IntVar(&o.Strikes.Every, "kill-every", 0, "kill the origin's leader and a tenth of the relays during every `N`th publish")
 	flags.DurationVar(&o.Strikes.Within, "kill-within", time.Second, "the span after a publish is due in which they die")
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")

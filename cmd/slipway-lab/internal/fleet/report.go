@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 
@@ -14,12 +13,12 @@ import (
 
 // Report is the outcome of a run. It has only the parts that were measured.
 type Report struct {
-	Command []string       `json:"command"`
-	Seed    uint64         `json:"seed"`
-	Seeding *sample.Spread `json:"seeding,omitempty"` // until each fast mirror had its first version
-	Lag     *lag.Report    `json:"lag,omitempty"`
-	Load    *load.Report   `json:"load,omitempty"`
-	Cost    *Cost          `json:"cost,omitempty"`
+	Command []string     `json:"command"`
+	Seed    uint64       `json:"seed"`
+	Seeding *Seeded      `json:"seeding,omitempty"`
+	Lag     *lag.Report  `json:"lag,omitempty"`
+	Load    *load.Report `json:"load,omitempty"`
+	Cost    *Cost        `json:"cost,omitempty"`
 }
 
 // Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost
@@ -53,7 +52,7 @@ func (r Report) String() (text string) {
 		text += r.Lag.String()
 	}
 	if r.Seeding != nil {
-		text += fmt.Sprintf("seeding from cold: %v\n", r.Seeding)
+		text += r.Seeding.String()
 	}
 	if r.Load != nil {
 		text += r.Load.String()

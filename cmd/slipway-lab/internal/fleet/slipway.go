@@ -2,25 +2,17 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
-	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 )
 
-const (
-	originPort  = 7000
-	seedTimeout = 10 * time.Minute
-)
+const originPort = 7000
 
 // Slipway says how to run the product on a site.
 type Slipway struct {
@@ -28,12 +20,10 @@ type Slipway struct {
 	Origins   int
 	Retention time.Duration
 	MirrorEnv []string // NAME=VALUE
-	// SeedUnshaped gives every mirror its first version before the links are
-	// shaped. Otherwise mirrors only ever see their real links.
-	SeedUnshaped bool
-	Poll         time.Duration
-	Clients      load.Options // the rate and the choice of mirrors; the rest is filled in
-	Strikes      Strikes
+	Seeding   Seeding
+	Poll      time.Duration
+	Clients   load.Options // the rate and the choice of mirrors; the rest is filled in
+	Strikes   Strikes
 }
 
 // Run starts the servers, seeds the mirrors, and measures the schedule.
@@ -50,28 +40,16 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 	if err := c.StartOrigins(); err != nil {
 		return err
 	}
-	first, err := c.Import(ctx, site.Tree.Tree().All())
-	if err != nil {
-		return err
-	}
 	mirrors, err := o.addMirrors(ctx, site, c)
 	if err != nil {
 		return err
 	}
-
-	if !o.SeedUnshaped {
-		err = site.Shape(ctx)
-	}
-	if err == nil {
-		report.Seeding, err = o.seed(ctx, site, mirrors, first)
-	}
-	if err == nil && o.SeedUnshaped {
-		err = site.Shape(ctx)
-	}
+	first, seeding, err := o.Seeding.run(ctx, site, c, mirrors)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(site.Progress, "%d mirrors seeded: %v\n", report.Seeding.Count, report.Seeding)
+	report.Seeding = seeding
+	fmt.Fprint(site.Progress, seeding)
 
 	clients := func(running context.Context, _ *lag.Record) error {
 		o.Clients.Repo, o.Clients.Mirrors, o.Clients.Seed = c.Repo, site.Roster, site.Tree.Seed
@@ -104,34 +82,6 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 		}
 		return err
 	})
-}
-
-// seed starts every mirror at once, and times them until they offer the version.
-func (o Slipway) seed(ctx context.Context, site *Site, mirrors []*cluster.Server, version uint64) (*sample.Spread, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	var mu sync.Mutex
-	var times []sample.Seconds
-	start := time.Now()
-	err := site.Each(ctx, func(_ context.Context, i int) error {
-		awaited := site.Roster[i].Fast() || o.SeedUnshaped || site.Schedule.AwaitSlow
-		if err := mirrors[i].Start(); err != nil || !awaited {
-			return err
-		}
-		group.Go(func() error {
-			err := mirrors[i].Await(ctx, version)
-			mu.Lock()
-			defer mu.Unlock()
-			times = append(times, sample.Of(time.Since(start)))
-			return err
-		})
-		return nil
-	})
-	if err = errors.Join(err, group.Wait()); err != nil {
-		return nil, err
-	}
-	return new(sample.Summarize(times)), nil
 }
 
 func roles(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) []Role {
