@@ -20,8 +20,12 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// publisherMemory keeps garbage from doubling the publisher's bounded buffers.
-const publisherMemory = 768 << 20
+const (
+	// publisherGarbage, in percent, spares a small publish most of its collections.
+	publisherGarbage = 400
+	// publisherMemory keeps that garbage from multiplying a large one's buffers.
+	publisherMemory = 704 << 20
+)
 
 // requestOptions are what publish and revert share.
 type requestOptions struct{ request control.Request }
@@ -44,6 +48,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 		return fail.As(fail.ErrUsage, "the message must be at most %d bytes of UTF-8", trust.MaxMessage)
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
+	debug.SetGCPercent(publisherGarbage)
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err

@@ -68,9 +68,8 @@ func (u *uploader) newBatch() *batch {
 // of a directory together in the origin's packs.
 type lane struct {
 	*uploader
-	open     *batch        // nil if it would be empty
-	before   object.ID     // of the next leaf
-	uploaded chan struct{} // closed once the batches so far are done with
+	open   *batch    // nil if it would be empty
+	before object.ID // of the next leaf
 }
 
 func (u *uploader) newLane() manifest.Sink {
@@ -133,21 +132,17 @@ func (l *lane) dispatch() error {
 	if err := send(l.ctx, l.slots, struct{}{}); err != nil {
 		return err
 	}
-	b, earlier, uploaded := l.open, l.uploaded, make(chan struct{})
-	l.open, l.uploaded = nil, uploaded
+	b := l.open
+	l.open = nil
 	l.work.Go(func() error {
 		defer func() { <-l.slots }()
 		ticket, err := l.begin()
 		if err == nil {
 			err = l.send(ticket.ID, b.objects)
 		}
-		if err == nil && earlier != nil { // a leaf's chunks may have gone in it
-			_, _, err = receive(l.ctx, earlier)
-		}
 		if err != nil {
 			return err
 		}
-		close(uploaded)
 		_ = l.origin.Foretell(l.ctx, ticket.ID, b.leaves) // only a hint
 		l.spare <- b
 		return nil

@@ -42,6 +42,7 @@ const (
 	formatVersion = 1
 	labelName     = "copy.json"
 	recordName    = "record"
+	draftName     = "draft"
 	pendingName   = "pending.json"
 )
 
@@ -71,6 +72,7 @@ type Copy struct {
 	tree, prefix string
 	dir          string
 	lock         *flock.Flock
+	draft        *draft // nil unless one is being written
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.
@@ -95,7 +97,10 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 }
 
 // Close lets the next process in.
-func (c *Copy) Close() { _ = c.lock.Close() } // exiting unlocks it too
+func (c *Copy) Close() {
+	c.stopDraft()
+	_ = c.lock.Close() // exiting unlocks it too
+}
 
 func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
 

@@ -12,7 +12,7 @@ func (w *worker) scanListed(root *folder) error {
 	list := newQueue(w.Only)
 	defer list.stop()
 	if list.more && list.head.Path == "" {
-		return w.scanFolder(root, true)
+		return w.scanFolder(root, nil, true)
 	}
 	_, err := w.follow(list, root)
 	return cmp.Or(list.err, err)
@@ -74,7 +74,7 @@ func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool
 	}
 	sub := dir.missing(old.Name)
 	n, err := w.follow(list, sub)
-	if err != nil || n == 0 || now.Kind != manifest.Absent || len(w.record.children(sub.path, "", n+1)) > n {
+	if err != nil || n == 0 || now.Kind != manifest.Absent || w.record.holdsOver(sub.path, n) {
 		return false, err
 	}
 	return true, w.note(dir, old, now)

@@ -43,11 +43,10 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 	} else if err != nil {
 		return err
 	}
-	sorter, err := spill.Load(c.file(string(p.Stage)))
+	edits, err := c.load(p.Stage)
 	if err != nil {
 		return err
 	}
-	edits := &Edits{sorter: sorter}
 	defer edits.Close()
 	switch p.Stage {
 	case writing:
@@ -71,21 +70,34 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits) error {
 	if err := c.begin(ticket.Version); err != nil {
 		return err
 	}
-	return c.save(pending{Stage: publishing, Request: ticket.ID}, edits)
+	if err := c.save(pending{Stage: publishing, Request: ticket.ID}, edits); err != nil {
+		return err
+	}
+	c.startDraft(edits.edits.Load())
+	return nil
 }
 
 // Landed enters the edits of the saved request in the record.
-func (c *Copy) Landed(edits *Edits) error { return c.finish(edits.all, nil) }
+func (c *Copy) Landed(edits *Edits) error {
+	if c.draft == nil {
+		return c.finish(edits.all, nil)
+	}
+	if err := c.adoptDraft(); err != nil {
+		return err
+	}
+	return c.Abandon()
+}
 
 // Abandon drops the pending work, which must have had no effect.
 func (c *Copy) Abandon() error {
+	c.stopDraft()
 	if err := os.Remove(c.file(pendingName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	err := durable.SyncDir(c.dir) // before the edits' files go, or are used again
-	for _, s := range []stage{publishing, writing, recording} {
+	for _, s := range []stage{publishing, writing, recording, draftName} {
 		if err == nil {
 			err = os.RemoveAll(c.file(string(s)))
 		}
@@ -98,6 +110,11 @@ func (c *Copy) save(p pending, edits *Edits) error {
 		return err
 	}
 	return durable.WriteJSON(c.file(pendingName), p)
+}
+
+func (c *Copy) load(s stage) (*Edits, error) {
+	sorter, err := spill.Load(c.file(string(s)))
+	return &Edits{sorter: sorter}, err
 }
 
 func (c *Copy) finish(edits iter.Seq2[Edit, error], newBase *base) error {

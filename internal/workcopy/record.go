@@ -1,7 +1,6 @@
 package workcopy
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -154,98 +153,4 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 	}
 	// Or the next few small updates would pay for this one's compactions.
 	return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true)
-}
-
-// A cursor reads a record from one goroutine. It is quickest when successive
-// calls are for nearby paths. Its first error sticks, and close returns it.
-type cursor struct {
-	it  *pebble.Iterator // nil over an empty record
-	key []byte
-	err error
-}
-
-func (r record) cursor() *cursor {
-	c := new(cursor)
-	if r.db != nil {
-		c.it, c.err = r.db.NewIter(nil)
-	}
-	return c
-}
-
-func (c *cursor) close() error {
-	if c.it == nil {
-		return c.err
-	}
-	return errors.Join(c.err, c.it.Close())
-}
-
-// at notes the outcome of a move, and reports whether the key has the prefix.
-func (c *cursor) at(valid bool, prefix []byte) bool {
-	if !valid && c.err == nil {
-		c.err = c.it.Error()
-	}
-	return valid && c.err == nil && bytes.HasPrefix(c.it.Key(), prefix)
-}
-
-func (c *cursor) value() (k known) {
-	value, err := c.it.ValueAndErr()
-	if err == nil {
-		k, _, err = parseKnown(value)
-	}
-	if err != nil {
-		c.err = fmt.Errorf("the working copy's record of %q: %w", KeyPath(c.it.Key()), err)
-	}
-	return k
-}
-
-// get returns what path last held.
-func (c *cursor) get(path string) known {
-	c.key = AppendKey(c.key[:0], path)
-	if c.it == nil || !c.at(c.it.SeekGE(c.key), c.key) || len(c.it.Key()) != len(c.key) {
-		return known{}
-	}
-	return c.value()
-}
-
-// children returns up to limit of the entries in dir whose names sort after the given one.
-func (c *cursor) children(dir, after string, limit int) (entries []known) {
-	if c.it == nil {
-		return nil
-	}
-	c.key = append(AppendKey(c.key[:0], dir), 0)
-	nameAt := len(c.key)
-	beyond := func(name string) bool { // moves past the name and all beneath it
-		c.key = append(append(c.key[:nameAt], name...), 1)
-		return c.it.SeekGE(c.key)
-	}
-	for valid := beyond(after); len(entries) < limit && c.at(valid, c.key[:nameAt]); {
-		child := c.value()
-		child.Name = string(c.it.Key()[nameAt:])
-		if entries = append(entries, child); child.Kind == manifest.Dir {
-			valid = beyond(child.Name)
-		} else {
-			valid = c.it.Next()
-		}
-	}
-	return entries
-}
-
-// entries yields the whole record in tree order. The cursor has no other use meanwhile.
-func (c *cursor) entries(yield func(string, known) bool) {
-	root := []byte{0}
-	for valid := c.it != nil && c.at(c.it.SeekGE(root), root); valid; valid = c.at(c.it.Next(), root) {
-		if !yield(KeyPath(c.it.Key()), c.value()) {
-			return
-		}
-	}
-}
-
-// marks yields the marked paths in tree order. The cursor has no other use meanwhile.
-func (c *cursor) marks(yield func(string) bool) {
-	prefix := []byte(markPrefix)
-	for valid := c.it != nil && c.at(c.it.SeekGE(prefix), prefix); valid; valid = c.at(c.it.Next(), prefix) {
-		if !yield(KeyPath(c.it.Key()[len(prefix):])) {
-			return
-		}
-	}
 }

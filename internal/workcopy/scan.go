@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +20,10 @@ const (
 	// largeFile is the size from which reading a file is a task of its own.
 	largeFile = 1 << 20
 )
+
+// maxVisited is how many of a directory's recorded names are held, in about
+// 10 MB. Any that sort later are looked up one by one. A test lowers it.
+var maxVisited = 1 << 18
 
 // Workers is how many goroutines read files. There are several even on one
 // core, since a cold disk wants many requests at once.
@@ -102,7 +105,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 	c.open.Add(1)
 	c.tasks <- task{root, func(w *worker) error {
 		if s.Only == nil {
-			return w.scanFolder(root, true)
+			return w.scanFolder(root, nil, true)
 		}
 		return w.scanListed(root)
 	}}
@@ -150,20 +153,26 @@ func (w *worker) share(in *folder, do func(*worker) error) error {
 }
 
 // scanFolder visits first what the record has in dir, then whatever else the
-// disk has. Neither list is ever held whole.
-func (w *worker) scanFolder(dir *folder, recorded bool) error {
-	var batch []known
-	wide := false
-	for after := ""; recorded; after, wide = batch[batchSize-1].Name, true {
-		if batch = w.record.children(dir.path, after, batchSize); len(batch) < batchSize {
-			break
-		}
-		full := batch
-		if err := w.share(dir, func(w *worker) error { return w.visitAll(dir, full) }); err != nil {
-			return err
+// disk has. If omitted is set, the record's side has yet to be read.
+func (w *worker) scanFolder(dir *folder, recorded excerpt, omitted bool) error {
+	var visited []string // in order, up to maxVisited or so
+	remember := func(piece excerpt) {
+		if len(visited) < maxVisited {
+			for child := range piece.children {
+				visited = append(visited, child.Name)
+			}
 		}
 	}
-	if err := w.visitAll(dir, batch); err != nil {
+	if omitted {
+		for piece := range w.record.excerpts(dir.path) {
+			remember(piece)
+			if err := w.share(dir, func(w *worker) error { return w.visitRecorded(dir, piece) }); err != nil {
+				return err
+			}
+		}
+	}
+	remember(recorded)
+	if err := w.visitRecorded(dir, recorded); err != nil {
 		return err
 	}
 	for {
@@ -171,64 +180,72 @@ func (w *worker) scanFolder(dir *folder, recorded bool) error {
 		if len(names) == 0 {
 			return err
 		}
-		names = slices.DeleteFunc(names, func(name string) bool {
-			_, found := slices.BinarySearchFunc(batch, name, func(k known, name string) int { return strings.Compare(k.Name, name) })
-			return found
-		})
-		if len(names) > 0 {
-			if err := w.share(dir, func(w *worker) error { return w.visitNew(dir, names, wide) }); err != nil {
-				return err
-			}
+		if len(names) < batchSize/4 { // not worth a task
+			err = w.visitNew(dir, names, visited)
+		} else {
+			err = w.share(dir, func(w *worker) error { return w.visitNew(dir, names, visited) })
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
 
-func (w *worker) visitAll(dir *folder, entries []known) error {
-	w.Tally.Paths.Add(uint64(len(entries)))
-	for _, old := range entries {
-		now, err := dir.stat(old.Name)
-		if err == nil {
-			err = w.visit(dir, old, now)
+func (w *worker) visitRecorded(dir *folder, entries excerpt) error {
+	count := uint64(0)
+	for old, beneath := range entries.children {
+		if err := w.visitName(dir, old, beneath); err != nil {
+			return err
 		}
-		if err != nil {
+		count++
+	}
+	w.Tally.Paths.Add(count)
+	return nil
+}
+
+// visitNew visits those of the names that the record lacks.
+func (w *worker) visitNew(dir *folder, names, visited []string) error {
+	slices.Sort(names)
+	for _, name := range names {
+		at, found := slices.BinarySearch(visited, name)
+		if found || at == len(visited) && at >= maxVisited && w.record.get(manifest.Join(dir.path, name)).Kind != manifest.Absent {
+			continue
+		}
+		w.Tally.Paths.Add(1)
+		if err := w.visitName(dir, &excerpted{known: known{Entry: manifest.Entry{Name: name}}}, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// visitNew visits names that the record lacks, or may lack.
-func (w *worker) visitNew(dir *folder, names []string, maybeRecorded bool) error {
-	slices.Sort(names)
-	var entries []known
-	for _, name := range names {
-		if !maybeRecorded || w.record.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
-			entries = append(entries, known{Entry: manifest.Entry{Name: name}})
-		}
+func (w *worker) visitName(dir *folder, old *excerpted, beneath excerpt) error {
+	now, err := dir.stat(old.Name)
+	if err != nil || old.vouchesFor(now) {
+		return err
 	}
-	return w.visitAll(dir, entries)
+	return w.compare(dir, old.known, now, beneath, old.omitted)
 }
 
 // visit compares one name, and everything beneath it, with its record.
 func (w *worker) visit(dir *folder, old, now known) error {
+	if old.vouchesFor(now) {
+		return nil
+	}
+	return w.compare(dir, old, now, nil, old.Kind == manifest.Dir)
+}
+
+func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted bool) (err error) {
 	switch {
 	case now.Kind != manifest.File:
-		if err := w.note(dir, old, now); err != nil {
-			return err
-		}
-	case old.vouchesFor(now):
-		return nil
+		err = w.note(dir, old, now)
 	case now.Size < largeFile:
-		if err := w.readFile(dir, old, now); err != nil {
-			return err
-		}
+		err = w.readFile(dir, old, now)
 	default:
-		if err := w.share(dir, func(w *worker) error { return w.readFile(dir, old, now) }); err != nil {
-			return err
-		}
+		err = w.shareFile(dir, old, now)
 	}
-	name, recorded := now.Name, old.Kind == manifest.Dir
-	switch {
+	switch name := now.Name; {
+	case err != nil:
 	case now.Kind == manifest.Dir:
 		return w.share(dir, func(w *worker) error {
 			sub, err := dir.open(name)
@@ -236,12 +253,17 @@ func (w *worker) visit(dir *folder, old, now known) error {
 				return err
 			}
 			defer sub.release()
-			return w.scanFolder(sub, recorded)
+			return w.scanFolder(sub, beneath, omitted)
 		})
-	case recorded:
-		return w.scanFolder(dir.missing(name), true)
+	case old.Kind == manifest.Dir:
+		return w.scanFolder(dir.missing(name), beneath, omitted)
 	}
-	return nil
+	return err
+}
+
+// shareFile is apart so that its closure moves only large files' entries to the heap.
+func (w *worker) shareFile(dir *folder, old, file known) error {
+	return w.share(dir, func(w *worker) error { return w.readFile(dir, old, file) })
 }
 
 func (w *worker) readFile(dir *folder, old, file known) error {

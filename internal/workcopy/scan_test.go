@@ -87,6 +87,43 @@ func TestAWideDirectory(t *testing.T) {
 	commit(t, c, nil, []string{}...)
 }
 
+func TestAWideDirectoryWhoseNamesAreNotAllHeld(t *testing.T) {
+	defer func(was int) { maxVisited = was }(maxVisited)
+	maxVisited = batchSize
+	TestAWideDirectory(t)
+}
+
+func TestSubtreesAroundTheSizeOfAnExcerpt(t *testing.T) {
+	c := open(t)
+	var want []string
+	for size := batchSize - 2; size <= batchSize+2; size++ {
+		for i := range size {
+			write(t, fmt.Sprintf("top/%d/in/%03d", size, i))
+		}
+		write(t, fmt.Sprintf("top/%d.after", size))
+	}
+	commit(t, c, nil)
+	commit(t, c, nil, []string{}...)
+	for size := batchSize - 2; size <= batchSize+2; size++ {
+		gone, added := fmt.Sprintf("top/%d/in/%03d", size, size-1), fmt.Sprintf("top/%d/new", size)
+		check(t, os.Remove(gone))
+		write(t, added)
+		want = append(want, "-"+gone, "+"+added)
+	}
+	commit(t, c, nil, want...)
+
+	check(t, os.RemoveAll("top"))
+	commit(t, c, nil)
+	rec, err := readRecord(c.file(recordName))
+	check(t, err)
+	defer rec.close()
+	left := rec.cursor()
+	for path := range left.entries {
+		t.Errorf("%q is still recorded", path)
+	}
+	check(t, left.close())
+}
+
 func TestListedPaths(t *testing.T) {
 	c := open(t, "a/1", "a/2", "b/c/1", "d/1", "d/2")
 	commit(t, c, nil)

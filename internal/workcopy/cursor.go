@@ -1,0 +1,159 @@
+package workcopy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A cursor reads a record from one goroutine. It is quickest when successive
+// calls are for nearby paths. Its first error sticks, and close returns it.
+type cursor struct {
+	it      *pebble.Iterator // nil over an empty record
+	key     []byte
+	scratch excerpt
+	err     error
+}
+
+func (r record) cursor() *cursor {
+	c := new(cursor)
+	if r.db != nil {
+		c.it, c.err = r.db.NewIter(nil)
+	}
+	return c
+}
+
+func (c *cursor) close() error {
+	if c.it == nil {
+		return c.err
+	}
+	return errors.Join(c.err, c.it.Close())
+}
+
+// at notes the outcome of a move, and reports whether the key has the prefix.
+func (c *cursor) at(valid bool, prefix []byte) bool {
+	if !valid && c.err == nil {
+		c.err = c.it.Error()
+	}
+	return valid && c.err == nil && bytes.HasPrefix(c.it.Key(), prefix)
+}
+
+func (c *cursor) value() (k known) {
+	value, err := c.it.ValueAndErr()
+	if err == nil {
+		k, _, err = parseKnown(value)
+	}
+	if err != nil {
+		c.err = fmt.Errorf("the working copy's record of %q: %w", KeyPath(c.it.Key()), err)
+	}
+	return k
+}
+
+// get returns what path last held.
+func (c *cursor) get(path string) known {
+	c.key = AppendKey(c.key[:0], path)
+	if c.it == nil || !c.at(c.it.SeekGE(c.key), c.key) || len(c.it.Key()) != len(c.key) {
+		return known{}
+	}
+	return c.value()
+}
+
+// An excerpt is some of a directory's entries in tree order, each followed by
+// all that lies beneath it unless that is much. Most directories are small, and
+// reading on through one is far cheaper than seeking past it and back.
+type excerpt []excerpted
+
+type excerpted struct {
+	known
+	depth   int
+	omitted bool // what lies beneath it
+}
+
+// children yields the excerpt's topmost entries, each with those beneath it.
+func (e excerpt) children(yield func(*excerpted, excerpt) bool) {
+	for end := 0; len(e) > 0; e = e[end:] {
+		for end = 1; end < len(e) && e[end].depth > e[0].depth; {
+			end++
+		}
+		if !yield(&e[0], e[1:end]) {
+			return
+		}
+	}
+}
+
+// excerpts yields all of dir, in pieces of about batchSize. The cursor may be
+// used in between.
+func (c *cursor) excerpts(dir string) iter.Seq[excerpt] {
+	return func(yield func(excerpt) bool) {
+		for after, more := "", c.it != nil; more; {
+			after, more = c.readExcerpt(dir, after)
+			if len(c.scratch) == 0 || !yield(slices.Clone(c.scratch)) {
+				return
+			}
+		}
+	}
+}
+
+// readExcerpt fills scratch from the children of dir that sort after a name.
+func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
+	c.key, c.scratch = append(AppendKey(c.key[:0], dir), 0), c.scratch[:0]
+	nameAt, child := len(c.key), 0
+	beyond := func(name string) bool { // moves past the name and all beneath it
+		c.key = append(append(c.key[:nameAt], name...), 1)
+		return c.it.SeekGE(c.key)
+	}
+	for valid := beyond(after); c.at(valid, c.key[:nameAt]); {
+		path := c.it.Key()[nameAt:]
+		switch depth := bytes.Count(path, []byte{0}); {
+		case depth == 0 && len(c.scratch) >= batchSize:
+			return c.scratch[child].Name, true
+		case depth > 0 && len(c.scratch) > child+batchSize:
+			c.scratch[child].omitted, c.scratch = true, c.scratch[:child+1]
+			valid = beyond(c.scratch[child].Name)
+		default:
+			if depth == 0 {
+				child = len(c.scratch)
+			}
+			entry := excerpted{known: c.value(), depth: depth}
+			entry.Name = string(path[bytes.LastIndexByte(path, 0)+1:])
+			c.scratch, valid = append(c.scratch, entry), c.it.Next()
+		}
+	}
+	return "", false
+}
+
+// holdsOver reports whether dir has more than n children.
+func (c *cursor) holdsOver(dir string, n int) bool {
+	for piece := range c.excerpts(dir) {
+		for range piece.children {
+			if n--; n < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// entries yields the whole record in tree order. The cursor has no other use meanwhile.
+func (c *cursor) entries(yield func(string, known) bool) {
+	root := []byte{0}
+	for valid := c.it != nil && c.at(c.it.SeekGE(root), root); valid; valid = c.at(c.it.Next(), root) {
+		if !yield(KeyPath(c.it.Key()), c.value()) {
+			return
+		}
+	}
+}
+
+// marks yields the marked paths in tree order. The cursor has no other use meanwhile.
+func (c *cursor) marks(yield func(string) bool) {
+	prefix := []byte(markPrefix)
+	for valid := c.it != nil && c.at(c.it.SeekGE(prefix), prefix); valid; valid = c.at(c.it.Next(), prefix) {
+		if !yield(KeyPath(c.it.Key()[len(prefix):])) {
+			return
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/harborline/slipway/internal/durable"
+)
+
+// minDraft is the number of edits from which a draft saves noticeable time.
+const minDraft = 200
+
+// A draft is a copy's first record, written under another name while the origin
+// decides its request. Nothing reads one that an earlier run left.
+type draft struct {
+	cancel context.CancelFunc
+	result chan error
+}
+
+// startDraft begins on the saved edits, if they are many and there is no record.
+func (c *Copy) startDraft(count uint64) {
+	if count < minDraft || exists(c.file(recordName)) {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	d := &draft{cancel, make(chan error, 1)}
+	go func() { d.result <- c.writeDraft(ctx) }()
+	c.draft = d
+}
+
+func (c *Copy) writeDraft(ctx context.Context) error {
+	edits, err := c.load(publishing)
+	if err != nil {
+		return err
+	}
+	defer edits.Close()
+	if err := os.RemoveAll(c.file(draftName)); err != nil {
+		return err
+	}
+	return updateRecord(c.file(draftName), func(yield func(Edit, error) bool) {
+		for e, err := range edits.all {
+			if !yield(e, errors.Join(err, ctx.Err())) {
+				return
+			}
+		}
+	}, nil)
+}
+
+// adoptDraft makes the draft the record.
+func (c *Copy) adoptDraft() error {
+	d := c.draft
+	c.draft = nil
+	defer d.cancel()
+	if err := <-d.result; err != nil {
+		return err
+	}
+	if err := os.Rename(c.file(draftName), c.file(recordName)); err != nil {
+		return err
+	}
+	return durable.SyncDir(c.dir)
+}
+
+func (c *Copy) stopDraft() {
+	if c.draft != nil {
+		c.draft.cancel()
+		<-c.draft.result
+		c.draft = nil
+	}
+}
