@@ -20,7 +20,6 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	keepEntries  = 1024
-	patience     = 5 * time.Second // before a wait is worth a warning
 )
 
 // A Node is one running member. Its methods may be called concurrently.
@@ -63,6 +62,7 @@ func Start(cfg Config, sm StateMachine) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.workers.Go(n.tick)
+	n.workers.Go(n.report)
 	<-replayed
 	return n, nil
 }
@@ -144,32 +144,17 @@ func (n *Node) announce() {
 	n.changed = make(chan struct{})
 }
 
-// tick is the replica's clock. It also logs any wait that lasts, and its end.
+// tick is the replica's clock.
 func (n *Node) tick() {
 	time.Sleep(rand.N(tickInterval)) // nodes that tick together would split their votes
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	var logged string
-	quiet := time.Now()
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
-		}
-		var waiting string
-		if !n.do(func(r *replica.Replica) { r.Tick(); waiting = n.status.Waiting }) {
-			return
-		}
-		switch {
-		case waiting == logged:
-			quiet = time.Now()
-		case waiting == "":
-			logged = ""
-			n.logger.Info("consensus is back to normal")
-		case time.Since(quiet) > patience:
-			logged, quiet = waiting, time.Now()
-			n.logger.Warn("consensus is held up", "reason", waiting)
+			n.do((*replica.Replica).Tick)
 		}
 	}
 }

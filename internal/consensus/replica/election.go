@@ -15,6 +15,7 @@ type election struct {
 	restUntil int64 // a leader that gave way does not stand before
 	failures  int64 // candidacies since there was last a leader
 	grants    []grant
+	lastLoss  string // see [Status]
 }
 
 type grant struct {
@@ -43,11 +44,12 @@ func (r *Replica) noteContact(m *pb.Message) {
 
 // suspect stops trusting id as the leader, if it is that. Pre-votes keep this
 // from deposing a leader that a majority still hears.
-func (r *Replica) suspect(id uint64) {
+func (r *Replica) suspect(id uint64, why string) {
 	if r.reign == nil && id == r.leader && id != 0 {
 		must(r.raft.ForgetLeader())
 		r.drain()
 		r.election.due = r.soon()
+		r.election.lastLoss = why
 	}
 }
 
@@ -60,7 +62,7 @@ func (r *Replica) awaitVotes() {
 
 func (r *Replica) tickElection() {
 	if r.now-r.election.contact >= silenceTicks {
-		r.suspect(r.leader)
+		r.suspect(r.leader, "it has been silent too long")
 	}
 	if r.leader == 0 && r.role != raft.StateCandidate {
 		r.learnCommits()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"go.etcd.io/raft/v3"
@@ -124,13 +125,15 @@ func (r *Replica) tickLeader() {
 	}
 	switch {
 	case !r.hasQuorumOf(inTouch):
-		r.stepDown()
-	case r.diskTrouble() != nil,
-		r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor(),
+		r.stepDown("no quorum has answered its heartbeats")
+	case r.diskTrouble() != nil:
+		r.giveWay(fmt.Sprint("it can't ", r.diskTrouble()))
+	case r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor():
+		r.giveWay("it can't take proposals, and a follower would do better")
+	case r.now-r.reign.fed > starvedTicks+silenceTicks:
 		// It may have lost the only copy of an entry's objects, and then only another
 		// leader can go on. The wait is longer than any one failure counts.
-		r.now-r.reign.fed > starvedTicks+silenceTicks:
-		r.giveWay()
+		r.giveWay("no quorum can fetch an entry's objects")
 	}
 	if r.reign != nil {
 		r.releaseClaims()
@@ -169,24 +172,24 @@ func (r *Replica) hasSuccessor() bool {
 // Yield has this node give way, if it leads.
 func (r *Replica) Yield() {
 	if r.reign != nil {
-		r.giveWay()
+		r.giveWay("it gave way")
 		r.settle()
 	}
 }
 
 // giveWay steps down, and lets the others stand first.
-func (r *Replica) giveWay() {
+func (r *Replica) giveWay(why string) {
 	r.election.restUntil = r.now + silenceTicks
-	r.stepDown()
+	r.stepDown(why)
 }
 
 // stepDown ends this node's reign, unless it is the only voter. Raft has no call
 // for that, but steps down when it checks its quorum twice with no reply between.
-func (r *Replica) stepDown() {
+func (r *Replica) stepDown(why string) {
 	for range 2 {
 		r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
-	r.election.due = r.soon()
+	r.election.due, r.election.lastLoss = r.soon(), why
 }
 
 // tendLaggards sees that each follower that needs a snapshot has a useful one.

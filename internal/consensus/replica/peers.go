@@ -87,7 +87,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p.heard, p.last, p.proven = r.now, e.Header, p.proven || e.Proven
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
-		r.suspect(p.id)
+		r.suspect(p.id, "it has stepped down")
 	}
 	return p
 }
@@ -101,13 +101,13 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 	if r.reign != nil {
 		r.forgetProgress(p.id)
 	}
-	r.suspect(p.id)
+	r.suspect(p.id, "it has restarted")
 }
 
 // Disconnected reports that a peer's stream has ended, as it does at once when
 // its process dies. It only hastens an election; a false alarm does no harm.
 func (r *Replica) Disconnected(id uint64) {
-	r.suspect(id)
+	r.suspect(id, "its connection closed")
 	r.settle()
 }
 

@@ -187,6 +187,9 @@ func (r *Replica) drain() {
 			r.hard = HardState{Term: h.GetTerm(), Vote: h.GetVote(), Commit: h.GetCommit()}
 		}
 		if s := ready.SoftState; s != nil {
+			if r.leader != 0 && r.leader != s.Lead {
+				r.election.lastLoss = "another node stood for election" // unless the caller knows better
+			}
 			r.role, r.leader = s.RaftState, s.Lead
 		}
 		for _, m := range ready.Messages {

@@ -248,7 +248,7 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 	}
 	if id == r.id {
 		r.election.restUntil = r.now + 2*silenceTicks
-		r.stepDown()
+		r.stepDown("it is being removed")
 		return &NotLeaderError{}
 	}
 	// The caller may switch the node off as soon as it is told. But a node that

@@ -22,6 +22,8 @@ type Status struct {
 	// Waiting says in words what keeps this node from being proven or the cluster
 	// from committing. It is empty when all is well.
 	Waiting string `json:"waiting,omitempty"`
+	// LastLoss says in words why the last leader stopped being this node's.
+	LastLoss string `json:"last_loss,omitempty"`
 }
 
 // MemberStatus is what a node has lately heard from a member.
@@ -37,6 +39,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		ID: r.id, Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
 		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
+		LastLoss: r.election.lastLoss,
 	}
 	s.Proven = s.Proven && !s.Removed
 	if r.leader != 0 {

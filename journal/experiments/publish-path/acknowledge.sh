@@ -2,6 +2,7 @@
 # Times acknowledgements on three origin nodes whose links are shaped both ways,
 # from a publisher 10 ms away. Needs root, and slipway-lab and ../delaylink on the PATH.
 #   acknowledge.sh SLIPWAY_BINARY SCRATCH_DIR [KIND:COUNT ...]
+# RATE, QUEUE, CC (the congestion control) and CROWD vary the links.
 set -e
 slipway=$(realpath "$1") dir=$(mktemp -d -p "$2") rate=${RATE:-1200mbit} ns=ack$$ pids=
 shift 2
@@ -12,6 +13,7 @@ shape() { tc -n "$ns-$1" qdisc add dev "$2" root tbf rate "$rate" burst 512kb la
 for n in hub 1 2 3 far; do
   ip netns add $ns-$n
   ip -n $ns-$n link set lo up
+  ip netns exec $ns-$n sysctl -qw net.ipv4.tcp_congestion_control="${CC:-bbr}"
 done
 ip -n $ns-hub link add br0 up type bridge
 ip -n $ns-hub addr add 10.9.0.254/24 dev br0
@@ -45,6 +47,13 @@ sent() { for i in 1 2 3; do ip netns exec $ns-$i awk '{print int($1 / 1e6)}' /sy
 
 slipway-lab tree --files 5000 --serial serial >change.tar
 publish >/dev/null
+# CROWD readers download from the leader throughout.
+if [ -n "$CROWD" ]; then
+  leader=$(ip netns exec $ns-hub "$slipway" status | sed -n 's/^\([0-9.:]*\) .*leader.*/\1/p')
+  ip netns exec $ns-hub curl -sZ --parallel-immediate --parallel-max "$CROWD" "http://$leader/v/1/index?[1-100000]" >/dev/null 2>&1 &
+  pids="$pids $!"
+  sleep 30
+fi
 for step in "$@"; do
   echo "${step%:*}: $(for _ in $(seq "${step#*:}"); do
     slipway-lab change "${step%:*}" --serial serial >change.tar
