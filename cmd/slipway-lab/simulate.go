@@ -42,6 +42,8 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&o.Count, "count", 10, "routine publishes")
 	flags.DurationVar(&o.Nearest, "nearest", 0, "the shortest round trip between two hosts")
 	flags.DurationVar(&o.Farthest, "farthest", 0, "the longest round trip between two hosts")
+	flags.IntVar(&o.Regions, "regions", 0, "put the hosts in this many regions along a line, not at random distances")
+	flags.BoolVar(&o.JoinUnshaped, "join-unshaped", false, "shape the links only after the mirrors have measured them")
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the links, the changes and the timing follow from")
 	return cmd
 }

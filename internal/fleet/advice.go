@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,23 +15,24 @@ const (
 	// longTransfer is how many bytes a mirror must still lack to be left alone.
 	longTransfer = 200e6
 	// deepest is the depth of a mirror whose reported parents lead nowhere, or in a cycle.
-	deepest = 32
+	deepest = 256
 )
 
 // advise tells a mirror that has just reported where to fetch from.
 func (r *Register) advise(m *member, now time.Time) Advice {
-	// A mirror in a long transfer is just behind its parent. A new parent may be
-	// far behind it, and it would turn to the origin; so it is neither moved nor
-	// measured until it has nearly finished, or its parent fails.
-	undisturbed := m.Left > longTransfer && r.hasSoundParent(m, now)
-	m.Measure = m.Measure && !undisturbed
-	advice := Advice{Told: m.told, Next: checkInEvery, Probe: r.bookProbe(m, now)}
-	if m.Measure {
+	advice := Advice{Told: m.told, Next: checkInEvery}
+	// A probe would slow a long transfer, and itself read low.
+	m.waiting, m.probed = (m.waiting || m.Measure) && !m.copying(), time.Time{}
+	if m.waiting {
 		advice.Next = probeRetry
+		if urls := r.references(m, now); len(urls) > 0 {
+			advice.Probe, advice.ProbeToo = urls[0], urls[1:]
+			m.waiting, m.probed = false, now
+		}
 	}
 	// A new leader has heard from few mirrors, and a plan for those alone would
 	// tear up a tree that works.
-	if undisturbed || !r.Settled(now) && m.Parent != "" && r.inherited {
+	if r.undisturbed(m, now) || !r.Settled(now) && m.Parent != "" && r.inherited {
 		return advice
 	}
 	if now.Sub(r.planned) > replanEvery {
@@ -43,18 +45,25 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		r.plan.pickBackups(s)
 	}
 	advice.Sources, advice.Rate = r.plan.sources(s, r.origins), units.Rate(r.plan.demand(s))
+	m.given, m.rate = s.sourceNames(), advice.Rate
 	if now.Sub(r.reshaped) < checkInEvery {
 		advice.Next = min(advice.Next, checkInEvery/3)
 	}
 	return advice
 }
 
-func (r *Register) hasSoundParent(m *member, now time.Time) bool {
-	parent := r.byURL[m.Parent]
-	if parent == nil {
-		return slices.Contains(r.origins, m.Parent)
+// undisturbed reports whether m should keep its parent whatever the plan says.
+// In a long transfer it is just behind that parent, and a new one may be far
+// behind it. Among mirrors that are all catching up, the plan knows this itself.
+func (r *Register) undisturbed(m *member, now time.Time) bool {
+	if m.Left <= longTransfer {
+		return false
 	}
-	return parent.alive(now) && r.standingOf(parent, now).relay && m.shuns[m.Parent].IsZero() && r.reportedDepth(m) < deepest
+	parent := r.parentOf(m)
+	if parent == nil {
+		return slices.Contains(r.origins, m.Parent) && !r.behind(m)
+	}
+	return !r.behind(parent) && parent.alive(now) && parent.relays(now) && !m.shunning(parent) && r.reportedDepth(m) < deepest
 }
 
 // standing is everything about a mirror that a plan depends on.
@@ -67,15 +76,15 @@ type standing struct {
 }
 
 func (r *Register) standingOf(m *member, now time.Time) standing {
-	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.Link.Up, r.assumedUplink)}
-	relay := m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
-	return standing{m.URL, link, relay, r.behind(m), len(m.shuns)}
+	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.uplink(), r.assumedUplink)}
+	return standing{m.URL, link, m.relays(now), r.behind(m), len(m.shuns)}
 }
 
 // replan makes a new plan if anything that the last one depends on has changed.
 func (r *Register) replan(now time.Time) {
 	r.planned = now
 	r.age(now)
+	r.auditRelays(now)
 	r.assumedUplink = r.guessUplink()
 	changes, alive := 0, 0
 	for _, m := range r.members {
@@ -123,26 +132,35 @@ func (r *Register) guessUplink() units.Rate {
 func (r *Register) seatFor(m *member, now time.Time) *seat {
 	st := r.standingOf(m, now)
 	s := &seat{
-		name: m.name, url: m.URL, down: float64(st.link.Down), behind: st.behind,
-		shuns:     func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
-		oldParent: m.Parent,
+		name: m.name, url: m.URL, down: float64(st.link.Down), behind: st.behind, left: m.lacks(),
+		shuns: func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
 	}
 	if st.relay {
 		s.budget = relayShare * float64(st.link.Up)
 	}
 	if old := r.plan.seats[m.name]; old != nil {
 		if s.oldDepth = old.depth; old.parent != nil {
-			s.oldParent = old.parent.url
+			s.oldParent = old.parent.name
 		}
-	} else {
-		s.oldDepth = r.reportedDepth(m)
+		return s
+	}
+	if s.oldDepth = r.reportedDepth(m); r.parentOf(m) != nil {
+		s.oldParent = r.parentOf(m).name
 	}
 	return s
 }
 
+// lacks is how many bytes m has yet to fetch, as far as is known.
+func (m *member) lacks() uint64 {
+	if m.Version == 0 && m.Left == 0 {
+		return math.MaxUint64
+	}
+	return m.Left
+}
+
 // reportedDepth follows the parents that mirrors report, up to the origin.
 func (r *Register) reportedDepth(m *member) int {
-	for depth := 1; m != nil && depth < deepest; depth, m = depth+1, r.byURL[m.Parent] {
+	for depth := 1; m != nil && depth < deepest; depth, m = depth+1, r.parentOf(m) {
 		if slices.Contains(r.origins, m.Parent) {
 			return depth
 		}

@@ -32,10 +32,14 @@ type Report struct {
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
 	Stopped bool `json:"stopped,omitempty"`
-	// Link is its last measurement, within its own limits. Measure asks for a
-	// server to make a new one against.
+	// Link is its last measurement, within its own limits. Measure asks for
+	// servers to make a new one against.
 	Link    Link `json:"link"`
 	Measure bool `json:"measure,omitempty"`
+	// Reference says that it answers probes of the full size.
+	Reference bool `json:"reference,omitempty"`
+	// Pace is that of a transfer from Parent since its last report: see [Trace.Pace].
+	Pace units.Rate `json:"pace,omitempty"`
 	// Parent is its first source, and Trouble the sources that have failed it
 	// since its last report.
 	Parent  string   `json:"parent,omitempty"`
@@ -53,6 +57,8 @@ type Advice struct {
 	Told uint64 `json:"told"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
-	// Probe is a server that is free for the mirror to measure its link against.
-	Probe string `json:"probe,omitempty"`
+	// Probe tells the mirror to measure its link against that server, and
+	// against those of ProbeToo at the same time.
+	Probe    string   `json:"probe,omitempty"`
+	ProbeToo []string `json:"probe_too,omitempty"`
 }

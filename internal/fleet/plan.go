@@ -26,8 +26,8 @@ const (
 )
 
 // assumedLink stands in for a link until it is measured: 100 Mbit/s down, and
-// room for three such children.
-var assumedLink = Link{Down: 12.5e6, Up: 43e6}
+// room for two such children, which is what a whole fleet's first copy needs.
+var assumedLink = Link{Down: 12.5e6, Up: 29e6}
 
 // seat is a mirror's place in a plan.
 type seat struct {
@@ -35,8 +35,9 @@ type seat struct {
 	down      float64 // bytes a second
 	budget    float64 // what it may send to other mirrors; zero for a leaf
 	behind    bool    // catching up, so it feeds only others that are
+	left      uint64  // bytes that it lacks
 	shuns     func(url string) bool
-	oldParent string
+	oldParent string // its name
 	oldDepth  int
 
 	order   int   // how many were placed before it
@@ -55,9 +56,9 @@ type seat struct {
 type plan struct {
 	stream float64 // the rate at which a fast mirror is fed
 	seats  map[string]*seat
-	byURL  map[string]*seat
 	relays []*seat // placed ones, strongest first
 	top    []*seat // fed by the origin
+	placed int
 }
 
 // newPlan seats the strongest relays nearest the origin. Where places are
@@ -73,19 +74,17 @@ func newPlan(seats []*seat) *plan {
 			strings.Compare(a.name, b.name),
 		)
 	})
-	p := &plan{stream: streamRate(median, seats), seats: map[string]*seat{}, byURL: map[string]*seat{}}
+	p := &plan{stream: streamRate(median, seats), seats: map[string]*seat{}}
 	for _, s := range seats {
-		if s.url != "" {
-			p.byURL[s.url] = s
-		}
+		p.seats[s.name] = s
 	}
 	for _, s := range seats {
-		if old := p.byURL[s.oldParent]; old != nil {
+		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited += p.demand(s)
 		}
 	}
 	for _, s := range seats {
-		if old := p.byURL[s.oldParent]; old != nil {
+		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited -= p.demand(s)
 		}
 		p.place(s)
@@ -164,7 +163,9 @@ func (p *plan) demand(s *seat) float64 {
 
 // place gives s a parent among the relays placed so far, so no cycle can form.
 func (p *plan) place(s *seat) {
-	if s.behind || len(p.top) >= originFanOut {
+	// Those who are behind use the origin only while no relay is current.
+	open := len(p.top) < originFanOut && (!s.behind || len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
+	if !open {
 		s.parent = p.bestParent(s)
 	}
 	if s.parent == nil {
@@ -174,14 +175,18 @@ func (p *plan) place(s *seat) {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
 		s.parent.load += p.demand(s)
 	}
-	s.order, p.seats[s.name] = len(p.seats), s
+	s.order, p.seats[s.name] = p.placed, s
+	p.placed++
 	if s.budget > 0 {
 		p.relays = append(p.relays, s)
 	}
 }
 
 func (p *plan) bestParent(s *seat) *seat {
-	demand, old := p.demand(s), p.byURL[s.oldParent]
+	demand, old := p.demand(s), p.seats[s.oldParent]
+	if s.behind {
+		return cheapest(s, p.relays, func(r *seat) cost { return p.catchUpCost(s, r, old) })
+	}
 	slow := demand < p.stream/2 // a hop more or less is nothing to it
 	return cheapest(s, p.relays, func(r *seat) cost {
 		if !p.keepsUp(r, s) || r.load+demand > r.budget {
@@ -196,6 +201,27 @@ func (p *plan) bestParent(s *seat) *seat {
 		}
 		return cost{0, depth, fullness}
 	})
+}
+
+// catchUpCost is that of r as the parent of s, which has a backlog. Depth costs it
+// next to nothing, but a move or an overloaded relay costs much. So it takes no
+// place from another, and leaves its own only for a relay with room.
+func (p *plan) catchUpCost(s, r, old *seat) cost {
+	demand, load := p.demand(s), r.load
+	if r != old {
+		load += r.awaited
+	}
+	if !p.keepsUp(r, s) || load+demand > r.budget {
+		// The deepest relay has the fewest below it to hold up.
+		return cost{1 + demand/min(r.down, r.budget*demand/(load+demand)), float64(rank(r != old)), -float64(r.depth)}
+	}
+	if r == old {
+		return cost{0, -1}
+	}
+	if !r.behind {
+		return cost{0, 0, (load + demand) / r.budget}
+	}
+	return cost{0, float64(1 + rank(r.left > s.left)), float64(r.depth)}
 }
 
 // pickBackups chooses strong relays that a failure above s would not reach.
@@ -263,19 +289,34 @@ func cheapest(s *seat, relays []*seat, costOf func(*seat) cost) (best *seat) {
 	return best
 }
 
-// sources lists where s should fetch from. The first origin node leads.
+// sources lists where s should fetch from. The first origin node leads, and
+// so has a change first; first copies are shared among them all.
 func (p *plan) sources(s *seat, origins []string) []string {
 	var urls []string
 	if s.parent != nil {
 		urls = append(urls, s.parent.url)
 	} else if len(origins) > 0 {
-		urls = append(urls, origins[0])
-		if followers := origins[1:]; len(followers) > 0 {
-			urls = append(urls, followers[slices.Index(p.top, s)%len(followers)])
+		first, turn := 0, slices.Index(p.top, s)
+		if s.behind {
+			first = turn % len(origins)
+		}
+		urls = append(urls, origins[first])
+		if others := len(origins) - 1; others > 0 {
+			urls = append(urls, origins[(first+1+turn%others)%len(origins)])
 		}
 	}
 	for _, r := range s.backups {
 		urls = append(urls, r.url)
 	}
 	return urls
+}
+
+// sourceNames lists the mirrors among the sources of s.
+func (s *seat) sourceNames() (names []string) {
+	for _, r := range append([]*seat{s.parent}, s.backups...) {
+		if r != nil {
+			names = append(names, r.name)
+		}
+	}
+	return names
 }

@@ -1,90 +1,50 @@
 package fleet
 
 import (
-	"cmp"
-	"maps"
+	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
-	// A mirror measures its link against a server that nobody else is measuring
-	// against: the origin, or a relay already found to be at least this fast.
-	referenceRate units.Rate = 300e6 / 8
-	// The whole fleet runs fewestProbes measurements at once, or one for every
-	// mirrorsPerProbe if that is more.
-	fewestProbes    = 16
-	mirrorsPerProbe = 20
-	// probeLease is how long a server stays booked if the mirror never reports back.
-	probeLease = 30 * time.Second
-	// probeRetry is how soon a mirror that wants to measure asks again.
+	// References is how many servers a mirror measures its link against, all at
+	// once. Between them they outdo it, even if their own figures are wrong.
+	References = 8
+	// One mirror in mirrorsPerProbe may be measuring at a time.
+	mirrorsPerProbe = 4
+	// probeLease is how long a mirror counts as measuring if it never reports back.
+	probeLease = 20 * time.Second
+	// probeRetry is how soon a mirror that waits to measure asks again.
 	probeRetry = 2 * time.Second
 )
 
-type booking struct {
-	mirror string
-	until  time.Time
-}
+func (m *member) probing(now time.Time) bool { return now.Sub(m.probed) < probeLease }
 
-// bookProbe ends m's last booking and, if it asks, books a free server for it.
-func (r *Register) bookProbe(m *member, now time.Time) string {
-	maps.DeleteFunc(r.probes, func(_ string, b booking) bool { return b.mirror == m.name || now.After(b.until) })
-	room := max(fewestProbes, len(r.members)/mirrorsPerProbe) - len(r.probes)
-	if !m.Measure || room <= 0 {
-		return ""
-	}
-	probing := map[string]bool{}
-	for _, b := range r.probes {
-		probing[b.mirror] = true
-	}
-	var best *member
-	ahead, free := 0, 0
-	for _, other := range r.members {
-		if other == m || !other.alive(now) || probing[other.name] {
-			continue
-		}
-		if other.Measure && other.turn() < m.turn() {
-			ahead++
-		}
-		if _, booked := r.probes[other.URL]; !booked && other.canServeProbeFor(m, now) {
-			if free++; best == nil || r.idler(other, best) {
-				best = other
-			}
+// references returns the servers that m should measure its link against, or
+// nothing if it must wait. Relays go first, since the plan depends on them most.
+func (r *Register) references(m *member, now time.Time) []string {
+	room := 1 + len(r.members)/mirrorsPerProbe
+	var relays []trust.Mirror
+	for _, other := range r.sorted() {
+		switch {
+		case other == m || !other.alive(now):
+		case other.probing(now):
+			room--
+		case other.waiting && other.Relay && !m.Relay:
+			room--
+		case other.Reference && other.relays(now) && !other.copying() && !m.shunning(other):
+			// A probe near the root of the tree would hold up most mirrors.
+			s := r.plan.seats[other.name]
+			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: other.Link.Up, Fresh: s == nil || s.depth > 1})
 		}
 	}
-	var url string
-	switch {
-	case ahead < min(room, free):
-		url, best.lent = best.URL, now
-	case ahead == 0 && len(r.origins) > 0 && r.probes[r.origins[0]] == booking{}:
-		url = r.origins[0]
-	default:
-		return ""
+	if room <= 0 {
+		return nil
 	}
-	r.probes[url] = booking{m.name, now.Add(probeLease)}
-	return url
-}
-
-// turn orders those who wait. Unmeasured relays go first: the plan depends on
-// them most, and each may become a reference itself.
-func (m *member) turn() int { return 2*rank(m.Link.Down > 0) + rank(!m.Relay) }
-
-// canServeProbeFor reports whether m is fast enough to measure another against.
-// One that doubts its own figure will do for a first measurement only.
-func (m *member) canServeProbeFor(other *member, now time.Time) bool {
-	return m.Relay && m.URL != "" && min(m.Link.Up, m.Link.Down) >= referenceRate &&
-		(!m.Measure || other.Link.Down == 0) && !m.suspended(now) && other.shuns[m.URL].IsZero()
-}
-
-// idler reports whether a measurement against a would disturb fewer mirrors
-// than one against b.
-func (r *Register) idler(a, b *member) bool {
-	depth := func(m *member) int {
-		if s := r.plan.seats[m.name]; s != nil {
-			return s.depth
-		}
-		return 0
+	urls := Draw(relays, References, r.random.ExpFloat64)
+	if len(urls) < References && len(r.origins) > 0 {
+		urls = slices.Insert(urls, 0, r.origins[0])
 	}
-	return cmp.Or(depth(b)-depth(a), a.lent.Compare(b.lent)) < 0
+	return urls
 }

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -23,14 +25,14 @@ const (
 
 // Register is the leader's record of the fleet. It is safe for concurrent use.
 type Register struct {
-	mu      sync.Mutex
-	started time.Time
-	origins []string
-	members map[string]*member // by name
-	byURL   map[string]*member
-	probes  map[string]booking // by the URL of the server booked
-	spreads []*spread          // of the latest versions, oldest first
-	common  uint64             // the newest version that half the fleet has had for behindAfter
+	mu        sync.Mutex
+	started   time.Time
+	origins   []string
+	members   map[string]*member   // by name
+	claimants map[string][]*member // by URL, earliest first
+	random    *rand.Rand
+	spreads   []*spread // of the latest versions, oldest first
+	common    uint64    // the newest version that half the fleet has had for behindAfter
 
 	plan          *plan
 	planned       time.Time  // when the plan was last checked against the fleet
@@ -45,8 +47,15 @@ type member struct {
 	seen time.Time
 	told uint64
 
-	planned  standing             // as the current plan took it
-	lent     time.Time            // last measured against
+	planned standing   // as the current plan took it
+	given   []string   // the names of the sources in its last advice
+	rate    units.Rate // in its last advice
+	pace    units.Rate // the last that it reported
+	paced   time.Time  // when; zero if it has had another parent since
+	waiting bool       // for its turn to measure its link
+	probed  time.Time  // when that came, unless it has reported since
+	audit
+
 	troubled time.Time            // last complained
 	shuns    map[string]time.Time // its complaints, by URL
 	accusers map[string]time.Time // complaints about it, by name
@@ -54,7 +63,10 @@ type member struct {
 
 // NewRegister starts an empty register. origins are the origin nodes' public URLs.
 func NewRegister(origins []string, now time.Time) *Register {
-	return &Register{plan: newPlan(nil), started: now, origins: origins, members: map[string]*member{}, byURL: map[string]*member{}, probes: map[string]booking{}}
+	return &Register{
+		plan: newPlan(nil), started: now, origins: origins, random: rand.New(rand.NewPCG(uint64(now.UnixNano()), 0)),
+		members: map[string]*member{}, claimants: map[string][]*member{},
+	}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -81,11 +93,14 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		r.members[name] = m
 		r.inherited = r.inherited || report.Parent != ""
 	}
-	if report.URL != m.URL {
-		delete(r.byURL, m.URL)
+	if slices.Contains(r.origins, report.URL) {
+		report.URL = ""
 	}
-	if report.URL != "" {
-		r.byURL[report.URL] = m
+	r.claim(m, report.URL)
+	if report.Pace > 0 {
+		m.pace, m.paced = report.Pace, now
+	} else if report.Parent != m.Parent {
+		m.paced = time.Time{}
 	}
 	r.recordArrival(m.told, report, now)
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
@@ -104,7 +119,20 @@ func (r *Register) Forget(name string) {
 
 func (r *Register) drop(m *member) {
 	delete(r.members, m.name)
-	delete(r.byURL, m.URL)
+	r.claim(m, "")
+}
+
+// claim moves m to the claimants of url, or to none if that is empty.
+func (r *Register) claim(m *member, url string) {
+	if url == m.URL {
+		return
+	}
+	if r.claimants[m.URL] = slices.DeleteFunc(r.claimants[m.URL], func(c *member) bool { return c == m }); len(r.claimants[m.URL]) == 0 {
+		delete(r.claimants, m.URL)
+	}
+	if m.URL = url; url != "" {
+		r.claimants[url] = append(r.claimants[url], m)
+	}
 }
 
 // Settled reports whether every running mirror has had time to check in. Until
@@ -118,7 +146,7 @@ func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
 	r.age(now)
 	for _, m := range r.sorted() {
 		if m.URL != "" && m.alive(now) && !m.suspended(now) {
-			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.Link.Up, Relay: m.Relay, Fresh: m.Version > 0 && !r.behind(m)})
+			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.uplink(), Relay: m.Relay, Fresh: !r.behind(m)})
 		}
 	}
 	return list
@@ -149,4 +177,14 @@ func (r *Register) age(now time.Time) {
 
 func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfter }
 
-func (r *Register) behind(m *member) bool { return m.Stopped || m.Version < r.common }
+func (r *Register) behind(m *member) bool { return m.Stopped || m.Version < max(1, r.common) }
+
+func (m *member) relays(now time.Time) bool {
+	return m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
+}
+
+// copying reports whether m is in a long transfer, or may be about to begin one.
+func (m *member) copying() bool { return m.Left > longTransfer || m.Version == 0 && m.Left == 0 }
+
+// uplink is what m has measured, unless its children have shown that to be too much.
+func (m *member) uplink() units.Rate { return min(m.Link.Up, cmp.Or(m.ceiling, m.Link.Up)) }

@@ -19,25 +19,29 @@ const (
 	// afterSwitch is the typical delay of the check-in that follows a switch. It
 	// keeps 600 reports clear of the origin's sending of that version.
 	afterSwitch = 400 * time.Millisecond
+	// promptEvery is how often a switch may bring a check-in forward. In a burst of
+	// small changes, answering one for each would cost the origin more than a copy.
+	promptEvery = 5 * time.Second
 )
 
 // membership is a mirror's standing with the origin.
 type membership struct {
 	origin *control.Client
 	// told is the highest version that the origin has had reported under this key.
-	told     atomic.Uint64
-	advised  chan struct{} // closed once the first advice has come, or is late
-	settle   func()
-	switched chan struct{}
-	place    placement
+	told    atomic.Uint64
+	advised chan struct{} // closed once the first advice has come, or is late
+	settle  func()
+	news    chan struct{} // there is something to report
+	served  sockets
 
 	mu         sync.Mutex
 	switchedAt time.Time
-	pace       pace
+	promptedAt time.Time // by a switch
+	place      placement
 }
 
 func newMembership(origin *control.Client) *membership {
-	f := &membership{origin: origin, advised: make(chan struct{}), switched: make(chan struct{}, 1), switchedAt: time.Now()}
+	f := &membership{origin: origin, advised: make(chan struct{}), news: make(chan struct{}, 1), switchedAt: time.Now()}
 	f.settle = sync.OnceFunc(func() { close(f.advised) })
 	return f
 }
@@ -53,9 +57,15 @@ func (f *membership) awaitFirstAdvice(ctx context.Context) {
 func (f *membership) noteSwitch() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.switchedAt = time.Now()
+	if f.switchedAt = time.Now(); f.switchedAt.Sub(f.promptedAt) >= promptEvery {
+		f.promptedAt = f.switchedAt
+		f.prompt()
+	}
+}
+
+func (f *membership) prompt() {
 	select {
-	case f.switched <- struct{}{}:
+	case f.news <- struct{}{}:
 	default:
 	}
 }
@@ -80,14 +90,14 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
 			m.heed(advice.Told)
 			if m.takePlace(ctx, advice); advice.Probe != "" {
-				continue // frees the server for the next mirror
+				continue // reports the result, and makes way for the next mirror
 			}
 		}
 		f.settle()
 
 		select {
 		case <-time.After(next):
-		case <-f.switched:
+		case <-f.news:
 			delay.For(ctx, jitter(afterSwitch))
 		case <-ctx.Done():
 			return
@@ -97,17 +107,16 @@ func (m *Mirror) checkIns(ctx context.Context) {
 
 func (m *Mirror) report() fleet.Report {
 	state, status, place := m.board.State(), m.health.status(), &m.fleet.place
+	trouble, now := m.sources.trouble(), time.Now()
 	m.fleet.mu.Lock()
-	held := time.Since(m.fleet.switchedAt)
-	m.fleet.mu.Unlock()
+	defer m.fleet.mu.Unlock()
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
-		Version: state.Whole, Held: held, Root: state.Newest.Note, Stopped: status.DiskFull,
-		Link: place.link(m.limits()), Measure: place.wantsMeasuring(m.fleet.doubtsLink()), Trouble: m.sources.trouble(),
+		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
+		Link: place.link(m.limits()), Measure: place.Doubts(now) && now.After(place.nextProbe), Reference: true,
+		Pace: place.pace, Parent: place.parent(), Trouble: trouble,
 	}
-	if len(place.Sources) > 0 {
-		report.Parent = place.Sources[0]
-	}
+	place.pace = 0
 	if status.Progress != nil {
 		report.Left = status.Progress.BytesLeft
 	}

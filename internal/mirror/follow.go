@@ -105,7 +105,6 @@ func (f *follower) switched(t *trip) {
 	f.keeper.switched(t.target)
 	if f.fleet != nil {
 		f.fleet.noteSwitch()
-		f.fleet.notePace(t.fetched.Load(), time.Since(t.started))
 	}
 	f.reviewSources()
 	f.trip = nil

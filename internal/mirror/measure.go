@@ -3,78 +3,150 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"math"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
-	firstRound    = 32 << 10
-	lastRound     = 64 << 20
-	perConnection = 128 << 10
-	// slowStart is how many round trips a new connection may take to reach its rate.
-	slowStart = 16
-	// measureTimeout is within the time for which the origin books the server.
-	measureTimeout = 25 * time.Second
+	// greetTimeout is how long a reference has to connect and answer twice.
+	greetTimeout = 1500 * time.Millisecond
+	// A burst ends once its pace has held for steady and two round trips, which
+	// slow start's can't. Failing that it ends at longestBurst, or at its size.
+	steady       = 100 * time.Millisecond
+	longestBurst = 4 * time.Second
+	// The plan needs to know a downlink only as far as it may be the bottleneck.
+	largestDown, largestUp = 12 << 20, 32 << 20
+	// A burst takes on another connection for each perConnection bytes. On a slow
+	// link many would only overflow its queue and wait out the losses.
+	perConnection = 64 << 10
+	sampleEvery   = 10 * time.Millisecond
 )
 
-// measureLink times transfers to and from a fast server. limit is what the
-// volunteer allows each way, where zero is no limit. received counts the
-// mirror's other downloads, which share the link meanwhile. Its other uploads
-// go uncounted: the kernel takes them in bursts, which would make a weak relay
-// look strong.
-func measureLink(ctx context.Context, server *wire.Client, limit fleet.Link, received func() uint64) (link fleet.Link, err error) {
-	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
-	defer cancel()
-	roundTrip := measureTimeout
-	for range 3 { // the first also connects
-		start := time.Now()
-		if err := server.Probe(ctx, 0, 0); err != nil {
-			return link, err
-		}
-		roundTrip = min(roundTrip, time.Since(start))
-	}
-	link.Down, err = measureRate(roundTrip, limit.Down, received, func(size int) error { return server.Probe(ctx, 0, size) })
-	if err == nil {
-		link.Up, err = measureRate(roundTrip, limit.Up, func() uint64 { return 0 }, func(size int) error { return server.Probe(ctx, size, 0) })
-	}
-	return link, err
+// reference is a connection to a server that a link is measured against.
+type reference struct {
+	*wire.Client
+	roundTrip time.Duration
 }
 
-// measureRate moves ever larger rounds of bytes until one lasts long enough to
-// show the link's rate, and not its delay or the burst that a shaper lets by.
-func measureRate(roundTrip time.Duration, limit units.Rate, other func() uint64, move func(size int) error) (units.Rate, error) {
+// meter measures a link with a burst each way.
+type meter struct {
+	limit fleet.Link // what the volunteer allows, where zero is no limit
+	// received and served count the mirror's other traffic, which shares the link.
+	received, served func() uint64
+}
+
+func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err error) {
+	var own sockets
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
+	transport.Protocols.SetHTTP1(true)
+	transport.MaxIdleConnsPerHost = 2 * fleet.References
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // so that a burst's unsent bytes end with it
+			own.add(conn)
+		}
+		return conn, err
+	}
+	defer transport.CloseIdleConnections()
+
+	references := greet(ctx, urls, &http.Client{Transport: transport})
+	if len(references) == 0 {
+		return link, errors.New("no server answered")
+	}
+	// Each burst ends by dropping its connections, and the second opens new ones.
+	link.Up = burst(ctx, references, m.limit.Up, largestUp, own.delivered, m.served,
+		func(ctx context.Context, r reference) error { return r.Probe(ctx, wire.MaxProbe, 0, io.Discard) })
+	var got byteCount
+	link.Down = burst(ctx, references, m.limit.Down, largestDown, got.Load, m.received,
+		func(ctx context.Context, r reference) error { return r.Probe(ctx, 0, wire.MaxProbe, &got) })
+	if link.Down == 0 {
+		return link, errors.New("no server sent anything")
+	}
+	return link, ctx.Err()
+}
+
+// greet opens the connections, and returns those that work, nearest first.
+func greet(ctx context.Context, urls []string, client *http.Client) []reference {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	references := make([]reference, fleet.References)
+	var greetings sync.WaitGroup
+	for i := range references {
+		greetings.Go(func() {
+			server := wire.NewClient(urls[i%len(urls)], client)
+			if server.Probe(ctx, 0, 0, io.Discard) != nil {
+				return
+			}
+			if start := time.Now(); server.Probe(ctx, 0, 0, io.Discard) == nil {
+				references[i] = reference{server, time.Since(start)}
+			}
+		})
+	}
+	greetings.Wait()
+	slices.SortFunc(references, func(a, b reference) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	return slices.DeleteFunc(references, func(r reference) bool { return r.Client == nil })
+}
+
+// burst runs move against the references together, and returns the link's pace.
+// own counts the burst's bytes, and other the rest that the mirror moves that way.
+func burst(ctx context.Context, references []reference, limit units.Rate, largest uint64, own, other func() uint64,
+	move func(context.Context, reference) error,
+) units.Rate {
+	ctx, cancel := context.WithTimeout(ctx, longestBurst)
+	var moving sync.WaitGroup
+	defer moving.Wait()
+	defer cancel()
+
 	limit = cmp.Or(limit, math.MaxUint64)
-	longEnough := 120*time.Millisecond + 4*roundTrip
-	for size, warm := firstRound, false; ; {
-		// A long link needs many connections to fill it, but on a slow one they
-		// would only overflow its queue and wait out the losses.
-		connections := min(3+int(roundTrip/(5*time.Millisecond)), 1+size/perConnection, 32)
-		var round errgroup.Group
-		round.SetLimit(connections)
-		start, before := time.Now(), other()
-		piece := min(size/connections+1, wire.MaxProbe)
-		for left := size; left > 0; left -= piece {
-			round.Go(func() error { return move(min(left, piece)) })
+	longEnough := steady + 2*references[len(references)/2].roundTrip
+	ownBefore, otherBefore := own(), other()
+	var trace fleet.Trace
+	var pace units.Rate
+	var started, failed atomic.Uint64
+	for trace.Add(time.Now(), 0); ; {
+		moved := own() - ownBefore
+		// The burst's many connections win at least half of the link, so traffic
+		// beyond that must be local.
+		trace.Add(time.Now(), moved+min(moved, other()-otherBefore))
+		var length time.Duration
+		pace, length = trace.Pace()
+		all := started.Load() == uint64(len(references))
+		if all && (length >= longEnough || failed.Load() == started.Load()) || moved >= largest || length >= steady && pace >= limit {
+			break
 		}
-		if err := round.Wait(); err != nil {
-			return 0, err
+		for started.Load() < min(1+failed.Load()+moved/perConnection, uint64(len(references))) {
+			r := references[started.Add(1)-1]
+			moving.Go(func() {
+				for move(ctx, r) == nil {
+				}
+				failed.Add(1)
+			})
 		}
-		took := time.Since(start)
-		rate := float64(size) / max(took-roundTrip/2, took/2).Seconds()
-		switch {
-		case took < longEnough && size < lastRound && float64(size) < float64(limit)*longEnough.Seconds():
-			wanted := 1.3 * min(rate, float64(limit)) * longEnough.Seconds()
-			size, warm = min(max(int(wanted), size*3/2), 8*size, lastRound), false
-		case !warm && took < slowStart*roundTrip:
-			warm = true // the round may only have shown TCP's slow start, so make it again
-		default:
-			return min(units.Rate(rate+float64(other()-before)/took.Seconds()), limit), nil
+		if !delay.For(ctx, sampleEvery) {
+			break
 		}
 	}
+	return min(pace, limit)
+}
+
+type byteCount struct{ atomic.Uint64 }
+
+func (c *byteCount) Write(p []byte) (int, error) {
+	c.Add(uint64(len(p)))
+	return len(p), nil
 }

@@ -6,75 +6,40 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
-	// A link is measured again after longestTrust, or sooner if transfers
-	// belie it: after shortestTrust, doubled each time that it proves right.
-	shortestTrust = 10 * time.Second
-	longestTrust  = 24 * time.Hour
-	// probeGap parts the probes of one measurement, and follows one that failed.
-	probeGap = 4 * time.Second
+	// probeGap follows a measurement that failed.
+	probeGap = 10 * time.Second
 
-	// A transfer says something about the link once it has lasted shortPace. One
-	// that lasts longPace is judged without waiting for its end.
-	shortPace = time.Second
-	longPace  = 5 * time.Second
+	// A transfer shows a pace once it has moved tellingBytes, or on a slow link
+	// fewestBytes in paceEvery. A long one shows a new pace that often.
+	tellingBytes, fewestBytes = 4 << 20, 256 << 10
+	paceEvery                 = 4 * time.Second
+	traceEvery                = 50 * time.Millisecond
 )
 
 // placement is a mirror's place in the fleet. It is saved, so that a restart of
-// every mirror at once sends none of them to the origin. It belongs to the
-// check-in loop.
+// every mirror at once sends none of them to the origin.
 type placement struct {
-	Sources  []string   `json:"sources,omitempty"`
-	Link     fleet.Link `json:"link"`
-	Measured time.Time  `json:"measured,omitzero"`
+	Sources []string `json:"sources,omitempty"`
+	fleet.Gauge
 
-	trust     time.Duration
-	probes    int        // made so far in the measurement under way
-	former    fleet.Link // from before it
+	planned   units.Rate
+	pace      units.Rate // not yet reported
+	upset     time.Time  // a trace begun before then met a probe or another parent
 	nextProbe time.Time
 }
 
-// pace compares a mirror's transfers with what its measured link leads it to expect.
-type pace struct {
-	planned, downlink units.Rate
-	surprises         int // transfers in a row that were far off
-}
-
-// note takes the size and length of a transfer.
-func (p *pace) note(bytes uint64, took time.Duration) {
-	rate := units.Rate(float64(bytes) / took.Seconds())
-	if took >= shortPace && (rate < p.planned/3 || rate > 2*p.downlink) {
-		p.surprises++
-	} else {
-		p.surprises = 0
+func (p *placement) parent() string {
+	if len(p.Sources) == 0 {
+		return ""
 	}
-}
-
-func (f *membership) notePace(bytes uint64, took time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.pace.note(bytes, took)
-}
-
-// doubtsLink reports whether the link seems not to be what it was measured as.
-func (f *membership) doubtsLink() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.pace.surprises >= 2
-}
-
-func (f *membership) expect(advice fleet.Advice) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.pace.planned, f.pace.downlink = cmp.Or(advice.Rate, f.pace.planned), f.place.Link.Down
-	if advice.Probe != "" {
-		f.pace.surprises = 0
-	}
+	return p.Sources[0]
 }
 
 func (m *Mirror) limits() fleet.Link {
@@ -87,55 +52,79 @@ func (p *placement) link(limit fleet.Link) fleet.Link {
 	return fleet.Link{Down: least(p.Link.Down, limit.Down), Up: least(p.Link.Up, limit.Up)}
 }
 
-func (p *placement) wantsMeasuring(doubted bool) bool {
-	age := time.Since(p.Measured).Abs()
-	return time.Now().After(p.nextProbe) && (p.probes > 0 || age > longestTrust || doubted && age > p.trust)
+// timeTransfers takes the pace of the mirror's transfers, until ctx ends.
+func (m *Mirror) timeTransfers(ctx context.Context) {
+	fetching := func(s *bulletin.State) bool { return s.Newest.Version > s.Whole }
+	for {
+		if _, err := m.board.Wait(ctx, fetching); err != nil || ctx.Err() != nil {
+			return
+		}
+		var trace fleet.Trace
+		start := time.Now()
+		trace.Add(start, m.sources.pool.Received())
+		for more := true; more; {
+			more = delay.For(ctx, traceEvery) && fetching(m.board.State()) && time.Since(start) < paceEvery
+			trace.Add(time.Now(), m.sources.pool.Received())
+		}
+		if bytes, took := trace.Moved(); bytes >= tellingBytes || bytes >= fewestBytes && took >= paceEvery {
+			pace, _ := trace.Pace()
+			m.fleet.notePace(pace, start)
+		}
+	}
 }
 
-// record takes one probe's result. A busy or slow server only ever makes a link
-// look worse, so a relay takes the better of two, as does a link that has dropped.
-func (p *placement) record(link fleet.Link, relay bool) {
-	if p.probes++; p.probes == 1 {
-		p.former, p.Link = p.Link, link
+func (f *membership) notePace(pace units.Rate, start time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p := &f.place; start.After(p.upset) {
+		p.pace = pace
+		if p.Transferred(pace, p.planned); p.Doubts(time.Now()) {
+			f.prompt()
+		}
 	}
-	p.Link = fleet.Link{Down: max(link.Down, p.Link.Down), Up: max(link.Up, p.Link.Up)}
-	dropped := p.Link.Down < p.former.Down/2
-	if p.probes == 1 && (relay || dropped) {
-		return
-	}
-	if dropped {
-		p.trust = 0
-	}
-	p.Measured, p.probes, p.trust = time.Now(), 0, min(max(2*p.trust, shortestTrust), longestTrust)
 }
 
 // takePlace follows the origin's advice.
 func (m *Mirror) takePlace(ctx context.Context, advice fleet.Advice) {
-	p := &m.fleet.place
+	f, p := m.fleet, &m.fleet.place
+	f.mu.Lock()
 	moved := len(advice.Sources) > 0 && !slices.Equal(advice.Sources, p.Sources)
-	if moved {
-		p.Sources = advice.Sources
-		m.sources.advise(p.Sources)
+	if moved && advice.Sources[0] != p.parent() {
+		p.pace, p.upset = 0, time.Now()
 	}
-	m.fleet.settle()
-	m.fleet.expect(advice)
+	if p.planned = cmp.Or(advice.Rate, p.planned); moved {
+		p.Sources = advice.Sources
+	}
+	f.mu.Unlock()
+	if moved {
+		m.sources.advise(advice.Sources)
+	}
+	f.settle()
 	if advice.Probe != "" {
-		m.probe(ctx, p, advice.Probe)
+		m.probe(ctx, append([]string{advice.Probe}, advice.ProbeToo...))
 	}
 	if moved || advice.Probe != "" {
-		_ = saveMeta(m.store, placementKey, p) // the origin repeats its advice
+		f.mu.Lock()
+		saved := *p
+		f.mu.Unlock()
+		_ = saveMeta(m.store, placementKey, saved) // the origin repeats its advice
 	}
 }
 
-// probe times the link against the server at url.
-func (m *Mirror) probe(ctx context.Context, p *placement, url string) {
-	client, closeIdle := newHTTPClient(m.config.DownloadLimit)
-	defer closeIdle()
-	link, err := measureLink(ctx, wire.NewClient(url, client), m.limits(), m.sources.pool.Received)
-	p.nextProbe = time.Now().Add(jitter(probeGap))
-	if err != nil {
-		m.log.Debug("the link can't be measured", "against", url, "error", err)
-		return
+// probe measures the link against the servers at urls.
+func (m *Mirror) probe(ctx context.Context, urls []string) {
+	f, p := m.fleet, &m.fleet.place
+	f.mu.Lock()
+	p.upset = time.Now().Add(time.Hour)
+	f.mu.Unlock()
+	link, err := meter{m.limits(), m.sources.pool.Received, f.served.delivered}.measure(ctx, urls)
+	m.log.Debug("measured the link", "down", link.Down, "up", link.Up, "error", err)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p.upset = time.Now(); err != nil {
+		p.nextProbe = time.Now().Add(jitter(probeGap))
+	} else {
+		p.Record(link, time.Now())
 	}
-	p.record(link, m.config.relays())
 }

@@ -136,9 +136,6 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 			f.health.reportSync(nil)
 		}
 		last, lastMoved = now, moved
-		if f.fleet != nil && now.Sub(begun) >= longPace {
-			f.fleet.notePace(uint64(t.pace.Rate()*longPace.Seconds()), longPace)
-		}
 
 		var err error
 		if now.Sub(begun) >= settlingTime {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -54,7 +55,7 @@ func TestSignedDocumentsComeBackAsSigned(t *testing.T) {
 	if !head.MirrorsAt.Equal(now) {
 		t.Errorf("the mirror list's time is %v", head.MirrorsAt)
 	}
-	check(s.client.Probe(ctx, wire.MaxProbe, wire.MaxProbe))
+	check(s.client.Probe(ctx, wire.MaxProbe, wire.MaxProbe, io.Discard))
 }
 
 func TestAnAnnouncementCarriesTheNewNodes(t *testing.T) {

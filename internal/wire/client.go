@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -173,23 +172,6 @@ func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) err
 		}
 	}
 }
-
-// Probe sends some incompressible bytes and then receives some, so that the
-// caller can time its link. Each count is at most MaxProbe.
-func (c *Client) Probe(ctx context.Context, send, receive int) error {
-	req := request{path: PathProbe, query: url.Values{"reply": {strconv.Itoa(receive)}}, body: make([]byte, send), versioned: true}
-	_, _ = io.ReadFull(Noise(), req.body) // never fails
-	return c.do(ctx, req, func(body io.Reader) error {
-		n, err := io.Copy(io.Discard, io.LimitReader(body, int64(receive)+1))
-		if err == nil && n != int64(receive) {
-			err = fmt.Errorf("got %d bytes, not %d", n, receive)
-		}
-		return err
-	})
-}
-
-// Noise returns an endless stream of bytes that don't compress.
-func Noise() io.Reader { return rand.NewChaCha8([32]byte{}) }
 
 func (c *Client) document(ctx context.Context, path string) (doc []byte, err error) {
 	err = c.do(ctx, request{path: path}, func(body io.Reader) (err error) {

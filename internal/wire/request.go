@@ -40,6 +40,7 @@ type request struct {
 	path      string
 	query     url.Values
 	body      []byte        // makes it a POST
+	noise     int64         // that many bytes of it are sent in place of an empty body
 	silence   time.Duration // how long the server was asked to wait
 	versioned bool          // the reply must name our Protocol
 }
@@ -107,6 +108,9 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	r, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(req.body))
 	if err != nil {
 		return nil, err
+	}
+	if req.noise > 0 {
+		r.Body, r.GetBody, r.ContentLength = io.NopCloser(io.LimitReader(Noise(), req.noise)), nil, req.noise
 	}
 	r.Header.Set(HeaderProtocol, Protocol)
 	r.Header.Set("User-Agent", "slipway")

@@ -54,7 +54,7 @@ const (
 	// MaxAnnouncedBytes bounds the records in an announcement.
 	MaxAnnouncedBytes = 1 << 20
 	// MaxProbe bounds the bytes that a probe sends, and those it asks for.
-	MaxProbe = 512 << 10
+	MaxProbe = 16 << 20
 	// MaxDocument bounds a signed note, a status or the first line of a message.
 	MaxDocument = trust.MaxMirrorsNote
 	// MaxWait bounds a server's silence during a long poll. It stays below

@@ -45,6 +45,7 @@ type change struct {
 type receiver struct {
 	heard, target, whole int
 	hearing              time.Duration // when the announcement on its way will arrive, or 0
+	received             float64       // bytes in all
 	switched             time.Duration
 	lanes                []*lane // the target's, one for each batch; none once it is whole
 	sending              []*lane // in this tick
@@ -52,6 +53,7 @@ type receiver struct {
 
 // lane is a connection that carries one batch in order.
 type lane struct {
+	to        *host
 	sizes     []int
 	arrived   []time.Duration // when each object sent so far is in the receiver's store
 	part      float64         // bytes sent of the next
@@ -84,7 +86,7 @@ func (w *world) flow() {
 	if o := w.origin; o.whole < len(w.changes) && w.now >= w.changes[o.whole].due+commitTime {
 		o.whole++
 		o.heard = o.whole
-		w.timed(func() { w.register.Published(uint64(o.whole), w.clock()) })
+		w.timed(func() { w.register.Published(version(o.whole), w.clock()) })
 	}
 	for _, h := range w.mirrors {
 		w.listen(h)
@@ -111,7 +113,7 @@ func (w *world) listen(h *host) {
 		h.target = h.heard
 		roundTrip := w.roundTrip(h, h.parent)
 		for _, sizes := range w.changes[h.target-1].batches {
-			h.lanes = append(h.lanes, &lane{sizes: sizes, opens: w.now + roundTrip/2, roundTrip: roundTrip, window: firstWindow})
+			h.lanes = append(h.lanes, &lane{to: h, sizes: sizes, opens: w.now + roundTrip/2, roundTrip: roundTrip, window: firstWindow})
 		}
 	}
 }
@@ -169,6 +171,7 @@ func (w *world) send(h *host) (sent float64) {
 	share(h.sending, h.up*tick.Seconds())
 	for _, l := range h.sending {
 		sent += l.grant
+		l.to.received += l.grant
 		l.window = min(l.window+math.Ln2*l.grant, maxWindow) // doubles each round trip
 		const rounding = 0.01
 		for l.part += l.grant; len(l.arrived) < len(l.sizes) && l.part+rounding >= float64(l.sizes[len(l.arrived)]); {

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -10,9 +11,9 @@ import (
 
 const (
 	// These follow the real mirror.
-	probesEach  = 2
-	probeGap    = 4 * time.Second
 	afterSwitch = 400 * time.Millisecond
+	traceEvery  = 50 * time.Millisecond
+	paceEvery   = 4 * time.Second
 
 	// replyOverhead allows for the HTTP, TLS and TCP around a check-in's answer.
 	replyOverhead = 400
@@ -20,23 +21,27 @@ const (
 
 // member is a mirror's dealings with the register.
 type member struct {
-	parent    *host
-	reported  string // its parent's URL, once it has been given one
-	link      fleet.Link
-	probes    int
-	nextProbe time.Duration
-	probing   time.Duration // until then
-	checkInAt time.Duration
+	fleet.Gauge
+	parent        *host
+	reported      string // its parent's URL, once it has been given one
+	planned, pace units.Rate
+	trace         fleet.Trace
+	probes        int
+	probing       time.Duration // until then
+	checkInAt     time.Duration
 }
 
 // attend has h check in, if that is due, and follow the advice.
 func (w *world) attend(h *host) (err error) {
+	if w.now%traceEvery == 0 {
+		w.timeTransfer(h)
+	}
 	if w.now < h.checkInAt || w.now < h.probing {
 		return nil
 	}
 	report := fleet.Report{
-		URL: h.URL, Relay: h.Relay, Version: uint64(h.whole), Held: w.now - h.switched,
-		Link: h.link, Measure: h.probes < probesEach && w.now >= h.nextProbe, Parent: h.reported,
+		URL: h.URL, Relay: h.Relay, Version: version(h.whole), Held: w.now - h.switched,
+		Link: h.Link, Measure: h.Doubts(w.clock()), Reference: true, Pace: h.pace, Parent: h.reported,
 	}
 	var advice fleet.Advice
 	if w.timed(func() { advice, err = w.register.CheckIn(h.Name, report, w.clock()) }); err != nil {
@@ -46,25 +51,47 @@ func (w *world) attend(h *host) (err error) {
 	w.cost.CheckIns++
 	w.cost.CheckInBytes += units.Bytes(len(reply) + replyOverhead)
 
-	if len(advice.Sources) > 0 {
-		h.reported, h.parent = advice.Sources[0], w.byURL[advice.Sources[0]]
+	if len(advice.Sources) > 0 && advice.Sources[0] != h.reported {
+		h.reported, h.parent, h.trace = advice.Sources[0], w.byURL[advice.Sources[0]], fleet.Trace{}
 	}
+	h.planned, h.pace = cmp.Or(advice.Rate, h.planned), 0
 	h.checkInAt = w.now + w.jitter(max(advice.Next, time.Second)*4/5)
 	if advice.Probe != "" {
-		w.probe(h, w.byURL[advice.Probe])
+		w.probe(h, append(advice.ProbeToo, advice.Probe))
 	}
 	return err
 }
 
-// probe measures h's link, to within a few percent, or the server's if that is slower.
-func (w *world) probe(h, server *host) {
-	measured := func(rate float64) units.Rate { return units.Rate(rate * (0.96 + 0.06*w.random.Float64())) }
-	h.link.Down = max(h.link.Down, measured(min(h.down, server.up)))
-	h.link.Up = max(h.link.Up, measured(min(h.up, server.down)))
-	h.probes++
+// version is the one that has that many changes after the first, which everyone holds.
+func version(changes int) uint64 { return uint64(changes) + 1 }
 
-	// Each way takes a round that is long enough, and as long again for those before it.
-	roundTrip := w.roundTrip(h, server)
-	h.probing = w.now + 5*roundTrip + 4*(120*time.Millisecond+4*roundTrip)
-	h.checkInAt, h.nextProbe = h.probing, h.probing+w.jitter(probeGap)
+func (w *world) timeTransfer(h *host) {
+	bytes, took := h.trace.Moved()
+	if h.lanes != nil && took < paceEvery {
+		h.trace.Add(w.clock(), uint64(h.received))
+		return
+	}
+	if bytes >= payload/3 || took >= paceEvery {
+		h.pace, _ = h.trace.Pace()
+		if h.Transferred(h.pace, h.planned); h.Doubts(w.clock()) {
+			h.checkInAt = min(h.checkInAt, w.now+w.jitter(afterSwitch))
+		}
+	}
+	h.trace = fleet.Trace{}
+}
+
+// probe measures h's link to within a few percent, as far as the references' links allow.
+func (w *world) probe(h *host, references []string) {
+	var down, up float64
+	var roundTrips time.Duration
+	for _, url := range references {
+		r := w.byURL[url]
+		down, up, roundTrips = down+r.up, up+r.down, roundTrips+w.roundTrip(h, r)
+	}
+	measured := func(rate float64) units.Rate { return units.Rate(rate * (0.92 + 0.1*w.random.Float64())) }
+	// It takes three round trips to greet them, and about eight and 0.3 s for each burst.
+	length := 600*time.Millisecond + 19*roundTrips/time.Duration(len(references))
+	h.Record(fleet.Link{Down: measured(min(h.down, down)), Up: measured(min(h.up, up))}, w.clock().Add(length))
+	h.probes, h.probing, h.checkInAt = h.probes+1, w.now+length, w.now+length
+	w.cost.Probes++
 }

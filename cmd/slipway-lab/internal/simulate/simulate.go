@@ -1,6 +1,6 @@
 // Package simulate runs a fleet too large for one machine, on a simulated clock.
 //
-// The origin's register is the real one: it takes every check-in, books every
+// The origin's register is the real one: it takes every check-in, orders every
 // probe and makes the plan. Mirrors and links are a model, in which nothing
 // fails, no packet is lost, no client reads and no mirror is short of CPU.
 package simulate
@@ -27,6 +27,8 @@ const (
 	listEvery = 500 * time.Millisecond
 	// calm is the pause after the last link is measured, for the plan to reach everyone.
 	calm = 15 * time.Second
+	// unshapedMbit is what a rented machine's link carries each way.
+	unshapedMbit = 1200
 	// patience bounds both the wait for measurements and that for the last publish.
 	patience = time.Hour
 )
@@ -38,6 +40,11 @@ type Options struct {
 	Count  int // of routine publishes
 	// The round trip between any two hosts is drawn evenly from this range.
 	Nearest, Farthest time.Duration
+	// Regions, if over 1, puts the hosts in that many places along a line instead,
+	// with the origin at one end.
+	Regions int
+	// JoinUnshaped has every link carry unshapedMbit until the first publish.
+	JoinUnshaped bool
 }
 
 // host is the origin or a mirror.
@@ -68,8 +75,9 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	defer runtime.UnlockOSThread()
 	w, report := newWorld(o), Report{Mirrors: len(o.Roster)}
 
+	w.shape(o.JoinUnshaped)
 	w.cost = &report.Joining
-	err := w.runUntil(ctx, func() bool { return w.everyFast(func(h *host) bool { return h.probes == probesEach }) })
+	err := w.runUntil(ctx, func() bool { return w.everyFast(func(h *host) bool { return h.probes >= 2 }) })
 	if err != nil {
 		return report, err
 	}
@@ -77,8 +85,8 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	if err := w.runFor(ctx, calm); err != nil {
 		return report, err
 	}
-	report.Depths = w.depths()
 
+	w.shape(false)
 	w.cost = &report.Publishing
 	for range o.Count {
 		w.publish()
@@ -87,6 +95,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 		}
 	}
 	err = w.runUntil(ctx, func() bool { return w.everyFast(func(h *host) bool { return h.whole == o.Count }) })
+	report.Depths = w.depths()
 	report.summarize(w.changes)
 	return report, err
 }
@@ -98,11 +107,19 @@ func newWorld(o Options) *world {
 	w.byURL[originURL] = w.origin
 	for i, m := range o.Roster {
 		m.URL = "http://" + m.Name + ".example.org:8080"
-		h := &host{Mirror: m, index: uint64(i + 1), down: goodput(m.Mbit), up: goodput(m.Mbit) / 2}
+		h := &host{Mirror: m, index: uint64(i + 1)}
 		h.parent, h.checkInAt = w.origin, w.jitter(time.Second)
 		w.mirrors, w.byURL[m.URL] = append(w.mirrors, h), h
 	}
 	return w
+}
+
+func (w *world) shape(unshaped bool) {
+	for _, h := range w.mirrors {
+		if h.down, h.up = goodput(h.Mbit), goodput(h.Mbit)/2; unshaped {
+			h.down, h.up = goodput(unshapedMbit), goodput(unshapedMbit)
+		}
+	}
 }
 
 // goodput is what TCP carries over a link, at 1,448 bytes in each frame of 1,514.
@@ -164,6 +181,10 @@ func (w *world) jitter(d time.Duration) time.Duration {
 }
 
 func (w *world) roundTrip(a, b *host) time.Duration {
+	if regions := uint64(w.Regions); regions > 1 {
+		apart := max(a.index%regions, b.index%regions) - min(a.index%regions, b.index%regions)
+		return w.Nearest + (w.Farthest-w.Nearest)*time.Duration(apart)/time.Duration(regions-1)
+	}
 	pair := rand.New(rand.NewPCG(w.Seed, min(a.index, b.index)<<32|max(a.index, b.index)))
 	return w.Nearest + time.Duration(pair.Float64()*float64(w.Farthest-w.Nearest))
 }

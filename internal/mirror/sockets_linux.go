@@ -1,0 +1,13 @@
+package mirror
+
+import "golang.org/x/sys/unix"
+
+// acknowledged is how many bytes have reached a TCP socket's peer, or 0. Those
+// beyond a lost packet count when they arrive, and not all at once when it does.
+func acknowledged(fd uintptr) uint64 {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss)
+}
