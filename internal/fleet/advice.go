@@ -12,6 +12,8 @@ import (
 const (
 	// replanEvery bounds the work of planning when the fleet keeps changing.
 	replanEvery = time.Second
+	// soon is when a mirror that waits for its turn asks again.
+	soon = 1500 * time.Millisecond
 	// longTransfer is how many bytes a mirror must still lack to be left alone.
 	longTransfer = 200e6
 	// deepest is the depth of a mirror whose reported parents lead nowhere, or in a cycle.
@@ -22,13 +24,16 @@ const (
 func (r *Register) advise(m *member, now time.Time) Advice {
 	advice := Advice{Told: m.told, Next: checkInEvery}
 	// A probe would slow a long transfer, and itself read low.
-	m.waiting, m.probed = (m.waiting || m.Measure) && !m.copying(), time.Time{}
-	if m.waiting {
-		advice.Next = probeRetry
+	if m.waiting = (m.waiting || m.Measure || m.outdated) && !m.copying(); m.waiting {
+		advice.Next = soon
 		if urls := r.references(m, now); len(urls) > 0 {
 			advice.Probe, advice.ProbeToo = urls[0], urls[1:]
-			m.waiting, m.probed = false, now
+			m.waiting, m.busy, m.probed = false, true, now
 		}
+	}
+	// Whatever changed the link may have changed the distances too.
+	if _, complete := r.positionOf(m); m.Reference && !m.copying() && (advice.Probe != "" || !complete && r.Settled(now)) {
+		advice.Landmarks = r.landmarks
 	}
 	// A new leader has heard from few mirrors, and a plan for those alone would
 	// tear up a tree that works.
@@ -44,10 +49,18 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		r.plan.place(s)
 		r.plan.pickBackups(s)
 	}
-	advice.Sources, advice.Rate = r.plan.sources(s, r.origins), units.Rate(r.plan.demand(s))
-	m.given, m.rate = s.sourceNames(), advice.Rate
 	if now.Sub(r.reshaped) < checkInEvery {
 		advice.Next = min(advice.Next, checkInEvery/3)
+	}
+	// Mirrors hear of a new plan one by one. One whose new parent is still below
+	// it waits, or each would wait for the other's bytes.
+	if s.parent != nil && m.Parent != "" && r.isBelow(r.members[s.parent.name], m) {
+		advice.Next = soon
+		return advice
+	}
+	advice.Sources, advice.Rate = r.plan.sources(s, r.origins), units.Rate(r.plan.demand(s))
+	if m.given, m.rate = s.sourceNames(), advice.Rate; len(advice.Sources) > 0 && advice.Sources[0] != m.Parent {
+		m.Parent, m.paced = advice.Sources[0], time.Time{}
 	}
 	return advice
 }
@@ -68,16 +81,26 @@ func (r *Register) undisturbed(m *member, now time.Time) bool {
 
 // standing is everything about a mirror that a plan depends on.
 type standing struct {
-	url     string
-	link    Link
-	relay   bool
-	behind  bool
-	shunned int
+	url      string
+	link     Link
+	position position
+	relay    bool
+	behind   bool
+	shunned  int
 }
 
 func (r *Register) standingOf(m *member, now time.Time) standing {
+	position, _ := r.positionOf(m)
+	return standing{m.URL, r.linkOf(m), position, m.relays(now), r.behind(m), len(m.shuns)}
+}
+
+// linkOf is what the plan takes m's link to be.
+func (r *Register) linkOf(m *member) Link {
 	link := Link{cmp.Or(m.Link.Down, assumedLink.Down), cmp.Or(m.uplink(), r.assumedUplink)}
-	return standing{m.URL, link, m.relays(now), r.behind(m), len(m.shuns)}
+	if m.outdated {
+		return Link{min(link.Down, assumedLink.Down), min(link.Up, r.assumedUplink)}
+	}
+	return link
 }
 
 // replan makes a new plan if anything that the last one depends on has changed.
@@ -85,7 +108,8 @@ func (r *Register) replan(now time.Time) {
 	r.planned = now
 	r.age(now)
 	r.auditRelays(now)
-	r.assumedUplink = r.guessUplink()
+	r.noteUpheaval(now)
+	r.assumedUplink, r.landmarks = r.guessUplink(), r.chooseLandmarks(now)
 	changes, alive := 0, 0
 	for _, m := range r.members {
 		var current standing
@@ -118,7 +142,7 @@ func (r *Register) replan(now time.Time) {
 func (r *Register) guessUplink() units.Rate {
 	var uplinks []units.Rate
 	for _, m := range r.members {
-		if m.Relay && m.Link.Up > 0 {
+		if m.Relay && m.Link.Up > 0 && !m.outdated {
 			uplinks = append(uplinks, m.Link.Up)
 		}
 	}
@@ -132,7 +156,7 @@ func (r *Register) guessUplink() units.Rate {
 func (r *Register) seatFor(m *member, now time.Time) *seat {
 	st := r.standingOf(m, now)
 	s := &seat{
-		name: m.name, url: m.URL, down: float64(st.link.Down), behind: st.behind, left: m.lacks(),
+		name: m.name, url: m.URL, down: float64(st.link.Down), position: st.position, behind: st.behind, left: m.lacks(),
 		shuns: func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
 	}
 	if st.relay {
@@ -156,6 +180,14 @@ func (m *member) lacks() uint64 {
 		return math.MaxUint64
 	}
 	return m.Left
+}
+
+// isBelow reports whether m's bytes now come by way of ancestor.
+func (r *Register) isBelow(m, ancestor *member) bool {
+	for depth := 0; m != nil && m != ancestor && depth < deepest; depth++ {
+		m = r.parentOf(m)
+	}
+	return m == ancestor
 }
 
 // reportedDepth follows the parents that mirrors report, up to the origin.

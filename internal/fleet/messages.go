@@ -40,6 +40,8 @@ type Report struct {
 	Reference bool `json:"reference,omitempty"`
 	// Pace is that of a transfer from Parent since its last report: see [Trace.Pace].
 	Pace units.Rate `json:"pace,omitempty"`
+	// RoundTrips are to the landmarks, by URL; zero for one that didn't answer.
+	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
 	// Parent is its first source, and Trouble the sources that have failed it
 	// since its last report.
 	Parent  string   `json:"parent,omitempty"`
@@ -57,6 +59,8 @@ type Advice struct {
 	Told uint64 `json:"told"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
+	// Landmarks, if any, are the servers to take new round trips to.
+	Landmarks []string `json:"landmarks,omitempty"`
 	// Probe tells the mirror to measure its link against that server, and
 	// against those of ProbeToo at the same time.
 	Probe    string   `json:"probe,omitempty"`

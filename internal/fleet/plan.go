@@ -23,6 +23,12 @@ const (
 	// adds hopDelay seconds.
 	typicalChange = 10e6
 	hopDelay      = 0.06
+	// nearness weighs a mirror's own hop against those above it. Besides its
+	// delay, it pays the request's round trip and TCP's slow start.
+	nearness = 4
+	// Delays within alike seconds are equal, and it takes worthMoving to leave a
+	// parent, since the new connections will be cold.
+	alike, worthMoving = 0.02, 0.05
 )
 
 // assumedLink stands in for a link until it is measured: 100 Mbit/s down, and
@@ -36,14 +42,16 @@ type seat struct {
 	budget    float64 // what it may send to other mirrors; zero for a leaf
 	behind    bool    // catching up, so it feeds only others that are
 	left      uint64  // bytes that it lacks
+	position  position
 	shuns     func(url string) bool
 	oldParent string // its name
 	oldDepth  int
 
-	order   int   // how many were placed before it
-	parent  *seat // nil under the origin
-	branch  *seat // its ancestor under the origin
-	depth   int   // 1 under the origin
+	order   int     // how many were placed before it
+	parent  *seat   // nil under the origin
+	branch  *seat   // its ancestor under the origin
+	depth   int     // 1 under the origin
+	delay   float64 // from the origin, in seconds
 	load    float64
 	awaited float64 // the demand of former children that are not placed yet
 	standby int     // mirrors that have it as a backup
@@ -169,10 +177,11 @@ func (p *plan) place(s *seat) {
 		s.parent = p.bestParent(s)
 	}
 	if s.parent == nil {
-		s.depth, s.branch = 1, s
+		s.depth, s.branch, s.delay = 1, s, s.position[0]
 		p.top = append(p.top, s)
 	} else {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
+		s.delay = s.parent.delay + hopDelay + s.position.distance(&s.parent.position)
 		s.parent.load += p.demand(s)
 	}
 	s.order, p.seats[s.name] = p.placed, s
@@ -192,14 +201,14 @@ func (p *plan) bestParent(s *seat) *seat {
 		if !p.keepsUp(r, s) || r.load+demand > r.budget {
 			return cost{1, 0, demand / min(r.down, r.budget*demand/(r.load+demand))} // how many times too slow
 		}
-		depth, fullness := float64(r.depth), (r.load+r.awaited+demand)/r.budget
-		if slow {
-			depth = 0
+		delay, fullness := 0.0, (r.load+r.awaited+demand)/r.budget
+		if !slow {
+			delay = r.delay + nearness*s.position.distance(&r.position)
 		}
 		if r == old {
-			fullness = -1
+			delay, fullness = delay-worthMoving, -1
 		}
-		return cost{0, depth, fullness}
+		return cost{0, math.Round(delay / alike), fullness}
 	})
 }
 

@@ -12,31 +12,75 @@ const (
 	// once. Between them they outdo it, even if their own figures are wrong.
 	References = 8
 	// One mirror in mirrorsPerProbe may be measuring at a time.
-	mirrorsPerProbe = 4
+	mirrorsPerProbe = 3
 	// probeLease is how long a mirror counts as measuring if it never reports back.
 	probeLease = 20 * time.Second
-	// probeRetry is how soon a mirror that waits to measure asks again.
-	probeRetry = 2 * time.Second
+	// If one link in upheavalShare, and at least fewestFallen, lose half of their
+	// rate within upheavalTime, then the cause probably reaches the others too.
+	upheavalShare, fewestFallen = 30, 4
+	upheavalTime                = time.Minute
 )
 
-func (m *member) probing(now time.Time) bool { return now.Sub(m.probed) < probeLease }
+// probing is where a mirror stands in the queue to measure its link.
+type probing struct {
+	waiting bool
+	busy    bool      // its turn has come, and it hasn't reported since
+	probed  time.Time // when its turn last came
+	fell    time.Time // when its figures last halved
+	// outdated says that its figures are from before an upheaval. Were they
+	// believed, those that are most wrong would rise to the top of the tree.
+	outdated bool
+}
+
+// noteLink takes a mirror's new report of its link.
+func (m *member) noteLink(link Link, now time.Time) {
+	if link.Up < m.Link.Up/2 && link.Down < m.Link.Down {
+		m.fell = now
+	}
+	m.busy, m.outdated = false, m.outdated && !m.busy
+}
+
+// noteUpheaval outdates every older figure once many have proved far too high.
+func (r *Register) noteUpheaval(now time.Time) {
+	if now.Sub(r.upheaval) < upheavalTime {
+		return
+	}
+	fallen, began := 0, now
+	for _, m := range r.members {
+		if now.Sub(m.fell) < upheavalTime {
+			if fallen++; m.probed.Before(began) {
+				began = m.probed
+			}
+		}
+	}
+	if fallen < max(fewestFallen, len(r.members)/upheavalShare) {
+		return
+	}
+	r.upheaval = now
+	for _, m := range r.members {
+		m.outdated = m.probed.Before(began)
+	}
+}
+
+// turn orders those who wait: first those of whom nothing is known, and among
+// equals the relays, since the plan depends on them most.
+func (m *member) turn() int { return 2*rank(m.Link.Down > 0 && !m.outdated) + rank(!m.Relay) }
 
 // references returns the servers that m should measure its link against, or
-// nothing if it must wait. Relays go first, since the plan depends on them most.
+// nothing if it must wait.
 func (r *Register) references(m *member, now time.Time) []string {
 	room := 1 + len(r.members)/mirrorsPerProbe
 	var relays []trust.Mirror
 	for _, other := range r.sorted() {
-		switch {
-		case other == m || !other.alive(now):
-		case other.probing(now):
-			room--
-		case other.waiting && other.Relay && !m.Relay:
-			room--
-		case other.Reference && other.relays(now) && !other.copying() && !m.shunning(other):
-			// A probe near the root of the tree would hold up most mirrors.
+		if other == m || !other.alive(now) {
+			continue
+		}
+		busy := other.busy && now.Sub(other.probed) < probeLease
+		room -= rank(busy || other.waiting && other.turn() < m.turn())
+		if !busy && other.Reference && other.relays(now) && !other.copying() && !m.shunning(other) {
+			// A probe at the root of the tree would hold up most mirrors.
 			s := r.plan.seats[other.name]
-			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: other.Link.Up, Fresh: s == nil || s.depth > 1})
+			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: s == nil || s.depth > 1})
 		}
 	}
 	if room <= 0 {

@@ -34,9 +34,11 @@ type Register struct {
 	spreads   []*spread // of the latest versions, oldest first
 	common    uint64    // the newest version that half the fleet has had for behindAfter
 
+	landmarks     []string
 	plan          *plan
 	planned       time.Time  // when the plan was last checked against the fleet
 	reshaped      time.Time  // when much of it last changed
+	upheaval      time.Time  // when every figure was last outdated
 	assumedUplink units.Rate // of an unmeasured relay
 	inherited     bool       // some mirror was placed by an earlier leader
 }
@@ -52,8 +54,7 @@ type member struct {
 	rate    units.Rate // in its last advice
 	pace    units.Rate // the last that it reported
 	paced   time.Time  // when; zero if it has had another parent since
-	waiting bool       // for its turn to measure its link
-	probed  time.Time  // when that came, unless it has reported since
+	probing
 	audit
 
 	troubled time.Time            // last complained
@@ -83,7 +84,9 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 			return Advice{}, err
 		}
 	}
-	report.Root = nil
+	if report.Root = nil; len(report.RoundTrips) > landmarkCount {
+		report.RoundTrips = nil
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -97,10 +100,9 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		report.URL = ""
 	}
 	r.claim(m, report.URL)
+	m.noteLink(report.Link, now)
 	if report.Pace > 0 {
 		m.pace, m.paced = report.Pace, now
-	} else if report.Parent != m.Parent {
-		m.paced = time.Time{}
 	}
 	r.recordArrival(m.told, report, now)
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)

@@ -114,7 +114,7 @@ func (m *Mirror) report() fleet.Report {
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
 		Link: place.link(m.limits()), Measure: place.Doubts(now) && now.After(place.nextProbe), Reference: true,
-		Pace: place.pace, Parent: place.parent(), Trouble: trouble,
+		Pace: place.pace, RoundTrips: place.RoundTrips, Parent: place.parent(), Trouble: trouble,
 	}
 	place.pace = 0
 	if status.Progress != nil {

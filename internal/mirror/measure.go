@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// greetTimeout is how long a reference has to connect and answer twice.
+	// greetTimeout is how long a reference has to connect and answer.
 	greetTimeout = 1500 * time.Millisecond
 	// A burst ends once its pace has held for steady and two round trips, which
 	// slow start's can't. Failing that it ends at longestBurst, or at its size.
@@ -64,7 +64,7 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 	}
 	defer transport.CloseIdleConnections()
 
-	references := greet(ctx, urls, &http.Client{Transport: transport})
+	references := greet(ctx, slices.Repeat(urls, fleet.References)[:fleet.References], &http.Client{Transport: transport})
 	if len(references) == 0 {
 		return link, errors.New("no server answered")
 	}
@@ -80,26 +80,44 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 	return link, ctx.Err()
 }
 
-// greet opens the connections, and returns those that work, nearest first.
+// greet connects to each server and times its round trips. It returns those that
+// answer, nearest first.
 func greet(ctx context.Context, urls []string, client *http.Client) []reference {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	references := make([]reference, fleet.References)
+	references := make([]reference, len(urls))
 	var greetings sync.WaitGroup
-	for i := range references {
+	for i, url := range urls {
 		greetings.Go(func() {
-			server := wire.NewClient(urls[i%len(urls)], client)
-			if server.Probe(ctx, 0, 0, io.Discard) != nil {
-				return
-			}
-			if start := time.Now(); server.Probe(ctx, 0, 0, io.Discard) == nil {
-				references[i] = reference{server, time.Since(start)}
+			server := wire.NewClient(url, client)
+			for range 3 { // the first also connects
+				start := time.Now()
+				if server.Probe(ctx, 0, 0, io.Discard) != nil {
+					return
+				}
+				if took := time.Since(start); references[i].Client == nil || took < references[i].roundTrip {
+					references[i] = reference{server, took}
+				}
 			}
 		})
 	}
 	greetings.Wait()
 	slices.SortFunc(references, func(a, b reference) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	return slices.DeleteFunc(references, func(r reference) bool { return r.Client == nil })
+}
+
+// locate returns the round trip to each landmark, or zero for one that is silent.
+func locate(ctx context.Context, landmarks []string) map[string]time.Duration {
+	client := wire.NewHTTPClient()
+	defer client.CloseIdleConnections()
+	roundTrips := map[string]time.Duration{}
+	for _, url := range landmarks {
+		roundTrips[url] = 0
+	}
+	for _, r := range greet(ctx, landmarks, client) {
+		roundTrips[r.String()] = r.roundTrip
+	}
+	return roundTrips
 }
 
 // burst runs move against the references together, and returns the link's pace.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -16,10 +17,10 @@ const (
 	// probeGap follows a measurement that failed.
 	probeGap = 10 * time.Second
 
-	// A transfer shows a pace once it has moved tellingBytes, or on a slow link
+	// A transfer shows a pace if it moves tellingBytes, or on a slow link
 	// fewestBytes in paceEvery. A long one shows a new pace that often.
-	tellingBytes, fewestBytes = 4 << 20, 256 << 10
-	paceEvery                 = 4 * time.Second
+	tellingBytes, fewestBytes = 4 << 20, 200 << 10
+	paceEvery                 = 2 * time.Second
 	traceEvery                = 50 * time.Millisecond
 )
 
@@ -28,6 +29,7 @@ const (
 type placement struct {
 	Sources []string `json:"sources,omitempty"`
 	fleet.Gauge
+	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
 
 	planned   units.Rate
 	pace      units.Rate // not yet reported
@@ -100,10 +102,20 @@ func (m *Mirror) takePlace(ctx context.Context, advice fleet.Advice) {
 		m.sources.advise(advice.Sources)
 	}
 	f.settle()
+	var locating sync.WaitGroup
+	if len(advice.Landmarks) > 0 {
+		locating.Go(func() { // while the probe greets its own servers, and the link is still idle
+			roundTrips := locate(ctx, advice.Landmarks)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			p.RoundTrips = roundTrips
+		})
+	}
 	if advice.Probe != "" {
 		m.probe(ctx, append([]string{advice.Probe}, advice.ProbeToo...))
 	}
-	if moved || advice.Probe != "" {
+	locating.Wait()
+	if moved || advice.Probe != "" || len(advice.Landmarks) > 0 {
 		f.mu.Lock()
 		saved := *p
 		f.mu.Unlock()

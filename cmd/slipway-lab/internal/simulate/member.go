@@ -13,7 +13,7 @@ const (
 	// These follow the real mirror.
 	afterSwitch = 400 * time.Millisecond
 	traceEvery  = 50 * time.Millisecond
-	paceEvery   = 4 * time.Second
+	paceEvery   = 2 * time.Second
 
 	// replyOverhead allows for the HTTP, TLS and TCP around a check-in's answer.
 	replyOverhead = 400
@@ -26,6 +26,7 @@ type member struct {
 	reported      string // its parent's URL, once it has been given one
 	planned, pace units.Rate
 	trace         fleet.Trace
+	roundTrips    map[string]time.Duration
 	probes        int
 	probing       time.Duration // until then
 	checkInAt     time.Duration
@@ -41,7 +42,7 @@ func (w *world) attend(h *host) (err error) {
 	}
 	report := fleet.Report{
 		URL: h.URL, Relay: h.Relay, Version: version(h.whole), Held: w.now - h.switched,
-		Link: h.Link, Measure: h.Doubts(w.clock()), Reference: true, Pace: h.pace, Parent: h.reported,
+		Link: h.Link, Measure: h.Doubts(w.clock()), Reference: true, Pace: h.pace, RoundTrips: h.roundTrips, Parent: h.reported,
 	}
 	var advice fleet.Advice
 	if w.timed(func() { advice, err = w.register.CheckIn(h.Name, report, w.clock()) }); err != nil {
@@ -56,6 +57,13 @@ func (w *world) attend(h *host) (err error) {
 	}
 	h.planned, h.pace = cmp.Or(advice.Rate, h.planned), 0
 	h.checkInAt = w.now + w.jitter(max(advice.Next, time.Second)*4/5)
+	if len(advice.Landmarks) > 0 {
+		h.roundTrips = map[string]time.Duration{}
+		for _, url := range advice.Landmarks {
+			const queueing = 15 * time.Millisecond
+			h.roundTrips[url] = w.roundTrip(h, w.byURL[url]) + time.Duration(w.random.Int64N(int64(queueing)))
+		}
+	}
 	if advice.Probe != "" {
 		w.probe(h, append(advice.ProbeToo, advice.Probe))
 	}
