@@ -31,13 +31,26 @@ type mirror struct {
 	sources []string
 	due     time.Time
 	dead    bool
+	probes  int
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)), byURL: map[string]*mirror{}}
+	w.register = NewRegister(origins, w.now)
+	return w
+}
+
+func (w *world) add(link Link, report Report) *mirror {
+	m := &mirror{name: fmt.Sprint("m", w.random.Uint32()), real: link, Report: report}
+	m.URL, m.Measure, m.Reference = "http://"+m.name, true, true
+	w.mirrors, w.byURL[m.URL] = append(w.mirrors, m), m
+	return m
 }
 
 // standardFleet is 25% at 1,000 Mbit/s, 45% at 100, 25% at 10 and 5% at 1, with
 // uplinks of half that. Four in five of the fast ones relay.
 func standardFleet(t testing.TB, size int) *world {
-	w := &world{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)), byURL: map[string]*mirror{}}
-	w.register = NewRegister(origins, w.now)
+	w := newWorld(t)
 	for i := range size {
 		down := units.Rate(mbit)
 		for share, speed := range map[int]units.Rate{25: 1000 * mbit, 70: 100 * mbit, 95: 10 * mbit} {
@@ -45,12 +58,10 @@ func standardFleet(t testing.TB, size int) *world {
 				down = max(down, speed)
 			}
 		}
-		m := &mirror{name: fmt.Sprint("m", w.random.Uint32()), real: Link{down, down / 2}}
-		m.Report = Report{URL: "http://" + m.name, Relay: down >= 100*mbit && i%5 != 0, Measure: true}
-		w.mirrors, w.byURL[m.URL] = append(w.mirrors, m), m
+		w.add(Link{down, down / 2}, Report{Version: 1, Relay: down >= 100*mbit && i%5 != 0})
 	}
 	w.random.Shuffle(size, func(i, j int) { w.mirrors[i], w.mirrors[j] = w.mirrors[j], w.mirrors[i] })
-	w.run(time.Duration(30+size/12) * time.Second)
+	w.run(30 * time.Second)
 	return w
 }
 
@@ -69,15 +80,20 @@ func (w *world) checkIn(m *mirror) Advice {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	m.Trouble, m.due = nil, w.now.Add(advice.Next/2+time.Duration(w.random.Int64N(int64(advice.Next/2))))
+	m.Trouble, m.Pace, m.due = nil, 0, w.now.Add(advice.Next/2+time.Duration(w.random.Int64N(int64(advice.Next/2))))
 	if len(advice.Sources) > 0 {
 		m.sources, m.Parent = advice.Sources, advice.Sources[0]
 	}
 	if advice.Probe != "" {
-		other := Link{1000 * mbit, 1000 * mbit}
-		if reference := w.byURL[advice.Probe]; reference != nil {
-			other = reference.real
+		var other Link
+		for _, url := range append(advice.ProbeToo, advice.Probe) {
+			link := Link{1000 * mbit, 1000 * mbit}
+			if reference := w.byURL[url]; reference != nil {
+				link = reference.real
+			}
+			other = Link{other.Down + link.Down, other.Up + link.Up}
 		}
+		m.probes++
 		noisy := func(rate units.Rate) units.Rate { return rate / 100 * units.Rate(88+w.random.IntN(9)) }
 		m.Link = Link{noisy(min(m.real.Down, other.Up)), noisy(min(m.real.Up, other.Down))}
 		m.Measure, m.due = false, w.now.Add(500*time.Millisecond)
@@ -200,9 +216,9 @@ func TestComplaints(t *testing.T) {
 func TestAMirrorThatIsBehindFeedsNobodyWhoIsCurrent(t *testing.T) {
 	w := standardFleet(t, 100)
 	stale := w.children(origins[0])[0]
-	w.register.Published(1, w.now)
+	w.register.Published(2, w.now)
 	for _, m := range w.mirrors {
-		m.Version = uint64(rank(m != stale))
+		m.Version = uint64(1 + rank(m != stale))
 	}
 	w.run(time.Minute)
 	if fed := len(w.children(stale.URL)); fed > 0 || stale.Parent == origins[0] {
@@ -220,6 +236,99 @@ func TestARolledBackMirrorIsToldWhatItOnceHad(t *testing.T) {
 		w.mirrors[0].Version = version
 		if told := w.checkIn(w.mirrors[0]).Told; told != 7 {
 			t.Errorf("at version %d it was told %d", version, told)
+		}
+	}
+}
+
+func TestAFirstCopyByTheWholeFleetHasTwoChildrenToARelay(t *testing.T) {
+	w := newWorld(t)
+	moves := 0
+	for i := range 300 + 100 {
+		if i < 300 {
+			m := w.add(Link{1200 * mbit, 1200 * mbit}, Report{Relay: w.random.IntN(100) < 57})
+			w.checkIn(m)
+			m.Left = 17e9
+		}
+		before := w.parents()
+		w.run(250 * time.Millisecond)
+		moves += w.moved(before)
+		for _, m := range w.mirrors {
+			m.Left -= 15e6
+		}
+	}
+	fed := 0
+	for _, url := range origins {
+		fed += len(w.children(url))
+	}
+	// In this order under half of the early ones relay, so some start as a third child.
+	if fed > originFanOut || moves > 300/6 {
+		t.Errorf("the origin feeds %d mirrors, and %d were moved", fed, moves)
+	}
+	for _, m := range w.mirrors {
+		if children := len(w.children(m.URL)); children > 2 || m.probes > 0 || w.register.reportedDepth(w.register.members[m.name]) == deepest {
+			t.Fatalf("%s has %d children and made %d probes", m.name, children, m.probes)
+		}
+	}
+}
+
+func TestChildrenCorrectARelayThatOverstatesItsUplink(t *testing.T) {
+	w := standardFleet(t, 100)
+	relay := w.children(origins[0])[0]
+	const uplink = 220 * mbit // while its probes go on reading 500
+	probes := relay.probes
+	for publish := range 6 {
+		for _, m := range w.mirrors {
+			if m.Pace = min(m.real.Down, 100*mbit); m.Parent == relay.URL {
+				m.Pace = min(m.Pace, uplink/units.Rate(len(w.children(relay.URL))))
+			}
+		}
+		if w.run(12 * time.Second); publish == 2 && relay.probes != probes+1 {
+			t.Errorf("it was asked for %d measurements", relay.probes-probes)
+		}
+	}
+	var load units.Rate
+	for _, child := range w.children(relay.URL) {
+		load += min(child.real.Down, 100*mbit)
+	}
+	if load > uplink {
+		t.Errorf("it must still send %v", load)
+	}
+}
+
+func TestAClaimToAnothersURLMisdirectsNoComplaint(t *testing.T) {
+	for _, lies := range []bool{true, false} {
+		w := standardFleet(t, 100)
+		relay := w.children(origins[0])[0]
+		claim := func(report Report) {
+			report.Version = 1
+			if _, err := w.register.CheckIn("impostor", report, w.now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if claim(Report{URL: relay.URL}); !lies {
+			claim(Report{URL: "http://elsewhere"}) // taking the claim back must leave the owner's
+		}
+		for _, child := range w.children(relay.URL) {
+			child.Trouble = []string{relay.URL}
+			w.checkIn(child)
+		}
+		if members := w.register.members; !members[relay.name].suspended(w.now) || len(members["impostor"].accusers) > 0 {
+			t.Errorf("%d accuse the relay, and %d the impostor", len(members[relay.name].accusers), len(members["impostor"].accusers))
+		}
+	}
+}
+
+func TestNoMirrorIsEverItsOwnAncestorWhileThePlanChanges(t *testing.T) {
+	w := standardFleet(t, 100)
+	for _, m := range w.mirrors {
+		m.Link.Up = units.Rate(1+w.random.IntN(900)) * mbit
+	}
+	for range 120 {
+		w.run(250 * time.Millisecond)
+		for _, m := range w.register.members {
+			if w.register.reportedDepth(m) == deepest {
+				t.Fatalf("%s is cut off from the origin", m.name)
+			}
 		}
 	}
 }

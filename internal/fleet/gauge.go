@@ -15,6 +15,7 @@ const (
 
 	// confirmAfter parts a reading that changed a figure from the one that checks it.
 	confirmAfter = 2 * time.Second
+	mostReadings = 4
 	// Transfers may call for a new reading shortestTrust after the last, doubled
 	// up to longestTrust for as long as the figures prove right.
 	shortestTrust = 30 * time.Second
@@ -29,7 +30,8 @@ type Gauge struct {
 	Link     Link      `json:"link"`
 	Measured time.Time `json:"measured,omitzero"`
 
-	unconfirmed Link // a reading that disagreed with the figures
+	unconfirmed Link // the best reading since one disagreed with the figures
+	readings int // since then
 	surprise    int  // at the transfers since the last that went as expected
 	collapsed   bool // the last ran at a fraction of its plan
 	trust       time.Duration
@@ -63,14 +65,18 @@ func (g *Gauge) Doubts(now time.Time) bool {
 }
 
 // Record takes a reading. Readings err low, so one that disagrees with the
-// figures is made again and the better counts. Meanwhile only a rise or a fall
+// figures is repeated until two agree, and the best counts. Meanwhile only a rise or a fall
 // by half is believed.
 func (g *Gauge) Record(reading Link, now time.Time) {
 	g.Measured, g.surprise = now, 0
-	switch first := g.unconfirmed; {
-	case first != Link{}:
-		g.Link, g.unconfirmed = Link{max(first.Down, reading.Down), max(first.Up, reading.Up)}, Link{}
-	case near(min(reading.Down, ampleRate), min(g.Link.Down, ampleRate)) && near(reading.Up, g.Link.Up):
+	switch best := g.unconfirmed; {
+	case best != Link{}:
+		g.Link = Link{max(best.Down, reading.Down), max(best.Up, reading.Up)}
+		g.unconfirmed = g.Link
+		if g.readings++; reading.agrees(best) || g.readings == mostReadings {
+			g.unconfirmed = Link{}
+		}
+	case reading.agrees(g.Link):
 		g.trust = min(max(2*g.trust, shortestTrust), longestTrust)
 	default:
 		believed := func(read, old units.Rate) units.Rate {
@@ -80,8 +86,12 @@ func (g *Gauge) Record(reading Link, now time.Time) {
 			return max(read, old)
 		}
 		g.Link = Link{believed(reading.Down, g.Link.Down), believed(reading.Up, g.Link.Up)}
-		g.unconfirmed, g.trust = reading, shortestTrust
+		g.unconfirmed, g.readings, g.trust = reading, 1, shortestTrust
 	}
 }
 
-func near(a, b units.Rate) bool { return min(a, b) >= max(a, b)-max(a, b)/8 }
+// agrees reports whether two readings are the same to the plan, give or take their noise.
+func (l Link) agrees(other Link) bool {
+	near := func(a, b units.Rate) bool { return min(a, b) >= max(a, b)*3/4 }
+	return near(l.Up, other.Up) && (near(l.Down, other.Down) || min(l.Down, other.Down) >= ampleRate*3/4 || max(l.Down, other.Down) < ampleRate/8)
+}

@@ -23,6 +23,9 @@ const (
 	// adds hopDelay seconds.
 	typicalChange = 10e6
 	hopDelay      = 0.06
+	// hopRisk is what a hop counts for in choosing a parent, distance aside. Each
+	// is also one more relay that may be busy.
+	hopRisk = 2 * hopDelay
 	// nearness weighs a mirror's own hop against those above it. Besides its
 	// delay, it pays the request's round trip and TCP's slow start.
 	nearness = 4
@@ -114,8 +117,6 @@ func rank(last bool) int {
 // reorder the tree.
 func class(rate float64) int { return int(math.Log2(rate + 1)) }
 
-// medianDownlink is that of the middle mirror. Measurements err low, so it takes
-// a good one from among the mirrors that are about as fast.
 func medianDownlink(seats []*seat) float64 {
 	if len(seats) == 0 {
 		return float64(assumedLink.Down)
@@ -125,9 +126,7 @@ func medianDownlink(seats []*seat) float64 {
 		downs[i] = s.down
 	}
 	slices.Sort(downs)
-	middle := len(downs) / 2
-	alike, _ := slices.BinarySearch(downs, 2*downs[middle]+1)
-	return downs[(middle+alike)/2]
+	return downs[len(downs)/2]
 }
 
 // streamRate weighs the two costs of a tree: a faster stream leaves room for
@@ -181,7 +180,7 @@ func (p *plan) place(s *seat) {
 		p.top = append(p.top, s)
 	} else {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
-		s.delay = s.parent.delay + hopDelay + s.position.distance(&s.parent.position)
+		s.delay = s.parent.delay + hopRisk + s.position.distance(&s.parent.position)
 		s.parent.load += p.demand(s)
 	}
 	s.order, p.seats[s.name] = p.placed, s
@@ -214,23 +213,25 @@ func (p *plan) bestParent(s *seat) *seat {
 
 // catchUpCost is that of r as the parent of s, which has a backlog. Depth costs it
 // next to nothing, but a move or an overloaded relay costs much. So it takes no
-// place from another, and leaves its own only for a relay with room.
+// place from another if it can help it, and leaves its own only for a relay with room.
 func (p *plan) catchUpCost(s, r, old *seat) cost {
-	demand, load := p.demand(s), r.load
-	if r != old {
-		load += r.awaited
-	}
-	if !p.keepsUp(r, s) || load+demand > r.budget {
-		// The deepest relay has the fewest below it to hold up.
-		return cost{1 + demand/min(r.down, r.budget*demand/(load+demand)), float64(rank(r != old)), -float64(r.depth)}
-	}
-	if r == old {
+	demand, depth := p.demand(s), float64(r.depth)
+	load := r.load + r.awaited + demand
+	switch {
+	case !p.keepsUp(r, s) || r.load+demand > r.budget:
+		return cost{2 + demand/min(r.down, r.budget*demand/(r.load+demand)), float64(rank(r != old)), -depth}
+	case r == old:
 		return cost{0, -1}
+	case load > r.budget && s.budget > 0:
+		return cost{1, -depth} // it pushes out a mirror placed later, and has room for that one
+	case load > r.budget:
+		return cost{2 + load/r.budget, 1, -depth}
+	case !r.behind:
+		return cost{0, 0, load / r.budget}
+	case s.budget == 0:
+		depth = -depth // the places near the root are kept for relays
 	}
-	if !r.behind {
-		return cost{0, 0, (load + demand) / r.budget}
-	}
-	return cost{0, float64(1 + rank(r.left > s.left)), float64(r.depth)}
+	return cost{0, float64(1 + rank(r.left > s.left)), depth}
 }
 
 // pickBackups chooses strong relays that a failure above s would not reach.

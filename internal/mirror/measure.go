@@ -22,15 +22,16 @@ import (
 const (
 	// greetTimeout is how long a reference has to connect and answer.
 	greetTimeout = 1500 * time.Millisecond
-	// A burst ends once its pace has held for steady and two round trips, which
-	// slow start's can't. Failing that it ends at longestBurst, or at its size.
+	// A burst ends once its pace has gained under a tenth in steady and four round
+	// trips. Failing that it ends at longestBurst, or at its size.
 	steady       = 100 * time.Millisecond
 	longestBurst = 4 * time.Second
 	// The plan needs to know a downlink only as far as it may be the bottleneck.
-	largestDown, largestUp = 12 << 20, 32 << 20
+	largestDown, largestUp = 12 << 20, 48 << 20
 	// A burst takes on another connection for each perConnection bytes. On a slow
 	// link many would only overflow its queue and wait out the losses.
-	perConnection = 64 << 10
+	perConnection = 48 << 10
+	connections   = 2 * fleet.References
 	sampleEvery   = 10 * time.Millisecond
 )
 
@@ -52,7 +53,7 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
 	transport.Protocols.SetHTTP1(true)
-	transport.MaxIdleConnsPerHost = 2 * fleet.References
+	transport.MaxIdleConnsPerHost = connections
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -64,7 +65,7 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 	}
 	defer transport.CloseIdleConnections()
 
-	references := greet(ctx, slices.Repeat(urls, fleet.References)[:fleet.References], &http.Client{Transport: transport})
+	references := greet(ctx, slices.Repeat(urls, connections)[:connections], &http.Client{Transport: transport})
 	if len(references) == 0 {
 		return link, errors.New("no server answered")
 	}
@@ -131,10 +132,11 @@ func burst(ctx context.Context, references []reference, limit units.Rate, larges
 	defer cancel()
 
 	limit = cmp.Or(limit, math.MaxUint64)
-	longEnough := steady + 2*references[len(references)/2].roundTrip
+	longEnough := steady + 4*references[len(references)/2].roundTrip
 	ownBefore, otherBefore := own(), other()
 	var trace fleet.Trace
-	var pace units.Rate
+	var pace, best units.Rate
+	gained := time.Now()
 	var started, failed atomic.Uint64
 	for trace.Add(time.Now(), 0); ; {
 		moved := own() - ownBefore
@@ -143,8 +145,10 @@ func burst(ctx context.Context, references []reference, limit units.Rate, larges
 		trace.Add(time.Now(), moved+min(moved, other()-otherBefore))
 		var length time.Duration
 		pace, length = trace.Pace()
-		all := started.Load() == uint64(len(references))
-		if all && (length >= longEnough || failed.Load() == started.Load()) || moved >= largest || length >= steady && pace >= limit {
+		if pace > best+best/10 || started.Load() < uint64(len(references)) {
+			best, gained = pace, time.Now()
+		}
+		if time.Since(gained) >= longEnough || moved >= largest || length >= steady && pace >= limit {
 			break
 		}
 		for started.Load() < min(1+failed.Load()+moved/perConnection, uint64(len(references))) {

@@ -49,3 +49,12 @@ func TestTheStandardFleetMeetsItsTargetsRepeatably(t *testing.T) {
 		t.Errorf("the lag was %v, and then %v", first.Lag, second.Lag)
 	}
 }
+
+func TestTheTreeRecoversInTwoPublishesWhenEveryLinkChanges(t *testing.T) {
+	o := Options{Roster: roster.Standard(100, 1), Seed: 1, Count: 4, Nearest: 10 * time.Millisecond, Farthest: 150 * time.Millisecond, Regions: 3, JoinUnshaped: true}
+	report, err := Run(t.Context(), o)
+	// A tree that ignores distance takes over 2.5 s.
+	if err != nil || report.Each[0] < 3 || report.Each[2] > 2.2 || report.Each[3] > 2.2 {
+		t.Errorf("got %v:\n%v", err, report)
+	}
+}

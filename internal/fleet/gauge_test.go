@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+func TestPaceLeavesOutSlowStartStallsAndBursts(t *testing.T) {
+	var trace Trace
+	now, count := time.Unix(1e9, 0), uint64(0)
+	for _, bytes := range []uint64{0, 200, 1, 2, 4, 10, 50, 100, 100, 100, 100, 100, 100, 100, 100, 0, 0, 0, 0, 0, 0, 100, 5, 5} {
+		now, count = now.Add(time.Second), count+bytes
+		trace.Add(now, count)
+	}
+	if pace, _ := trace.Pace(); pace != 100 {
+		t.Errorf("the pace is %d", pace)
+	}
+	if pace, _ := new(Trace).Pace(); pace != 0 {
+		t.Errorf("the pace of nothing is %d", pace)
+	}
+}
+
+func settledGauge(link Link, now time.Time) *Gauge {
+	g := new(Gauge)
+	g.Record(link, now)
+	g.Record(link, now)
+	return g
+}
+
+func TestTransfersRaiseDoubtEitherWay(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for pace, want := range map[units.Rate]int{10: 1, 45: 1, 65: 2, 80: 0, 120: 0, 150: 2, 300: 1} {
+		g, transfers := settledGauge(Link{100 * mbit, 50 * mbit}, now), 0
+		for i := 1; i <= 5 && transfers == 0; i++ {
+			g.Transferred(pace*mbit, 100*mbit)
+			transfers = i * rank(g.Doubts(now.Add(time.Minute)))
+		}
+		if transfers != want {
+			t.Errorf("%d Mbit/s raised doubt after %d transfers, want %d", pace, transfers, want)
+		}
+	}
+}
+
+func TestALinkThatProvesRightIsSeldomMeasured(t *testing.T) {
+	now, link, readings := time.Unix(1e9, 0), Link{100 * mbit, 50 * mbit}, 0
+	g := settledGauge(link, now)
+	for range 600 { // an hour under a slow parent
+		now = now.Add(6 * time.Second)
+		if g.Transferred(10*mbit, 100*mbit); g.Doubts(now) {
+			g.Record(link, now)
+			readings++
+		}
+	}
+	if readings < 5 || readings > 12 {
+		t.Errorf("it made %d readings", readings)
+	}
+}
+
+func TestOneBadReadingDoesNotDemoteALink(t *testing.T) {
+	now, good := time.Unix(1e9, 0), Link{100 * mbit, 500 * mbit}
+	g := settledGauge(good, now)
+	if g.Record(Link{100 * mbit, 300 * mbit}, now); g.Link != good || !g.Doubts(now.Add(3*time.Second)) {
+		t.Fatalf("the link stands at %+v", g.Link)
+	}
+	g.Record(good, now)
+	if g.Record(good, now); g.Link != good || g.Doubts(now.Add(time.Hour)) {
+		t.Fatalf("the link stands at %+v", g.Link)
+	}
+}
