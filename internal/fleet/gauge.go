@@ -31,7 +31,7 @@ type Gauge struct {
 	Measured time.Time `json:"measured,omitzero"`
 
 	unconfirmed Link // the best reading since one disagreed with the figures
-	readings int // since then
+	readings    int  // since then
 	surprise    int  // at the transfers since the last that went as expected
 	collapsed   bool // the last ran at a fraction of its plan
 	trust       time.Duration

@@ -154,7 +154,8 @@ func burst(ctx context.Context, references []reference, limit units.Rate, larges
 		for started.Load() < min(1+failed.Load()+moved/perConnection, uint64(len(references))) {
 			r := references[started.Add(1)-1]
 			moving.Go(func() {
-				for move(ctx, r) == nil {
+				for err := error(nil); err == nil; {
+					err = move(ctx, r)
 				}
 				failed.Add(1)
 			})
