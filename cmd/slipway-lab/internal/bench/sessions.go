@@ -67,7 +67,10 @@ func (s *slipway) sessions(ctx context.Context) error {
 		})
 		group.Go(func() error {
 			defer stop()
-			return c.ramp(ctx)
+			if err := c.ramp(ctx); err != nil {
+				return err
+			}
+			return c.saturate(ctx)
 		})
 		return group.Wait()
 	})
@@ -113,10 +116,12 @@ func (c *crowd) arrive(ctx context.Context, rate int, length time.Duration) ([]c
 	return costs, group.Wait()
 }
 
-func (c *crowd) session(ctx context.Context) error {
+func (c *crowd) session(ctx context.Context) error { return c.sessionOver(ctx, new(http.Transport)) }
+
+func (c *crowd) sessionOver(ctx context.Context, transport http.RoundTripper) error {
 	state := <-c.idle
 	defer func() { c.idle <- state }()
-	web := &http.Client{Transport: new(http.Transport)}
+	web := &http.Client{Transport: transport}
 	defer web.CloseIdleConnections()
 	reader, err := client.Open(c.cluster.Repo, client.Options{StateDir: state, Mirrors: []string{c.mirror.URL}, HTTPClient: web})
 	if err != nil {
