@@ -31,6 +31,7 @@ is DIR/latest gives each connection one whole version.`,
 			return err
 		}
 		o.Session.Logger = newLogger()
+		relaxTimers()
 		return mount.Run(cmd.Context(), args[0], o)
 	}
 	return cmd

@@ -22,6 +22,8 @@ import (
 const (
 	topInode = fuse.FUSE_ROOT_ID + iota
 	versionsInode
+	// The kernel keeps a symlink's target for good, so latest has another inode for
+	// each version that it leads to: latestInode plus the version's slot.
 	latestInode
 )
 
@@ -82,7 +84,7 @@ func (f *fileSystem) versionRoot(version, slot uint64) (inode, error) {
 	if err != nil {
 		return inode{}, err
 	}
-	entry, err := s.Lstat(f.ctx, "")
+	entry, err := s.Top(f.ctx)
 	if slot == 0 {
 		slot = f.versions.slot(version)
 	}
@@ -144,24 +146,42 @@ func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entr
 		out.SetEntryTimeout(revalidate)
 	} else if number == versionsInode {
 		out.SetAttrTimeout(0)
+	} else if number>>rankBits == 0 { // latest
+		out.SetEntryTimeout(0)
 	}
 	return fuse.OK
 }
 
-// fixedEntries are the inodes of slot 0.
-var fixedEntries = map[uint64]manifest.Entry{
-	topInode:      {Kind: manifest.Dir},
-	versionsInode: {Kind: manifest.Dir, Name: "v"},
-	latestInode:   {Kind: manifest.Symlink, Name: "latest", Target: "v/" + strconv.FormatUint(math.MaxUint64, 10)}, // sized for any target
+// fixed returns the entry of an inode in slot 0.
+func (f *fileSystem) fixed(number uint64) manifest.Entry {
+	if number < latestInode {
+		return manifest.Entry{Kind: manifest.Dir}
+	}
+	return manifest.Entry{Kind: manifest.Symlink, Target: "v/" + strconv.FormatUint(f.versions.number(number-latestInode), 10)}
+}
+
+// entry returns the entry of any inode.
+func (f *fileSystem) entry(number uint64) (manifest.Entry, error) {
+	if number>>rankBits == 0 {
+		return f.fixed(number), nil
+	}
+	n, err := f.inode(number)
+	return n.Entry, err
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	switch in.NodeId {
 	case topInode:
-		for number, e := range fixedEntries {
-			if e.Name == name {
-				return f.describe(out, number, e)
+		switch name {
+		case "v":
+			return f.describe(out, versionsInode, f.fixed(versionsInode))
+		case "latest":
+			version, err := f.versions.latest(f.ctx)
+			if err != nil {
+				return f.status(err)
 			}
+			number := latestInode + f.versions.slot(version)
+			return f.describe(out, number, f.fixed(number))
 		}
 		return fuse.ENOENT
 	case versionsInode:
@@ -191,12 +211,9 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	e, fixed := fixedEntries[in.NodeId]
-	if !fixed {
-		n, err := f.inode(in.NodeId)
-		if e = n.Entry; err != nil {
-			return f.status(err)
-		}
+	e, err := f.entry(in.NodeId)
+	if err != nil {
+		return f.status(err)
 	}
 	out.Attr = f.attr(in.NodeId, e)
 	out.SetTimeout(immutable)
@@ -209,12 +226,8 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 }
 
 func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	if in.NodeId == latestInode {
-		version, err := f.versions.latest(f.ctx)
-		return strconv.AppendUint([]byte("v/"), version, 10), f.status(err)
-	}
-	n, err := f.inode(in.NodeId)
-	return []byte(n.Target), f.status(err)
+	e, err := f.entry(in.NodeId)
+	return []byte(e.Target), f.status(err)
 }
 
 func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
@@ -255,9 +268,9 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	named := []fuse.DirEntry{{Name: ".", Ino: number, Mode: syscall.S_IFDIR, Off: 1}, {Name: "..", Mode: syscall.S_IFDIR, Off: dots}}
 	switch number {
 	case topInode:
-		for _, n := range []uint64{versionsInode, latestInode} {
-			named = append(named, fuse.DirEntry{Name: fixedEntries[n].Name, Ino: n, Mode: mode(fixedEntries[n]), Off: dots + n})
-		}
+		named = append(named,
+			fuse.DirEntry{Name: "v", Ino: versionsInode, Mode: syscall.S_IFDIR, Off: dots + 1},
+			fuse.DirEntry{Name: "latest", Ino: latestInode, Mode: syscall.S_IFLNK, Off: dots + 2})
 	case versionsInode:
 		for _, version := range f.versions.listed() {
 			named = append(named, fuse.DirEntry{Name: strconv.FormatUint(version, 10), Mode: syscall.S_IFDIR, Off: dots + version})

@@ -56,16 +56,17 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}
 
 	server, err := fuse.NewServer(newFileSystem(ctx, versions, o.Session.Logger), dir, &fuse.MountOptions{
-		Name:              "slipway",
-		FsName:            o.Session.Repo.Name,
-		Options:           []string{"ro"},
-		AllowOther:        o.AllowOther,
-		DirectMount:       true,
-		DisableXAttrs:     true,
-		DisableSplice:     true,
-		MaxWrite:          1 << 20, // bounds reads too
-		ExtraCapabilities: noOpendir,
-		Logger:            slog.NewLogLogger(o.Session.Logger.Handler(), slog.LevelDebug),
+		Name:                 "slipway",
+		FsName:               o.Session.Repo.Name,
+		Options:              []string{"ro"},
+		AllowOther:           o.AllowOther,
+		DirectMount:          true,
+		DisableXAttrs:        true,
+		EnableSymlinkCaching: true,
+		DisableSplice:        true,
+		MaxWrite:             1 << 20, // bounds reads too
+		ExtraCapabilities:    noOpendir,
+		Logger:               slog.NewLogLogger(o.Session.Logger.Handler(), slog.LevelDebug),
 	})
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", dir, err)

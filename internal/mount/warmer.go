@@ -105,6 +105,9 @@ func (w *warmer) store(ctx context.Context, dir inode) error {
 // ones beneath them, since whoever lists a folder tends to descend.
 func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
 	const levels, perLevel = 4, 2048
+	if len(nodes) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // it is only a guess
 	defer cancel()
 	for level := 0; level < levels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {

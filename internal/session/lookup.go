@@ -44,9 +44,14 @@ func (s *Session) Lstat(ctx context.Context, path string) (manifest.Entry, error
 	return s.lstat(ctx, path)
 }
 
+// Top returns the entry of the version's root folder. Like any read, it keeps the version from expiring.
+func (s *Session) Top(ctx context.Context) (manifest.Entry, error) {
+	return manifest.Entry{Kind: manifest.Dir, Tree: s.root.Tree, Size: s.root.Size, Count: s.root.Count, Stamp: s.root.Stamp}, s.hold.touch(ctx)
+}
+
 func (s *Session) lstat(ctx context.Context, path string) (manifest.Entry, error) {
 	if path == "" {
-		return manifest.Entry{Kind: manifest.Dir, Tree: s.root.Tree, Size: s.root.Size, Count: s.root.Count, Stamp: s.root.Stamp}, nil
+		return s.Top(ctx)
 	}
 	dir, name := splitPath(path)
 	var entry manifest.Entry
