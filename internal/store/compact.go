@@ -121,15 +121,16 @@ func (s *Store) move(item pack.Item) error {
 	}
 	defer s.checkpointSoon()
 	return s.spending(func() error {
+		frame := parcels.Get().(*parcel)
+		defer frame.recycle()
+		frame.add(item.Record, found)
 		s.survivors.Lock()
 		defer s.survivors.Unlock()
-		return s.append(&s.survivors, item.Record, func(stored index.Entry) error {
-			if found, err = s.index.Refresh(found); err == nil && found.Place == item.Place {
-				moved := found.Entry
+		return s.append(&s.survivors, frame, func(old index.Item, stored index.Entry) {
+			if moved := old.Entry; old.Place == item.Place {
 				moved.Place = stored.Place
-				s.set(found.Item, moved)
+				s.set(old, moved)
 			}
-			return err
 		})
 	})
 }

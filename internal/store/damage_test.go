@@ -223,10 +223,11 @@ func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	check(t, s.Put(honest))
 	forged := honest.Record
 	forged.Data = []byte("forged")
-	frame := pack.NewFrame(nil, forged)
+	var frame pack.Frames
+	frame.Add(forged)
 	outerStart := s.packs.get(1).Size
-	frame.Bind(pack.Place{Pack: 1, Offset: uint32(outerStart) + uint32(len(object.New(frame).AppendHeader(nil)))})
-	check(t, errors.Join(s.Put(object.New(frame)), s.Close(), fs.RemoveAll("/data/store/index")))
+	frame.Bind(pack.Place{Pack: 1, Offset: uint32(outerStart) + uint32(len(object.New(frame.Bytes).AppendHeader(nil)))})
+	check(t, errors.Join(s.Put(object.New(frame.Bytes)), s.Close(), fs.RemoveAll("/data/store/index")))
 	rewrite(t, fs, "/data/store/packs/00000001.pack", func(b []byte) []byte { b[outerStart] ^= 1; return b })
 
 	s = open(t, Options{FS: fs})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
@@ -14,108 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
-
-// Put stores an object, or heals a damaged copy of it. The object is readable
-// at once and durable after Sync. Until a sealed tree is committed or pinned
-// with it, only a lease keeps it.
-func (s *Store) Put(o object.Object) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.leave()
-	found, err := s.shield(o.ID)
-	if err != nil || readable(found.Entry) {
-		return err
-	}
-	if !found.Exists() { // healing goes on whatever else is stuck
-		if err := s.admit(len(o.Data)); err != nil {
-			return err
-		}
-	}
-	s.unsyncedIntake.Add(int64(len(o.Data)))
-	l := s.lockIntake()
-	defer l.Unlock()
-	err = s.append(l, o.Record, func(stored index.Entry) error {
-		if found, err = s.index.Refresh(found); err == nil && !readable(found.Entry) {
-			s.adopt(found.Item, stored)
-		}
-		return err
-	})
-	s.reserve.starved.Store(errors.Is(err, ErrFull))
-	return err
-}
-
-// Has reports whether the store has a sound copy of an object. After a yes, the
-// leases now open keep it as if it had just been put.
-func (s *Store) Has(id object.ID) (bool, error) {
-	e, err := s.rely(id)
-	return readable(e), err
-}
-
-// Whole is Has for a node and everything beneath it: it reports whether the node
-// is sealed. The zero ID, an empty tree, is whole.
-func (s *Store) Whole(node object.ID) (bool, error) {
-	if node.IsZero() {
-		return true, nil
-	}
-	e, err := s.rely(node)
-	return readable(e) && e.Sealed, err
-}
-
-func readable(e index.Entry) bool { return e.Exists() && !e.Damaged }
-
-func (s *Store) rely(id object.ID) (index.Entry, error) {
-	if err := s.enter(); err != nil {
-		return index.Entry{}, err
-	}
-	defer s.leave()
-	found, err := s.shield(id)
-	return found.Entry, err
-}
-
-// shield looks an object up and, if it exists, marks it as seen in this epoch.
-func (s *Store) shield(id object.ID) (index.Found, error) {
-	found, err := s.index.Get(id)
-	if err != nil || !found.Exists() {
-		return found, err
-	}
-	s.mu.Lock()
-	found, err = s.index.Refresh(found)
-	changed := err == nil && found.Exists() && found.Seen != s.epoch
-	if changed {
-		seen := found.Entry
-		seen.Seen = s.epoch
-		s.set(found.Item, seen)
-	}
-	s.mu.Unlock()
-	if changed && !found.Damaged {
-		err = s.pace()
-	}
-	return found, err
-}
-
-// adopt points an object's entry at a newly written frame. It needs mu.
-func (s *Store) adopt(old index.Item, stored index.Entry) {
-	stored.Refs, stored.Sealed, stored.Seen = old.Refs, old.Sealed, s.epoch
-	s.set(old, stored)
-	if a := s.arrivals[old.ID]; a != nil {
-		close(a.done)
-		delete(s.arrivals, old.ID)
-	}
-}
-
-// set is the only way to change an entry, and keeps the totals true. It needs mu.
-func (s *Store) set(old index.Item, e index.Entry) {
-	// Replay cannot tell when an object was put, and shields them all. What a tree
-	// counts needs no shield, and with one would not go when that tree expires.
-	if s.recovering && e.Refs > 0 {
-		e.Seen = 0
-	}
-	s.index.Set(old.ID, e)
-	s.packs.account(old.Entry, -1)
-	s.packs.account(e, +1)
-	s.damage.account(old, e)
-}
 
 // Get returns an object, checked against its hash. It fails with
 // [fail.ErrNotFound], or with [fail.ErrCorrupt] after noting the damage.
@@ -237,6 +134,3 @@ func (s *Store) Await(ctx context.Context, id object.ID) error {
 	}
 	return err
 }
-
-// frames recycles the memory in which frames are put together.
-var frames = sync.Pool{New: func() any { return new(pack.Frame) }}

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -142,23 +142,22 @@ type lane struct {
 // costs one sync.
 func (s *Store) lockIntake() *lane {
 	const bulk = 32 << 20
+	l := &s.intake[0]
 	if s.unsyncedIntake.Load() > bulk {
 		for i := range s.intake {
 			if l := &s.intake[i]; l.TryLock() {
 				return l
 			}
 		}
+		l = &s.intake[rand.N(len(s.intake))]
 	}
-	s.intake[0].Lock()
-	return &s.intake[0]
+	l.Lock()
+	return l
 }
 
-// append writes a record through a locked lane. Then, holding mu, it offers
-// claim the frame's entry. An unclaimed frame is dead space.
-func (s *Store) append(l *lane, r object.Record, claim func(index.Entry) error) error {
-	frame := frames.Get().(*pack.Frame)
-	defer frames.Put(frame)
-	*frame = pack.NewFrame(*frame, r)
+// append writes a parcel through a locked lane. Then, holding mu, it offers claim
+// each frame's entry beside its object's present one. An unclaimed frame is dead space.
+func (s *Store) append(l *lane, frames *parcel, claim func(old index.Item, stored index.Entry)) error {
 	for {
 		if l.pack == nil {
 			if err := s.startPack(l); err != nil {
@@ -167,21 +166,29 @@ func (s *Store) append(l *lane, r object.Record, claim func(index.Entry) error) 
 		}
 		p := l.pack
 		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
-		frame.Bind(place)
-		_, err := p.file.WriteAt(*frame, p.Size)
+		frames.Bind(place)
+		err := p.file.Append(frames.Bytes, p.Size)
 		s.mu.Lock()
 		if p.open {
 			defer s.mu.Unlock()
 			if err != nil {
 				return explain("write a pack", err)
 			}
-			if s.packs.grow(p, p.Size+int64(len(*frame))); p.Size >= s.packSize() {
+			if s.packs.grow(p, p.Size+int64(len(frames.Bytes))); p.Size >= s.packSize() {
 				p.open, l.pack = false, nil
 			}
-			return claim(index.Entry{Place: place, Length: uint32(len(*frame)), Size: uint32(r.Size)})
+			for _, o := range frames.objects {
+				old, err := s.index.Refresh(o.Found)
+				if err != nil {
+					return err
+				}
+				claim(old.Item, index.Entry{Place: place, Length: o.frameLength, Size: o.plainSize})
+				place.Offset += o.frameLength
+			}
+			return nil
 		}
 		s.mu.Unlock()
-		frame.Bind(place) // the pack was closed under the lane: start another
+		frames.Bind(place) // the pack was closed under the lane: start another
 		l.pack = nil
 	}
 }

@@ -92,7 +92,7 @@ type Store struct {
 	checkpointing  sync.Mutex
 	flushing       atomic.Bool // a background checkpoint has been started
 	syncing        sync.Mutex
-	intake         [4]lane      // for new objects
+	intake         [8]lane      // for new objects
 	unsyncedIntake atomic.Int64 // bytes put since a caller last asked for a sync
 	survivors      lane         // for objects moved by compaction, which tend to live long
 	reserve        reserve

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -16,53 +17,77 @@ const (
 	// A lane idles for a round trip between batches. One whose batch lasts fewer
 	// than this many round trips is limited by distance and not by the link.
 	busyRoundTrips = 16
+	// A full batch that is over this soon was limited by the core that checked it.
+	briefBatch = 100 * time.Millisecond
+	// stepsPerLane bounds how far the walker runs ahead of the sealer, and so its
+	// memory: at most 150,000 blobs and as many nodes, at about 100 bytes each.
+	// Sealing costs far less while what it counts is still in the store's table.
+	stepsPerLane = 3
 )
 
 // lanes bounds the batches in flight: many on a long, fast link, and few on a
 // slow one, where more would only starve each other and lose the tree's order.
 type lanes struct {
 	roundTrip func() time.Duration
-	free      chan struct{}
+	cores     int
+	changed   chan struct{} // wakes the walker
 
-	mu     sync.Mutex
-	count  int
-	closed time.Time // when a lane last was
+	mu                        sync.Mutex
+	count, fetching, unsealed int
+	closed                    time.Time // when a lane last was
 }
 
 func newLanes(roundTrip func() time.Duration) *lanes {
-	l := &lanes{roundTrip: roundTrip, free: make(chan struct{}, maxLanes), count: minLanes}
-	for range l.count {
-		l.free <- struct{}{}
-	}
-	return l
+	return &lanes{roundTrip: roundTrip, cores: runtime.GOMAXPROCS(0), changed: make(chan struct{}, 1), count: minLanes}
 }
 
-// enter waits for a free lane. Call leave when the batch has ended.
-func (l *lanes) enter(ctx context.Context) (leave func(), err error) {
-	select {
-	case <-l.free:
-		start := time.Now()
-		return func() { l.leave(time.Since(start)) }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// enter waits until another step may begin. Then leave and sealed follow.
+func (l *lanes) enter(ctx context.Context) error {
+	for !l.tryEnter() {
+		select {
+		case <-l.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	return nil
 }
 
-func (l *lanes) leave(took time.Duration) {
-	busy := busyRoundTrips * l.roundTrip()
+func (l *lanes) tryEnter() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case took < busy:
-		for range min(growth, maxLanes-l.count) {
-			l.count++
-			l.free <- struct{}{}
-		}
-	// Slow batches end in a crowd. Closing a lane for each would leave the link
-	// to a few connections that have learnt only a small share of it.
-	case took > 2*busy && l.count > minLanes && time.Since(l.closed) > busy:
-		l.count, l.closed = l.count-1, time.Now()
-		return
+	if l.fetching >= l.count || l.unsealed >= l.count*stepsPerLane {
+		return false
 	}
-	l.free <- struct{}{}
+	l.fetching++
+	l.unsealed++
+	return true
+}
+
+// leave says that a step's blobs have arrived.
+func (l *lanes) leave(s step, took time.Duration) {
+	busy := busyRoundTrips * l.roundTrip()
+	l.change(func() {
+		switch l.fetching--; {
+		case len(s.blobs) == 0:
+		case took < busy, s.full() && took < briefBatch && l.count < l.cores:
+			l.count = min(l.count+growth, maxLanes)
+		// Slow batches end in a crowd. Closing a lane for each would leave the link
+		// to a few connections that have learnt only a small share of it.
+		case took > 2*max(busy, briefBatch) && l.count > minLanes && time.Since(l.closed) > busy:
+			l.count, l.closed = l.count-1, time.Now()
+		}
+	})
+}
+
+func (l *lanes) sealed() { l.change(func() { l.unsealed-- }) }
+
+func (l *lanes) change(do func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	do()
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
 }

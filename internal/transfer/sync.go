@@ -14,6 +14,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -75,7 +76,20 @@ type supply struct {
 }
 
 func (s supply) fetch(ctx context.Context, ids ...object.ID) error {
-	return s.pool.FetchArriving(ctx, ids, s.wait, s.store.Put)
+	return s.fetchCounting(ctx, ids, new(atomic.Uint64))
+}
+
+// fetchCounting adds the size of each object that arrives to fetched.
+func (s supply) fetchCounting(ctx context.Context, ids []object.ID, fetched *atomic.Uint64) error {
+	w := s.store.NewWriter()
+	err := s.pool.FetchArriving(ctx, ids, s.wait, func(o object.Object) error {
+		err := w.Put(o)
+		if err == nil {
+			fetched.Add(uint64(o.Size))
+		}
+		return err
+	})
+	return cmp.Or(w.Flush(), err)
 }
 
 // seal seals a node, first fetching again whatever the store turns out to lack.

@@ -306,13 +306,36 @@ func TestLanesOpenInBunchesAndCloseOneAtATime(t *testing.T) {
 			want       int
 		}{{time.Second, 0, maxLanes}, {time.Minute, 0, maxLanes - 1}, {time.Minute, time.Minute, minLanes}} {
 			for range maxLanes {
-				<-l.free
 				time.Sleep(phase.gap)
-				l.leave(phase.batch)
+				pass(l, step{blobs: make([]object.ID, 1)}, phase.batch)
 			}
-			if len(l.free) != phase.want {
-				t.Errorf("%+v left %d lanes", phase, len(l.free))
+			if l.count != phase.want {
+				t.Errorf("%+v left %d lanes", phase, l.count)
 			}
 		}
 	})
+}
+
+func pass(l *lanes, s step, took time.Duration) {
+	l.tryEnter()
+	l.leave(s, took)
+	l.sealed()
+}
+
+func TestLanesOpenForIdleCoresOnlyOnAFastLink(t *testing.T) {
+	full, short := step{blobs: make([]object.ID, fetch.MaxBatch)}, step{blobs: make([]object.ID, 1)}
+	for _, test := range []struct {
+		batch       step
+		took        time.Duration
+		cores, want int
+	}{{full, briefBatch / 2, 16, 16}, {full, briefBatch / 2, 1, minLanes}, {full, briefBatch, 16, minLanes}, {short, briefBatch / 2, 16, minLanes}} {
+		l := newLanes(func() time.Duration { return time.Millisecond })
+		l.cores = test.cores
+		for range maxLanes {
+			pass(l, test.batch, test.took)
+		}
+		if l.count != test.want {
+			t.Errorf("batches of %d in %v on %d cores left %d lanes, want %d", len(test.batch.blobs), test.took, test.cores, l.count, test.want)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +19,6 @@ import (
 const (
 	// batchBytes and fetch.MaxBatch bound one request for blobs.
 	batchBytes = 4 << 20
-	// maxSteps bounds how far the walker runs ahead of the sealer: at most
-	// 131,072 blobs and as many nodes, at about 100 bytes each.
-	maxSteps = 128
 )
 
 // step is a stretch of the walk: a batch of blobs, and the nodes that are
@@ -31,6 +29,8 @@ type step struct {
 	seals   []object.ID // children first
 	arrived chan struct{}
 }
+
+func (s step) full() bool { return s.bytes >= batchBytes || len(s.blobs) >= fetch.MaxBatch }
 
 // walker makes one pass over a tree.
 type walker struct {
@@ -57,7 +57,7 @@ type promise struct {
 
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
-	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
+	w.steps, w.promised = make(chan step, maxLanes*stepsPerLane), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
 		defer close(w.steps)
@@ -97,7 +97,7 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	w.mu.Lock()
 	w.promised[promise{ref.ID, ref.Node}] = true
 	w.mu.Unlock()
-	if w.next.bytes >= batchBytes || max(len(w.next.blobs), len(w.next.seals)) >= fetch.MaxBatch {
+	if w.next.full() || len(w.next.seals) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
 	return true, nil
@@ -145,38 +145,22 @@ func (w *walker) flush(ctx context.Context) error {
 		return nil
 	}
 	w.next, s.arrived = step{}, make(chan struct{})
-	if len(s.blobs) == 0 {
-		close(s.arrived)
-	} else {
-		leave, err := w.lanes.enter(ctx)
-		if err != nil {
-			return err
-		}
-		w.group.Go(func() error {
-			defer leave()
-			return w.fetchStep(ctx, s)
-		})
+	if err := w.lanes.enter(ctx); err != nil {
+		return err
 	}
-	select {
-	case w.steps <- s:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	w.steps <- s // the lanes leave room for it
+	w.group.Go(func() error { return w.fetchStep(ctx, s) })
+	return nil
 }
 
 func (w *walker) fetchStep(ctx context.Context, s step) error {
-	err := w.pool.FetchArriving(ctx, s.blobs, w.wait, func(o object.Object) error {
-		if err := w.store.Put(o); err != nil {
-			return err
-		}
-		w.fetched.Add(uint64(o.Size))
-		return nil
-	})
-	if err == nil {
-		close(s.arrived)
+	start := time.Now()
+	if err := w.fetchCounting(ctx, s.blobs, w.fetched); err != nil {
+		return err
 	}
-	return err
+	w.lanes.leave(s, time.Since(start))
+	close(s.arrived)
+	return nil
 }
 
 func (w *walker) sealSteps(ctx context.Context) error {
@@ -199,6 +183,7 @@ func (w *walker) sealSteps(ctx context.Context) error {
 			delete(w.promised, promise{id, true})
 		}
 		w.mu.Unlock()
+		w.lanes.sealed()
 	}
 	return nil
 }

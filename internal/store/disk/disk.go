@@ -143,6 +143,24 @@ func (f *File) WriteAt(p []byte, offset int64) (int, error) {
 	return f.open.WriteAt(p, offset)
 }
 
+// Append writes at the end of a growing file, and starts each stretch that it
+// completes on its way to the disk. The next sync then has little to wait for,
+// and neither has another file's.
+func (f *File) Append(p []byte, end int64) error {
+	const stretch = 2 << 20
+	if err := f.acquire(); err != nil {
+		return err
+	}
+	defer f.mu.RUnlock()
+	if _, err := f.open.WriteAt(p, end); err != nil {
+		return err
+	}
+	if from, to := end/stretch*stretch, (end+int64(len(p)))/stretch*stretch; from < to {
+		startWriting(f.open.Fd(), from, to-from)
+	}
+	return nil
+}
+
 // Sync makes the file's content and length durable.
 func (f *File) Sync() error {
 	if err := f.acquire(); err != nil {

@@ -55,11 +55,13 @@ func (x *Index) load() error {
 		return ErrDamaged
 	}
 	runs := x.runs.Load()
-	for _, info := range saved.Runs {
+	x.saves = uint32(len(saved.Runs))
+	for i, info := range saved.Runs {
 		r, err := openRun(x.dir, info)
 		if err != nil {
 			return err
 		}
+		r.lastSave = x.saves - uint32(i)
 		*runs = append(*runs, r)
 		x.lastRun.Store(max(x.lastRun.Load(), int64(r.Number)))
 	}
@@ -157,7 +159,8 @@ func (x *Index) Save(state []byte) error {
 		if err != nil {
 			return fmt.Errorf("write index: %w", err)
 		}
-		added = append(added, r)
+		x.saves++
+		r.lastSave, added = x.saves, append(added, r)
 	}
 	x.saving.Lock()
 	defer x.saving.Unlock()

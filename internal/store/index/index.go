@@ -23,7 +23,11 @@ import (
 // ErrDamaged means that the index must be rebuilt.
 var ErrDamaged = fail.As(fail.ErrCorrupt, "the store's index is damaged")
 
-const shardBits = 6
+const (
+	shardBits = 6
+	// recentSlots, in all shards together, take 2 MiB.
+	recentSlots = 512
+)
 
 // Index may be read at any time. The caller must not run Set, Freeze and Reset
 // at once, and must follow each Freeze with Save or Thaw before the next.
@@ -33,6 +37,7 @@ type Index struct {
 	runs    atomic.Pointer[[]*run] // newest first
 	pending atomic.Int64           // entries in the table
 	damaged atomic.Bool
+	saves   uint32 // rises with each Save that adds a run
 
 	merging sync.Mutex // held while runs are read in bulk, so that they stay open
 	saving  sync.Mutex
@@ -45,15 +50,21 @@ type shard struct {
 	mu     sync.Mutex
 	table  map[object.ID]Entry
 	frozen map[object.ID]Entry // older than table, on its way to a run
-	_      [40]byte            // a cache line each
+	// recent holds lookups that had to read a run. A writer asks after an object
+	// several times over, and readers have favourites. None is ever out of date,
+	// since each says only what the runs said up to some save.
+	recent *[recentSlots]Found
+	_      [32]byte // a cache line each
 }
 
 func (x *Index) shard(id *object.ID) *shard { return &x.shards[id[0]>>(8-shardBits)] }
 
+func recentSlot(id *object.ID) int { return int(le.Uint16(id[10:]) % recentSlots) }
+
 // Found is the result of a lookup, which [Index.Refresh] can bring up to date.
 type Found struct {
 	Item
-	asOf *run // if not nil, Item is what this run and the older ones say
+	asOf uint32 // if not 0, Item is what the runs say up to this save
 }
 
 // Get returns an object's entry, which is zero if there is none.
@@ -70,27 +81,57 @@ func (x *Index) Refresh(old Found) (Found, error) {
 	if !ok {
 		e, ok = sh.frozen[id]
 	}
+	if !ok && sh.recent != nil {
+		if recent := &sh.recent[recentSlot(&id)]; recent.ID == id && recent.asOf > old.asOf {
+			old = *recent
+		}
+	}
 	sh.mu.Unlock()
 	if ok {
 		return Found{Item: Item{id, e}}, nil
 	}
 	// Entries reach a run before they leave the table, so the runs come second.
 	runs := x.runs.Load()
-	for i, r := range *runs {
-		e, found, err := old.Entry, true, error(nil)
-		if r != old.asOf {
-			e, found, err = r.find(&id)
+	found, read, err := search(*runs, old)
+	switch {
+	case errors.Is(err, fs.ErrClosed) && runs != x.runs.Load():
+		return x.Refresh(old) // merged meanwhile
+	case err != nil:
+		return Found{Item: Item{ID: id}}, x.note(err)
+	case read:
+		sh.remember(found)
+	}
+	return found, nil
+}
+
+// search looks in the runs that old has not taken into account, and reports
+// whether it had to read any.
+func search(runs []*run, old Found) (found Found, read bool, err error) {
+	found.ID = old.ID
+	for _, r := range runs {
+		found.asOf = max(found.asOf, r.lastSave)
+		if r.lastSave <= old.asOf {
+			found.Entry = old.Entry
+			break
 		}
-		switch {
-		case errors.Is(err, fs.ErrClosed) && runs != x.runs.Load():
-			return x.Refresh(old) // merged meanwhile
-		case err != nil:
-			return Found{Item: Item{ID: id}}, x.note(err)
-		case found || i == len(*runs)-1:
-			return Found{Item{id, e}, (*runs)[0]}, nil
+		if r.mayHold(&old.ID) {
+			var held bool
+			if found.Entry, held, err = r.find(&old.ID); held || err != nil {
+				return found, true, err
+			}
+			read = true
 		}
 	}
-	return Found{Item: Item{ID: id}}, nil
+	return found, read, nil
+}
+
+func (sh *shard) remember(found Found) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.recent == nil {
+		sh.recent = new([recentSlots]Found)
+	}
+	sh.recent[recentSlot(&found.ID)] = found
 }
 
 // Set stores an entry. The zero entry deletes.
@@ -99,7 +140,7 @@ func (x *Index) Set(id object.ID, e Entry) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.table == nil {
-		sh.table = map[object.ID]Entry{}
+		sh.table = make(map[object.ID]Entry, len(sh.frozen)) // likely to grow as large
 	}
 	before := len(sh.table)
 	if sh.table[id] = e; len(sh.table) > before {

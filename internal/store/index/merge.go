@@ -66,6 +66,7 @@ func (x *Index) merge(runs []*run, n int) (done bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("merge index: %w", x.note(err))
 	}
+	merged.lastSave = runs[0].lastSave
 	return x.substitute(runs[:n], merged)
 }
 

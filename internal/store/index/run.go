@@ -40,9 +40,10 @@ func (r runInfo) trailerSize() int { return 4*r.blocks() + 8*r.FilterWords + dis
 // memory, and filters 1.6 bytes for the newest few million items at most.
 type run struct {
 	runInfo
-	file   *disk.File
-	fences []uint32 // the first four bytes of each block's last ID
-	filter []uint64 // a Bloom filter that keeps each ID's bits in one word
+	lastSave uint32 // the newest whose entries it has
+	file     *disk.File
+	fences   []uint32 // the first four bytes of each block's last ID
+	filter   []uint64 // a Bloom filter that keeps each ID's bits in one word
 }
 
 func prefix(id *object.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
@@ -126,13 +127,16 @@ func (r *run) fill(next cursor) error {
 
 var blocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
-// find costs one read if the run has the ID, and usually none if not.
-func (r *run) find(id *object.ID) (e Entry, found bool, err error) {
-	if len(r.filter) > 0 {
-		if word, bits := r.filterBits(id); *word&bits != bits {
-			return Entry{}, false, nil
-		}
+func (r *run) mayHold(id *object.ID) bool {
+	if len(r.filter) == 0 {
+		return true
 	}
+	word, bits := r.filterBits(id)
+	return *word&bits == bits
+}
+
+// find costs one read.
+func (r *run) find(id *object.ID) (e Entry, found bool, err error) {
 	buf := blocks.Get().(*[blockSize]byte)
 	defer blocks.Put(buf)
 	first, _ := slices.BinarySearch(r.fences, prefix(id))

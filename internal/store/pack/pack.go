@@ -40,18 +40,35 @@ type Place struct{ Pack, Offset uint32 }
 
 func (p Place) mask() uint32 { return p.Pack*0x9e3779b1 ^ p.Offset }
 
-// Frame is a record with its checksum. It has no place until [Frame.Bind].
-type Frame []byte
-
-// NewFrame encodes a record into buf's memory.
-func NewFrame(buf []byte, r object.Record) Frame { return disk.AppendChecksum(r.Append(buf[:0])) }
-
-// Bind ties an unbound frame to a place. A second call with the same place
-// unbinds it.
-func (f Frame) Bind(p Place) {
-	sum := f[len(f)-disk.ChecksumSize:]
-	binary.LittleEndian.PutUint32(sum, binary.LittleEndian.Uint32(sum)^p.mask())
+// Frames are records with their checksums, end to end. They have no place until
+// [Frames.Bind].
+type Frames struct {
+	Bytes []byte
+	ends  []uint32
 }
+
+// Add appends a record's frame, and returns its length.
+func (f *Frames) Add(r object.Record) uint32 {
+	start := len(f.Bytes)
+	f.Bytes = r.Append(f.Bytes)
+	f.Bytes = binary.LittleEndian.AppendUint32(f.Bytes, disk.Checksum(f.Bytes[start:]))
+	f.ends = append(f.ends, uint32(len(f.Bytes)))
+	return uint32(len(f.Bytes) - start)
+}
+
+// Bind ties unbound frames to the place of the first. A second call with the
+// same place unbinds them.
+func (f *Frames) Bind(first Place) {
+	p := first
+	for _, end := range f.ends {
+		sum := f.Bytes[end-disk.ChecksumSize:]
+		binary.LittleEndian.PutUint32(sum, binary.LittleEndian.Uint32(sum)^p.mask())
+		p.Offset = first.Offset + end
+	}
+}
+
+// Reset drops the frames and keeps their memory.
+func (f *Frames) Reset() { f.Bytes, f.ends = f.Bytes[:0], f.ends[:0] }
 
 // Parse reads the frame at the start of b, which was read from the given place.
 // The record shares b's memory.

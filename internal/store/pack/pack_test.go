@@ -9,9 +9,10 @@ import (
 )
 
 func appendFrame(file, plain []byte) []byte {
-	frame := NewFrame(nil, object.New(plain).Record)
+	var frame Frames
+	frame.Add(object.New(plain).Record)
 	frame.Bind(Place{7, uint32(len(file))})
-	return append(file, frame...)
+	return append(file, frame.Bytes...)
 }
 
 func scan(t *testing.T, file []byte, number uint32) (sizes []int, intact bool) {

@@ -3,3 +3,5 @@
 package disk
 
 func evict(uintptr, int64) {}
+
+func startWriting(uintptr, int64, int64) {}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+)
+
+// Has reports whether the store has a sound copy of an object. After a yes, the
+// leases now open keep it as if it had just been put.
+func (s *Store) Has(id object.ID) (bool, error) {
+	found, err := s.rely(id)
+	return readable(found.Entry), err
+}
+
+// Whole is Has for a node and everything beneath it: it reports whether the node
+// is sealed. The zero ID, an empty tree, is whole.
+func (s *Store) Whole(node object.ID) (bool, error) {
+	if node.IsZero() {
+		return true, nil
+	}
+	found, err := s.rely(node)
+	return readable(found.Entry) && found.Sealed, err
+}
+
+func readable(e index.Entry) bool { return e.Exists() && !e.Damaged }
+
+func (s *Store) rely(id object.ID) (index.Found, error) {
+	if err := s.enter(); err != nil {
+		return index.Found{}, err
+	}
+	defer s.leave()
+	return s.shield(id)
+}
+
+// shield looks an object up and, if it exists, marks it as seen in this epoch.
+func (s *Store) shield(id object.ID) (index.Found, error) {
+	found, err := s.index.Get(id)
+	if err != nil || !found.Exists() {
+		return found, err
+	}
+	s.mu.Lock()
+	found, err = s.index.Refresh(found)
+	changed := err == nil && found.Exists() && found.Seen != s.epoch
+	if changed {
+		seen := found.Entry
+		seen.Seen = s.epoch
+		s.set(found.Item, seen)
+	}
+	s.mu.Unlock()
+	if changed && !found.Damaged {
+		err = s.pace()
+	}
+	return found, err
+}
+
+// adopt points an object's entry at a newly written frame. It needs mu.
+func (s *Store) adopt(old index.Item, stored index.Entry) {
+	stored.Refs, stored.Sealed, stored.Seen = old.Refs, old.Sealed, s.epoch
+	s.set(old, stored)
+	if a := s.arrivals[old.ID]; a != nil {
+		close(a.done)
+		delete(s.arrivals, old.ID)
+	}
+}
+
+// set is the only way to change an entry, and keeps the totals true. It needs mu.
+func (s *Store) set(old index.Item, e index.Entry) {
+	// Replay cannot tell when an object was put, and shields them all. What a tree
+	// counts needs no shield, and with one would not go when that tree expires.
+	if s.recovering && e.Refs > 0 {
+		e.Seen = 0
+	}
+	s.index.Set(old.ID, e)
+	s.packs.account(old.Entry, -1)
+	s.packs.account(e, +1)
+	s.damage.account(old, e)
+}
