@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress"
@@ -62,7 +63,10 @@ func (o Object) Clone() Object {
 
 // Verify decodes the record, in no more memory than its stated size, and checks
 // the result against its ID.
-func (r Record) Verify() (Object, error) {
+func (r Record) Verify() (Object, error) { return r.VerifyInto(nil) }
+
+// VerifyInto is [Record.Verify] with any decoded bytes in buf, if they fit.
+func (r Record) VerifyInto(buf []byte) (Object, error) {
 	if err := r.checkHeader(len(r.Data)); err != nil {
 		return Object{}, err
 	}
@@ -72,7 +76,7 @@ func (r Record) Verify() (Object, error) {
 		return Object{}, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
 	case Zstd:
 		var err error
-		if plain, err = decoder().DecodeAll(r.Data, make([]byte, 0, r.Size)); err != nil {
+		if plain, err = decoder().DecodeAll(r.Data, slices.Grow(buf[:0], r.Size)[:0:r.Size]); err != nil {
 			return Object{}, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
 		}
 	}
