@@ -44,7 +44,8 @@ type attempt struct {
 func (j *job) start(ctx context.Context, m *member, ids []object.ID) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
-	a := &attempt{meter: meter{pool: j.pool}, member: m, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
+	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
+	j.rescued = j.rescued || m.lastResort && j.wait > 0 && j.parched()
 	a.unanswered.Store(int64(len(ids)))
 	j.running = append(j.running, a)
 	j.openWindow()
@@ -82,7 +83,11 @@ func (a *attempt) request(ctx context.Context, j *job, ids []object.ID) error {
 
 func (a *attempt) receive(j *job, r object.Record) error {
 	if r.Codec == object.Missing {
+		a.credit(-object.MaxHeaderSize)
 		a.refused[r.ID] = errLacks
+		if j.wait > 0 && !a.member.lastResort && time.Since(a.started) > j.wait/2 {
+			a.refused[r.ID] = errNotYet // it did wait, so it may be asked again
+		}
 		return nil
 	}
 	o, err := r.Verify()

@@ -29,22 +29,31 @@ type member struct {
 type standing struct {
 	benchedUntil time.Time
 	lastBench    time.Duration // zero again once the source has done well
+	outrun       bool          // its bench is only for losing a race, so it stays ahead of the last resorts
 }
 
-// ranked returns the members, with the benched ones last.
+// sidelined reports whether the source is to be asked after even the last resorts.
+func (s *standing) sidelined(now time.Time) bool { return now.Before(s.benchedUntil) && !s.outrun }
+
+// rank orders the members, lowest first.
+func (m *member) rank(now time.Time) int {
+	switch {
+	case m.sidelined(now):
+		return 3
+	case m.lastResort:
+		return 2
+	case now.Before(m.benchedUntil):
+		return 1
+	}
+	return 0
+}
+
+// ranked returns the members, best first.
 func (p *Pool) ranked() []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	var playing, benched []*member
-	for _, m := range p.members {
-		if now.Before(m.benchedUntil) {
-			benched = append(benched, m)
-		} else {
-			playing = append(playing, m)
-		}
-	}
-	return append(playing, benched...)
+	return slices.SortedStableFunc(slices.Values(p.members), func(a, b *member) int { return a.rank(now) - b.rank(now) })
 }
 
 // Bench sends a source to the back of the list for a while, as the pool does
@@ -59,29 +68,32 @@ func (p *Pool) Bench(source Source, cause error) {
 func (p *Pool) bench(m *member, cause error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
 	lied := errors.Is(cause, fail.ErrCorrupt)
 	switch {
 	case lied && m.lastBench < longBench:
-		m.lastBench = longBench
 		p.log.Warn("a source sent wrong data", "source", m.String(), "error", cause)
-	case now.Before(m.benchedUntil):
-		return // one outage fails many requests
+		p.benchFor(m, longBench, cause)
+	case time.Now().Before(m.benchedUntil): // one outage fails many requests
+		m.outrun = m.outrun && errors.Is(cause, errBehind)
 	default:
-		m.lastBench = min(max(2*m.lastBench, shortBench), m.longest)
-		p.log.Debug("benched a source", "source", m.String(), "for", m.lastBench, "error", cause)
+		p.benchFor(m, min(max(2*m.lastBench, shortBench), m.longest), cause)
 	}
-	m.benchedUntil = now.Add(m.lastBench)
+}
+
+func (p *Pool) benchFor(m *member, length time.Duration, cause error) {
+	m.lastBench, m.benchedUntil, m.outrun = length, time.Now().Add(length), errors.Is(cause, errBehind)
+	p.log.Debug("benched a source", "source", m.String(), "for", length, "error", cause)
 }
 
 // Failing names the sources that have lied, or been benched twice with no good
 // answer between. Once proves little: a source may only have been kept waiting
-// by its own.
+// by its own. So does any number of lost races while the transfer goes on, since
+// a relay that has once fallen behind stays behind until the end.
 func (p *Pool) Failing() (names []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, m := range p.members {
-		if m.lastBench > shortBench {
+		if m.lastBench > shortBench && (!m.outrun || len(p.supply.jobs) == 0) {
 			names = append(names, m.String())
 		}
 	}

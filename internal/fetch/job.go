@@ -37,6 +37,8 @@ type job struct {
 	ended     chan *attempt
 	histories map[*standing]*history
 	window    window
+	fed       time.Time // when ordinary sources last kept it, or an earlier job, moving
+	rescued   bool      // a last resort was called in because they had run dry
 
 	mu     sync.Mutex
 	wanted map[object.ID]bool
@@ -46,7 +48,8 @@ type job struct {
 // history is how one source has treated one job.
 type history struct {
 	name    string
-	refused map[object.ID]error // lacked or spoiled; never asked of it again
+	refused map[object.ID]error // lacked or spoiled; only errNotYet is asked of it again
+	empty   int                 // answers that brought nothing, though it was the job's turn
 	errors  int                 // requests that failed
 	strikes int                 // those of them that brought nothing
 	lastErr error
@@ -54,7 +57,7 @@ type history struct {
 
 func newJob(p *Pool, ids []object.ID, wait time.Duration, each func(object.Object) error) *job {
 	j := &job{
-		pool: p, ids: ids, wait: wait, each: each,
+		pool: p, ids: ids, wait: wait, each: each, fed: time.Now(),
 		ended:     make(chan *attempt),
 		histories: map[*standing]*history{},
 		wanted:    make(map[object.ID]bool, len(ids)),
@@ -68,6 +71,7 @@ func newJob(p *Pool, ids []object.ID, wait time.Duration, each func(object.Objec
 
 // run returns what no source gave, or the error that stopped it.
 func (j *job) run(ctx context.Context) (*IncompleteError, error) {
+	defer j.pool.enter(j)()
 	defer j.abandon()
 	review := time.NewTimer(0)
 	defer review.Stop()
@@ -98,6 +102,18 @@ func (j *job) run(ctx context.Context) (*IncompleteError, error) {
 	}
 }
 
+// enter lists a job as under way.
+func (p *Pool) enter(j *job) (leave func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.supply.jobs = append(p.supply.jobs, j)
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.supply.jobs = slices.DeleteFunc(p.supply.jobs, func(other *job) bool { return other == j })
+	}
+}
+
 // claim reports whether id is still wanted, and if so makes it the caller's to deliver.
 func (j *job) claim(id object.ID) bool {
 	j.mu.Lock()
@@ -112,12 +128,13 @@ func (j *job) claim(id object.ID) bool {
 }
 
 // remaining lists what is wanted and not among refused, in the caller's order.
-func (j *job) remaining(refused map[object.ID]error) []object.ID {
+// With hope, "not yet" is no refusal.
+func (j *job) remaining(refused map[object.ID]error, hope bool) []object.ID {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	ids := make([]object.ID, 0, len(j.wanted))
 	for _, id := range j.ids {
-		if j.wanted[id] && refused[id] == nil {
+		if j.wanted[id] && (refused[id] == nil || hope && errors.Is(refused[id], errNotYet)) {
 			ids = append(ids, id)
 		}
 	}
@@ -128,6 +145,13 @@ func (j *job) remaining(refused map[object.ID]error) []object.ID {
 // what to ask of it. It returns nil when there is none.
 func (j *job) nextSource() (*member, []object.ID) {
 	members := j.pool.ranked()
+	hope := !j.parched()
+	// The relays ahead of the last resort take turns while none of them brings anything.
+	relays := members
+	if i := slices.IndexFunc(members, func(m *member) bool { return m.lastResort }); i >= 0 {
+		relays = members[:i]
+	}
+	slices.SortStableFunc(relays, func(a, b *member) int { return j.history(a).empty - j.history(b).empty })
 	slices.SortStableFunc(members, func(a, b *member) int { return j.history(a).errors - j.history(b).errors })
 	for _, m := range members {
 		h := j.history(m)
@@ -135,7 +159,7 @@ func (j *job) nextSource() (*member, []object.ID) {
 		if busy || h.strikes >= maxStrikes {
 			continue
 		}
-		if ids := j.remaining(h.refused); len(ids) > 0 {
+		if ids := j.remaining(h.refused, hope); len(ids) > 0 {
 			return m, ids
 		}
 	}
@@ -169,7 +193,14 @@ func (j *job) settle(ctx context.Context, a *attempt) error {
 		} else if a.delivered.Load() == 0 {
 			h.strikes++
 		}
-	case !a.beaten:
+	case a.delivered.Load() == 0 && len(a.refused) > 0 && j.wait > 0:
+		if j.noteAnswer(a); time.Since(j.fed) > j.wait/2 {
+			h.empty++
+		}
+	case a.beaten:
+		j.noteAnswer(a)
+	default:
+		j.noteAnswer(a)
 		j.pool.commend(a.member)
 		j.pool.withLink(func(l *link) { l.sawRate(float64(a.moved.Load()) / max(time.Since(a.started), minSample).Seconds()) })
 	}
@@ -205,7 +236,7 @@ func (j *job) abandon() {
 
 // shortfall describes what is still wanted, or is nil if nothing is.
 func (j *job) shortfall() *IncompleteError {
-	ids := j.remaining(nil)
+	ids := j.remaining(nil, false)
 	if len(ids) == 0 {
 		return nil
 	}

@@ -28,6 +28,7 @@ const (
 type link struct {
 	roundTrip time.Duration // a smoothed low estimate; zero until one is seen
 	capacity  float64       // the best total rate since the last drawn race
+	peak      float64       // the best since the last drawn race that a last resort ran in
 	tested    bool          // a race has been run, so capacity isn't just one source's limit
 }
 
@@ -53,24 +54,36 @@ func (l *link) sawRoundTrip(sample time.Duration) {
 	}
 }
 
-func (l *link) sawRate(total float64) { l.capacity = max(l.capacity, total) }
+func (l *link) sawRate(total float64) {
+	l.capacity, l.peak = max(l.capacity, total), max(l.peak, total)
+}
 
 // sawDraw notes that two sources together gave only this rate, which is
-// therefore all that the link has now.
-func (l *link) sawDraw(total float64) { l.capacity, l.tested = total, true }
+// therefore all that the link has now. Relays may all be slow at once, so it
+// takes a last resort to prove it.
+func (l *link) sawDraw(total float64, proven bool) {
+	if l.capacity, l.tested = total, true; proven {
+		l.peak = total
+	}
+}
+
+// starved reports whether a total rate is so low that a last resort should help.
+func (l *link) starved(total float64) bool {
+	floor := trickleRate
+	if l.tested {
+		floor = min(floor, l.peak/clearMargin)
+	}
+	return total <= floor || total < l.peak/lastResortMargin
+}
 
 // worthRacing says whether to add a rival to a request of the given age, while
 // all of the pool's requests together move at the rate total.
 func (l *link) worthRacing(total float64, age time.Duration, lastResort bool) bool {
-	floor := trickleRate
-	if l.tested {
-		floor = min(floor, l.capacity/clearMargin)
-	}
 	switch {
-	case total <= floor:
+	case l.starved(total):
 		return true
 	case lastResort:
-		return total < l.capacity/lastResortMargin
+		return false
 	case total < l.capacity/clearMargin:
 		return true
 	default:

@@ -17,6 +17,7 @@ import (
 // meter follows one request's progress.
 type meter struct {
 	pool   *Pool
+	relay  bool // the source is not a last resort
 	moved  atomic.Uint64
 	byByte atomic.Bool // a [Transport] reports the bytes, so records need not be counted
 
@@ -56,6 +57,14 @@ func (m *meter) attach(ctx context.Context, mayWait bool) context.Context {
 func (m *meter) add(n int) {
 	m.moved.Add(uint64(n))
 	m.pool.moved.Add(uint64(n))
+	m.credit(n)
+}
+
+// credit counts bytes towards what relays have supplied.
+func (m *meter) credit(n int) {
+	if m.relay {
+		m.pool.relayed.Add(int64(n))
+	}
 }
 
 // hold runs work that keeps the request from reading, so that the source isn't

@@ -4,7 +4,8 @@
 // once. It asks its sources in order, and takes from the next whatever one
 // lacks, spoils or is too slow to send. A request is cancelled when it stops
 // moving, never for running long. A source that lies, fails or loses a race is
-// benched: for a while it is asked only after all the others.
+// benched: for a while it is asked only after the others. A last resort is kept
+// out of a transfer for as long as relays feed it, however they are paced.
 package fetch
 
 import (
@@ -56,10 +57,12 @@ type Pool struct {
 	log         *slog.Logger
 	idleTimeout time.Duration
 	moved       atomic.Uint64 // bytes received by all requests, verified or not
+	relayed     atomic.Int64  // those from ordinary sources, less their refusals
 
 	mu      sync.Mutex
 	members []*member
 	link    link
+	supply  supply
 }
 
 // NewPool returns a pool with no sources.
@@ -84,6 +87,9 @@ func (p *Pool) SetSources(ordered []Source, lastResort ...Source) {
 	for i, source := range slices.Concat(ordered, lastResort) {
 		name := source.String()
 		if !slices.ContainsFunc(members, func(m *member) bool { return m.String() == name }) {
+			if known[name] == nil && i < len(ordered) {
+				p.supply.drought = time.Time{} // a newcomer gets the full time
+			}
 			m := &member{source, i >= len(ordered), longBench, cmp.Or(known[name], new(standing))}
 			if slices.ContainsFunc(lastResort, func(s Source) bool { return s.String() == name }) {
 				m.longest = lastResortBench
@@ -92,6 +98,9 @@ func (p *Pool) SetSources(ordered []Source, lastResort ...Source) {
 		}
 	}
 	p.members = members
+	if !slices.ContainsFunc(members, func(m *member) bool { return m.standing == p.supply.feeder && !m.lastResort }) {
+		p.supply.feeder = nil
+	}
 }
 
 // Sources returns the sources in the order in which they would be asked now.

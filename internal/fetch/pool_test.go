@@ -26,14 +26,18 @@ func (p *pipe) carry(ctx context.Context, n int) error {
 	if p == nil {
 		return ctx.Err()
 	}
+	return sleep(ctx, p.book(n))
+}
+
+// book queues n bytes, and returns the time until they are through.
+func (p *pipe) book(n int) time.Duration {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	if now := time.Now(); p.free.Before(now) {
 		p.free = now
 	}
 	p.free = p.free.Add(time.Duration(float64(n) / p.rate * float64(time.Second)))
-	until := p.free
-	p.mu.Unlock()
-	return sleep(ctx, time.Until(until))
+	return time.Until(p.free)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -15,13 +15,17 @@ const minSample = 50 * time.Millisecond
 // that it only takes its share of a full link.
 const worthwhile = 1.5
 
-var errSlow = errors.New("lost a race")
+var (
+	errSlow   = errors.New("lost a race")
+	errBehind = errors.New("lost a race for objects that it may still be receiving")
+)
 
 // window is the stretch of time over which a job's attempts are compared. A
 // new one opens at each review and whenever an attempt starts.
 type window struct {
 	opened    time.Time
 	poolMoved uint64
+	relayed   int64
 }
 
 // reading is a meter's state at one moment.
@@ -31,7 +35,7 @@ type reading struct {
 }
 
 func (j *job) openWindow() {
-	j.window = window{time.Now(), j.pool.moved.Load()}
+	j.window = window{time.Now(), j.pool.moved.Load(), j.pool.relayed.Load()}
 	for _, a := range j.running {
 		now := reading{a.moved.Load(), a.timeHeld()}
 		if now != a.seen {
@@ -60,8 +64,16 @@ func (j *job) review(ctx context.Context) time.Duration {
 	total := float64(j.pool.moved.Load()-j.window.poolMoved) / length.Seconds()
 	heldUp := slices.ContainsFunc(j.running, j.heldUp)
 	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
+	// Two trickles prove nothing while a source remains untried.
+	telling := false
+	j.pool.withLink(func(l *link) { telling = total > trickleRate && !l.starved(total) })
 	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
-	futile := len(j.running) > 1 && total > trickleRate && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
+	futile := len(j.running) > 1 && telling && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
+	proven := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.lastResort && a.gain() > 0 })
+	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving)
+	if heldUp {
+		j.fed = time.Now()
+	}
 	j.prune(futile)
 	j.openWindow()
 	for _, a := range j.running {
@@ -75,9 +87,8 @@ func (j *job) review(ctx context.Context) time.Duration {
 	race := false
 	j.pool.withLink(func(l *link) {
 		l.sawRate(total)
-		// Two trickles prove nothing while a source remains untried.
-		if futile || drawn && (rival == nil || total > trickleRate) {
-			l.sawDraw(total)
+		if futile || drawn && (rival == nil || telling || proven) {
+			l.sawDraw(total, proven)
 		}
 		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
 	})
@@ -114,8 +125,7 @@ func (j *job) prune(futile bool) {
 // mayAsk keeps a last resort out of a race until the ordinary sources, which may
 // be waiting for the objects themselves, have had the time promised to them.
 func (j *job) mayAsk(rival *member) bool {
-	first := j.running[0]
-	return !rival.lastResort || first.member.lastResort || time.Since(first.started) >= j.wait
+	return !rival.lastResort || j.running[0].member.lastResort || j.parched()
 }
 
 // replace follows the end of one attempt among several. Those left were
@@ -139,7 +149,11 @@ func (j *job) judgeRace() {
 		}
 		if !a.beaten && !j.heldUp(a) && slices.ContainsFunc(j.running[i+1:], outruns) {
 			a.beaten = true
-			j.pool.bench(a.member, errSlow)
+			cause := errSlow
+			if j.wait > 0 && !a.member.lastResort {
+				cause = errBehind
+			}
+			j.pool.bench(a.member, cause)
 		}
 	}
 }

@@ -1,0 +1,111 @@
+package fetch
+
+import (
+	"errors"
+	"time"
+)
+
+// The last resort has every object, so it would win any race against relays that
+// are still receiving theirs. A mirror that took its lead from that would get
+// ahead of its relays, and then have nowhere else to go. So while objects are
+// arriving the last resort is asked only in a drought: when the other sources
+// together have given next to nothing for some time.
+
+const (
+	// extensions is how many times over a relay may renew the caller's wait, by
+	// answering that it has nothing yet. The mirror directly below a failure gets
+	// no such answer, so it acts first, and those that it feeds need not.
+	extensions = 2
+	// givingUp is how many waits a drought lasts before the sources are benched for it.
+	givingUp = 2
+)
+
+var (
+	errNotYet = errors.New("hasn't received it")
+	errDry    = errors.New("left the last resort to send everything")
+)
+
+// supply is how the ordinary sources have been keeping up. It is under Pool.mu.
+type supply struct {
+	jobs     []*job    // under way, oldest first
+	feeder   *standing // the last to answer with objects; nil if none has
+	answered time.Time // when the feeder last ended an answer, empty or not
+	// The first and last times that a last resort stood in, in a drought that has not yet broken.
+	drought, rescued time.Time
+}
+
+// sawAnswer notes that an ordinary source ended an answer in good order.
+func (s *supply) sawAnswer(from *standing, fed bool, wait time.Duration, now time.Time) {
+	if fed {
+		s.feeder = from
+	}
+	// Mirrors that are cut off together pass on each other's rescues, which breaks no drought.
+	if fed && now.Sub(s.rescued) > givingUp*wait {
+		s.drought = time.Time{}
+	}
+	if s.feeder == from || s.feeder == nil {
+		s.answered = now
+	}
+}
+
+// grace is how long a job may go unfed before the last resort is asked.
+func (s *supply) grace(wait, patience time.Duration, now time.Time) time.Duration {
+	switch {
+	case s.drought.IsZero() && now.Sub(s.answered) < wait+patience:
+		return patience + wait + extensions*wait
+	case s.drought.IsZero() || now.Sub(s.drought) < givingUp*wait:
+		return patience + wait
+	}
+	return patience
+}
+
+// sawRescue notes that the last resort stood in, and returns the drought's length.
+func (s *supply) sawRescue(now time.Time) time.Duration {
+	if s.drought.IsZero() {
+		s.drought = now
+	}
+	s.rescued = now
+	return now.Sub(s.drought)
+}
+
+// noteFlow takes the ordinary sources' total rate over the last window. Relays
+// get objects in the order in which jobs ask for them, so a job is fed as long as
+// earlier ones are; the oldest must be moving itself.
+func (j *job) noteFlow(rate float64, moving bool) {
+	j.pool.withLink(func(l *link) {
+		if !l.starved(rate) && (moving || j.pool.supply.jobs[0] != j) {
+			j.fed = time.Now()
+		}
+	})
+}
+
+// parched reports whether the sources have had all the time that they are owed
+// for objects that are still on their way.
+func (j *job) parched() bool {
+	j.pool.mu.Lock()
+	defer j.pool.mu.Unlock()
+	return j.wait == 0 || time.Since(j.fed) >= j.pool.supply.grace(j.wait, j.pool.link.patience(), time.Now())
+}
+
+// noteAnswer follows an answer that ended in good order.
+func (j *job) noteAnswer(a *attempt) {
+	p, fed := j.pool, a.delivered.Load() > 0
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !a.member.lastResort {
+		p.supply.sawAnswer(a.member.standing, fed && !a.beaten && !j.rescued, j.wait, time.Now())
+		return
+	}
+	if !fed || !j.rescued && p.supply.drought.IsZero() {
+		return
+	}
+	// The bench is as long as the drought so far, so each look back at the
+	// sources costs a shrinking share of the time.
+	if length := p.supply.sawRescue(time.Now()); j.rescued && length >= givingUp*j.wait {
+		for _, m := range p.members {
+			if !m.lastResort && !m.sidelined(time.Now()) {
+				p.benchFor(m, min(length, m.longest), errDry)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package fetch
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	linkRate = 12.5e6
+	// longCopy is the objects that take such a link a minute.
+	longCopy = 2860
+)
+
+func longTransfer(t *testing.T, mirrors int, run func(*tree)) {
+	t.Parallel()
+	scenario(t, longCopy, 8, func(f *fixture) { run(f.tree(mirrors, 2, linkRate)) })
+}
+
+func (t *tree) expect(limit time.Duration, mostCopies float64) {
+	t.Helper()
+	took, copies := t.run()
+	t.Logf("took %v, with %.2f copies from the origin", took, copies)
+	if took > limit || copies > mostCopies {
+		t.Errorf("took %v of %v, and the origin sent %.2f copies of %.2f", took, limit, copies, mostCopies)
+	}
+}
+
+func TestLongTransferKeepsOffTheOrigin(t *testing.T) {
+	const slack = 20 * time.Second
+	for name, disturb := range map[string]func(*tree){
+		"mirrors start at different times": func(t *tree) {
+			for i, m := range t.mirrors {
+				m.delay = 8 * time.Second * time.Duration(len(t.mirrors)-i) / time.Duration(len(t.mirrors))
+			}
+		},
+		"children ask far ahead of their parents": func(t *tree) {
+			for _, m := range t.mirrors[len(t.mirrors)-2:] {
+				m.lanes, m.down.rate = 48, 10*linkRate
+			}
+		},
+		"links freeze now and then": func(t *tree) {
+			random := rand.New(rand.NewPCG(2, 2))
+			for _, m := range t.mirrors {
+				time.AfterFunc(time.Duration(random.IntN(50))*time.Second, func() { m.down.book(int(4 * linkRate)) })
+			}
+		},
+		"the origin pauses": func(t *tree) {
+			time.AfterFunc(20*time.Second, func() { t.origin.fail(stalled) })
+			time.AfterFunc(27*time.Second, func() { t.origin.fail(sound) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			longTransfer(t, 12, func(t *tree) {
+				disturb(t)
+				t.expect(time.Minute+slack, topRelays+0.05)
+			})
+		})
+	}
+}
+
+var faults = map[string]fault{"dies": dead, "stalls": stalled, "trickles": trickling, "withholds": withholding}
+
+func TestChildrenOfABadRelayMoveToTheirBackups(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			longTransfer(t, 16, func(t *tree) {
+				for _, m := range t.mirrors {
+					m.up.rate *= 2 // room for the orphans
+				}
+				time.AfterFunc(20*time.Second, func() { t.mirrors[0].fail(fault) })
+				t.expect(time.Minute+6*time.Second, topRelays)
+			})
+		})
+	}
+}
+
+func TestMirrorWithOnlyBadRelaysTurnsToTheOrigin(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			longTransfer(t, 2*topRelays, func(t *tree) {
+				for _, m := range t.mirrors[:topRelays] {
+					time.AfterFunc(20*time.Second, func() { m.fail(fault) })
+				}
+				t.expect(time.Minute+25*time.Second, 2*topRelays)
+			})
+		})
+	}
+}
