@@ -33,21 +33,6 @@ func (p *Publisher) Tar(ctx context.Context, input io.Reader) error {
 	})
 }
 
-// unending has no end of file. Package tar takes one between members for the
-// end of the archive; this way only the real end marker is.
-type unending struct{ io.Reader }
-
-func (u unending) Read(p []byte) (int, error) {
-	n, err := u.Reader.Read(p)
-	if errors.Is(err, io.EOF) {
-		err = errCutOff
-	}
-	if n > 0 {
-		err = nil // the next call brings it again
-	}
-	return n, err
-}
-
 func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	belt := newConveyor(ctx)
@@ -83,10 +68,10 @@ func splitTar(r *bufio.Reader, belt *conveyor) error {
 			return errors.New("the tar is compressed; pipe it through its decompressor to --tar -")
 		}
 	}
-	archive := tar.NewReader(unending{r})
+	archive := &tarStream{source: r}
 	place := "at its start"
 	for seq := uint64(0); ; seq++ {
-		header, err := archive.Next()
+		header, content, err := archive.next()
 		if errors.Is(err, io.EOF) {
 			return checkPadding(r)
 		} else if err != nil {
@@ -98,7 +83,10 @@ func splitTar(r *bufio.Reader, belt *conveyor) error {
 		place = header.Name
 		m, err := describe(header)
 		if m.seq = seq; err == nil && m.path != "" {
-			err = belt.add(m, archive)
+			err = belt.add(m, content)
+		}
+		if rest, ok := content.(*tar.Reader); ok && err == nil {
+			_, err = io.Copy(io.Discard, rest) // refuses a sparse file with data to spare
 		}
 		if cause := context.Cause(belt.ctx); cause != nil {
 			return cause

@@ -127,13 +127,7 @@ func TestTarCutAnywhereIsRefused(t *testing.T) {
 }
 
 func TestTarRefusalsNameTheMember(t *testing.T) {
-	header := func(h tar.Header) []byte {
-		var out bytes.Buffer
-		if err := tar.NewWriter(&out).WriteHeader(&h); err != nil {
-			t.Fatal(err)
-		}
-		return out.Bytes()
-	}
+	header := func(h tar.Header) []byte { return headerBlock(t, h) }
 	for want, archive := range map[string][]byte{
 		`"../x" leaves the tree`:                       makeTar(t, "../x=1"),
 		`"/etc/x" leaves the tree`:                     makeTar(t, "/etc/x=1"),
