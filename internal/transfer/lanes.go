@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -26,10 +25,11 @@ const (
 )
 
 // lanes bounds the batches in flight: many on a long, fast link, and few on a
-// slow one, where more would only starve each other and lose the tree's order.
+// slow link or a busy processor, where more would only starve each other and lose
+// the tree's order.
 type lanes struct {
 	roundTrip func() time.Duration
-	cores     int
+	crowded   func() bool
 	changed   chan struct{} // wakes the walker
 
 	mu                        sync.Mutex
@@ -38,11 +38,12 @@ type lanes struct {
 }
 
 func newLanes(roundTrip func() time.Duration) *lanes {
-	return &lanes{roundTrip: roundTrip, cores: runtime.GOMAXPROCS(0), changed: make(chan struct{}, 1), count: minLanes}
+	return &lanes{roundTrip: roundTrip, crowded: crowded, changed: make(chan struct{}, 1), count: minLanes}
 }
 
 // enter waits until another step may begin. Then leave and sealed follow.
 func (l *lanes) enter(ctx context.Context) error {
+	l.roundTrip() // the first reading is the truest, with nothing yet in the queues
 	for !l.tryEnter() {
 		select {
 		case <-l.changed:
@@ -66,11 +67,13 @@ func (l *lanes) tryEnter() bool {
 
 // leave says that a step's blobs have arrived.
 func (l *lanes) leave(s step, took time.Duration) {
-	busy := busyRoundTrips * l.roundTrip()
+	busy, crowded := busyRoundTrips*l.roundTrip(), l.crowded()
 	l.change(func() {
 		switch l.fetching--; {
 		case len(s.blobs) == 0:
-		case took < busy, s.full() && took < briefBatch && l.count < l.cores:
+		case crowded:
+			l.count = max(l.count-1, minLanes)
+		case took < busy, s.full() && took < briefBatch:
 			l.count = min(l.count+growth, maxLanes)
 		// Slow batches end in a crowd. Closing a lane for each would leave the link
 		// to a few connections that have learnt only a small share of it.

@@ -57,7 +57,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 		if o.Scouted != nil {
 			defer context.AfterFunc(nodes.running, o.Scouted)()
 		}
-		lanes := newLanes(p.RoundTrip)
+		lanes := newLanes(distance(p))
 		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
 			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, cutoff: cutoff}
 			if err := w.run(ctx, tree); err != nil {

@@ -301,6 +301,7 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 func TestLanesOpenInBunchesAndCloseOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
+		l.crowded = func() bool { return false }
 		for _, phase := range []struct {
 			batch, gap time.Duration
 			want       int
@@ -322,20 +323,27 @@ func pass(l *lanes, s step, took time.Duration) {
 	l.sealed()
 }
 
-func TestLanesOpenForIdleCoresOnlyOnAFastLink(t *testing.T) {
+func TestLanesOpenOnlyForIdleCoresAndAFastOrLongLink(t *testing.T) {
 	full, short := step{blobs: make([]object.ID, fetch.MaxBatch)}, step{blobs: make([]object.ID, 1)}
-	for _, test := range []struct {
-		batch       step
-		took        time.Duration
-		cores, want int
-	}{{full, briefBatch / 2, 16, 16}, {full, briefBatch / 2, 1, minLanes}, {full, briefBatch, 16, minLanes}, {short, briefBatch / 2, 16, minLanes}} {
-		l := newLanes(func() time.Duration { return time.Millisecond })
-		l.cores = test.cores
+	for name, test := range map[string]struct {
+		batch           step
+		took, roundTrip time.Duration
+		crowded         bool
+		want            int
+	}{
+		"fast":          {full, briefBatch / 2, time.Millisecond, false, maxLanes},
+		"fast but busy": {full, briefBatch / 2, time.Millisecond, true, minLanes},
+		"long but busy": {full, time.Second, time.Second, true, minLanes},
+		"slow":          {full, briefBatch, time.Millisecond, false, minLanes},
+		"short batches": {short, briefBatch / 2, time.Millisecond, false, minLanes},
+	} {
+		l := newLanes(func() time.Duration { return test.roundTrip })
+		l.crowded = func() bool { return test.crowded }
 		for range maxLanes {
 			pass(l, test.batch, test.took)
 		}
 		if l.count != test.want {
-			t.Errorf("batches of %d in %v on %d cores left %d lanes, want %d", len(test.batch.blobs), test.took, test.cores, l.count, test.want)
+			t.Errorf("%s: %d lanes, want %d", name, l.count, test.want)
 		}
 	}
 }
