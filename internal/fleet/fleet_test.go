@@ -332,3 +332,19 @@ func TestNoMirrorIsEverItsOwnAncestorWhileThePlanChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReportGivesTheLagOfEachVersionInABurst(t *testing.T) {
+	w := standardFleet(t, 1)
+	for version := range uint64(4) {
+		w.register.Published(2+version, w.now)
+		w.now = w.now.Add(10 * time.Second)
+	}
+	m := w.mirrors[0] // it skipped version 3
+	m.Version, m.Held, m.Earlier = 5, 7*time.Second, map[uint64]time.Duration{2: 39 * time.Second, 4: 18 * time.Second}
+	w.checkIn(m)
+	for i, spread := range w.register.View(w.now).Spreads {
+		if want := []time.Duration{1, 12, 2, 3}[i] * time.Second; spread.Slowest != want {
+			t.Errorf("version %d took %v, want %v", spread.Version, spread.Slowest, want)
+		}
+	}
+}

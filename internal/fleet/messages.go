@@ -26,6 +26,9 @@ type Report struct {
 	// Version is the newest that it holds whole, and Held how long it has.
 	Version uint64        `json:"version"`
 	Held    time.Duration `json:"held,omitempty"`
+	// Earlier gives how long it has held each version that it switched to before
+	// that one, since its last report.
+	Earlier map[uint64]time.Duration `json:"earlier,omitempty"`
 	// Root is the newest signed root that it has seen.
 	Root []byte `json:"root,omitempty"`
 	// Left is how many bytes its target still lacks.

@@ -105,6 +105,7 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		m.pace, m.paced = report.Pace, now
 	}
 	r.recordArrival(m.told, report, now)
+	report.Earlier = nil
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
 	r.complain(m, now)
 	return r.advise(m, now), nil

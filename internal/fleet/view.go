@@ -31,7 +31,13 @@ func (r *Register) Published(version uint64, now time.Time) {
 func (r *Register) recordArrival(before uint64, report Report, now time.Time) {
 	for _, s := range r.spreads {
 		if before < s.version && s.version <= report.Version {
-			s.lags = append(s.lags, max(0, now.Sub(s.published)-max(0, report.Held)))
+			held := max(0, report.Held)
+			for version, since := range report.Earlier {
+				if version >= s.version {
+					held = max(held, since)
+				}
+			}
+			s.lags = append(s.lags, max(0, now.Sub(s.published)-held))
 			if s.halfway.IsZero() && 2*len(s.lags) > len(r.members) {
 				s.halfway = now
 			}

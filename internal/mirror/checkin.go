@@ -22,6 +22,8 @@ const (
 	// promptEvery is how often a switch may bring a check-in forward. In a burst of
 	// small changes, answering one for each would cost the origin more than a copy.
 	promptEvery = 5 * time.Second
+	// mostUnreported bounds the switches that one report gives the times of.
+	mostUnreported = 64
 )
 
 // membership is a mirror's standing with the origin.
@@ -36,12 +38,13 @@ type membership struct {
 
 	mu         sync.Mutex
 	switchedAt time.Time
-	promptedAt time.Time // by a switch
+	unreported map[uint64]time.Time // switches, by version
+	promptAt   time.Time            // the latest check-in that a switch brought forward
 	place      placement
 }
 
 func newMembership(origin *control.Client) *membership {
-	f := &membership{origin: origin, advised: make(chan struct{}), news: make(chan struct{}, 1), switchedAt: time.Now()}
+	f := &membership{origin: origin, advised: make(chan struct{}), news: make(chan struct{}, 1), switchedAt: time.Now(), unreported: map[uint64]time.Time{}}
 	f.settle = sync.OnceFunc(func() { close(f.advised) })
 	return f
 }
@@ -54,12 +57,17 @@ func (f *membership) awaitFirstAdvice(ctx context.Context) {
 }
 
 // noteSwitch has the new version reported soon. It doesn't block.
-func (f *membership) noteSwitch() {
+func (f *membership) noteSwitch(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.switchedAt = time.Now(); f.switchedAt.Sub(f.promptedAt) >= promptEvery {
-		f.promptedAt = f.switchedAt
-		f.prompt()
+	now := time.Now()
+	if f.switchedAt = now; len(f.unreported) < mostUnreported {
+		f.unreported[version] = now
+	}
+	if now.After(f.promptAt) {
+		wait := max(0, f.promptAt.Add(promptEvery).Sub(now))
+		f.promptAt = now.Add(wait)
+		time.AfterFunc(wait, f.prompt)
 	}
 }
 
@@ -116,7 +124,14 @@ func (m *Mirror) report() fleet.Report {
 		Link: place.link(m.limits()), Measure: place.Doubts(now) && now.After(place.nextProbe), Reference: true,
 		Pace: place.pace, RoundTrips: place.RoundTrips, Parent: place.parent(), Trouble: trouble,
 	}
+	report.Earlier = map[uint64]time.Duration{}
+	for version, at := range m.fleet.unreported {
+		if version < state.Whole {
+			report.Earlier[version] = now.Sub(at)
+		}
+	}
 	place.pace = 0
+	clear(m.fleet.unreported)
 	if status.Progress != nil {
 		report.Left = status.Progress.BytesLeft
 	}

@@ -104,7 +104,7 @@ func (f *follower) switched(t *trip) {
 	f.board.PostWhole(t.target)
 	f.keeper.switched(t.target)
 	if f.fleet != nil {
-		f.fleet.noteSwitch()
+		f.fleet.noteSwitch(t.target.Version)
 	}
 	f.reviewSources()
 	f.trip = nil
