@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -31,26 +30,6 @@ type Getter interface {
 // New names plain, which it keeps without copying.
 func New(plain []byte) Object {
 	return Object{Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, plain}
-}
-
-// Compress returns the object under the zstd codec if that saves at least a
-// sixteenth, and unchanged otherwise.
-func (o Object) Compress() Object {
-	const smallest, sample = 128, 4 << 10
-	if o.Codec != Raw || o.Size < smallest {
-		return o
-	}
-	// Most bytes in a package tree are compressed already. A sample shows that
-	// for a fraction of the cost of trying.
-	if middle := o.Size / 2; o.Size > 2*sample && compress.Estimate(o.Plain[middle:middle+sample]) < 0.1 {
-		return o
-	}
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
-	if data := encoder.EncodeAll(o.Plain, make([]byte, 0, o.Size)); len(data) <= o.Size-o.Size/16 {
-		o.Codec, o.Data = Zstd, data
-	}
-	return o
 }
 
 // Clone returns the object in memory of its own.
@@ -85,12 +64,6 @@ func (r Record) VerifyInto(buf []byte) (Object, error) {
 	}
 	return Object{r, plain}, nil
 }
-
-// encoders keeps each encoder's tables in one core's cache. A shared encoder
-// takes its tables in rotation, which costs over twice the time.
-var encoders = sync.Pool{New: func() any {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
-}}
 
 var decoder = sync.OnceValue(func() *zstd.Decoder {
 	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))

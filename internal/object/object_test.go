@@ -53,7 +53,7 @@ func TestVerifyRefusesWrongBytes(t *testing.T) {
 	flipped, bomb, resized := good, good, good
 	flipped.Data = slices.Clone(good.Data)
 	flipped.Data[len(good.Data)/2] ^= 1
-	bomb.Size, bomb.Data = MaxSize, encoders.Get().(*zstd.Encoder).EncodeAll(make([]byte, 64<<20), nil)
+	bomb.Size, bomb.Data = MaxSize, must(zstd.NewWriter(nil, zstd.WithWindowSize(MaxSize))).EncodeAll(make([]byte, 64<<20), nil)
 	resized.Size++
 	for name, record := range map[string]Record{"flipped": flipped, "bomb": bomb, "resized": resized} {
 		if _, err := record.Verify(); !errors.Is(err, fail.ErrCorrupt) {

@@ -15,7 +15,7 @@ import (
 )
 
 // A batch holds at most this much. With one filling and one in flight for
-// each of 32 workers, and their compressed copies, that is about 200 MB.
+// each of 32 workers, that is 128 MiB.
 const (
 	batchBytes   = 2 << 20
 	batchObjects = 2048
@@ -30,7 +30,10 @@ type uploader struct {
 	begin  func() (control.Ticket, error)
 	sent   *atomic.Uint64
 	slots  chan struct{} // one for each batch in flight
-	spare  chan *batch   // with room for all that the lanes and slots can hold
+
+	// Spares, with room for all that the lanes and slots can hold.
+	batches     chan *batch
+	compressors chan *object.Compressor
 
 	mu       sync.Mutex
 	lanes    []*lane
@@ -41,9 +44,10 @@ type uploader struct {
 func newUploader(ctx context.Context, work *errgroup.Group, origin Origin, begin func() (control.Ticket, error), sent *atomic.Uint64) *uploader {
 	return &uploader{
 		ctx: ctx, work: work, origin: origin, begin: begin, sent: sent,
-		slots:    make(chan struct{}, workcopy.Workers()),
-		spare:    make(chan *batch, 2*workcopy.Workers()),
-		inFlight: map[object.ID]struct{}{},
+		slots:       make(chan struct{}, workcopy.Workers()),
+		batches:     make(chan *batch, 2*workcopy.Workers()),
+		compressors: make(chan *object.Compressor, workcopy.Workers()),
+		inFlight:    map[object.ID]struct{}{},
 	}
 }
 
@@ -54,13 +58,14 @@ type batch struct {
 	leaves  []control.Leaf
 }
 
-// newBatch reuses one if it can: fresh memory costs more than hashing it does.
-func (u *uploader) newBatch() *batch {
+// reuse takes a spare, or else a zero value. A [sync.Pool] would make one for each
+// core that asks, and a small publish would spend a third of its CPU on new pages.
+func reuse[T any](spares chan *T) *T {
 	select {
-	case b := <-u.spare:
-		return &batch{b.memory[:0], b.objects[:0], b.leaves[:0]}
+	case spare := <-spares:
+		return spare
 	default:
-		return &batch{memory: make([]byte, 0, batchBytes)}
+		return new(T)
 	}
 }
 
@@ -87,7 +92,11 @@ func (l *lane) Put(o object.Object) error {
 		}
 	}
 	if l.open == nil {
-		l.open = l.newBatch()
+		b := reuse(l.batches)
+		if b.memory == nil {
+			b.memory = make([]byte, 0, batchBytes)
+		}
+		l.open = &batch{b.memory[:0], b.objects[:0], b.leaves[:0]}
 	}
 	b := l.open
 	b.memory = append(b.memory, o.Plain...)
@@ -144,7 +153,7 @@ func (l *lane) dispatch() error {
 			return err
 		}
 		_ = l.origin.Foretell(l.ctx, ticket.ID, b.leaves) // only a hint
-		l.spare <- b
+		l.batches <- b
 		return nil
 	})
 	return nil
@@ -160,16 +169,26 @@ func (u *uploader) send(request string, batch []object.Object) error {
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	records, size := make([]object.Record, 0, len(missing)), 0
-	for _, o := range batch { // which is in the same order
-		if len(records) < len(missing) && o.ID == missing[len(records)] {
-			o = o.Compress()
-			records, size = append(records, o.Record), size+len(o.Data)
-		}
-	}
+	records, size := u.compress(batch, missing)
 	err = u.origin.Upload(u.ctx, request, records)
 	u.sent.Add(uint64(size))
 	return err
+}
+
+// compress returns the wanted objects, which are in the batch's order, and their
+// size. It writes over their plain bytes.
+func (u *uploader) compress(batch []object.Object, wanted []object.ID) (records []object.Record, size int) {
+	c := reuse(u.compressors)
+	defer func() { u.compressors <- c }()
+	records = make([]object.Record, 0, len(wanted))
+	for _, o := range batch {
+		if len(records) < len(wanted) && o.ID == wanted[len(records)] {
+			record := c.Compress(o).Record
+			record.Data = o.Plain[:copy(o.Plain, record.Data)]
+			records, size = append(records, record), size+len(record.Data)
+		}
+	}
+	return records, size
 }
 
 // claim drops the objects that some batch, this one included, is already sending.
