@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
 )
@@ -41,7 +42,8 @@ func (a *Admin) AddMember(ctx context.Context, address, file string) error {
 	return a.record(cluster)
 }
 
-// RemoveMember takes the node at address out of the origin for good.
+// RemoveMember takes the node at address out of the origin for good. Whoever has
+// the new repo.toml no longer takes its credential for an origin's.
 func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	cluster, err := control.ReadCluster.Do(ctx, a.origin, control.None{})
 	if err != nil {
@@ -57,6 +59,7 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	if _, err := control.RemoveMember.Do(ctx, a.origin, cluster.Members[i]); err != nil {
 		return err
 	}
+	a.repo.Authority = credential.WithoutNode(a.repo.Authority, origin.NodeName(cluster.Members[i].ID))
 	cluster.Members = slices.Delete(cluster.Members, i, i+1)
 	return a.record(cluster)
 }

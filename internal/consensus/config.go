@@ -16,6 +16,7 @@ package consensus
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -61,7 +62,10 @@ type Config struct {
 	MarkDir string
 	// Client reaches peers and authenticates them. It must have no Timeout.
 	Client *http.Client
-	Logger *slog.Logger
+	// Identify, if set, says which node a connection has reached. Nothing is sent
+	// to one that sits at another's address, as a removed node could.
+	Identify func(tls.ConnectionState) (id uint64, ok bool)
+	Logger   *slog.Logger
 }
 
 func (c Config) check() error {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,12 +25,13 @@ const (
 
 // A Node is one running member. Its methods may be called concurrently.
 type Node struct {
-	id      uint64
-	cluster string
-	client  *http.Client
-	logger  *slog.Logger
-	log     *logFile
-	mark    *markFile
+	id       uint64
+	cluster  string
+	client   *http.Client
+	identify func(tls.ConnectionState) (uint64, bool)
+	logger   *slog.Logger
+	log      *logFile
+	mark     *markFile
 
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
@@ -52,7 +54,7 @@ func Start(cfg Config, sm StateMachine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		id: cfg.ID, cluster: cfg.Cluster, client: cfg.Client, logger: cmp.Or(cfg.Logger, slog.Default()),
+		id: cfg.ID, cluster: cfg.Cluster, client: cfg.Client, identify: cfg.Identify, logger: cmp.Or(cfg.Logger, slog.Default()),
 		lanes: map[lane]chan replica.Envelope{}, changed: make(chan struct{}),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
@@ -101,13 +103,24 @@ func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.En
 	}()
 
 	query := url.Values{"cluster": {n.cluster}, "to": {fmt.Sprint(to.ID)}}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+Path+"?"+query.Encode(), body)
+	var impostor atomic.Bool
+	checked := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if conn, secure := got.Conn.(*tls.Conn); secure && n.identify != nil {
+			if id, ok := n.identify(conn.ConnectionState()); !ok || id != to.ID {
+				impostor.Store(true)
+				conn.Close() // before the request is written
+			}
+		}
+	}})
+	req, err := http.NewRequestWithContext(checked, http.MethodPost, "https://"+to.Addr+Path+"?"+query.Encode(), body)
 	if err != nil {
 		return err
 	}
 	req.Close = true // a connection of its own, which no bulk transfer can clog
 	resp, err := n.client.Do(req)
-	if err != nil {
+	if err != nil && impostor.Load() {
+		return fmt.Errorf("%w: another node answers at that address", errRefused)
+	} else if err != nil {
 		return err
 	}
 	defer resp.Body.Close()

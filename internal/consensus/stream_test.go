@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,6 +83,16 @@ func TestHandlerRefusesStrangers(t *testing.T) {
 		}
 	}
 	c.commit("a")
+}
+
+func TestNothingIsSentToAnotherNodeAtAMembersAddress(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") }))
+	defer server.Close()
+	n := &Node{ctx: t.Context(), client: server.Client(), identify: func(tls.ConnectionState) (uint64, bool) { return 3, true }}
+	if err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{}, nil); !isRefusal(err) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestOversizedEnvelopeIsRefusedUnread(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -13,17 +12,17 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
 )
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
-	http    *http.Transport
-	origins atomic.Pointer[[]string]
-	timeout time.Duration
-	leader  atomic.Pointer[string] // nil until one is found
-	peer    bool                   // leader is one node for good, whether or not it leads
-	inDoubt sync.Map               // ids of requests that were sent whole and not answered
+	http      *http.Transport
+	origins   atomic.Pointer[[]string]
+	timeout   time.Duration
+	leader    atomic.Pointer[string] // nil until one is found
+	peer      bool                   // leader is one node for good, whether or not it leads
+	inDoubt   sync.Map               // ids of requests that were sent whole and not answered
+	connected sync.Once              // see connectAhead
 }
 
 // Open returns a client that uses the credential in keyFile. Each call keeps
@@ -81,37 +80,5 @@ func (c Call[In, Out]) Do(ctx context.Context, client *Client, in In) (out Out, 
 }
 
 func (c *Client) do(ctx context.Context, path string, body func() io.Reader, out any) error {
-	return c.retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
-}
-
-// retry runs call against the leader until it gives anything but a RetryError,
-// or nothing has advanced for the client's timeout.
-func (c *Client) retry(parent context.Context, call func(*attempt) error) error {
-	ctx, cancel := context.WithCancel(parent)
-	defer cancel()
-	stalled := time.AfterFunc(c.timeout, cancel)
-	defer stalled.Stop()
-	s := &search{client: c, began: time.Now(), reason: errors.New("no answer")}
-	for ctx.Err() == nil {
-		node := c.leader.Load()
-		if node == nil {
-			c.leader.CompareAndSwap(nil, s.find(ctx))
-			continue
-		}
-		try := s.attempt(ctx, *node)
-		try.advanced = func() { stalled.Reset(c.timeout) }
-		err := call(try)
-		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
-			return err
-		}
-		if ctx.Err() == nil {
-			c.leader.CompareAndSwap(node, nil)
-			s.note(try, err)
-			s.pause(ctx)
-		}
-	}
-	if parent.Err() != nil {
-		return parent.Err()
-	}
-	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", c.timeout, s.reason)
+	return c.newSearch(string(Leads)).retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
 }

@@ -60,6 +60,10 @@ func (f fixture) node(leader string, publish publishFunc) string {
 		}
 		return publish(ctx, from, r, body)
 	})
+	return f.serve(mux)
+}
+
+func (f fixture) serve(mux *http.ServeMux) string {
 	server := httptest.NewUnstartedServer(mux)
 	server.TLS = must(must(f.admin.Issue(credential.Origin, "1")).ServerTLS(f.admin.CertificatePEM()))
 	server.StartTLS()
@@ -93,6 +97,22 @@ func TestFindsALeaderThatIsNotListed(t *testing.T) {
 	client := f.client(time.Minute, f.frozen(), f.node(f.node("", answers(nil)), nil))
 	if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 7 {
 		t.Errorf("%+v, %v", outcome, err)
+	}
+}
+
+func TestBeginFindsTheLeaderItself(t *testing.T) {
+	f := newFixture(t)
+	var calls atomic.Int64
+	leader := func(err error) string {
+		mux := http.NewServeMux()
+		Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{Version: uint64(calls.Add(1))}, err })
+		return f.serve(mux)
+	}
+	if ticket, err := f.client(time.Minute, f.frozen(), leader(nil)).Begin(t.Context()); err != nil || ticket.Version != 1 {
+		t.Errorf("%+v, %v", ticket, err)
+	}
+	if _, err := f.client(time.Minute, f.frozen(), leader(ErrDenied)).Begin(t.Context()); !errors.Is(err, ErrDenied) {
+		t.Errorf("a refusal came back as %v", err)
 	}
 }
 
@@ -182,8 +202,9 @@ func FuzzBodies(f *testing.F) {
 	HandleMissing(mux, func(_ context.Context, _ Caller, _ string, ids []object.ID) ([]bool, error) {
 		return make([]bool, len(ids)), nil
 	})
+	HandleForetell(mux, func(context.Context, Caller, string, []Leaf) error { return nil })
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, path := range []string{publishPath, missingPath} {
+		for _, path := range []string{publishPath, missingPath, foretellPath} {
 			reply := httptest.NewRecorder()
 			mux.ServeHTTP(withDeadlines{reply}, httptest.NewRequest(http.MethodPost, "https://origin"+path, bytes.NewReader(body)))
 			if !json.Valid(reply.Body.Bytes()) {

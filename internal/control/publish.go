@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"time"
 	"unicode/utf8"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -17,10 +18,36 @@ import (
 const (
 	publishPath = "/v1/publish"
 	maxRequest  = 64 << 10 // bytes of the line that holds a Request
+
+	// A new connection takes two round trips. That is worth overlapping once an
+	// answer has taken connectAfter, which is longer than a nearby origin needs.
+	connectAfter     = 8 * time.Millisecond
+	earlyConnections = 6
 )
 
-// Begin opens a publish.
-func (c *Client) Begin(ctx context.Context) (Ticket, error) { return Begin.Do(ctx, c, None{}) }
+// Begin opens a publish. If it must look for the leader, it does so with the
+// call itself, and opens the uploads' first connections while it waits.
+func (c *Client) Begin(ctx context.Context) (ticket Ticket, err error) {
+	defer time.AfterFunc(connectAfter, func() { c.connected.Do(func() { c.connectAhead(ctx) }) }).Stop()
+	s := c.newSearch(string(Begin))
+	err = s.retry(ctx, func(try *attempt) error {
+		if s.reply != nil {
+			return json.Unmarshal(s.reply, &ticket)
+		}
+		return try.post(string(Begin), noFields(), &ticket)
+	})
+	return ticket, err
+}
+
+// connectAhead leaves idle connections to every node, since any may turn out to lead.
+func (c *Client) connectAhead(ctx context.Context) {
+	s := c.newSearch(string(Leads))
+	for _, node := range *c.origins.Load() {
+		for range earlyConnections {
+			go func() { _ = s.attempt(ctx, node).post(s.probe, noFields(), &None{}) }()
+		}
+	}
+}
 
 // Settle decides a request for good: it returns the outcome if the request
 // landed, and otherwise makes sure that it never will.
@@ -42,7 +69,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		return Outcome{}, err
 	}
 	var outcome Outcome
-	err = c.retry(ctx, func(try *attempt) error {
+	err = c.newSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		r, w := io.Pipe()
 		written := make(chan error, 1)
 		go func() {

@@ -2,8 +2,10 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
 )
 
 // Leads succeeds only on the leader.
@@ -28,11 +31,51 @@ const (
 type search struct {
 	client *Client
 	began  time.Time
+	probe  string          // the call that finds the leader, which takes no fields
+	reply  json.RawMessage // the leader's to that, if it succeeded
 
 	mu       sync.Mutex
 	silences int
 	reason   error // the most telling failure so far
 	answered bool  // whether a node gave it
+}
+
+func (c *Client) newSearch(probe string) *search {
+	return &search{client: c, probe: probe, began: time.Now(), reason: errors.New("no answer")}
+}
+
+func noFields() io.Reader { return strings.NewReader("{}") }
+
+// retry runs call against the leader until it gives anything but a RetryError,
+// or nothing has advanced for the client's timeout.
+func (s *search) retry(parent context.Context, call func(*attempt) error) error {
+	c := s.client
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	stalled := time.AfterFunc(c.timeout, cancel)
+	defer stalled.Stop()
+	for ctx.Err() == nil {
+		node := c.leader.Load()
+		if node == nil {
+			c.leader.CompareAndSwap(nil, s.find(ctx))
+			continue
+		}
+		try := s.attempt(ctx, *node)
+		try.advanced = func() { stalled.Reset(c.timeout) }
+		err := call(try)
+		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
+			return err
+		}
+		if ctx.Err() == nil {
+			c.leader.CompareAndSwap(node, nil)
+			s.note(try, err)
+			s.pause(ctx)
+		}
+	}
+	if parent.Err() != nil {
+		return parent.Err()
+	}
+	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", c.timeout, s.reason)
 }
 
 // find asks all the nodes at once, so that a dead one costs nothing, and any
@@ -51,14 +94,19 @@ func (s *search) find(ctx context.Context) *string {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; s.pause(ctx) {
 				try := s.attempt(ctx, node)
-				err := try.post(string(Leads), strings.NewReader("{}"), &None{})
-				if err == nil {
-					leader.Store(&node)
+				var reply json.RawMessage
+				err := try.post(s.probe, noFields(), &reply)
+				retry, elsewhere := errors.AsType[*RetryError](err)
+				// Only the leader gets as far as refusing a call, and it never refuses Leads.
+				if err == nil || !elsewhere && s.probe != string(Leads) {
+					if leader.CompareAndSwap(nil, &node) {
+						s.reply = reply
+					}
 					found()
 				} else if ctx.Err() == nil {
 					s.note(try, err)
 				}
-				if retry, ok := errors.AsType[*RetryError](err); ok {
+				if elsewhere {
 					ask(retry.Leader)
 				}
 			}

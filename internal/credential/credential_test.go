@@ -44,7 +44,7 @@ func TestWhoMayConnect(t *testing.T) {
 	origin := must(must(admin.Issue(Origin, "0")).ServerTLS(authority))
 
 	for _, user := range []*Credential{admin, publisher, must(admin.Issue(Origin, "1"))} {
-		client := must(user.ClientTLS(authority))
+		client := must(user.ClientTLS(WithoutNode(authority, "1")))
 		client.Time = func() time.Time { return time.Unix(-1e9, 0) }
 		if seen, err := greet(origin, client); err != nil || seen != fmt.Sprint(user.Identity) {
 			t.Errorf("%s was seen as %q, %v", user, seen, err)
@@ -64,6 +64,7 @@ func TestWhoMayConnect(t *testing.T) {
 	selfMade := must(issue(publisher, Origin, "0"))
 	for name, ends := range map[string][2]*tls.Config{
 		"a server that is a mirror":      {must(must(admin.Issue(Mirror, "m")).ServerTLS(authority)), client},
+		"a server that was removed":      {origin, must(publisher.ClientTLS(WithoutNode(WithoutNode(authority, "7"), "0")))},
 		"another repository's server":    {otherOrigin, client},
 		"another repository's client":    {origin, presenting(otherOrigin.Certificates)},
 		"a client with no credential":    {origin, presenting(nil)},

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 )
@@ -19,12 +20,34 @@ func (c *Credential) ServerTLS(authority string) (*tls.Config, error) {
 	return c.tlsConfig(authority, func(Identity) error { return nil })
 }
 
-// ClientTLS returns the settings for reaching an origin node. The server must
-// hold an Origin credential under the authority; its host name doesn't matter.
+// removedNode is the type of a PEM block that follows the authority's certificate,
+// and holds the name of an origin node whose credential is void. Programs that
+// don't know of it read only the certificate.
+const removedNode = "SLIPWAY REMOVED NODE V1"
+
+// WithoutNode returns an authority under which the named origin node is a stranger.
+func WithoutNode(authority, name string) string {
+	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: removedNode, Bytes: []byte(name)}))
+}
+
+func isRemoved(authority, name string) bool {
+	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == removedNode && string(block.Bytes) == name {
+			return true
+		}
+	}
+	return false
+}
+
+// ClientTLS returns the settings for reaching an origin node. The server must hold
+// an Origin credential that the authority still stands by; its host name doesn't matter.
 func (c *Credential) ClientTLS(authority string) (*tls.Config, error) {
 	return c.tlsConfig(authority, func(server Identity) error {
 		if server.Role != Origin {
 			return fmt.Errorf("the server is %s %q, not an origin node", server.Role, server.Name)
+		}
+		if isRemoved(authority, server.Name) {
+			return fmt.Errorf("the server is origin node %s, which has been removed", server.Name)
 		}
 		return nil
 	})

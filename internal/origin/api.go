@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -76,8 +77,10 @@ func (n *node) member(id uint64) (consensus.Member, bool) {
 	return consensus.Member{}, false
 }
 
-func peerID(r *http.Request) (uint64, bool) {
-	peer := credential.Peer(*r.TLS)
+func peerID(r *http.Request) (uint64, bool) { return nodeID(*r.TLS) }
+
+func nodeID(connection tls.ConnectionState) (uint64, bool) {
+	peer := credential.Peer(connection)
 	id, err := strconv.ParseUint(peer.Name, 10, 64)
 	return id, err == nil && peer.Role == credential.Origin
 }

@@ -278,6 +278,20 @@ func TestMembersCanAllBeReplaced(t *testing.T) {
 	if repo, err := config.LoadRepo(c.RepoFile); err != nil || !slices.Equal(slices.Sorted(slices.Values(repo.Origins)), slices.Sorted(slices.Values(c.Repo.Origins[1:]))) {
 		t.Errorf("repo.toml lists %v: %v", repo.Origins, err)
 	}
+
+	// Nobody with the new repo.toml takes the founder for an origin node.
+	founder.Start()
+	repo, err := config.LoadRepo(c.RepoFile)
+	check(t, err)
+	repo.Origins = []string{founder.Address}
+	misled, err := control.Open(repo, c.AdminKey, time.Second)
+	check(t, err)
+	testcluster.Eventually(t, func() error {
+		if _, err := misled.Begin(t.Context()); !strings.Contains(fmt.Sprint(err), "which has been removed") {
+			return fmt.Errorf("a call to the founder gave %w", err)
+		}
+		return nil
+	})
 }
 
 // openHead verifies a node's head, heartbeat and mirror list as a client that

@@ -26,7 +26,7 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	}
 	r.peers.prefer(from)
 	upload := uploadName(command.By, command.Publish.ID)
-	defer r.leases.borrow(upload)()
+	defer r.leases.use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
 	if r.disk.noteFetch(err); err != nil {
 		return err

@@ -14,15 +14,8 @@ import (
 // mends a store that has fallen behind the state.
 func (n *node) keepHouse(ctx context.Context) {
 	interval := min(max(time.Duration(n.config.Retention)/16, 250*time.Millisecond), 5*time.Second)
-	var compacted uint64
 	complain := complainer(n.log, "housekeeping failed")
 	every(ctx, interval, func() {
-		// The open lease has kept expired trees so far. Before it goes, stop
-		// sending laggards the entries and snapshots that name them.
-		if through := n.expiredThrough.Load(); through > compacted {
-			n.raft.Compact(through)
-			compacted = through
-		}
 		err := n.leases.rotate(time.Now())
 		if status := n.raft.Status(); status.Proven { // so the log has been replayed
 			if n.behind() != nil {
@@ -32,6 +25,18 @@ func (n *node) keepHouse(ctx context.Context) {
 		}
 		complain(ctx, err)
 	})
+}
+
+// compactLog stops laggards being sent the entries and snapshots that name expired trees.
+func (n *node) compactLog(ctx context.Context) {
+	for {
+		select {
+		case <-n.expiries:
+			n.raft.Compact(n.expiredThrough.Load())
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // treesInTransit returns the trees of log entries and versions that are not yet

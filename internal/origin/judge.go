@@ -28,6 +28,9 @@ const nodesAtOnce = 8
 func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
 	n := p.node
 	defer n.busy()()
+	if _, release, err := n.store.Acquire(head.Version); err == nil { // a long publish may outlast its retention
+		p.onClose(release)
+	}
 	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version}
 	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
 	options := manifest.ApplyOptions{

@@ -51,6 +51,14 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	l.drop("refused")
 	wantAfter(0, "refused", false)
 
+	l.borrow("forwarded")()
+	must(s.Put(object.New([]byte("forwarded"))))
+	wantAfter(borrowedFor/2, "forwarded", true)
+	l.uses["forwarded"].last = time.Time{}
+	l.renew([]string{"forwarded"})
+	wantAfter(borrowedFor/2, "forwarded", true)
+	wantAfter(2*borrowedFor, "forwarded", false)
+
 	upload("cut off")
 	must(s.Close())
 	open()

@@ -133,7 +133,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	r.disk.fs = cmp.Or(o.FS, vfs.Default)
 
 	logConfig := c.logConfig(o.Dir, o.Logger)
-	logConfig.MarkDir, logConfig.Client = o.MarkDir, peers.http
+	logConfig.MarkDir, logConfig.Client, logConfig.Identify = o.MarkDir, peers.http, nodeID
 	raft, err := consensus.Start(logConfig, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {
 		return fmt.Errorf("%s: %w; after a recovery, every node but the survivor starts with an empty folder", o.Dir, err)
@@ -156,7 +156,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group.Go(func() error { <-ctx.Done(); return raft.Close() })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.watchDisk, func(ctx context.Context) {
+	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, func(ctx context.Context) {
 		transfer.Repair(ctx, objects, peers.pool, o.Logger)
 	}} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -34,6 +34,7 @@ type replica struct {
 	madeAt map[uint64]uint64
 	// expiredThrough is the last index of an entry whose version has expired.
 	expiredThrough atomic.Uint64
+	expiries       chan struct{} // says that it has risen
 
 	reconciling sync.Mutex
 	trouble     atomic.Pointer[error] // why the store is behind the state
@@ -56,7 +57,7 @@ func newReplica(c Config, objects *store.Store, peers *peers, log *slog.Logger) 
 	return &replica{
 		store: objects, board: board, peers: peers, log: log, first: first,
 		leases: leases, pins: newPins(objects),
-		state: state.New(first), madeAt: map[uint64]uint64{},
+		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -120,6 +121,10 @@ func (r *replica) trackEntries(index uint64, retained []trust.SignedRoot) {
 		if _, kept := r.state.Root(version); !kept {
 			r.expiredThrough.Store(max(made, r.expiredThrough.Load()))
 			delete(r.madeAt, version)
+			select {
+			case r.expiries <- struct{}{}:
+			default:
+			}
 		}
 	}
 }

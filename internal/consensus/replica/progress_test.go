@@ -48,6 +48,9 @@ func TestLeaderThatLostTheOnlyCopyGivesWay(t *testing.T) {
 		leader.propose()
 		delete(leader.objects, w.proposed)
 		w.await(time.Minute, "another leader", func() bool { return w.leader() != nil && w.leader() != leader })
+		if why := leader.replica.Status().LastLoss; why != "no quorum can fetch an entry's objects" {
+			violated("the reason given is %q", why)
+		}
 		w.heal(5 * second)
 	})
 }

@@ -2,7 +2,8 @@
 # Times acknowledgements on three origin nodes whose links are shaped both ways,
 # from a publisher 10 ms away. Needs root, and slipway-lab and ../delaylink on the PATH.
 #   acknowledge.sh SLIPWAY_BINARY SCRATCH_DIR [KIND:COUNT ...]
-# RATE, QUEUE, CC (the congestion control) and CROWD vary the links.
+# RATE, QUEUE, CC (the congestion control) and CROWD vary the links. DOWN_ONLY
+# puts the queues beyond the senders, whose kernels then do nothing to keep them short.
 set -e
 slipway=$(realpath "$1") dir=$(mktemp -d -p "$2") rate=${RATE:-1200mbit} ns=ack$$ pids=
 shift 2
@@ -23,7 +24,7 @@ for i in 1 2 3; do
   ip -n $ns-$i addr add 10.9.0.$i/24 dev eth0
   ip -n $ns-$i link set eth0 up
   ip -n $ns-$i route add default via 10.9.0.254
-  shape $i eth0
+  [ -n "$DOWN_ONLY" ] || shape $i eth0
   shape hub p$i
 done
 ip netns exec $ns-hub delaylink -rtt 10ms &
@@ -35,7 +36,7 @@ ip -n $ns-hub link set near mtu 9000 txqueuelen 20000 up
 ip -n $ns-far addr add 10.9.1.1/24 dev far
 ip -n $ns-far link set far mtu 9000 txqueuelen 20000 up
 ip -n $ns-far route add default via 10.9.1.254
-shape far far
+[ -n "$DOWN_ONLY" ] || shape far far
 
 "$slipway" init . --origin=10.9.0.{1,2,3}:7000 >/dev/null 2>&1
 for i in 1 2 3; do

@@ -1,0 +1,104 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// A hashRig has a checker, and counts the bytes that it reads.
+type hashRig struct {
+	*testing.T
+	*checker
+	read atomic.Int64
+}
+
+func newHashRig(t *testing.T) *hashRig {
+	s, err := store.Open(t.TempDir(), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return &hashRig{T: t, checker: newChecker(s)}
+}
+
+func (r *hashRig) Get(ctx context.Context, id object.ID) (object.Object, error) {
+	o, err := r.objects.Get(ctx, id)
+	r.read.Add(int64(o.Size))
+	return o, err
+}
+
+// store stores a text of several leaves, whose line number edited differs.
+func (r *hashRig) store(edited int) manifest.Entry {
+	var text []byte
+	for line := range 200_000 {
+		text = fmt.Appendln(text, "package", line, line == edited)
+	}
+	file, err := manifest.BuildFile(bytes.NewReader(text), r.objects.Put)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return file
+}
+
+// cost checks a file, and returns the share of it that was read.
+func (r *hashRig) cost(file manifest.Entry) float64 {
+	r.Helper()
+	r.read.Store(0)
+	if sum, err := r.hash(r.Context(), r, object.ID{}, leaves(r.Context(), r.objects, file)); err != nil || sum != file.Sum {
+		r.Fatalf("got %s, %v; want %s", sum, err, file.Sum)
+	}
+	return float64(r.read.Load()) / float64(file.Size)
+}
+
+func TestHashingResumesAtTheFirstNewLeaf(t *testing.T) {
+	r := newHashRig(t)
+	first := r.store(-1)
+	if fresh, again, late, early := r.cost(first), r.cost(first), r.cost(r.store(199_000)), r.cost(r.store(0)); fresh != 1 || again != 0 || late == 0 || late > 0.5 || early != 1 {
+		t.Errorf("read %v of a new file, %v of the same, %v after a late edit and %v after an early one", fresh, again, late, early)
+	}
+	wrongSum, wrongSize := first, first
+	wrongSum.Sum[0]++
+	wrongSize.Size--
+	for _, file := range []manifest.Entry{wrongSum, wrongSize} {
+		if err := r.checkFile(t.Context(), file); !errors.Is(err, fail.ErrCorrupt) {
+			t.Errorf("a false claim about remembered content gave %v", err)
+		}
+	}
+}
+
+func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {
+	for _, backwards := range []bool{false, true} {
+		r := newHashRig(t)
+		file := r.store(-1)
+		var told []control.Leaf
+		var before object.ID
+		for id := range leaves(t.Context(), r.objects, file) {
+			told = append(told, control.Leaf{ID: id, Before: before})
+			before = told[len(told)-1].Through()
+		}
+		if backwards {
+			slices.Reverse(told)
+		}
+		var working sync.WaitGroup
+		f := newForesight(t.Context(), r.checker, working.Go)
+		for leaf := range slices.Chunk(told, 1) {
+			f.foretell(leaf)
+		}
+		working.Wait()
+		if left := r.cost(file); len(told) < 3 || left != 0 || f.count != 0 {
+			t.Errorf("of %d leaves, %d still wait, and %v of the file was left to hash", len(told), f.count, left)
+		}
+	}
+}
