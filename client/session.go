@@ -92,7 +92,8 @@ func (s *Session) Open(name string) (fs.File, error) {
 		return nil, err
 	}
 	if item.Kind == manifest.Dir {
-		return &directory{item: item, entries: s.session.List(s.ctx, item.Entry)}, nil
+		path, _ := s.path(name)
+		return &directory{item: item, entries: s.session.List(s.ctx, manifest.Item{Path: path, Entry: item.Entry})}, nil
 	}
 	return newFile(item, s.session.Open(s.ctx, item)), nil
 }

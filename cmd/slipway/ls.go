@@ -69,7 +69,7 @@ func eachListed(ctx context.Context, s *session.Session, path string, recursive 
 		}
 		return nil
 	}
-	for child, err := range s.List(ctx, entry) {
+	for child, err := range s.List(ctx, manifest.Item{Path: path, Entry: entry}) {
 		if err == nil {
 			err = show(manifest.Item{Path: manifest.Join(path, child.Name), Entry: child}, child.Name)
 		}

@@ -292,7 +292,7 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 		f.warmer.noteListed(f.ctx, dir)
 	}
 	var below []object.ID
-	defer func() { warmFolders(f.ctx, dir.session, below) }()
+	defer func() { dir.session.WarmFolders(f.ctx, below, session.MaxWarmWidth) }() // whoever lists a folder tends to descend
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
 		if !add(fuse.DirEntry{Name: e.Name, Ino: dir.with(e).number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, e.Entry) {
 			return errEnough

@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/session"
 )
 
 const (
@@ -99,33 +96,4 @@ func (w *warmer) store(ctx context.Context, dir inode) error {
 		}
 	}
 	return err
-}
-
-// warmFolders fetches the folders that a listing has just named, and the nearest
-// ones beneath them, since whoever lists a folder tends to descend.
-func warmFolders(ctx context.Context, s *session.Session, nodes []object.ID) {
-	const levels, perLevel = 4, 2048
-	if len(nodes) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second) // it is only a guess
-	defer cancel()
-	for level := 0; level < levels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {
-		var below []object.ID
-		for _, id := range nodes {
-			node, err := s.Load(ctx, id)
-			if err != nil {
-				return
-			}
-			for _, link := range node.Links[:min(len(node.Links), perLevel-len(below))] {
-				below = append(below, link.ID)
-			}
-			for i := 0; i < len(node.Entries) && len(below) < perLevel; i++ {
-				if e := &node.Entries[i]; e.Kind == manifest.Dir && !e.Tree.IsZero() {
-					below = append(below, e.Tree)
-				}
-			}
-		}
-		nodes = below
-	}
 }

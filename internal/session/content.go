@@ -117,7 +117,7 @@ func listKey(path string) object.ID { return object.Sum([]byte("chunk list of " 
 // of its path brings only the nodes that changed.
 func (s *Session) saveList(ctx context.Context, file manifest.Item) {
 	const worthwhile = 1 << 20
-	if !cacheable(file.Entry) || file.Size < worthwhile {
+	if !cacheable(file.Entry) || file.Size < worthwhile || file.Path == "" {
 		return
 	}
 	var saved []byte

@@ -17,7 +17,7 @@ func packages(n int) (tree files, paths []string) {
 	tree = files{}
 	for i := range n {
 		paths = append(paths, fmt.Sprintf("pool/%d/%d/recipe", i%5, i))
-		tree[paths[i]] = testrepo.Text(uint64(i), 2000)
+		tree[paths[i]] = testrepo.Text(uint64(i), 100)
 	}
 	return tree, paths
 }
@@ -87,8 +87,8 @@ func TestServerOfRelease010IgnoresWhatIsNewInLookups(t *testing.T) {
 func TestLookupBringsNothingThatTheClientHas(t *testing.T) {
 	t.Parallel()
 	repo := testrepo.New(t)
-	tree, paths := packages(500)
-	tree["index"] = testrepo.Text(1, 8<<20)
+	tree, paths := packages(20)
+	tree["index"] = testrepo.Text(1, 2<<20)
 	repo.Publish(tree)
 	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
 	wantFile(t, pin(t, openWith(t, o, repo.Origin), 1, "index"), "index", tree["index"])

@@ -42,6 +42,7 @@ type Session struct {
 	patience time.Duration           // with a lookup that isn't moving
 	lanes    atomic.Int32            // connections open to the pool's first source
 	requests atomic.Int32            // for pieces, under way
+	stroll   stroll
 
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache

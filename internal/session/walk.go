@@ -22,11 +22,15 @@ func scouted[T any](ctx context.Context, s *Session, recursive bool, leads []lea
 	}
 }
 
-// List yields a directory's entries in name order.
-func (s *Session) List(ctx context.Context, dir manifest.Entry) iter.Seq2[manifest.Entry, error] {
-	return scouted(ctx, s, false, []lead{topLead(manifest.Item{Entry: dir}, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
-		return manifest.Tree{Nodes: nodes}.List(ctx, dir, "")
-	})
+// List yields a directory's entries in name order. A caller that lists one after
+// another in tree order gets them fetched ahead.
+func (s *Session) List(ctx context.Context, dir manifest.Item) iter.Seq2[manifest.Entry, error] {
+	return func(yield func(manifest.Entry, error) bool) {
+		s.foresee(ctx, dir)
+		scouted(ctx, s, false, []lead{topLead(dir, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
+			return manifest.Tree{Nodes: nodes}.List(ctx, dir.Entry, "")
+		})(yield)
+	}
 }
 
 // DiffTrees yields, in tree order, the changes between any two directory nodes.

@@ -116,3 +116,28 @@ func TestSelect(t *testing.T) {
 	}
 	wantKind(t, second(collect(s.Select(t.Context(), pathsOf("a", "a/none")))), fail.ErrNotFound)
 }
+
+func TestListingsInTreeOrderAreFetchedAhead(t *testing.T) {
+	t.Parallel()
+	repo := testrepo.New(t)
+	tree, _ := packages(500)
+	repo.Publish(tree)
+	s, ctx := pin(t, open(t, repo, repo.Origin), 1), t.Context()
+	var descend func(path string) int
+	descend = func(path string) (files int) {
+		for _, e := range must(collect(s.List(ctx, must(s.ResolveToRead(ctx, path))))) {
+			if e.Kind == manifest.Dir {
+				files += descend(manifest.Join(path, e.Name))
+			} else {
+				files++
+			}
+		}
+		return files
+	}
+	if files, requests := descend("pool/3"), repo.Origin.Requests("/"); files != 100 || requests > 12 {
+		t.Errorf("found %d files in %d requests", files, requests)
+	}
+	if unlisted := must(repo.Tree(repo.Head).Lookup(ctx, "pool/4")); s.recent.has(unlisted.Tree) {
+		t.Error("it fetched beyond the folder that was walked")
+	}
+}
