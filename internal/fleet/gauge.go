@@ -30,8 +30,8 @@ type Gauge struct {
 	Link     Link      `json:"link"`
 	Measured time.Time `json:"measured,omitzero"`
 
-	unconfirmed Link // the best reading since one disagreed with the figures
-	readings    int  // since then
+	unconfirmed Link // the last reading, if it disagreed with the one before
+	readings    int  // since the first that disagreed
 	surprise    int  // at the transfers since the last that went as expected
 	collapsed   bool // the last ran at a fraction of its plan
 	trust       time.Duration
@@ -64,21 +64,17 @@ func (g *Gauge) Doubts(now time.Time) bool {
 	return age > measureEvery || g.unconfirmed != Link{} && age > confirmAfter || g.surprise >= doubtAt && age > g.trust
 }
 
-// Record takes a reading. Readings err low, so one that disagrees with the
-// figures is repeated until two agree, and the best counts. Meanwhile only a rise or a fall
-// by half is believed.
+// Record takes a reading. One that disagrees with the figures is repeated until
+// two in a row agree. Large errors are low ones, so meanwhile the better of the
+// last two counts, unless the first shows a fall by half.
 func (g *Gauge) Record(reading Link, now time.Time) {
 	g.Measured, g.surprise = now, 0
-	switch best := g.unconfirmed; {
-	case best != Link{}:
-		g.Link = Link{max(best.Down, reading.Down), max(best.Up, reading.Up)}
-		g.unconfirmed = g.Link
-		if g.readings++; reading.agrees(best) || g.readings == mostReadings {
-			g.unconfirmed = Link{}
-		}
-	case reading.agrees(g.Link):
+	g.readings++
+	switch last := g.unconfirmed; {
+	case last == Link{} && reading.agrees(g.Link):
+		g.Link = Link{(reading.Down + g.Link.Down) / 2, (reading.Up + g.Link.Up) / 2}
 		g.trust = min(max(2*g.trust, shortestTrust), longestTrust)
-	default:
+	case last == Link{}:
 		believed := func(read, old units.Rate) units.Rate {
 			if read < old/2 {
 				return read
@@ -87,11 +83,18 @@ func (g *Gauge) Record(reading Link, now time.Time) {
 		}
 		g.Link = Link{believed(reading.Down, g.Link.Down), believed(reading.Up, g.Link.Up)}
 		g.unconfirmed, g.readings, g.trust = reading, 1, shortestTrust
+	case reading.agrees(last):
+		g.Link, g.unconfirmed = Link{max(last.Down, reading.Down), (last.Up + reading.Up) / 2}, Link{}
+	default:
+		g.Link, g.unconfirmed = Link{max(last.Down, reading.Down), max(last.Up, reading.Up)}, reading
+		if g.readings == mostReadings {
+			g.unconfirmed = Link{}
+		}
 	}
 }
 
 // agrees reports whether two readings are the same to the plan, give or take their noise.
 func (l Link) agrees(other Link) bool {
-	near := func(a, b units.Rate) bool { return min(a, b) >= max(a, b)*3/4 }
-	return near(l.Up, other.Up) && (near(l.Down, other.Down) || min(l.Down, other.Down) >= ampleRate*3/4 || max(l.Down, other.Down) < ampleRate/8)
+	near := func(a, b units.Rate) bool { return min(a, b) >= max(a, b)*2/3 }
+	return near(l.Up, other.Up) && near(min(l.Down, ampleRate), min(other.Down, ampleRate))
 }

@@ -14,10 +14,10 @@ func TestPaceLeavesOutSlowStartStallsAndBursts(t *testing.T) {
 		now, count = now.Add(time.Second), count+bytes
 		trace.Add(now, count)
 	}
-	if pace, _ := trace.Pace(); pace != 100 {
+	if pace := trace.Pace(); pace != 100 {
 		t.Errorf("the pace is %d", pace)
 	}
-	if pace, _ := new(Trace).Pace(); pace != 0 {
+	if pace := new(Trace).Pace(); pace != 0 {
 		t.Errorf("the pace of nothing is %d", pace)
 	}
 }
@@ -67,5 +67,28 @@ func TestOneBadReadingDoesNotDemoteALink(t *testing.T) {
 	g.Record(good, now)
 	if g.Record(good, now); g.Link != good || g.Doubts(now.Add(time.Hour)) {
 		t.Fatalf("the link stands at %+v", g.Link)
+	}
+}
+
+func TestAReadingFromBeforeAChangeIsNotKept(t *testing.T) {
+	var g Gauge
+	now, slow := time.Unix(1e9, 0), Link{100 * mbit, 50 * mbit}
+	for g.Record(Link{1000 * mbit, 1000 * mbit}, now); g.Doubts(now.Add(3 * time.Second)); {
+		g.Record(slow, now)
+	}
+	if g.Link != slow {
+		t.Errorf("the link stands at %+v", g.Link)
+	}
+}
+
+func TestOnlyARateThatHasStoppedGrowingIsLevel(t *testing.T) {
+	var trace Trace
+	now, count := time.Unix(1e9, 0), uint64(0)
+	for i := range 16 {
+		now, count = now.Add(time.Second), count+min(uint64(1)<<i, 512)
+		trace.Add(now, count)
+		if rate, level := trace.Level(1500 * time.Millisecond); level != (i >= 12) || level && rate != 512 {
+			t.Errorf("after %d s the rate is %d, and level is %v", i, rate, level)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/units"
@@ -26,10 +27,27 @@ func (t *Trace) Moved() (bytes uint64, took time.Duration) {
 	return t.counts[last] - t.counts[0], t.times[last].Sub(t.times[0])
 }
 
-// Pace returns the rate and length of the shortest stretch that holds half of
-// the bytes. That leaves out slow start, stalls and a straggling end, and is too
-// much for a shaper's burst or a repaired loss to flatter.
-func (t *Trace) Pace() (rate units.Rate, length time.Duration) {
+// Level reports whether the rate over the last window is little above that over
+// the one before, and returns the rate over both.
+func (t *Trace) Level(window time.Duration) (rate units.Rate, level bool) {
+	before := func(i int) int {
+		j, _ := slices.BinarySearchFunc(t.times, t.times[i].Add(-window), time.Time.Compare)
+		return max(0, j-1)
+	}
+	end := len(t.times) - 1
+	middle := before(end)
+	start := before(middle)
+	earlier := t.rate(start, middle)
+	return t.rate(start, end), start > 0 && earlier > 0 && t.rate(middle, end) <= earlier+earlier/8
+}
+
+func (t *Trace) rate(from, to int) units.Rate {
+	return units.Rate(float64(t.counts[to]-t.counts[from]) / max(t.times[to].Sub(t.times[from]), 1).Seconds())
+}
+
+// Pace returns the rate over the fastest stretch that holds half of the bytes.
+// That leaves out slow start, stalls and a straggling end.
+func (t *Trace) Pace() (pace units.Rate) {
 	total, _ := t.Moved()
 	half, from := total/2+1, 0
 	for to := range t.counts {
@@ -39,9 +57,7 @@ func (t *Trace) Pace() (rate units.Rate, length time.Duration) {
 		for t.counts[to]-t.counts[from+1] >= half {
 			from++
 		}
-		if took := t.times[to].Sub(t.times[from]); took > 0 && (length == 0 || took < length) {
-			rate, length = units.Rate(float64(t.counts[to]-t.counts[from])/took.Seconds()), took
-		}
+		pace = max(pace, t.rate(from, to))
 	}
-	return rate, length
+	return pace
 }

@@ -99,7 +99,8 @@ func (r *Register) auditRelays(now time.Time) {
 	tallies := map[*member]tally{}
 	for _, m := range r.members {
 		relay := r.parentOf(m)
-		if relay == nil || !m.alive(now) {
+		// A slow child is held to its own downlink, which is known only roughly.
+		if relay == nil || !m.alive(now) || float64(m.rate) < r.plan.stream/2 {
 			continue
 		}
 		t := tallies[relay]

@@ -22,16 +22,16 @@ import (
 const (
 	// greetTimeout is how long a reference has to connect and answer.
 	greetTimeout = 1500 * time.Millisecond
-	// A burst ends once its pace has gained under a tenth in steady and four round
-	// trips. Failing that it ends at longestBurst, or at its size.
-	steady       = 100 * time.Millisecond
+	// A burst ends once its rate is level over two windows, each of steady and two
+	// round trips. Failing that it ends at longestBurst, or at its size.
+	steady       = 120 * time.Millisecond
 	longestBurst = 4 * time.Second
 	// The plan needs to know a downlink only as far as it may be the bottleneck.
 	largestDown, largestUp = 12 << 20, 48 << 20
 	// A burst takes on another connection for each perConnection bytes. On a slow
 	// link many would only overflow its queue and wait out the losses.
 	perConnection = 48 << 10
-	connections   = 2 * fleet.References
+	connections   = fleet.References
 	sampleEvery   = 10 * time.Millisecond
 )
 
@@ -60,6 +60,7 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			_ = tcp.SetLinger(0) // so that a burst's unsent bytes end with it
 			own.add(conn)
+			wire.WidenWindow(conn)
 		}
 		return conn, err
 	}
@@ -70,12 +71,13 @@ func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err
 		return link, errors.New("no server answered")
 	}
 	// Each burst ends by dropping its connections, and the second opens new ones.
-	link.Up = burst(ctx, references, m.limit.Up, largestUp, own.delivered, m.served,
+	link.Up, _ = burst(ctx, references, m.limit.Up, largestUp, own.delivered, m.served,
 		func(ctx context.Context, r reference) error { return r.Probe(ctx, wire.MaxProbe, 0, io.Discard) })
 	var got byteCount
-	link.Down = burst(ctx, references, m.limit.Down, largestDown, got.Load, m.received,
+	level, pace := burst(ctx, references, m.limit.Down, largestDown, got.Load, m.received,
 		func(ctx context.Context, r reference) error { return r.Probe(ctx, 0, wire.MaxProbe, &got) })
-	if link.Down == 0 {
+	// Bytes behind a lost packet are read late, which lowers the one and raises the other.
+	if link.Down = min(pace, level+level/2); link.Down == 0 {
 		return link, errors.New("no server sent anything")
 	}
 	return link, ctx.Err()
@@ -121,35 +123,38 @@ func locate(ctx context.Context, landmarks []string) map[string]time.Duration {
 	return roundTrips
 }
 
-// burst runs move against the references together, and returns the link's pace.
+// burst runs move against the references together, and returns the rate at which
+// they levelled off and their [fleet.Trace.Pace].
 // own counts the burst's bytes, and other the rest that the mirror moves that way.
 func burst(ctx context.Context, references []reference, limit units.Rate, largest uint64, own, other func() uint64,
 	move func(context.Context, reference) error,
-) units.Rate {
+) (level, pace units.Rate) {
 	ctx, cancel := context.WithTimeout(ctx, longestBurst)
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	defer cancel()
 
 	limit = cmp.Or(limit, math.MaxUint64)
-	longEnough := steady + 4*references[len(references)/2].roundTrip
+	window := steady + 2*references[len(references)/2].roundTrip
 	ownBefore, otherBefore := own(), other()
 	var trace fleet.Trace
-	var pace, best units.Rate
-	gained := time.Now()
 	var started, failed atomic.Uint64
-	for trace.Add(time.Now(), 0); ; {
-		moved := own() - ownBefore
+	var ramped time.Time // when the last connection joined in
+	for {
+		moved, now := own()-ownBefore, time.Now()
 		// The burst's many connections win at least half of the link, so traffic
 		// beyond that must be local.
-		trace.Add(time.Now(), moved+min(moved, other()-otherBefore))
-		var length time.Duration
-		pace, length = trace.Pace()
-		if pace > best+best/10 || started.Load() < uint64(len(references)) {
-			best, gained = pace, time.Now()
+		trace.Add(now, moved+min(moved, other()-otherBefore))
+		_, took := trace.Moved()
+		rate, flat := trace.Level(max(window, took/4))
+		if started.Load() < uint64(len(references)) {
+			ramped = now
 		}
-		if time.Since(gained) >= longEnough || moved >= largest || length >= steady && pace >= limit {
-			break
+		switch {
+		case moved >= largest:
+			return min(trace.Pace(), limit), min(trace.Pace(), limit)
+		case flat && now.Sub(ramped) >= 2*window, rate >= limit && took >= 2*window, ctx.Err() != nil:
+			return min(rate, limit), min(trace.Pace(), limit)
 		}
 		for started.Load() < min(1+failed.Load()+moved/perConnection, uint64(len(references))) {
 			r := references[started.Add(1)-1]
@@ -160,11 +165,8 @@ func burst(ctx context.Context, references []reference, limit units.Rate, larges
 				failed.Add(1)
 			})
 		}
-		if !delay.For(ctx, sampleEvery) {
-			break
-		}
+		delay.For(ctx, sampleEvery)
 	}
-	return min(pace, limit)
 }
 
 type byteCount struct{ atomic.Uint64 }

@@ -69,8 +69,7 @@ func (m *Mirror) timeTransfers(ctx context.Context) {
 			trace.Add(time.Now(), m.sources.pool.Received())
 		}
 		if bytes, took := trace.Moved(); bytes >= tellingBytes || bytes >= fewestBytes && took >= paceEvery {
-			pace, _ := trace.Pace()
-			m.fleet.notePace(pace, start)
+			m.fleet.notePace(trace.Pace(), start)
 		}
 	}
 }

@@ -9,5 +9,5 @@ func acknowledged(fd uintptr) uint64 {
 	if err != nil || info.Data_segs_out == 0 {
 		return 0
 	}
-	return uint64(max(info.Delivered, 1)-1) * (info.Bytes_sent / uint64(info.Data_segs_out)) // the SYN is among them
+	return info.Bytes_acked + uint64(info.Sacked)*(info.Bytes_sent/uint64(info.Data_segs_out))
 }

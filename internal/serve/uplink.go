@@ -70,6 +70,9 @@ func (s *Server) probe(w *reply, r *http.Request, _ string) error {
 	if err := checkLength(r, wire.MaxProbe); err != nil {
 		return err
 	}
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
+		wire.WidenWindow(c.Conn)
+	}
 	if err := copyBody(io.Discard, w, r); err != nil {
 		return err
 	}

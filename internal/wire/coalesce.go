@@ -44,6 +44,7 @@ func coalescing(dial dialFunc) dialFunc {
 		conn, err := dial(ctx, network, address)
 		if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
 			if raw, err := tcp.SyscallConn(); err == nil {
+				WidenWindow(conn)
 				return &coalescedConn{Conn: conn, raw: raw}, nil
 			}
 		}
@@ -94,6 +95,21 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 		return true
 	})
 	return n, cmp.Or(closed, err)
+}
+
+// WidenWindow lets a TCP connection's receive window grow as fast as the sender's
+// slow start. Linux's own tuning lags behind that, and with large packets may stay
+// at 64 kB for good. Raising the low-water mark enlarges the buffer and, unlike
+// setting its size, leaves that tuning on.
+func WidenWindow(conn net.Conn) {
+	const window = 1 << 20
+	if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
+		raw, _ := tcp.SyscallConn() // fails only for a nil connection
+		_ = raw.Control(func(fd uintptr) {
+			wakeAt(fd, window)
+			wakeAt(fd, 1)
+		})
+	}
 }
 
 // wakeAt has the kernel hold back its wake-up until that many bytes are queued,

@@ -80,7 +80,7 @@ func (w *world) timeTransfer(h *host) {
 		return
 	}
 	if bytes >= payload/3 || took >= paceEvery {
-		h.pace, _ = h.trace.Pace()
+		h.pace = h.trace.Pace()
 		if h.Transferred(h.pace, h.planned); h.Doubts(w.clock()) {
 			h.checkInAt = min(h.checkInAt, w.now+w.jitter(afterSwitch))
 		}
