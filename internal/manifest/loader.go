@@ -18,6 +18,12 @@ type Loader interface {
 	Load(ctx context.Context, id object.ID) (*Node, error)
 }
 
+// Searcher is a [Loader] with a quicker way than loading a node to search it.
+type Searcher interface {
+	Loader
+	Search(ctx context.Context, id object.ID, name string) (Step, error)
+}
+
 // Cache is a [Loader] that keeps the most recently used nodes. It is safe for
 // concurrent use.
 type Cache struct {
@@ -87,8 +93,15 @@ func load(ctx context.Context, nodes Loader, id object.ID, chunkList bool, heigh
 	if err != nil {
 		return nil, err
 	}
-	if n.ChunkList != chunkList || height != anyHeight && n.Height != height {
-		return nil, fail.As(fail.ErrCorrupt, "malformed manifest: node %s has the wrong type or height", id)
+	if err := checkPlace(id, n.ChunkList == chunkList, n.Height, height); err != nil {
+		return nil, err
 	}
 	return n, nil
+}
+
+func checkPlace(id object.ID, rightType bool, height, expected int) error {
+	if !rightType || expected != anyHeight && height != expected {
+		return fail.As(fail.ErrCorrupt, "malformed manifest: node %s has the wrong type or height", id)
+	}
+	return nil
 }

@@ -110,6 +110,18 @@ func FuzzDecode(f *testing.F) {
 		if !bytes.Equal(again, data) {
 			t.Fatalf("%x encodes again as %x", data, again)
 		}
+		names := []string{"", "\xff\xff"}
+		for _, e := range n.Entries {
+			names = append(names, e.Name, e.Name+"\x01")
+		}
+		for _, link := range n.Links {
+			names = append(names, link.First, link.First+"\x01")
+		}
+		for packed := n.Pack(nil); len(names) > 0; names = names[1:] {
+			if got, want := packed.Search(names[0]), n.Search(names[0]); got != want {
+				t.Fatalf("packed, %x gives %+v for %q, not %+v", data, got, names[0], want)
+			}
+		}
 	})
 }
 

@@ -57,20 +57,49 @@ func (t Tree) find(ctx context.Context, path string) (e Entry, err error) {
 // Child returns the entry called name in dir, or an Absent one.
 func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) {
 	for id, height := dir.subtree(), anyHeight; !id.IsZero(); {
-		n, err := load(ctx, t.Nodes, id, false, height)
-		if err != nil {
-			return Entry{}, err
+		step, err := t.search(ctx, id, name)
+		if err == nil {
+			err = checkPlace(id, !step.ChunkList, step.Height, height)
 		}
-		if n.Height > 0 {
-			id, height = n.Links[n.linkFor(name)].ID, n.Height-1
-			continue
+		if err != nil || step.Height == 0 {
+			return step.Entry, err
 		}
-		if i, ok := sort.Find(len(n.Entries), func(i int) int { return strings.Compare(name, n.Entries[i].Name) }); ok {
-			return n.Entries[i], nil
-		}
-		break
+		id, height = step.Next, step.Height-1
 	}
 	return Entry{}, nil
+}
+
+func (t Tree) search(ctx context.Context, id object.ID, name string) (Step, error) {
+	if err := ctx.Err(); err != nil {
+		return Step{}, err
+	}
+	if nodes, ok := t.Nodes.(Searcher); ok {
+		return nodes.Search(ctx, id, name)
+	}
+	n, err := t.Nodes.Load(ctx, id)
+	if err != nil {
+		return Step{}, err
+	}
+	return n.Search(name), nil
+}
+
+// Step is what one node says of a name.
+type Step struct {
+	ChunkList bool      // as in the node, and then nothing else counts
+	Height    int       // the node's
+	Next      object.ID // the node to search next, if this is no leaf
+	Entry     Entry     // a leaf's, or Absent
+}
+
+// Search looks for a name in the node.
+func (n *Node) Search(name string) Step {
+	step := Step{ChunkList: n.ChunkList, Height: n.Height}
+	if n.Height > 0 && !n.ChunkList {
+		step.Next = n.Links[n.linkFor(name)].ID
+	} else if i, ok := sort.Find(len(n.Entries), func(i int) int { return strings.Compare(name, n.Entries[i].Name) }); ok {
+		step.Entry = n.Entries[i]
+	}
+	return step
 }
 
 // linkFor returns the index of the link under which name belongs.

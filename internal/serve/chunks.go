@@ -13,9 +13,20 @@ import (
 // readAhead is how many chunks one response may have other cores verify.
 const readAhead = 4
 
+// readInto returns a verified object, in buf's memory as far as it fits, since
+// fresh memory would cost most of what the hash does.
+func readInto(ctx context.Context, store Store, id object.ID, buf []byte) (object.Object, error) {
+	if rec, err := store.Record(id, buf); err == nil {
+		if o, err := rec.VerifyInto(buf[min(len(buf), object.MaxHeaderSize+len(rec.Data)):]); err == nil {
+			return o, nil
+		}
+	}
+	return store.Get(ctx, id) // which has the store note any damage
+}
+
 // chunk returns a chunk, verified, with its stored form.
-func (s *Server) chunk(ctx context.Context, c manifest.Chunk) (object.Object, error) {
-	o, err := s.Store.Get(ctx, c.ID)
+func (s *Server) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (object.Object, error) {
+	o, err := readInto(ctx, s.Store, c.ID, buf)
 	if err != nil {
 		return o, fmt.Errorf("chunk at %d: %w", c.Offset, err)
 	}
@@ -34,19 +45,13 @@ type earlyChunk struct {
 	err    error
 }
 
-// startEarly reads a chunk into a pooled buffer, since fresh memory would cost
-// most of what the hash does. The caller has taken one of limits.earlyChunks.
+// startEarly reads a chunk on another core. The caller has taken one of
+// limits.earlyChunks.
 func (s *Server) startEarly(ctx context.Context, c manifest.Chunk) *earlyChunk {
 	early := &earlyChunk{Chunk: c, buffer: object.BorrowBuffer(), done: make(chan struct{})}
 	go func() {
 		defer close(early.done)
-		rec, err := s.Store.Record(c.ID, early.buffer[:])
-		if err == nil {
-			early.object, err = rec.Verify()
-		}
-		if err != nil || uint64(rec.Size) != c.Size {
-			early.object, early.err = s.chunk(ctx, c) // which has the store note any damage
-		}
+		early.object, early.err = s.chunk(ctx, c, early.buffer[:])
 	}()
 	return early
 }
@@ -86,7 +91,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 	}
 	sendNow := func(chunk manifest.Chunk) error {
 		return s.limits.send(ctx, out, func() ([]byte, error) {
-			o, err := s.chunk(ctx, chunk)
+			o, err := s.chunk(ctx, chunk, nil)
 			if err != nil {
 				return nil, err
 			}

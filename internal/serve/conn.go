@@ -19,6 +19,7 @@ type conn struct {
 	uplink *uplink
 	class  atomic.Int32 // the trafficClass of the current response
 	closed atomic.Bool
+	armed  time.Time // when the write deadline was last set
 
 	listener *listener
 	// finish is called by the lane that has the connection at its end.
@@ -73,7 +74,10 @@ func (c *conn) Write(p []byte) (written int, err error) {
 func (c *conn) writePatiently(p []byte) (written int, err error) {
 	for silence := time.Duration(0); ; {
 		now := time.Now()
-		_ = c.Conn.SetWriteDeadline(now.Add(writeCheck)) // a dead connection fails the write
+		if now.Sub(c.armed) > writeCheck/50 { // moving a timer is dear beside a small write
+			c.armed = now
+			_ = c.Conn.SetWriteDeadline(now.Add(writeCheck)) // a dead connection fails the write
+		}
 		n, err := c.Conn.Write(p[written:])
 		written += n
 		c.uplink.meter.add(now, n)

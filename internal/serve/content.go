@@ -4,90 +4,143 @@ import (
 	"context"
 	"net/http"
 	"strings"
-
-	"github.com/maypok86/otter/v2"
+	"sync"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// smallFile is the largest file whose bytes are cached.
+const smallFile = minGzip - 1
+
+// The cache holds what has been verified, by hash, so versions share it.
 const (
-	// smallFile is the largest file whose bytes are cached.
-	smallFile = minGzip - 1
-	// contentCacheBytes holds some 10,000 recipes of the median size.
-	contentCacheBytes = 20 << 20
+	// keptNode is a folder's node, packed.
+	keptNode = iota
+	// keptFolder is the top node's ID, by the hash of a tree's ID and a real path in it.
+	keptFolder
+	// keptFile is a small file's bytes, if it is one, and then any file's traits.
+	keptFile
 )
+
+// A file's traits follow from its first chunk.
+const (
+	isText         = 1 << iota
+	isCompressible // the store found it worth compressing
+)
+
+// scratchpad has room for most small files and nodes. It is no larger because
+// every connection may be waiting for the disk with one.
+type scratchpad [16 << 10]byte
+
+var scratches = sync.Pool{New: func() any { return new(scratchpad) }}
 
 // content is what a response needs to know of a file.
 type content struct {
-	file manifest.Entry
-	text bool
-	// compressible says that the store found the first chunk worth compressing.
-	compressible bool
-	// whole is a small file's verified object. Its ID is zero for a larger one.
-	whole object.Object
+	file               manifest.Entry
+	text, compressible bool
+	// small says that the file is one object, and that plain is its verified bytes.
+	small bool
+	plain []byte
 }
 
 func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
 
-// place is a path as a client spelled it, in one tree.
-type place struct {
-	tree object.ID
-	path string
+// folders finds names in cached nodes, and leaves all else to the store's.
+type folders struct {
+	manifest.Loader
+	store Store
+	cache *cache
 }
 
-// contentCache keeps popular files by place, which spares resolving them too.
-type contentCache = otter.Cache[place, *content]
+func (f *folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
+	key := keyOf(id, keptNode)
+	if f.cache.view(key, func(node []byte) { step = manifest.Packed(node).Search(name) }) {
+		return step, nil
+	}
+	scratch := scratches.Get().(*scratchpad)
+	defer scratches.Put(scratch)
+	o, err := readInto(ctx, f.store, id, scratch[:])
+	if err != nil {
+		return step, err
+	}
+	node, err := manifest.Decode(o.Plain)
+	if err != nil {
+		return step, err
+	}
+	f.cache.put(key, node.Pack(scratch[:0]))
+	return node.Search(name), nil
+}
 
-func newContentCache() *contentCache {
-	const bookkeeping = 600
-	return otter.Must(&otter.Options[place, *content]{
-		MaximumWeight: contentCacheBytes,
-		Weigher: func(at place, c *content) uint32 {
-			if c.whole.Codec == object.Raw {
-				return uint32(bookkeeping + len(at.path) + cap(c.whole.Plain))
+func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
+	return manifest.Tree{Nodes: s.folders, Root: root.Tree}
+}
+
+// resolve is [manifest.Tree.Resolve], but skips the way to a folder that it has
+// been to before.
+func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
+	tree := s.tree(root)
+	slash := strings.LastIndexByte(path, '/')
+	if slash > 0 {
+		dir := manifest.Entry{Kind: manifest.Dir}
+		key := keyOf(object.Sum(append(append(make([]byte, 0, 256), root.Tree[:]...), path[:slash]...)), keptFolder)
+		if !s.cache.view(key, func(id []byte) { dir.Tree = object.ID(id) }) {
+			// A way through a symlink gives nothing, and is left to Resolve.
+			if dir, _ = tree.Lookup(ctx, path[:slash]); dir.Kind == manifest.Dir {
+				s.cache.put(key, dir.Tree[:])
 			}
-			return uint32(bookkeeping + len(at.path) + cap(c.whole.Plain) + cap(c.whole.Data))
-		},
-	})
+		}
+		if entry, err := tree.Child(ctx, dir, path[slash+1:]); err != nil || entry.Kind == manifest.File {
+			return entry, err
+		}
+	}
+	_, entry, err := tree.Resolve(ctx, path)
+	return entry, err
 }
 
-// open resolves a path, and returns the content too if it leads to a file.
-func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, *content, error) {
-	if c, ok := s.contents.GetIfPresent(place{root.Tree, path}); ok {
-		return c.file, c, nil
+// open resolves a path, and reads the content too if it leads to a file. A small
+// one is put in buf if it fits.
+func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, buf []byte) (c content, err error) {
+	if c.file, err = s.resolve(ctx, root, path); err != nil || c.file.Kind != manifest.File {
+		return c, err
 	}
-	_, entry, err := s.tree(root).Resolve(ctx, path)
-	if err != nil || entry.Kind != manifest.File {
-		return entry, nil, err
+	key := keyOf(c.file.Sum, keptFile)
+	if !s.cache.view(key, func(kept []byte) { buf = append(buf[:0], kept...) }) {
+		if buf, err = s.readContent(ctx, c.file, buf[:0]); err != nil {
+			return c, err
+		}
+		s.cache.put(key, buf)
 	}
-	c, err := s.readContent(ctx, entry)
-	if err == nil {
-		s.contents.Set(place{root.Tree, strings.Clone(path)}, c)
-	}
-	return entry, c, err
+	traits := buf[len(buf)-1]
+	c.text, c.compressible, c.plain = traits&isText != 0, traits&isCompressible != 0, buf[:len(buf)-1]
+	c.small = uint64(len(c.plain)) == c.file.Size && c.file.Tree.IsZero()
+	return c, nil
 }
 
-func (s *Server) readContent(ctx context.Context, file manifest.Entry) (*content, error) {
-	file.Name = "" // which would keep its whole node in memory
-	first := object.New(nil)
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
+// readContent appends what the cache keeps of a file.
+func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst []byte) ([]byte, error) {
+	var first object.Object
+	scratch := scratches.Get().(*scratchpad)
+	defer scratches.Put(scratch)
+	for chunk, err := range manifest.Chunks(ctx, s.folders, file, 0) {
 		if err != nil {
 			return nil, err
 		}
-		if first, err = s.chunk(ctx, chunk); err != nil {
+		if first, err = s.chunk(ctx, chunk, scratch[:]); err != nil {
 			return nil, err
 		}
 		break
 	}
-	c := &content{
-		file:         file,
-		text:         strings.HasPrefix(http.DetectContentType(first.Plain), "text/"),
-		compressible: first.Codec == object.Zstd,
-	}
 	if first.ID == file.Sum && first.Size <= smallFile {
-		c.whole = first
+		dst = append(dst, first.Plain...)
 	}
-	return c, nil
+	var traits byte
+	if strings.HasPrefix(http.DetectContentType(first.Plain), "text/") {
+		traits |= isText
+	}
+	if first.Codec != object.Raw {
+		traits |= isCompressible
+	}
+	return append(dst, traits), nil
 }

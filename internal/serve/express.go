@@ -3,15 +3,17 @@ package serve
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -60,38 +62,68 @@ func (s *Server) express(c *conn) {
 			c.finish()
 		}
 	}()
-	in := bufio.NewReader(c)
-	var renewed time.Time
-	for now := time.Now(); s.stopping.Err() == nil; {
-		if now.Sub(renewed) >= time.Second/2 {
-			renewed = now
-			_ = c.SetReadDeadline(now.Add(expressIdle)) // a dead connection fails the read
+	socket := &edgeReader{conn: c}
+	in := bufio.NewReader(socket)
+	var failed error
+	_ = c.SetReadDeadline(time.Now().Add(expressIdle)) // a dead connection fails the read
+	renewed := time.Now()
+	// This returns false to wait for the socket, and is then called again.
+	answerAll := func(fd uintptr) (done bool) {
+		for socket.fd, socket.drained = int(fd), false; s.stopping.Err() == nil; {
+			if _, err := in.Peek(1); err != nil {
+				return !errors.Is(err, syscall.EAGAIN) // net/http will find the same
+			}
+			head, _ := in.Peek(in.Buffered())
+			req, length := parseExpress(head)
+			if length == 0 {
+				break
+			}
+			now := time.Now()
+			if now.Sub(renewed) >= time.Second/2 {
+				renewed, _ = now, c.SetReadDeadline(now.Add(expressIdle))
+			}
+			var sent bool
+			if sent, failed = s.answerExpress(c, req, now); !sent || failed != nil {
+				break
+			}
+			_, _ = in.Discard(length) // it is buffered
 		}
-		if _, err := in.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
-			break
-		} else if err != nil {
-			c.finish()
-			return
-		}
-		now = time.Now()
-		head, _ := in.Peek(in.Buffered())
-		req, length := parseExpress(head)
-		if length == 0 {
-			break
-		}
-		sent, err := s.answerExpress(c, req, now)
-		if err != nil {
-			s.metrics.cutOff.Inc()
-			c.finish()
-			return
-		}
-		if !sent {
-			break
-		}
-		_, _ = in.Discard(length) // it is buffered
+		return true
+	}
+	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Read(answerAll) // fails once the connection is idle or closed
+	}
+	if failed != nil {
+		s.metrics.cutOff.Inc()
+		c.finish()
+		return
 	}
 	c.unread(in)
 	c.listener.takeBack(c)
+}
+
+// edgeReader reads a socket without waiting. A short read has emptied it, so the
+// next is not even tried until the poller has news, which saves one system call
+// in three.
+type edgeReader struct {
+	conn    *conn
+	fd      int
+	drained bool
+}
+
+func (r *edgeReader) Read(p []byte) (int, error) {
+	switch {
+	case len(r.conn.pending) > 0:
+		return r.conn.Read(p)
+	case r.drained:
+		return 0, syscall.EAGAIN
+	}
+	n, err := syscall.Read(r.fd, p)
+	if n <= 0 {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	r.drained = n < len(p)
+	return n, nil
 }
 
 // answerExpress sends a small file, and reports whether that is what req named.
@@ -102,17 +134,20 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		return false, nil
 	}
 	defer release()
-	file, c, _ := s.open(context.Background(), root, path) // a short, local read
-	if c == nil || c.whole.ID.IsZero() {
+	body := scratches.Get().(*scratchpad)
+	defer scratches.Put(body)
+	c, _ := s.open(context.Background(), root, path, body[:]) // a short, local read
+	if !c.small {
 		return false, nil
 	}
+	file := &c.file
 	s.metrics.observeRead(time.Since(asked))
 	return true, buffered(out, func(w *bufio.Writer) error {
 		head := responseDate(asked, file.Stamp).AppendFormat(append(w.AvailableBuffer(), "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
 		head = time.Unix(file.Stamp, 0).UTC().AppendFormat(append(head, "\r\nLast-Modified: "...), http.TimeFormat)
 		head = strconv.AppendUint(append(head, "\r\nSlipway-Version: "...), root.Version, 10)
 		head = appendCacheControl(append(head, "\r\nCache-Control: "...), root)
-		head = append(append(head, "\r\nEtag: "...), c.etag()...)
+		head = append(hex.AppendEncode(append(head, "\r\nEtag: \""...), file.Sum[:]), '"')
 		head = strconv.AppendUint(append(head, "\r\nContent-Length: "...), file.Size, 10)
 		if c.text {
 			head = append(head, "\r\nContent-Type: text/plain; charset=utf-8\r\nVary: Accept-Encoding"...)
@@ -121,7 +156,7 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		}
 		_, err := w.Write(append(head, "\r\nAccept-Ranges: bytes\r\nContent-Security-Policy: sandbox\r\nX-Content-Type-Options: nosniff\r\n\r\n"...))
 		if !req.headOnly {
-			_, err = w.Write(c.whole.Plain)
+			_, err = w.Write(c.plain)
 		}
 		return err
 	})

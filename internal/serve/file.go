@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -41,7 +42,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		return nil
 	}
 	h.Set("Etag", c.etag()) // until a compressor has been found
-	if c.whole.ID.IsZero() {
+	if !c.small {
 		if !s.limits.downloads.TryAcquire(1) {
 			return errBusy
 		}
@@ -54,7 +55,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		return err
 	}
 	h.Set("Content-Length", strconv.FormatUint(c.file.Size, 10))
-	w.small = !c.whole.ID.IsZero() && !conditional(r.Header)
+	w.small = c.small && !conditional(r.Header)
 	if r.Method == http.MethodHead {
 		return nil
 	}
@@ -70,8 +71,8 @@ type fileBody struct {
 
 func (b *fileBody) writeSpan(w io.Writer, part extent) error {
 	from, to := part.from, part.to
-	if !b.whole.ID.IsZero() {
-		_, err := w.Write(b.whole.Plain[from:to])
+	if b.small {
+		_, err := w.Write(b.plain[from:to])
 		return err
 	}
 	return buffered(w, func(w *bufio.Writer) error {
@@ -90,7 +91,7 @@ func (b *fileBody) coding(r *http.Request) string {
 	switch {
 	case !b.text || !b.compressible || r.Header["If-Match"] != nil:
 		return ""
-	case !b.whole.ID.IsZero():
+	case b.small:
 		return preferred(r, "zstd")
 	case !r.ProtoAtLeast(1, 1):
 		return "" // with neither a length nor chunks, a cut-off response looks complete
@@ -109,8 +110,12 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 		return b.server.gzipped(w, r, func(w io.Writer) error { return b.writeSpan(w, extent{0, b.file.Size}) })
 	}
 	encoded(w.Header(), coding)
-	if whole := b.whole; whole.Codec == object.Zstd {
-		return true, w.send(plainText, whole.Data)
+	if b.small {
+		o, err := b.server.chunk(b.ctx, manifest.Chunk{ID: b.file.Sum, Size: b.file.Size}, nil)
+		if err != nil {
+			return true, err
+		}
+		return true, w.send(plainText, zstdFrame(o))
 	}
 	if r.Method == http.MethodHead {
 		return true, nil

@@ -30,6 +30,7 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 			}
 		},
 	}
+	s.cache.yield(s.stopping)
 	l := &listener{Listener: ln, server: s, http: server}
 	l.closed, l.close = context.WithCancel(context.Background())
 	var serving sync.WaitGroup

@@ -83,12 +83,13 @@ type Config struct {
 // Server is the HTTP reader. Run adds the limits on connections and time.
 type Server struct {
 	Config
-	prefix   string // PublicURL's path
-	contents *contentCache
-	limits   *limits
-	uplink   *uplink
-	metrics  *metrics
-	fleet    fleetCache
+	prefix  string // PublicURL's path
+	cache   *cache
+	folders *folders
+	limits  *limits
+	uplink  *uplink
+	metrics *metrics
+	fleet   fleetCache
 	// stopping ends long polls when Run is told to stop.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -103,7 +104,8 @@ func New(c Config) *Server {
 		c.MaxConnections = cmp.Or(c.MaxConnections, 16384)
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, 2048)
-	s := &Server{Config: c, contents: newContentCache(), limits: newLimits(c.MaxConnections), uplink: newUplink(c.UploadLimit)}
+	s := &Server{Config: c, cache: newCache(), limits: newLimits(c.MaxConnections), uplink: newUplink(c.UploadLimit)}
+	s.folders = &folders{c.Store.Nodes(), c.Store, s.cache}
 	if public, err := url.Parse(c.PublicURL); err == nil {
 		s.prefix = public.Path
 	}

@@ -76,10 +76,6 @@ func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.Sign
 	return root, release, nil
 }
 
-func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
-	return manifest.Tree{Nodes: s.Store.Nodes(), Root: root.Tree}
-}
-
 // pinned marks a response as part of a version, which never changes.
 func pinned(h http.Header, root trust.SignedRoot) {
 	h[wire.HeaderVersion] = []string{strconv.FormatUint(root.Version, 10)}
@@ -101,16 +97,16 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 		return err
 	}
 	defer release()
-	entry, file, err := s.open(r.Context(), root, path)
+	c, err := s.open(r.Context(), root, path, nil)
 	if err != nil {
 		return err
 	}
 	pinned(w.Header(), root)
 	switch {
-	case file != nil:
-		return s.file(w, r, file)
+	case c.file.Kind == manifest.File:
+		return s.file(w, r, &c)
 	case strings.HasSuffix(rest, "/"):
-		return s.listing(w, r, root, path, entry)
+		return s.listing(w, r, root, path, c.file)
 	}
 	// A relative address keeps whatever prefix a proxy has taken off.
 	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(rest[strings.LastIndexByte(rest, '/')+1:])+"/")

@@ -1,0 +1,170 @@
+package serve
+
+import (
+	"context"
+	"encoding/binary"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// cacheBytes holds the folders of some 50,000 packages and 25,000 of their files.
+	cacheBytes  = 80 << 20
+	cacheShards = 8
+	segmentBits = 18
+	segmentSize = 1 << segmentBits
+	// maxHits is how many rounds of the hand a value can outlast unused.
+	maxHits = 3
+)
+
+// cacheKey is an object's ID, and then what is kept of it.
+type cacheKey [len(object.ID{}) + 1]byte
+
+func keyOf(id object.ID, kind byte) (key cacheKey) {
+	copy(key[:], id[:])
+	key[len(id)] = kind
+	return key
+}
+
+func (k *cacheKey) short() uint64 { return binary.LittleEndian.Uint64(k[1:]) ^ uint64(k[len(k)-1]) }
+
+// A slot in a segment is a key, a count of hits, a length and the value.
+const (
+	slotHits   = len(cacheKey{})
+	slotLength = slotHits + 1
+	slotValue  = slotLength + 4
+)
+
+func slotAt(segment []byte, at int) []byte {
+	return segment[at:][:slotValue+int(binary.LittleEndian.Uint32(segment[at+slotLength:]))]
+}
+
+// cache keeps popular values of up to 64 KiB or so, end to end in large
+// segments. It has no pointers to trace and makes no garbage, so it can be most
+// of the heap.
+//
+// A hand goes round the segments. On reaching one it drops the values that have
+// had no hits, takes a hit from each of the others and closes the gaps. New
+// values then fill the rest.
+type cache struct{ shards [cacheShards]cacheShard }
+
+type cacheShard struct {
+	mu       sync.Mutex
+	places   map[uint64]uint32 // by short key: a segment's number, then segmentBits of offset
+	segments [][]byte
+	hand     int     // the segment being filled
+	room     int     // the most segments there may be
+	_        [8]byte // a cache line each
+}
+
+func newCache() *cache {
+	c := new(cache)
+	for i := range c.shards {
+		c.shards[i].places = map[uint64]uint32{}
+	}
+	c.resize(cacheBytes)
+	return c
+}
+
+// view calls look with a key's value, if there is one. look must be quick, and
+// keep none of it.
+func (c *cache) view(key cacheKey, look func(value []byte)) bool {
+	sh := &c.shards[key[0]%cacheShards]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	place, ok := sh.places[key.short()]
+	if !ok {
+		return false
+	}
+	slot := slotAt(sh.segments[place>>segmentBits], int(place%segmentSize))
+	if cacheKey(slot) != key {
+		return false
+	}
+	if slot[slotHits] < maxHits {
+		slot[slotHits]++
+	}
+	look(slot[slotValue:])
+	return true
+}
+
+// put keeps a copy of value, unless the key or one that starts like it has one.
+func (c *cache) put(key cacheKey, value []byte) {
+	sh := &c.shards[key[0]%cacheShards]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if _, taken := sh.places[key.short()]; taken {
+		return
+	}
+	for len(sh.segments) == 0 || len(sh.segments[sh.hand])+slotValue+len(value) > segmentSize {
+		if len(sh.segments) < sh.room {
+			sh.hand, sh.segments = len(sh.segments), append(sh.segments, make([]byte, 0, segmentSize))
+		} else {
+			sh.hand = (sh.hand + 1) % len(sh.segments)
+			sh.sweep(sh.hand, true)
+		}
+	}
+	segment := sh.segments[sh.hand]
+	sh.places[key.short()] = uint32(sh.hand<<segmentBits | len(segment))
+	segment = binary.LittleEndian.AppendUint32(append(append(segment, key[:]...), 0), uint32(len(value)))
+	sh.segments[sh.hand] = append(segment, value...)
+}
+
+// sweep empties a segment, but for the values with hits if they are to be spared.
+func (sh *cacheShard) sweep(number int, spare bool) {
+	segment := sh.segments[number]
+	kept := segment[:0]
+	for at := 0; at < len(segment); {
+		slot := slotAt(segment, at)
+		at += len(slot)
+		if short := (*cacheKey)(slot).short(); spare && slot[slotHits] > 0 {
+			slot[slotHits]--
+			sh.places[short] = uint32(number<<segmentBits | len(kept))
+			kept = append(kept, slot...)
+		} else {
+			delete(sh.places, short)
+		}
+	}
+	sh.segments[number] = kept
+}
+
+// size returns the bytes in all segments.
+func (c *cache) size() (bytes int64) {
+	for i := range c.shards {
+		sh := &c.shards[i]
+		sh.mu.Lock()
+		bytes += int64(len(sh.segments)) * segmentSize
+		sh.mu.Unlock()
+	}
+	return bytes
+}
+
+// resize lets the cache grow to a size, or cuts it to that.
+func (c *cache) resize(bytes int64) {
+	for i := range c.shards {
+		sh := &c.shards[i]
+		sh.mu.Lock()
+		sh.room = max(1, int(min(bytes, cacheBytes)/cacheShards/segmentSize))
+		for last := len(sh.segments) - 1; last >= sh.room; last-- {
+			sh.sweep(last, false)
+			sh.segments[last], sh.segments, sh.hand = nil, sh.segments[:last], min(sh.hand, last-1)
+		}
+		sh.mu.Unlock()
+	}
+}
+
+// yield has the cache take only the memory that nothing else needs, until ctx
+// ends. After each collection it is sized to leave two fifths of the process's
+// memory limit for garbage, so a sync or a crowd of slow clients pushes it out.
+func (c *cache) yield(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
+	used := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	runtimemetrics.Read(used)
+	c.resize(c.size() + debug.SetMemoryLimit(-1)/5*3 - int64(used[0].Value.Uint64()+used[1].Value.Uint64()))
+	runtime.AddCleanup(new(*byte), c.yield, ctx)
+}

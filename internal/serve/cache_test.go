@@ -1,0 +1,107 @@
+package serve
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// numbered returns a key and the only value that is ever put under it.
+func numbered(n int) (cacheKey, []byte) {
+	id := object.Sum(fmt.Append(nil, n/2))
+	repeats := n % 64
+	if n%100 == 1 {
+		repeats = (smallFile + 1) / len(id)
+	}
+	return keyOf(id, byte(n%2)), bytes.Repeat(id[:], repeats)
+}
+
+func TestTheCacheGivesBackWhatWasPutOrNothing(t *testing.T) {
+	c := newCache()
+	c.resize(3 * cacheShards * segmentSize)
+	var users sync.WaitGroup
+	for user := range uint64(4) {
+		users.Go(func() {
+			random := rand.New(rand.NewPCG(user, 0))
+			for range 20_000 {
+				n := int(math.Pow(1e6, random.Float64()))
+				key, value := numbered(n)
+				if !c.view(key, func(got []byte) {
+					if !bytes.Equal(got, value) {
+						t.Errorf("value %d came back as %d other bytes", n, len(got))
+					}
+				}) {
+					c.put(key, value)
+				}
+				if random.IntN(4000) == 0 {
+					c.resize(random.Int64N(4 * cacheShards * segmentSize))
+				}
+			}
+		})
+	}
+	users.Wait()
+	if c.size() > 3*cacheShards*segmentSize {
+		t.Errorf("it grew to %d bytes", c.size())
+	}
+}
+
+func TestKeysThatStartAlikeShareNoValue(t *testing.T) {
+	c := newCache()
+	first, second := keyOf(object.ID{31: 1}, keptFile), keyOf(object.ID{31: 2}, keptFile)
+	c.put(first, []byte("first"))
+	c.put(second, []byte("second"))
+	c.view(second, func(got []byte) { t.Errorf("got %q", got) })
+}
+
+func TestAPopularValueOutlastsAScan(t *testing.T) {
+	c := newCache()
+	c.resize(2 * cacheShards * segmentSize)
+	popular, value := numbered(0)
+	c.put(popular, value)
+	for n := 2; n < 20_000; n++ {
+		if c.put(numbered(n)); n%200 == 0 && !c.view(popular, func([]byte) {}) {
+			t.Fatalf("it was gone after %d others", n)
+		}
+	}
+}
+
+func TestTheCacheYieldsToTheRestOfTheHeap(t *testing.T) {
+	c := newCache()
+	for n := range 10_000 {
+		c.put(numbered(n))
+	}
+	c.yield(t.Context())
+	if c.size() < 4*cacheShards*segmentSize {
+		t.Fatalf("with no limit it kept only %d bytes", c.size())
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(64 << 20))
+	other := make([]byte, 40<<20)
+	eventually(t, func() bool { runtime.GC(); return c.size() == cacheShards*segmentSize })
+	runtime.KeepAlive(other)
+}
+
+// The way to a folder is remembered, which must not hide a link or cross versions.
+func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"d/e/f": "1", "d/e/link": "-> ../g", "d/g": "g", "d/empty": folder})
+	s.publish(files{"alias": "-> d/e"})
+	s.publish(files{"d/e/f": "3"})
+	for range 2 {
+		s.wantBody(s.do("/v/1/d/e/f"), 200, "1")
+		s.wantBody(s.do("/v/3/d/e/f"), 200, "3")
+		s.wantBody(s.do("/v/2/alias/f"), 200, "1", "Last-Modified: "+date(2))
+		s.wantBody(s.do("/v/2/d/e/link"), 200, "g")
+		s.want(s.do("/v/2/d/e/"), 200)
+		s.want(s.do("/v/2/d/e"), 301)
+		for _, path := range []string{"/v/1/alias/f", "/v/2/d/e/g", "/v/2/d/g/f", "/v/2/d/empty/f", "/v/2/d/e/f/"} {
+			s.want(s.do(path), 404)
+		}
+	}
+}
