@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/object"
 )
@@ -50,7 +51,10 @@ func slotAt(segment []byte, at int) []byte {
 // A hand goes round the segments. On reaching one it drops the values that have
 // had no hits, takes a hit from each of the others and closes the gaps. New
 // values then fill the rest.
-type cache struct{ shards [cacheShards]cacheShard }
+type cache struct {
+	shards [cacheShards]cacheShard
+	limit  atomic.Int64 // bytes
+}
 
 type cacheShard struct {
 	mu       sync.Mutex
@@ -70,8 +74,8 @@ func newCache() *cache {
 	return c
 }
 
-// view calls look with a key's value, if there is one. look must be quick, and
-// keep none of it.
+// view calls look with a key's value, if there is one. look may change it, must be
+// quick, and must keep none of it.
 func (c *cache) view(key cacheKey, look func(value []byte)) bool {
 	sh := &c.shards[key[0]%cacheShards]
 	sh.mu.Lock()
@@ -144,10 +148,12 @@ func (c *cache) size() (bytes int64) {
 
 // resize lets the cache grow to a size, or cuts it to that.
 func (c *cache) resize(bytes int64) {
+	bytes = min(max(bytes, cacheShards*segmentSize), cacheBytes)
+	c.limit.Store(bytes)
 	for i := range c.shards {
 		sh := &c.shards[i]
 		sh.mu.Lock()
-		sh.room = max(1, int(min(bytes, cacheBytes)/cacheShards/segmentSize))
+		sh.room = int(bytes / cacheShards / segmentSize)
 		for last := len(sh.segments) - 1; last >= sh.room; last-- {
 			sh.sweep(last, false)
 			sh.segments[last], sh.segments, sh.hand = nil, sh.segments[:last], min(sh.hand, last-1)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 
@@ -103,5 +104,41 @@ func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
 		for _, path := range []string{"/v/1/alias/f", "/v/2/d/e/g", "/v/2/d/g/f", "/v/2/d/empty/f", "/v/2/d/e/f/"} {
 			s.want(s.do(path), 404)
 		}
+	}
+}
+
+func TestAChunkIsCachedOnlyIfReadAgainSoon(t *testing.T) {
+	s := newSite(t)
+	content := indexText(1000) + noise(600_000)
+	s.publish(files{"f": content})
+	fromStore := func() int {
+		before := s.server.chunkBytesRead.Load()
+		s.wantBody(s.do("/v/1/f"), 200, content)
+		return int(s.server.chunkBytesRead.Load() - before)
+	}
+	fromStore()
+	s.server.chunkBytesRead.Add(cacheBytes)
+	if got := []int{fromStore(), fromStore(), fromStore()}; !slices.Equal(got, []int{len(content), len(content), 0}) {
+		t.Errorf("three reads took %v bytes from the store", got)
+	}
+}
+
+func TestAnyPiecesMayBeMissing(t *testing.T) {
+	s := newSite(t)
+	content := noise(1 << 20)
+	s.publish(files{"f": content})
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, chunk := range s.chunks("f") {
+		for plain, offset := content[chunk.Offset:][:chunk.Size], 0; offset < len(plain); offset += pieceSize {
+			if random.IntN(4) > 0 {
+				s.server.cache.put(pieceKey(chunk.ID, uint64(offset)), []byte(plain[offset:min(offset+pieceSize, len(plain))]))
+			}
+		}
+	}
+	for range 100 {
+		s.server.chunkBytesRead.Add(cacheBytes) // so that no gap is filled
+		from := random.IntN(len(content))
+		to := from + 1 + random.IntN(len(content)-from)
+		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])
 	}
 }

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 
@@ -38,38 +39,43 @@ func (s *Server) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (objec
 
 // earlyChunk is a chunk that is being verified before its turn.
 type earlyChunk struct {
-	manifest.Chunk
 	buffer *object.Buffer
 	done   chan struct{}
-	object object.Object
+	data   []byte
 	err    error
 }
 
-// startEarly reads a chunk on another core. The caller has taken one of
+// startEarly reads a chunk into a pooled buffer, on another core unless there is
+// nothing else to do. The caller has taken one of
 // limits.earlyChunks.
-func (s *Server) startEarly(ctx context.Context, c manifest.Chunk) *earlyChunk {
-	early := &earlyChunk{Chunk: c, buffer: object.BorrowBuffer(), done: make(chan struct{})}
-	go func() {
+func startEarly(read func(buf []byte) ([]byte, error), inline bool) *earlyChunk {
+	early := &earlyChunk{buffer: object.BorrowBuffer(), done: make(chan struct{})}
+	work := func() {
 		defer close(early.done)
-		early.object, early.err = s.chunk(ctx, c, early.buffer[:])
-	}()
+		early.data, early.err = read(early.buffer[:])
+	}
+	if inline {
+		work()
+	} else {
+		go work()
+	}
 	return early
 }
 
 func (s *Server) finishEarly(early *earlyChunk) {
 	<-early.done
-	early.object = object.Object{}
+	early.data = nil
 	early.buffer.Return()
 	s.limits.earlyChunks.Release(1)
 }
 
-// sendChunks writes what part makes of each verified chunk, at its offset, that
-// overlaps a span of the file.
+// sendChunks writes a part of a file from its verified chunks, or with framed
+// the whole file as zstd.
 //
 // Hashing costs more than sending, so chunks are read ahead while the server
 // has slots for that. They are few and never waited for: slow clients that keep
 // them only make others read one chunk at a time.
-func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, from, to uint64, part func(o object.Object, offset uint64) []byte) error {
+func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, whole extent, framed bool) error {
 	var queue []*earlyChunk
 	defer func() {
 		for _, early := range queue {
@@ -82,36 +88,57 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 			if <-early.done; early.err != nil {
 				return early.err
 			}
-			if _, err := out.Write(part(early.object, early.Offset)); err != nil {
+			if _, err := out.Write(early.data); err != nil {
 				return err
 			}
 			s.finishEarly(early)
 		}
 		return nil
 	}
-	sendNow := func(chunk manifest.Chunk) error {
-		return s.limits.send(ctx, out, func() ([]byte, error) {
-			o, err := s.chunk(ctx, chunk, nil)
+	send := func(chunk manifest.Chunk, part extent) (err error) {
+		if !framed && s.hasPiece(chunk, part.from) {
+			if err = shorten(0); err == nil {
+				part.from, err = s.sendPieces(out, chunk, part)
+			}
+			if err != nil || part.from == part.to {
+				return err
+			}
+		}
+		read := func(buf []byte) ([]byte, error) {
+			o, err := s.chunk(ctx, chunk, buf)
 			if err != nil {
 				return nil, err
 			}
-			return part(o, chunk.Offset), nil
-		})
+			if framed {
+				return zstdFrame(o), nil
+			}
+			s.noteRead(o)
+			data := o.Plain[part.from-chunk.Offset : part.to-chunk.Offset]
+			if buf == nil && part.from > chunk.Offset {
+				data = bytes.Clone(data) // lets go of the bytes before it
+			}
+			return data, nil
+		}
+		if s.limits.earlyChunks.TryAcquire(1) {
+			queue = append(queue, startEarly(read, part.to == whole.to))
+			return shorten(readAhead - 1)
+		}
+		if err := shorten(0); err != nil {
+			return err
+		}
+		return s.limits.send(ctx, out, func() ([]byte, error) { return read(nil) })
 	}
 
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, from) {
+	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, whole.from) {
+		part := extent{max(whole.from, chunk.Offset), min(whole.to, chunk.Offset+chunk.Size)}
+		if err == nil {
+			err = send(chunk, part)
+		}
 		if err != nil {
 			return err
 		}
-		last := chunk.Offset+chunk.Size >= to
-		if !last && s.limits.earlyChunks.TryAcquire(1) {
-			queue = append(queue, s.startEarly(ctx, chunk))
-			err = shorten(readAhead - 1)
-		} else if err = shorten(0); err == nil {
-			err = sendNow(chunk)
-		}
-		if err != nil || last {
-			return err
+		if part.to == whole.to {
+			break
 		}
 	}
 	return shorten(0)

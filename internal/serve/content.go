@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"strings"
@@ -22,6 +23,12 @@ const (
 	keptFolder
 	// keptFile is a small file's bytes, if it is one, and then any file's traits.
 	keptFile
+	// keptFrame is a small file under zstd.
+	keptFrame
+	// keptLastRead is chunkBytesRead as of a chunk's last reading from the store.
+	keptLastRead
+	// keptPiece and those above it are a chunk's pieces.
+	keptPiece
 )
 
 // A file's traits follow from its first chunk.
@@ -143,4 +150,18 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst []byt
 		traits |= isCompressible
 	}
 	return append(dst, traits), nil
+}
+
+// smallFrame returns a small file under zstd.
+func (s *Server) smallFrame(ctx context.Context, file manifest.Entry) (frame []byte, err error) {
+	key := keyOf(file.Sum, keptFrame)
+	if s.cache.view(key, func(kept []byte) { frame = bytes.Clone(kept) }) {
+		return frame, nil
+	}
+	o, err := s.chunk(ctx, manifest.Chunk{ID: file.Sum, Size: file.Size}, nil)
+	if err == nil {
+		frame = zstdFrame(o)
+		s.cache.put(key, frame)
+	}
+	return frame, err
 }

@@ -2,15 +2,11 @@ package serve
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
-
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 )
 
 var (
@@ -70,20 +66,11 @@ type fileBody struct {
 }
 
 func (b *fileBody) writeSpan(w io.Writer, part extent) error {
-	from, to := part.from, part.to
 	if b.small {
-		_, err := w.Write(b.plain[from:to])
+		_, err := w.Write(b.plain[part.from:part.to])
 		return err
 	}
-	return buffered(w, func(w *bufio.Writer) error {
-		return b.server.sendChunks(b.ctx, w, b.file, from, to, func(o object.Object, offset uint64) []byte {
-			part := o.Plain[:min(to-offset, uint64(o.Size))]
-			if from > offset {
-				part = bytes.Clone(part[from-offset:]) // lets go of the bytes before it
-			}
-			return part
-		})
-	})
+	return buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part, false) })
 }
 
 // coding chooses how to compress the file, if at all.
@@ -111,16 +98,16 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 	}
 	encoded(w.Header(), coding)
 	if b.small {
-		o, err := b.server.chunk(b.ctx, manifest.Chunk{ID: b.file.Sum, Size: b.file.Size}, nil)
+		frame, err := b.server.smallFrame(b.ctx, b.file)
 		if err != nil {
 			return true, err
 		}
-		return true, w.send(plainText, zstdFrame(o))
+		return true, w.send(plainText, frame)
 	}
 	if r.Method == http.MethodHead {
 		return true, nil
 	}
 	return true, buffered(w, func(w *bufio.Writer) error {
-		return b.server.sendChunks(b.ctx, w, b.file, 0, b.file.Size, func(o object.Object, _ uint64) []byte { return zstdFrame(o) })
+		return b.server.sendChunks(b.ctx, w, b.file, extent{0, b.file.Size}, true)
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -90,6 +91,8 @@ type Server struct {
 	uplink  *uplink
 	metrics *metrics
 	fleet   fleetCache
+	// chunkBytesRead counts the bytes of large files that the cache didn't have.
+	chunkBytesRead atomic.Uint64
 	// stopping ends long polls when Run is told to stop.
 	stopping context.Context
 	stop     context.CancelFunc
