@@ -72,11 +72,15 @@ func (c *Client) Upload(ctx context.Context, request string, records []object.Re
 	}, &None{})
 }
 
-// HandleUpload serves [Client.Upload]. The records are not yet verified.
+// HandleUpload serves [Client.Upload]. The records are not yet verified, and
+// each is valid only until the next.
 func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, records iter.Seq2[object.Record, error]) error) {
 	handle(mux, uploadPath, func(r *http.Request, from Caller) (any, error) {
 		body := bufio.NewReaderSize(http.MaxBytesReader(nil, r.Body, MaxUpload), 64<<10)
-		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), Stream(body, object.ReadRecord))
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		read := func(in *bufio.Reader) (object.Record, error) { return object.ReadRecordInto(in, buffer[:]) }
+		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), Stream(body, read))
 	})
 }
 

@@ -84,7 +84,10 @@ func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {
 		file := r.store(-1)
 		var told []control.Leaf
 		var before object.ID
-		for id := range leaves(t.Context(), r.objects, file) {
+		for id, err := range leaves(t.Context(), r.objects, file) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			told = append(told, control.Leaf{ID: id, Before: before})
 			before = told[len(told)-1].Through()
 		}

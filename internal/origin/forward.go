@@ -18,10 +18,22 @@ const (
 	leastParcel = 64 << 10
 	// parcelsAtOnce to each member fill 1 Gbit/s at a round trip of 30 ms.
 	parcelsAtOnce = 8
-	// maxParcels bounds one upload's backlog to 32 MiB of IDs. What doesn't fit
+	// maxParcels bounds one upload's backlog to 64 MiB of IDs. What doesn't fit
 	// goes with the tree, and the members' links have no lack of work meanwhile.
 	maxParcels = 1024
 )
+
+// A parcel is some objects, and their size as stored.
+type parcel struct {
+	ids   []object.ID
+	bytes int
+}
+
+func (p parcel) with(bytes int, ids ...object.ID) parcel {
+	return parcel{append(p.ids, ids...), p.bytes + bytes}
+}
+
+func (p parcel) reaches(bytes int) bool { return p.bytes >= bytes || len(p.ids) >= fetch.MaxBatch }
 
 // A forwarder passes an upload down the chain of followers while it arrives. Each
 // is told of a parcel only once the one before it holds that, so none has cause
@@ -35,8 +47,7 @@ type forwarder struct {
 	parcels *semaphore.Weighted
 
 	mu    sync.Mutex
-	open  []object.ID
-	bytes int                            // of the open parcel
+	open  parcel
 	lanes map[uint64]*semaphore.Weighted // the parcels that each member is fetching
 }
 
@@ -46,32 +57,24 @@ func (n *node) newForwarder(ctx context.Context, upload string) *forwarder {
 	return f
 }
 
-// forward adds an object that the store now holds.
-func (f *forwarder) forward(r object.Record) {
-	f.mu.Lock()
-	f.open, f.bytes = append(f.open, r.ID), f.bytes+len(r.Data)
-	f.mu.Unlock()
-	f.dispatch(parcelBytes)
-}
-
-// dispatch sends the open parcel if it is full, or has the given number of bytes.
-func (f *forwarder) dispatch(least int) {
+// forward sends objects that the store now holds, unless they are too few so far.
+func (f *forwarder) forward(more parcel) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.bytes < least && len(f.open) < fetch.MaxBatch {
+	if f.open = f.open.with(more.bytes, more.ids...); !f.open.reaches(leastParcel) {
 		return
 	}
-	parcel := f.open
-	f.open, f.bytes = nil, 0
+	ids := f.open.ids
+	f.open = parcel{}
 	if chain := f.node.chain(); len(chain) > 0 && f.parcels.TryAcquire(1) {
 		f.node.background.Go(func() {
 			defer f.parcels.Release(1)
-			f.pass(parcel, chain)
+			f.pass(ids, chain)
 		})
 	}
 }
 
-func (f *forwarder) pass(parcel []object.ID, chain []consensus.Member) {
+func (f *forwarder) pass(ids []object.ID, chain []consensus.Member) {
 	leader := f.node.config.ID
 	from := []uint64{leader}
 	for _, m := range chain {
@@ -79,7 +82,7 @@ func (f *forwarder) pass(parcel []object.ID, chain []consensus.Member) {
 		if lane.Acquire(f.backlog, 1) != nil {
 			return
 		}
-		if f.node.order(f.ctx, m, fetchOrder{Upload: f.upload, Objects: parcel, From: from}) == nil {
+		if f.node.order(f.ctx, m, fetchOrder{Upload: f.upload, Objects: ids, From: from}) == nil {
 			from = []uint64{m.ID, leader}
 		}
 		lane.Release(1)
@@ -100,9 +103,9 @@ func (f *forwarder) handOver() []object.ID {
 	f.cutOff()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	parcel := f.open
-	f.open, f.bytes = nil, 0
-	return parcel
+	ids := f.open.ids
+	f.open = parcel{}
+	return ids
 }
 
 // awaitParcels gives a member's parcels a moment to arrive, or its fetch of the

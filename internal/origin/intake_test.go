@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
@@ -54,6 +55,20 @@ func TestANewLeaderTakesAnUploadFromTheOldOne(t *testing.T) {
 	outcome, err := client.Publish(t.Context(), piped.Request, testcluster.Sequence(changes))
 	check(t, err)
 	wantFiles(t, c.Leader(), outcome.Version, piped.Files)
+}
+
+func TestASilentPeerDoesNotHoldUpTheCallForAnotherUpload(t *testing.T) {
+	c := start(t, 3)
+	client, silent := c.Client(c.AdminKey), follower(c)
+	c.Publish(files{"f": "one"})
+	_, changes, err := change{Files: files{"g": "never uploaded"}}.Build()
+	check(t, err)
+	c.Leader().Cut(silent) // it is still heard, so it is asked
+	began := time.Now()
+	_, err = client.Publish(t.Context(), request{ID: begin(t, client)}, testcluster.Sequence(changes))
+	if wantError(t, err, control.ErrIncomplete); time.Since(began) > 15*time.Second {
+		t.Errorf("the answer took %v", time.Since(began))
+	}
 }
 
 func TestFalseForetellingDoesNoHarm(t *testing.T) {

@@ -28,6 +28,24 @@ const nodesAtOnce = 8
 func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
 	n := p.node
 	defer n.busy()()
+	verdict, err := p.draft(ctx, head)
+	if err != nil || verdict.Next == nil || p.DryRun {
+		return verdict, err
+	}
+	err = n.store.Seal(ctx, verdict.Next.Tree)
+	if missing, ok := errors.AsType[*store.MissingError](err); ok {
+		damaged, _ := n.store.Damaged()
+		if len(n.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
+			return verdict, awaitRepair(err)
+		}
+		err = incomplete(err)
+	}
+	return verdict, err
+}
+
+// draft is judge without the proof that the store has the tree's content.
+func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
+	n := p.node
 	if _, release, err := n.store.Acquire(head.Version); err == nil { // a long publish may outlast its retention
 		p.onClose(release)
 	}
@@ -35,11 +53,14 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
 	options := manifest.ApplyOptions{
 		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
-		Admit: func(c manifest.Change) error { return state.Permit(p.grant, c) },
+		Admit: func(c manifest.Change) error {
+			p.newBytes += c.New.Size
+			return state.Permit(p.grant, c)
+		},
 	}
 	storing, applying := errgroup.WithContext(ctx)
 	storing.SetLimit(nodesAtOnce)
-	p.newNodes = nil
+	p.newNodes, p.newBytes = nil, 0
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {
 			if len(p.newNodes) < fetch.MaxBatch {
@@ -70,21 +91,7 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 		Tree: result.Root.Tree, Size: result.Root.Size, Count: result.Root.Count,
 		Stamp: options.Stamp, Retention: time.Duration(n.config.Retention), Message: p.Message,
 	}
-	if p.DryRun {
-		return verdict, nil
-	}
-	if p.salvaging {
-		return verdict, n.fetchTree(ctx, result.Root.Tree, n.peers.pool, 0)
-	}
-	err = n.store.Seal(ctx, result.Root.Tree)
-	if missing, ok := errors.AsType[*store.MissingError](err); ok {
-		damaged, _ := n.store.Damaged()
-		if len(n.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
-			return verdict, awaitRepair(err)
-		}
-		err = incomplete(err)
-	}
-	return verdict, err
+	return verdict, nil
 }
 
 // mending loads the nodes of retained versions. One that can't be read is this

@@ -42,7 +42,7 @@ type peers struct {
 	transport *http.Transport
 	http      *http.Client
 	pool      *fetch.Pool
-	// chained counts the bytes fetched ahead, for which the leader names the sources.
+	// chained counts the bytes fetched through pools that were made for one task.
 	chained atomic.Uint64
 
 	mu      sync.Mutex

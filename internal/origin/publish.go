@@ -108,9 +108,9 @@ type publication struct {
 
 	changes func(context.Context) changeSeq
 	base    *object.ID
-	// newNodes are the first manifests that the last judgement made.
-	newNodes  []object.ID
-	salvaging bool // judge asks the peers for what is missing
+	// Of the last draft: the first manifests that it made, and the size of its new files.
+	newBytes uint64
+	newNodes []object.ID
 
 	mu      sync.Mutex
 	cleanup []func()
@@ -212,15 +212,6 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 	})
 	err = group.Wait()
 	return verdict, err
-}
-
-// salvage reports whether the peers could supply what this node lacks of the
-// upload, which may have begun under another leader. A pipe can't send it again.
-func (p *publication) salvage(ctx context.Context) bool {
-	p.salvaging = true
-	defer func() { p.salvaging = false }()
-	_, err := p.judge(ctx, p.node.head())
-	return err == nil
 }
 
 // busy counts local work as progress until its result is called.

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -105,7 +106,8 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 		held, _ := n.store.Has(id) // Put meets the same error
 		return held
 	})
-	if err := pool.FetchArriving(ctx, lacking, chainWait, n.store.Put); order.Tree.IsZero() {
+	w := n.store.NewWriter()
+	if err := cmp.Or(pool.FetchArriving(ctx, lacking, chainWait, w.Put), w.Flush()); order.Tree.IsZero() {
 		return err // the tree may not need them all, and its fetch says if it does
 	}
 	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -63,21 +64,41 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 	}
 	defer pause()
 	name := uploadName(from.Identity, request)
-	in := n.intake(t, name)
-	defer in.dispatch(leastParcel)
+	return n.escalate(ctx, name, n.takeIn(name, records, n.intake(t, name).forward))
+}
+
+// takeIn verifies and stores records, and passes on their IDs a parcel at a time.
+func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pass func(parcel)) (err error) {
+	plain := object.BorrowBuffer()
+	defer plain.Return()
+	w := n.store.NewWriter()
+	var taken parcel
+	flush := func() error {
+		n.leases.receive(upload, taken.bytes)
+		err := w.Flush()
+		if err == nil {
+			pass(taken)
+		}
+		taken = parcel{}
+		return err
+	}
+	defer func() { err = cmp.Or(flush(), err) }()
 	for record, err := range records {
+		var o object.Object
+		if err == nil {
+			o, err = record.VerifyInto(plain[:])
+		}
+		if err == nil {
+			err = w.Put(o)
+		}
 		if err != nil {
 			return err
 		}
-		o, err := record.Verify()
-		if err == nil {
-			err = n.store.Put(o)
+		if taken = taken.with(len(record.Data), record.ID); taken.reaches(parcelBytes) {
+			if err := flush(); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return n.escalate(ctx, name, err)
-		}
-		n.leases.receive(name, len(record.Data))
-		in.forward(record)
 	}
 	return nil
 }
