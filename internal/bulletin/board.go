@@ -2,8 +2,13 @@
 // chain, the newest known root, the heartbeat and the mirror list.
 //
 // Everything on a Board has been verified against its chain, and is replaced
-// only by something newer. Posting a root touches no disk, so that it crosses
+// only by something newer. Posting a root waits for no disk, so that it crosses
 // a relay at once; only key lists are durable on return, and Run saves the rest.
+//
+// A root is announced with the manifest nodes that are new in it, as a patch
+// against those that they replace. It is made once, and relays pass it on
+// unchanged. That is only a shortcut: a follower keeps what the signed tree
+// names, and fetches the rest.
 package bulletin
 
 import (
@@ -27,6 +32,8 @@ type Store interface {
 	Acquire(version uint64) (trust.SignedRoot, func(), error)
 	Nodes() manifest.Loader
 	Record(id object.ID, buf []byte) (object.Record, error)
+	object.Getter
+	Put(o object.Object) error
 }
 
 // State is an unchanging view of a Board. Absent documents are zero.
@@ -56,9 +63,9 @@ func (s *State) MirrorsAt() time.Time {
 
 // Board is a server's signed documents. Its methods are safe for concurrent use.
 type Board struct {
-	store  Store
-	state  atomic.Pointer[State]
-	deltas deltas
+	store   Store
+	state   atomic.Pointer[State]
+	parcels parcels
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}
@@ -159,18 +166,10 @@ func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(contex
 }
 
 // PostRoot verifies a root and, if it is the newest so far, wakes the watchers.
-//
-// A relay passes the nodes that it was sent with the root, and the version
-// that they are new since; they go as they are to watchers at that version.
-// For other watchers, or with no nodes, the Board works them out from the
-// store, so the caller should also put there what it was sent.
-func (b *Board) PostRoot(note []byte, since uint64, nodes []object.Record) (trust.SignedRoot, error) {
+func (b *Board) PostRoot(note []byte) (trust.SignedRoot, error) {
 	root, err := b.Chain().OpenRoot(note)
 	if err != nil {
 		return trust.SignedRoot{}, err
-	}
-	if len(nodes) > 0 && root.Version >= b.State().Newest.Version {
-		b.deltas.offer(span{since, root.Version}, nodes)
 	}
 	b.update(func(s *State) bool { return b.sight(s, root) })
 	return root, nil

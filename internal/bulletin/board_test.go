@@ -82,11 +82,11 @@ func (o *origin) rotate(head uint64) []byte {
 func TestOnlyNewerSignedDocumentsAreKept(t *testing.T) {
 	b, o := newBoard()
 	_, forger := newBoard()
-	if _, err := b.PostRoot(forger.root(9).Note, 0, nil); !errors.Is(err, fail.ErrCorrupt) {
+	if _, err := b.PostRoot(forger.root(9).Note); !errors.Is(err, fail.ErrCorrupt) {
 		t.Errorf("a forged root: %v", err)
 	}
-	must(b.PostRoot(o.root(5).Note, 0, nil))
-	must(b.PostRoot(o.root(4).Note, 0, nil))
+	must(b.PostRoot(o.root(5).Note))
+	must(b.PostRoot(o.root(4).Note))
 	if got := b.State().Newest.Version; got != 5 {
 		t.Errorf("the newest is %d", got)
 	}
@@ -111,7 +111,7 @@ func TestABoardCatchesUpOnKeysAndSurvivesARestart(t *testing.T) {
 	b, o := newBoard()
 	check(b.PostHeartbeat(o.heartbeat(1, time.Now())))
 	lists := map[uint64][]byte{2: o.rotate(1), 3: o.rotate(2)}
-	if _, err := b.PostRoot(o.root(3).Note, 0, nil); !errors.Is(err, trust.ErrUnknownKey) {
+	if _, err := b.PostRoot(o.root(3).Note); !errors.Is(err, trust.ErrUnknownKey) {
 		t.Errorf("before the key lists: %v", err)
 	}
 	if b.FetchKeyLists(t.Context(), 3, func(context.Context, uint64) ([]byte, error) { return o.first.Note(1), nil }) == nil {
@@ -121,7 +121,7 @@ func TestABoardCatchesUpOnKeysAndSurvivesARestart(t *testing.T) {
 	if b.State().HeartbeatNote != nil {
 		t.Error("a retired key's heartbeat is still on offer")
 	}
-	must(b.PostRoot(o.root(3).Note, 0, nil))
+	must(b.PostRoot(o.root(3).Note))
 	check(b.PostHeartbeat(o.heartbeat(3, time.Now())))
 	check(b.Save())
 	if s := must(Open(o.store, o.first)).State(); s.Chain.Seq() != 3 || s.Newest.Version != 3 || s.Heartbeat.Version != 3 || s.Whole != 0 {
@@ -149,7 +149,7 @@ func TestWatchersWakeForWhatTheyAskedAndNothingElse(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		root := must(b.PostRoot(o.root(2).Note, 0, nil))
+		root := must(b.PostRoot(o.root(2).Note))
 		time.Sleep(time.Second)
 		if behind := time.Since(b.State().BehindSince); behind != time.Second {
 			t.Errorf("behind for %v", behind)
@@ -161,26 +161,11 @@ func TestWatchersWakeForWhatTheyAskedAndNothingElse(t *testing.T) {
 	})
 }
 
-func TestARelayPassesNodesOnBeforeItStoresAnything(t *testing.T) {
-	b, o := newBoard()
-	node := object.New([]byte("a node"))
-	must(b.PostRoot(o.root(7).Note, 6, []object.Record{node.Record}))
-	if _, nodes := b.Watch(t.Context(), wire.Watch{After: 6, Nodes: true}); !slices.Equal(nodes, node.Append(nil)) {
-		t.Errorf("got %q", nodes)
-	}
-	if _, nodes := b.Watch(t.Context(), wire.Watch{After: 3, Nodes: true}); nodes != nil {
-		t.Errorf("a watcher at an unknown version got %q", nodes)
-	}
-	if len(o.store.meta) > 0 {
-		t.Error("posting a root wrote to the store")
-	}
-}
-
 func TestNodesAreWorkedOutOnceUnlessIncomplete(t *testing.T) {
-	var d deltas
+	var d parcels
 	var calls atomic.Int32
-	compute := func(final bool) func() ([]byte, bool) {
-		return func() ([]byte, bool) { calls.Add(1); return []byte("nodes"), final }
+	compute := func(final bool) func() (parcel, bool) {
+		return func() (parcel, bool) { calls.Add(1); return parcel{}, final }
 	}
 	d.get(span{1, 2}, compute(false))
 	var watchers sync.WaitGroup

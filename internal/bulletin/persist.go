@@ -42,7 +42,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 		b.PostWhole(root)
 	}
 	for key, post := range map[string]func([]byte) error{
-		rootKey:      func(note []byte) error { _, err := b.PostRoot(note, 0, nil); return err },
+		rootKey:      func(note []byte) error { _, err := b.PostRoot(note); return err },
 		heartbeatKey: b.PostHeartbeat,
 		mirrorsKey:   b.PostMirrors,
 	} {

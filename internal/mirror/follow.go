@@ -227,5 +227,5 @@ func askHead(ctx context.Context, source *wire.Client, board *bulletin.Board, fr
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}
-	return board.PostRoot(head.Root, 0, nil)
+	return board.PostRoot(head.Root)
 }

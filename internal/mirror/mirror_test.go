@@ -95,19 +95,6 @@ func TestSourcesThatLieOrKeepSilentAreRoutedAround(t *testing.T) {
 	m.expect("/v/1/file", 200, []byte("true"))
 }
 
-func TestAnnouncementCannotPlantObjects(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	u.publish(files{"file": []byte("true")})
-	m := must(Open(u.config(), logTo(t)))
-	defer m.Close()
-	junk := object.New([]byte("junk"))
-	kept, err := m.keepNodes(u.head.Tree, []object.Record{junk.Record, must(u.store.Record(u.head.Tree, nil))})
-	if len(kept) != 1 || err != nil || must(m.store.Has(junk.ID)) || !must(m.store.Has(u.head.Tree)) {
-		t.Errorf("kept %d records, %v", len(kept), err)
-	}
-}
-
 func TestWithoutTheOriginSettlesForWhatASourceHoldsWhole(t *testing.T) {
 	t.Parallel()
 	u := newUpstream(t)

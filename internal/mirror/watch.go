@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -34,7 +33,10 @@ func (m *Mirror) watch(ctx context.Context, rank int) {
 			continue
 		}
 		before, start := m.board.State(), time.Now()
-		err := m.poll(watching, source, rank == 0, wait)
+		err := m.poll(watching, source, wire.Watch{Nodes: rank == 0, Patch: rank == 0, Wait: wait})
+		if errors.Is(err, object.ErrNoBase) {
+			err = m.poll(watching, source, wire.Watch{Nodes: true, Wait: wait})
+		}
 		interrupted := watching.Err() != nil
 		done()
 
@@ -58,18 +60,18 @@ func (m *Mirror) watch(ctx context.Context, rank int) {
 	}
 }
 
-// poll asks one source for news, waiting up to wait, or by default if that is 0.
-func (m *Mirror) poll(ctx context.Context, source *wire.Client, withNodes bool, wait time.Duration) error {
+// poll asks one source for news. It fills in w with what the mirror knows.
+func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) error {
 	known := m.board.State()
-	since := known.Newest.Version
-	a, err := source.Watch(ctx, wire.Watch{After: since, Nodes: withNodes, KeySeq: known.Chain.Seq(), Wait: wait})
+	w.After, w.KeySeq = known.Newest.Version, known.Chain.Seq()
+	a, err := source.Watch(ctx, w)
 	if err != nil {
 		return err
 	}
 	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
-	if err := m.announce(ctx, a, since, withNodes); err != nil {
+	if err := m.announce(ctx, a, w.After, w.Nodes); err != nil {
 		return fmt.Errorf("%s announced a bad root: %w", source, err)
 	}
 	m.health.report(listening, nil)
@@ -102,37 +104,7 @@ func (m *Mirror) announce(ctx context.Context, a wire.Announcement, since uint64
 			return nil
 		}
 	}
-	nodes, badNodes := m.keepNodes(root.Tree, a.Nodes)
-	_, err = m.board.PostRoot(a.Root, since, nodes)
-	return errors.Join(err, badNodes)
-}
-
-// keepNodes stores those of the announced records that the signed tree leads
-// to, and returns them. Anything else would let a source fill the disk.
-func (m *Mirror) keepNodes(tree object.ID, records []object.Record) (kept []object.Record, err error) {
-	reached := map[object.ID]bool{tree: true}
-	for _, record := range records {
-		if !reached[record.ID] {
-			continue
-		}
-		delete(reached, record.ID)
-		o, err := record.Verify()
-		if err != nil {
-			return kept, err
-		}
-		node, err := manifest.Decode(o.Plain)
-		if err != nil {
-			return kept, err
-		}
-		for ref := range node.Refs() {
-			if ref.Node {
-				reached[ref.ID] = true
-			}
-		}
-		_ = m.store.Put(o) // the sync meets a full disk too, and reports it
-		kept = append(kept, record)
-	}
-	return kept, nil
+	return m.board.Relay(ctx, a, since)
 }
 
 // followMirrorList fetches the signed mirror list from sources that have a newer one.

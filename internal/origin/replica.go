@@ -146,7 +146,7 @@ func (r *replica) reconcile() (err error) {
 	}
 	// The head is durable on a majority, so mirrors needn't wait for this disk.
 	if head.Version > r.board.State().Newest.Version {
-		if _, err := r.board.PostRoot(head.Note, 0, nil); err != nil {
+		if _, err := r.board.PostRoot(head.Note); err != nil {
 			return fmt.Errorf("announce version %d: %w", head.Version, err)
 		}
 	}

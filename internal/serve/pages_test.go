@@ -42,7 +42,7 @@ func TestStatusSaysHowFarBehindAndWhy(t *testing.T) {
 
 	ahead := s.head.Root
 	ahead.Version = 9
-	must(s.board.PostRoot(must(s.signer.SignRoot(ahead)).Note, 0, nil))
+	must(s.board.PostRoot(must(s.signer.SignRoot(ahead)).Note))
 	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", Version: 9, KeySeq: 1, Time: time.Now().Add(-5 * time.Hour)}))))
 	s.status.Store(&wire.Status{Role: "mirror", DiskFull: true, Progress: &wire.Progress{Target: 9, BytesLeft: 3e9, SecondsLeft: 7200, CannotKeepUp: true}})
 	s.wantText("/", "Serving version 1", "The newest is 9", "3.0 GB left", "about 2 h", "can't keep up", "disk is full", "last heard from 5 h ago")

@@ -102,6 +102,12 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 		if err := json.Unmarshal(line, &a); err != nil {
 			return err
 		}
+		if a.Patched && !w.Patch {
+			return errors.New("a patch wasn't asked for")
+		} else if a.Patched {
+			a.Patch, err = io.ReadAll(io.LimitReader(r, MaxAnnouncedBytes))
+			return err
+		}
 		return readRecords(r, MaxAnnouncedBytes, func(rec object.Record) error {
 			a.Nodes = append(a.Nodes, rec)
 			return nil

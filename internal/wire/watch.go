@@ -38,6 +38,8 @@ type Watch struct {
 	After uint64
 	// Nodes asks for the manifest nodes that are new since version After.
 	Nodes bool
+	// Patch lets the server send those nodes as a patch.
+	Patch bool
 	// KeySeq is the follower's newest key list. A newer one wakes it, unless it is 0.
 	KeySeq uint64
 	// Whole, unless 0, wakes the follower once the server holds a version at
@@ -51,6 +53,9 @@ func (w Watch) query() url.Values {
 	q := url.Values{"after": {strconv.FormatUint(w.After, 10)}}
 	if w.Nodes {
 		q.Set("nodes", "")
+	}
+	if w.Patch {
+		q.Set("patch", "")
 	}
 	if w.KeySeq > 0 {
 		q.Set("keys", strconv.FormatUint(w.KeySeq, 10))
@@ -73,7 +78,7 @@ func ParseWatch(q url.Values) (Watch, error) {
 	if wait == 0 {
 		wait = MaxWait
 	}
-	return Watch{After: after, Nodes: q.Has("nodes"), KeySeq: keys, Whole: whole, Wait: wait},
+	return Watch{After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Wait: wait},
 		errors.Join(errAfter, errKeys, errWhole, errWait)
 }
 
@@ -102,7 +107,7 @@ func ParseWait(q url.Values) (time.Duration, error) {
 }
 
 // Announcement answers a Watch. On the wire it is one line of JSON followed by
-// the records of Nodes. After a timeout it holds nothing newer than the Watch.
+// the records of Nodes, or by Patch. After a timeout it holds nothing newer than the Watch.
 type Announcement struct {
 	// Root is the newest version that the server knows of, and may still be
 	// fetching. It is empty if the server knows of none.
@@ -117,9 +122,13 @@ type Announcement struct {
 	// first. They are a shortcut only: the server leaves them out when they are
 	// too many or it can't tell, and the follower fetches whatever it lacks.
 	Nodes []object.Record `json:"-"`
+	// Patched says that the nodes are in Patch instead. Its bases are nodes of
+	// version Watch.After.
+	Patched bool         `json:"patched,omitempty"`
+	Patch   object.Patch `json:"-"`
 }
 
-// Line is the announcement's first line, which the records of Nodes follow.
+// Line is the announcement's first line, which its nodes follow.
 func (a Announcement) Line() ([]byte, error) {
 	line, err := json.Marshal(a)
 	return append(line, '\n'), err

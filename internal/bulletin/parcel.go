@@ -1,0 +1,62 @@
+package bulletin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// parcel is the nodes that are new in a version, in the two forms that may
+// follow an announcement's line. Either may be absent.
+type parcel struct {
+	records []byte
+	patch   object.Patch
+}
+
+// newParcel returns an empty parcel if the nodes are too many.
+func newParcel(nodes []object.Record, patch object.Patch) parcel {
+	var records []byte
+	for _, node := range nodes {
+		if records = node.Append(records); len(records) > wire.MaxAnnouncedBytes {
+			return parcel{}
+		}
+	}
+	if len(patch) >= len(records) {
+		patch = nil
+	}
+	return parcel{records, patch}
+}
+
+// pack works out the parcel that leads from one tree to another. final is false
+// if some nodes haven't reached the store yet.
+func (b *Board) pack(old, newest object.ID) (p parcel, final bool) {
+	added, err := b.newNodes(old, newest)
+	if err != nil || len(added) == 0 {
+		return newParcel(added, nil), err == nil
+	}
+	dropped, _ := b.newNodes(newest, old) // any bases will do
+	return newParcel(added, object.NewPatch(added, dropped)), true
+}
+
+// newNodes returns the nodes that are new in one tree since another, or none if
+// they are too many. With an error, it returns those before it.
+func (b *Board) newNodes(from, to object.ID) (nodes []object.Record, _ error) {
+	room := wire.MaxAnnouncedBytes
+	// Many watchers share the result, so no one watcher's leaving may cancel it.
+	for id, err := range manifest.NewNodes(context.Background(), b.store.Nodes(), from, to) {
+		if err != nil {
+			return nodes, err
+		}
+		node, err := b.store.Record(id, nil)
+		if err != nil {
+			return nodes, err
+		}
+		if room -= object.MaxHeaderSize + len(node.Data); room < 0 {
+			return nil, nil
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
