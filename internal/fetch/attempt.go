@@ -20,6 +20,7 @@ var (
 type attempt struct {
 	meter
 	member  *member
+	sharing bool // a backup, asked only for what it holds
 	started time.Time
 	cancel  context.CancelCauseFunc
 
@@ -41,10 +42,10 @@ type attempt struct {
 }
 
 // start asks m for ids.
-func (j *job) start(ctx context.Context, m *member, ids []object.ID) {
+func (j *job) start(ctx context.Context, m *member, ids []object.ID, sharing bool) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
-	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
+	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, sharing: sharing, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
 	j.rescued = j.rescued || m.lastResort && j.wait > 0 && j.parched()
 	a.unanswered.Store(int64(len(ids)))
 	j.running = append(j.running, a)
@@ -64,7 +65,12 @@ func (a *attempt) request(ctx context.Context, j *job, ids []object.ID) error {
 	for _, id := range ids {
 		asked[id] = true
 	}
-	err := a.member.Objects(ctx, ids, j.wait, func(r object.Record) error {
+	wait := j.wait
+	if a.sharing {
+		wait = sharingWait
+		defer j.pool.release(a)
+	}
+	err := a.member.Objects(ctx, ids, wait, func(r object.Record) error {
 		if !asked[r.ID] {
 			return fail.As(fail.ErrCorrupt, "sent object %s unasked", r.ID)
 		}
@@ -85,8 +91,9 @@ func (a *attempt) receive(j *job, r object.Record) error {
 	if r.Codec == object.Missing {
 		a.credit(-object.MaxHeaderSize)
 		a.refused[r.ID] = errLacks
-		if j.wait > 0 && !a.member.lastResort && time.Since(a.started) > j.wait/2 {
-			a.refused[r.ID] = errNotYet // it did wait, so it may be asked again
+		// One that refuses without waiting as it was asked to is not asked again.
+		if a.sharing || j.wait > 0 && !a.member.origin && time.Since(a.started) > j.wait/2 {
+			a.refused[r.ID] = errNotYet
 		}
 		return nil
 	}

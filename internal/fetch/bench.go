@@ -21,28 +21,39 @@ const (
 type member struct {
 	Source
 	lastResort bool
-	longest    time.Duration // of its benches, unless it lies
+	origin     bool // it is among the last resorts, even if it has an ordinary place too
 	*standing
+}
+
+// longestBench is the limit unless the member lies.
+func (m *member) longestBench() time.Duration {
+	if m.origin {
+		return lastResortBench
+	}
+	return longBench
 }
 
 // standing is what the pool remembers of a source, under Pool.mu.
 type standing struct {
 	benchedUntil time.Time
 	lastBench    time.Duration // zero again once the source has done well
+	sharing      bool          // it has taken a job as a backup
+	restsUntil   time.Time     // from doing so
 	outrun       bool          // its bench is only for losing a race, so it stays ahead of the last resorts
 }
 
 // sidelined reports whether the source is to be asked after even the last resorts.
 func (s *standing) sidelined(now time.Time) bool { return now.Before(s.benchedUntil) && !s.outrun }
 
-// rank orders the members, lowest first.
-func (m *member) rank(now time.Time) int {
+// rank orders the members, lowest first. In a settled stream, a relay that has
+// been benched must win its place back as a backup, which risks only one job.
+func (m *member) rank(now time.Time, settled bool) int {
 	switch {
 	case m.sidelined(now):
 		return 3
 	case m.lastResort:
 		return 2
-	case now.Before(m.benchedUntil):
+	case now.Before(m.benchedUntil), settled && m.lastBench > 0 && !m.origin:
 		return 1
 	}
 	return 0
@@ -53,7 +64,8 @@ func (p *Pool) ranked() []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	return slices.SortedStableFunc(slices.Values(p.members), func(a, b *member) int { return a.rank(now) - b.rank(now) })
+	settled := p.stream.lasted(now) >= settledAfter
+	return slices.SortedStableFunc(slices.Values(p.members), func(a, b *member) int { return a.rank(now, settled) - b.rank(now, settled) })
 }
 
 // Bench sends a source to the back of the list for a while, as the pool does
@@ -76,7 +88,7 @@ func (p *Pool) bench(m *member, cause error) {
 	case time.Now().Before(m.benchedUntil): // one outage fails many requests
 		m.outrun = m.outrun && errors.Is(cause, errBehind)
 	default:
-		p.benchFor(m, min(max(2*m.lastBench, shortBench), m.longest), cause)
+		p.benchFor(m, min(max(2*m.lastBench, shortBench), m.longestBench()), cause)
 	}
 }
 
@@ -87,13 +99,12 @@ func (p *Pool) benchFor(m *member, length time.Duration, cause error) {
 
 // Failing names the sources that have lied, or been benched twice with no good
 // answer between. Once proves little: a source may only have been kept waiting
-// by its own. So does any number of lost races while the transfer goes on, since
-// a relay that has once fallen behind stays behind until the end.
+// by its own. Races lost in a stream are not counted until its end.
 func (p *Pool) Failing() (names []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, m := range p.members {
-		if m.lastBench > shortBench && (!m.outrun || len(p.supply.jobs) == 0) {
+		if m.lastBench > shortBench && (!m.outrun || len(p.stream.jobs) == 0) {
 			names = append(names, m.String())
 		}
 	}

@@ -16,6 +16,9 @@ const (
 	// answering that it has nothing yet. The mirror directly below a failure gets
 	// no such answer, so it acts first, and those that it feeds need not.
 	extensions = 2
+	// proof is the bytes that relays must first have brought to the stream. Short
+	// of that, they may be on their way to another version, or waiting for this mirror.
+	proof = 32 << 20
 	// givingUp is how many waits a drought lasts before the sources are benched for it.
 	givingUp = 2
 )
@@ -27,7 +30,6 @@ var (
 
 // supply is how the ordinary sources have been keeping up. It is under Pool.mu.
 type supply struct {
-	jobs     []*job    // under way, oldest first
 	feeder   *standing // the last to answer with objects; nil if none has
 	answered time.Time // when the feeder last ended an answer, empty or not
 	// The first and last times that a last resort stood in, in a drought that has not yet broken.
@@ -49,9 +51,9 @@ func (s *supply) sawAnswer(from *standing, fed bool, wait time.Duration, now tim
 }
 
 // grace is how long a job may go unfed before the last resort is asked.
-func (s *supply) grace(wait, patience time.Duration, now time.Time) time.Duration {
+func (s *supply) grace(wait, patience time.Duration, brought int64, now time.Time) time.Duration {
 	switch {
-	case s.drought.IsZero() && now.Sub(s.answered) < wait+patience:
+	case s.drought.IsZero() && brought >= proof && now.Sub(s.answered) < wait+patience:
 		return patience + wait + extensions*wait
 	case s.drought.IsZero() || now.Sub(s.drought) < givingUp*wait:
 		return patience + wait
@@ -73,7 +75,7 @@ func (s *supply) sawRescue(now time.Time) time.Duration {
 // earlier ones are; the oldest must be moving itself.
 func (j *job) noteFlow(rate float64, moving bool) {
 	j.pool.withLink(func(l *link) {
-		if !l.starved(rate) && (moving || j.pool.supply.jobs[0] != j) {
+		if j.wait > 0 && !l.starved(rate) && (moving || j.pool.stream.jobs[0] != j) {
 			j.fed = time.Now()
 		}
 	})
@@ -82,13 +84,26 @@ func (j *job) noteFlow(rate float64, moving bool) {
 // parched reports whether the sources have had all the time that they are owed
 // for objects that are still on their way.
 func (j *job) parched() bool {
+	p := j.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.relayed.Load()-p.stream.relayed, time.Now())
+}
+
+// mayAsk keeps a last resort out of a race until there is a drought, unless the
+// pool was meant to be fed by one anyway.
+func (j *job) mayAsk(rival *member) bool {
 	j.pool.mu.Lock()
-	defer j.pool.mu.Unlock()
-	return j.wait == 0 || time.Since(j.fed) >= j.pool.supply.grace(j.wait, j.pool.link.patience(), time.Now())
+	planned := len(j.pool.members) > 0 && j.pool.members[0].origin
+	j.pool.mu.Unlock()
+	return !rival.lastResort || planned || j.running[0].member.lastResort || j.parched()
 }
 
 // noteAnswer follows an answer that ended in good order.
 func (j *job) noteAnswer(a *attempt) {
+	if j.wait == 0 || a.sharing {
+		return
+	}
 	p, fed := j.pool, a.delivered.Load() > 0
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -104,7 +119,7 @@ func (j *job) noteAnswer(a *attempt) {
 	if length := p.supply.sawRescue(time.Now()); j.rescued && length >= givingUp*j.wait {
 		for _, m := range p.members {
 			if !m.lastResort && !m.sidelined(time.Now()) {
-				p.benchFor(m, min(length, m.longest), errDry)
+				p.benchFor(m, min(length, m.longestBench()), errDry)
 			}
 		}
 	}

@@ -71,9 +71,14 @@ func newJob(p *Pool, ids []object.ID, wait time.Duration, each func(object.Objec
 
 // run returns what no source gave, or the error that stopped it.
 func (j *job) run(ctx context.Context) (*IncompleteError, error) {
-	defer j.pool.enter(j)()
+	if j.wait > 0 {
+		defer j.pool.leave(j)
+		if backup := j.pool.enter(j); backup != nil {
+			j.start(ctx, backup, j.ids, true)
+		}
+	}
 	defer j.abandon()
-	review := time.NewTimer(0)
+	review := time.NewTimer(j.pool.patience())
 	defer review.Stop()
 	for {
 		if len(j.running) == 0 {
@@ -81,7 +86,7 @@ func (j *job) run(ctx context.Context) (*IncompleteError, error) {
 			if m == nil {
 				return j.shortfall(), ctx.Err()
 			}
-			j.start(ctx, m, ids)
+			j.start(ctx, m, ids, false)
 			review.Reset(j.pool.patience())
 		}
 		select {
@@ -99,18 +104,6 @@ func (j *job) run(ctx context.Context) (*IncompleteError, error) {
 		case <-j.done:
 			return nil, j.finish(ctx)
 		}
-	}
-}
-
-// enter lists a job as under way.
-func (p *Pool) enter(j *job) (leave func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.supply.jobs = append(p.supply.jobs, j)
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.supply.jobs = slices.DeleteFunc(p.supply.jobs, func(other *job) bool { return other == j })
 	}
 }
 
@@ -184,6 +177,10 @@ func (j *job) settle(ctx context.Context, a *attempt) error {
 	maps.Copy(h.refused, a.refused)
 	switch {
 	case errors.Is(a.err, errOutrun):
+	case errors.Is(a.err, errStraggled):
+		if h.empty++; a.sharing {
+			j.pool.bench(a.member, errBehind)
+		}
 	case a.err != nil:
 		j.pool.bench(a.member, a.err)
 		h.lastErr = a.err

@@ -62,6 +62,7 @@ type Pool struct {
 	mu      sync.Mutex
 	members []*member
 	link    link
+	stream  stream
 	supply  supply
 }
 
@@ -90,11 +91,8 @@ func (p *Pool) SetSources(ordered []Source, lastResort ...Source) {
 			if known[name] == nil && i < len(ordered) {
 				p.supply.drought = time.Time{} // a newcomer gets the full time
 			}
-			m := &member{source, i >= len(ordered), longBench, cmp.Or(known[name], new(standing))}
-			if slices.ContainsFunc(lastResort, func(s Source) bool { return s.String() == name }) {
-				m.longest = lastResortBench
-			}
-			members = append(members, m)
+			origin := slices.ContainsFunc(lastResort, func(s Source) bool { return s.String() == name })
+			members = append(members, &member{source, i >= len(ordered), origin, cmp.Or(known[name], new(standing))})
 		}
 	}
 	p.members = members

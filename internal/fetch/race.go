@@ -74,6 +74,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 	if heldUp {
 		j.fed = time.Now()
 	}
+	straggling := !heldUp && j.straggles()
 	j.prune(futile)
 	j.openWindow()
 	for _, a := range j.running {
@@ -83,6 +84,10 @@ func (j *job) review(ctx context.Context) time.Duration {
 	}
 
 	rival, ids := j.nextSource()
+	if straggling && rival != nil && !rival.origin {
+		j.running[0].cancel(errStraggled)
+		return patience
+	}
 	age := time.Since(j.running[0].started)
 	race := false
 	j.pool.withLink(func(l *link) {
@@ -96,7 +101,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 		if moving && len(j.running)%2 == 1 {
 			slices.Reverse(ids) // the two meet in the middle, so a false alarm wastes next to nothing
 		}
-		j.start(ctx, rival, ids)
+		j.start(ctx, rival, ids, false)
 		j.running[len(j.running)-1].toBeat = total
 	}
 	return patience
@@ -122,19 +127,13 @@ func (j *job) prune(futile bool) {
 	}
 }
 
-// mayAsk keeps a last resort out of a race until the ordinary sources, which may
-// be waiting for the objects themselves, have had the time promised to them.
-func (j *job) mayAsk(rival *member) bool {
-	return !rival.lastResort || j.running[0].member.lastResort || j.parched()
-}
-
 // replace follows the end of one attempt among several. Those left were
 // already too slow to go unraced, so they are not given fresh patience. It
 // returns when to review.
 func (j *job) replace(ctx context.Context) time.Duration {
 	if !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 && !a.beaten }) {
 		if m, ids := j.nextSource(); m != nil && j.mayAsk(m) {
-			j.start(ctx, m, ids)
+			j.start(ctx, m, ids, false)
 		}
 	}
 	return 0

@@ -1,0 +1,101 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// A tree carries a long transfer at the rate of the worst relay on each path,
+// and a race helps only against one that is several times too slow. So each
+// backup also takes one job at a time, for whatever it holds already. A mirror
+// that keeps up finds nothing there, and one that lags draws on three uplinks.
+// Since nobody waits for a backup, two mirrors can't wait for each other.
+
+const (
+	// settledAfter is how long a stream of jobs runs before backups share in it,
+	// and longAfter before its lost races say nothing of the next stream.
+	settledAfter = 2 * time.Second
+	longAfter    = 10 * time.Second
+	// sharingWait asks as a follower does, but for nothing that is yet to arrive.
+	sharingWait = time.Millisecond
+	// sharingRest is how long a backup that was not ahead is left alone.
+	sharingRest = 2 * time.Second
+)
+
+var errStraggled = errors.New("held up the jobs that came after it")
+
+// stream is the pool's jobs for arriving objects. It is under Pool.mu.
+type stream struct {
+	jobs         []*job // oldest first
+	began, ended time.Time
+	relayed      int64 // the pool's count when it began
+}
+
+func (s *stream) lasted(now time.Time) time.Duration {
+	if len(s.jobs) == 0 {
+		return 0
+	}
+	return now.Sub(s.began)
+}
+
+// enter adds a job to the stream. It returns a backup to try first, or nil.
+func (p *Pool) enter(j *job) *member {
+	members := p.ranked()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s, now := &p.stream, time.Now()
+	if len(s.jobs) == 0 && now.Sub(s.ended) > basePatience/4 {
+		s.began, s.relayed = now, p.relayed.Load()
+	}
+	if s.jobs = append(s.jobs, j); s.lasted(now) < settledAfter {
+		return nil
+	}
+	for i, m := range members {
+		if i > 0 && !m.origin && !m.sharing && now.After(m.restsUntil) && now.After(m.benchedUntil) {
+			m.sharing = true
+			return m
+		}
+	}
+	return nil
+}
+
+// leave takes a job out of the stream. A relay that falls behind in a long one
+// loses every race until its end, through no fault of its own.
+func (p *Pool) leave(j *job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := &p.stream
+	s.jobs, s.ended = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j }), time.Now()
+	if len(s.jobs) > 0 || s.ended.Sub(s.began) < longAfter {
+		return
+	}
+	for _, m := range p.members {
+		if m.outrun {
+			m.lastBench, m.benchedUntil = 0, time.Time{}
+		}
+	}
+}
+
+// release frees a backup for another job.
+func (p *Pool) release(a *attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a.member.sharing = false; len(a.refused) > 0 {
+		a.member.restsUntil = time.Now().Add(sharingRest)
+	}
+}
+
+// straggles reports whether the oldest job's one request gets far less than its
+// share of the stream. No race would be called while the others fill the link,
+// but every mirror below this one is waiting for those objects.
+func (j *job) straggles() bool {
+	j.pool.mu.Lock()
+	defer j.pool.mu.Unlock()
+	a, jobs := j.running[0], j.pool.stream.jobs
+	if j.wait == 0 || jobs[0] != j || len(j.running) > 1 || time.Since(a.started) < 2*j.pool.link.patience() {
+		return false
+	}
+	share := (j.pool.relayed.Load() - j.window.relayed) / int64(len(jobs))
+	return int64(a.gain())*2*clearMargin < share
+}
