@@ -31,8 +31,9 @@ type Sorter struct {
 	adding sync.Mutex // guards buffer
 	buffer buffer
 
-	writing sync.Mutex // guards runs; taken under adding, so runs keep their order
+	writing sync.Mutex // guards the rest; taken under adding, so runs keep their order
 	runs    []*os.File
+	spare   buffer // the last to be written
 }
 
 // New returns a Sorter that keeps its runs in dir.
@@ -49,7 +50,7 @@ func (s *Sorter) Add(key, value []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	full := s.buffer
-	s.buffer = buffer{data: make([]byte, 0, cap(full.data)), starts: make([]uint32, 0, cap(full.starts))}
+	s.buffer, s.spare = buffer{s.spare.data[:0], s.spare.starts[:0]}, full
 	s.adding.Unlock()
 
 	run, err := os.CreateTemp(s.dir, "sort-*")
@@ -85,7 +86,7 @@ func (s *Sorter) Close() {
 	for _, run := range s.runs {
 		run.Close()
 	}
-	s.runs, s.buffer = nil, buffer{}
+	s.runs, s.buffer, s.spare = nil, buffer{}, buffer{}
 }
 
 // A pair is stored as two 32-bit lengths, the key and the value.
@@ -107,6 +108,9 @@ type buffer struct {
 }
 
 func (b *buffer) add(key, value []byte) {
+	if need := headerSize + len(key) + len(value); cap(b.data)-len(b.data) < need {
+		b.data = slices.Grow(b.data, need+min(len(b.data), runSize-len(b.data))) // append's small steps would copy it five times over
+	}
 	b.starts = append(b.starts, uint32(len(b.data)))
 	b.data = Pair{key, value}.append(b.data)
 }

@@ -15,7 +15,8 @@ const minDraft = 200
 // decides its request. Nothing reads one that an earlier run left.
 type draft struct {
 	cancel context.CancelFunc
-	result chan error
+	done   chan struct{}
+	err    error // set before done is closed
 }
 
 // startDraft begins on the saved edits, if they are many and there is no record.
@@ -24,8 +25,11 @@ func (c *Copy) startDraft(count uint64) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	d := &draft{cancel, make(chan error, 1)}
-	go func() { d.result <- c.writeDraft(ctx) }()
+	d := &draft{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(d.done)
+		d.err = c.writeDraft(ctx)
+	}()
 	c.draft = d
 }
 
@@ -49,11 +53,9 @@ func (c *Copy) writeDraft(ctx context.Context) error {
 
 // adoptDraft makes the draft the record.
 func (c *Copy) adoptDraft() error {
-	d := c.draft
-	c.draft = nil
-	defer d.cancel()
-	if err := <-d.result; err != nil {
-		return err
+	defer c.stopDraft()
+	if <-c.draft.done; c.draft.err != nil {
+		return c.draft.err
 	}
 	if err := os.Rename(c.file(draftName), c.file(recordName)); err != nil {
 		return err
@@ -64,7 +66,7 @@ func (c *Copy) adoptDraft() error {
 func (c *Copy) stopDraft() {
 	if c.draft != nil {
 		c.draft.cancel()
-		<-c.draft.result
+		<-c.draft.done
 		c.draft = nil
 	}
 }

@@ -11,7 +11,8 @@ import (
 func TestADraftBecomesTheRecordOnlyIfItsRequestLands(t *testing.T) {
 	killed := func(landed bool) func(*Copy, *Edits) error {
 		return func(c *Copy, _ *Edits) error {
-			check(t, <-c.draft.result)
+			<-c.draft.done
+			check(t, c.draft.err)
 			c.draft = nil
 			return c.Resume(t.Context(), func(context.Context, string) (bool, error) { return landed, nil })
 		}

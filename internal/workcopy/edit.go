@@ -110,7 +110,14 @@ func AppendKey(dst []byte, path string) []byte {
 
 // KeyPath undoes [AppendKey].
 func KeyPath(key []byte) string {
-	return strings.ReplaceAll(string(key[min(1, len(key)):]), "\x00", "/")
+	var room [256]byte
+	path := append(room[:0], key[min(1, len(key)):]...)
+	for i, b := range path {
+		if b == 0 {
+			path[i] = '/'
+		}
+	}
+	return string(path)
 }
 
 // known is an entry, and the fingerprint under which the disk was seen to hold it.
