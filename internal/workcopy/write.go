@@ -78,56 +78,6 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 	return syncFileSystem(root.fd)
 }
 
-// clearWay does the steps that need no download, and the removals of the rest.
-func clearWay(ctx context.Context, root *folder, steps, results *Edits) error {
-	var emptying []Edit // directories, which go after what they hold
-	leave := func(next string) (err error) {
-		for ; err == nil && len(emptying) > 0 && !manifest.Within(next, emptying[len(emptying)-1].Path); emptying = emptying[:len(emptying)-1] {
-			err = remove(ctx, root, emptying[len(emptying)-1])
-		}
-		return err
-	}
-	for step, err := range steps.all {
-		if err == nil {
-			err = errors.Join(ctx.Err(), leave(step.Path))
-		}
-		if err == nil && !step.downloads() {
-			err = results.add(step)
-		}
-		switch {
-		case err != nil || !step.clears():
-		case step.Old.Kind == manifest.Dir:
-			emptying = append(emptying, step)
-		default:
-			err = remove(ctx, root, step)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return leave("")
-}
-
-func remove(ctx context.Context, root *folder, step Edit) error {
-	dir, name, err := root.parentOf(step.Path)
-	if err != nil {
-		return err
-	}
-	defer dir.release()
-	if err := checkUnedited(ctx, dir, name, step); err != nil {
-		return err
-	}
-	if step.Old.Kind != manifest.Dir {
-		err = unix.Unlinkat(dir.fd, name, 0)
-	} else if err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent {
-		return nil // it stays for the local files in it
-	}
-	if err != nil {
-		return dir.errorf(name, "cannot be removed: %v", err)
-	}
-	return nil
-}
-
 // checkUnedited looks once more, at the last moment, at what a step overwrites.
 func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) error {
 	now, err := dir.stat(name)

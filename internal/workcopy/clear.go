@@ -1,0 +1,92 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// clearWay does the steps that need no download, and the removals of the rest.
+func clearWay(ctx context.Context, root *folder, steps, results *Edits) error {
+	var leaves, emptying, emptied []Edit // a directory goes after what it holds
+	leave := func(next string) {
+		for last := len(emptying) - 1; last >= 0 && !manifest.Within(next, emptying[last].Path); last-- {
+			emptying, emptied = emptying[:last], append(emptied, emptying[last])
+		}
+	}
+	flush := func() error {
+		removals, running := errgroup.WithContext(ctx)
+		for run := range slices.Chunk(leaves, batchSize) {
+			removals.Go(func() error { return removeAll(running, root, run) })
+		}
+		err := removals.Wait()
+		if err == nil {
+			err = removeAll(ctx, root, emptied)
+		}
+		leaves, emptied = leaves[:0], emptied[:0]
+		return err
+	}
+	window := Workers() * batchSize
+	for step, err := range steps.all {
+		if err = errors.Join(err, ctx.Err()); err == nil && !step.downloads() {
+			err = results.add(step)
+		}
+		switch leave(step.Path); {
+		case err != nil || !step.clears():
+		case step.Old.Kind == manifest.Dir:
+			emptying = append(emptying, step)
+		default:
+			leaves = append(leaves, step)
+		}
+		if err == nil && len(leaves)+len(emptied) >= window {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	leave("")
+	return flush()
+}
+
+// removeAll does removals in order. Neighbours share their open directory.
+func removeAll(ctx context.Context, root *folder, steps []Edit) error {
+	dir := root.retain()
+	defer func() { dir.release() }()
+	for _, step := range steps {
+		if parent, _ := path.Split(step.Path); parent != dir.path+"/" {
+			next, _, err := root.parentOf(step.Path)
+			if err != nil {
+				return err
+			}
+			dir.release()
+			dir = next
+		}
+		if err := errors.Join(ctx.Err(), remove(ctx, dir, path.Base(step.Path), step)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func remove(ctx context.Context, dir *folder, name string, step Edit) error {
+	err := checkUnedited(ctx, dir, name, step)
+	if err != nil {
+		return err
+	}
+	if step.Old.Kind != manifest.Dir {
+		err = unix.Unlinkat(dir.fd, name, 0)
+	} else if err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent {
+		return nil // it stays for the local files in it
+	}
+	if err != nil {
+		return dir.errorf(name, "cannot be removed: %v", err)
+	}
+	return nil
+}
