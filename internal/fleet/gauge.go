@@ -13,13 +13,14 @@ const (
 	// doubtAt is the surprise at which a link is measured again.
 	doubtAt = 2
 
-	// confirmAfter parts a reading that changed a figure from the one that checks it.
-	confirmAfter = 2 * time.Second
-	mostReadings = 4
+	// recheckAfter parts a suspect reading from the one that checks it.
+	recheckAfter = 10 * time.Second
 	// Transfers may call for a new reading shortestTrust after the last, doubled
 	// up to longestTrust for as long as the figures prove right.
 	shortestTrust = 30 * time.Second
 	longestTrust  = 10 * time.Minute
+	// calmAfter is how many transfers in a row must go well for a collapse to be news again.
+	calmAfter = 5
 	// measureEvery is the age at which a figure is checked for no other reason.
 	measureEvery = 24 * time.Hour
 )
@@ -30,11 +31,10 @@ type Gauge struct {
 	Link     Link      `json:"link"`
 	Measured time.Time `json:"measured,omitzero"`
 
-	unconfirmed Link // the last reading, if it disagreed with the one before
-	readings    int  // since the first that disagreed
-	surprise    int  // at the transfers since the last that went as expected
-	collapsed   bool // the last ran at a fraction of its plan
-	trust       time.Duration
+	suspect  bool // the uplink may have read low
+	surprise int  // at the transfers since the last that went as expected
+	shaken   int  // good transfers still needed since one collapsed
+	trust    time.Duration
 }
 
 // shortfall scores a transfer's pace: doubtAt if it is enough to raise doubt
@@ -51,46 +51,37 @@ func (g *Gauge) Transferred(pace, planned units.Rate) {
 	if g.surprise += surprise; surprise == 0 {
 		g.surprise = 0
 	}
-	collapsed := pace < min(planned/3, ampleRate)
-	if collapsed && !g.collapsed {
-		g.trust, g.surprise = 0, doubtAt
+	switch {
+	case pace < min(planned/3, ampleRate):
+		// Only the first cuts the trust short: probes may be what caused the next.
+		if g.shaken == 0 {
+			g.trust, g.surprise = 0, doubtAt
+		}
+		g.shaken = calmAfter
+	case surprise == 0:
+		g.shaken = max(0, g.shaken-1)
 	}
-	g.collapsed = collapsed
 }
 
 // Doubts reports whether the link should be measured.
 func (g *Gauge) Doubts(now time.Time) bool {
 	age := now.Sub(g.Measured).Abs()
-	return age > measureEvery || g.unconfirmed != Link{} && age > confirmAfter || g.surprise >= doubtAt && age > g.trust
+	return age > measureEvery || g.suspect && age > recheckAfter || g.surprise >= doubtAt && age > g.trust
 }
 
-// Record takes a reading. One that disagrees with the figures is repeated until
-// two in a row agree. Large errors are low ones, so meanwhile the better of the
-// last two counts, unless the first shows a fall by half.
+// Record takes a reading. Transfers will show up a wrong downlink, and children
+// an uplink that read high. Nothing shows one that read low, so a new one that is
+// far below the downlink is read once more.
 func (g *Gauge) Record(reading Link, now time.Time) {
-	g.Measured, g.surprise = now, 0
-	g.readings++
-	switch last := g.unconfirmed; {
-	case last == Link{} && reading.agrees(g.Link):
+	rechecked := g.suspect
+	g.Measured, g.surprise, g.suspect = now, 0, false
+	if reading.agrees(g.Link) {
 		g.Link = Link{(reading.Down + g.Link.Down) / 2, (reading.Up + g.Link.Up) / 2}
 		g.trust = min(max(2*g.trust, shortestTrust), longestTrust)
-	case last == Link{}:
-		believed := func(read, old units.Rate) units.Rate {
-			if read < old/2 {
-				return read
-			}
-			return max(read, old)
-		}
-		g.Link = Link{believed(reading.Down, g.Link.Down), believed(reading.Up, g.Link.Up)}
-		g.unconfirmed, g.readings, g.trust = reading, 1, shortestTrust
-	case reading.agrees(last):
-		g.Link, g.unconfirmed = Link{max(last.Down, reading.Down), (last.Up + reading.Up) / 2}, Link{}
-	default:
-		g.Link, g.unconfirmed = Link{max(last.Down, reading.Down), max(last.Up, reading.Up)}, reading
-		if g.readings == mostReadings {
-			g.unconfirmed = Link{}
-		}
+		return
 	}
+	g.Link, g.trust = reading, max(g.trust, shortestTrust)
+	g.suspect = !rechecked && reading.Up < reading.Down/3
 }
 
 // agrees reports whether two readings are the same to the plan, give or take their noise.

@@ -25,7 +25,6 @@ func TestPaceLeavesOutSlowStartStallsAndBursts(t *testing.T) {
 func settledGauge(link Link, now time.Time) *Gauge {
 	g := new(Gauge)
 	g.Record(link, now)
-	g.Record(link, now)
 	return g
 }
 
@@ -58,26 +57,31 @@ func TestALinkThatProvesRightIsSeldomMeasured(t *testing.T) {
 	}
 }
 
-func TestOneBadReadingDoesNotDemoteALink(t *testing.T) {
-	now, good := time.Unix(1e9, 0), Link{100 * mbit, 500 * mbit}
-	g := settledGauge(good, now)
-	if g.Record(Link{100 * mbit, 300 * mbit}, now); g.Link != good || !g.Doubts(now.Add(3*time.Second)) {
-		t.Fatalf("the link stands at %+v", g.Link)
-	}
-	g.Record(good, now)
-	if g.Record(good, now); g.Link != good || g.Doubts(now.Add(time.Hour)) {
-		t.Fatalf("the link stands at %+v", g.Link)
+func TestAnUplinkFarBelowItsDownlinkIsReadOnceMore(t *testing.T) {
+	now, low := time.Unix(1e9, 0), Link{900 * mbit, 100 * mbit}
+	for _, second := range []Link{low, {900 * mbit, 500 * mbit}, {900 * mbit, 30 * mbit}} {
+		var g Gauge
+		if g.Record(low, now); !g.Doubts(now.Add(time.Minute)) {
+			t.Fatal("it was believed at once")
+		}
+		if g.Record(second, now); g.Link != second || g.Doubts(now.Add(time.Hour)) {
+			t.Errorf("after %+v the link stands at %+v", second, g.Link)
+		}
 	}
 }
 
-func TestAReadingFromBeforeAChangeIsNotKept(t *testing.T) {
-	var g Gauge
-	now, slow := time.Unix(1e9, 0), Link{100 * mbit, 50 * mbit}
-	for g.Record(Link{1000 * mbit, 1000 * mbit}, now); g.Doubts(now.Add(3 * time.Second)); {
-		g.Record(slow, now)
+func TestProbesThatSlowTransfersDoNotCallForMore(t *testing.T) {
+	now, link, readings := time.Unix(1e9, 0), Link{100 * mbit, 50 * mbit}, 0
+	g := settledGauge(link, now)
+	for i := range 12 {
+		now = now.Add(2 * time.Second)
+		if g.Transferred(units.Rate(10+i%2*90)*mbit, 100*mbit); g.Doubts(now) {
+			g.Record(link, now)
+			readings++
+		}
 	}
-	if g.Link != slow {
-		t.Errorf("the link stands at %+v", g.Link)
+	if readings != 1 {
+		t.Errorf("it made %d readings", readings)
 	}
 }
 

@@ -115,7 +115,9 @@ func (r *Register) auditRelays(now time.Time) {
 		if t.reported <= t.planned*2/3 || !relay.paced.After(relay.tallied) || t.expected == 0 {
 			continue
 		}
-		relay.tallied = now
+		if relay.tallied = now; now.Sub(r.reshaped) < checkInEvery {
+			continue // moves and probes are the likelier cause
+		}
 		share := float64(t.got) / float64(t.expected)
 		surprise := shortfall(units.Rate(share*float64(ampleRate)), ampleRate)
 		if relay.surprise += surprise; surprise == 0 {

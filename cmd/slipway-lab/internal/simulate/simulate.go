@@ -77,7 +77,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 
 	w.shape(o.JoinUnshaped)
 	w.cost = &report.Joining
-	err := w.runUntil(ctx, func() bool { return w.everyFast(func(h *host) bool { return h.probes >= 2 }) })
+	err := w.runUntil(ctx, func() bool { return w.everyFast(func(h *host) bool { return h.probes > 0 }) })
 	if err != nil {
 		return report, err
 	}
