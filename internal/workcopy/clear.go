@@ -61,7 +61,7 @@ func removeAll(ctx context.Context, root *folder, steps []Edit) error {
 	defer func() { dir.release() }()
 	for _, step := range steps {
 		if parent, _ := path.Split(step.Path); parent != dir.path+"/" {
-			next, _, err := root.parentOf(step.Path)
+			next, err := root.parentOf(step.Path)
 			if err != nil {
 				return err
 			}

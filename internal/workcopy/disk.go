@@ -96,22 +96,22 @@ func (f *folder) open(name string) (_ *folder, err error) {
 	return sub.retain(), nil
 }
 
-// parentOf opens the folder that holds p, and returns p's name in it. The
-// folder is a missing one if a file, a symlink or nothing stands in its way.
-func (f *folder) parentOf(p string) (*folder, string, error) {
-	dir, name := path.Split(p)
+// parentOf opens the folder that holds p. It is a missing one if a file, a
+// symlink or nothing stands in its way.
+func (f *folder) parentOf(p string) (*folder, error) {
+	dir, _ := path.Split(p)
 	here := f.retain()
 	for step := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
 		next, err := here.open(step)
 		here.release()
 		if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
-			return f.missing(path.Clean(dir)), name, nil
+			return f.missing(path.Clean(dir)), nil
 		} else if err != nil {
-			return nil, "", err
+			return nil, err
 		}
 		here = next
 	}
-	return here, name, nil
+	return here, nil
 }
 
 // names returns the next few names in the folder, and none at its end.

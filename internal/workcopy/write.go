@@ -172,7 +172,7 @@ func sweepPartials(root *folder, rec record, steps *Edits) (err error) {
 }
 
 func sweepBeside(root *folder, entries *cursor, file string) error {
-	dir, _, err := root.parentOf(file)
+	dir, err := root.parentOf(file)
 	if err != nil {
 		return err
 	}
