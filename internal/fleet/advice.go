@@ -58,11 +58,22 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		advice.Next = soon
 		return advice
 	}
-	advice.Sources, advice.Rate = r.plan.sources(s, r.origins), units.Rate(r.plan.demand(s))
-	if m.given, m.rate = s.sourceNames(), advice.Rate; len(advice.Sources) > 0 && advice.Sources[0] != m.Parent {
-		m.Parent, m.paced = advice.Sources[0], time.Time{}
+	sources, names := r.plan.sources(s, r.origins), s.sourceNames()
+	stays := len(sources) == 0 || sources[0] == m.Parent
+	failed := func(name string) bool { return !r.canFeed(r.members[name], m, now) }
+	if stays && m.Left > longTransfer && len(m.given) >= len(names) && !slices.ContainsFunc(m.given, failed) {
+		return advice // a long transfer draws on the backups too
 	}
+	if !stays {
+		m.Parent, m.paced = sources[0], time.Time{}
+	}
+	m.given, m.rate = names, units.Rate(r.plan.demand(s))
+	advice.Sources, advice.Rate = sources, m.rate
 	return advice
+}
+
+func (r *Register) canFeed(relay, m *member, now time.Time) bool {
+	return relay != nil && relay.alive(now) && relay.relays(now) && !m.shunning(relay)
 }
 
 // undisturbed reports whether m should keep its parent whatever the plan says.
@@ -76,7 +87,7 @@ func (r *Register) undisturbed(m *member, now time.Time) bool {
 	if parent == nil {
 		return slices.Contains(r.origins, m.Parent) && !r.behind(m)
 	}
-	return !r.behind(parent) && parent.alive(now) && parent.relays(now) && !m.shunning(parent) && r.reportedDepth(m) < deepest
+	return !r.behind(parent) && r.canFeed(parent, m, now) && r.reportedDepth(m) < deepest
 }
 
 // standing is everything about a mirror that a plan depends on.

@@ -246,6 +246,9 @@ func (p *plan) pickBackups(s *seat) {
 			related := r.branch == s.branch || len(s.backups) > 0 && r.branch == s.backups[0].branch
 			// A relay far below gets its bytes too late, and perhaps by way of s.
 			late := max(0, r.depth-s.depth-1)
+			if s.behind {
+				late = rank(r.left > s.left)
+			}
 			return cost{float64(2*rank(weak) + rank(related)), float64(late), (r.load + p.stream*float64(r.standby+1)) / r.budget}
 		})
 		if r == nil {

@@ -77,7 +77,7 @@ func (r *Register) references(m *member, now time.Time) []string {
 		}
 		busy := other.busy && now.Sub(other.probed) < probeLease
 		room -= rank(busy || other.waiting && other.turn() < m.turn())
-		if !busy && other.Reference && other.relays(now) && !other.copying() && !m.shunning(other) {
+		if !busy && other.Reference && !other.copying() && r.canFeed(other, m, now) {
 			// A probe at the root of the tree would hold up most mirrors.
 			s := r.plan.seats[other.name]
 			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: s == nil || s.depth > 1})
