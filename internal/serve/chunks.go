@@ -2,7 +2,6 @@ package serve
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 
@@ -113,11 +112,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 				return zstdFrame(o), nil
 			}
 			s.noteRead(o)
-			data := o.Plain[part.from-chunk.Offset : part.to-chunk.Offset]
-			if buf == nil && part.from > chunk.Offset {
-				data = bytes.Clone(data) // lets go of the bytes before it
-			}
-			return data, nil
+			return o.Plain[part.from-chunk.Offset : part.to-chunk.Offset], nil
 		}
 		if s.limits.earlyChunks.TryAcquire(1) {
 			queue = append(queue, startEarly(read, part.to == whole.to))
@@ -126,7 +121,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 		if err := shorten(0); err != nil {
 			return err
 		}
-		return s.limits.send(ctx, out, func() ([]byte, error) { return read(nil) })
+		return s.limits.send(ctx, out, read)
 	}
 
 	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, whole.from) {

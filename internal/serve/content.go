@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -37,8 +38,7 @@ const (
 	isCompressible // the store found it worth compressing
 )
 
-// scratchpad has room for most small files and nodes. It is no larger because
-// every connection may be waiting for the disk with one.
+// scratchpad has room for most small files and nodes.
 type scratchpad [16 << 10]byte
 
 var scratches = sync.Pool{New: func() any { return new(scratchpad) }}
@@ -55,33 +55,47 @@ type content struct {
 func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
 
 // folders finds names in cached nodes, and leaves all else to the store's.
-type folders struct {
-	manifest.Loader
-	store Store
-	cache *cache
+type folders struct{ *Server }
+
+func (f folders) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	return f.Store.Nodes().Load(ctx, id)
 }
 
-func (f *folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
+func (f folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
 	key := keyOf(id, keptNode)
 	if f.cache.view(key, func(node []byte) { step = manifest.Packed(node).Search(name) }) {
 		return step, nil
 	}
+	err = f.miss(ctx, func(scratch []byte) error {
+		o, err := readInto(ctx, f.Store, id, scratch)
+		if err != nil {
+			return err
+		}
+		node, err := manifest.Decode(o.Plain)
+		if err != nil {
+			return fmt.Errorf("node %s: %w", id, err)
+		}
+		step = node.Search(name)
+		f.cache.put(key, node.Pack(scratch[:0]))
+		return nil
+	})
+	return step, err
+}
+
+// miss runs a read of the store. They are few at a time, or a slow disk would
+// have every connection holding memory and a thread.
+func (s *Server) miss(ctx context.Context, read func(scratch []byte) error) error {
+	if err := s.limits.misses.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.limits.misses.Release(1)
 	scratch := scratches.Get().(*scratchpad)
 	defer scratches.Put(scratch)
-	o, err := readInto(ctx, f.store, id, scratch[:])
-	if err != nil {
-		return step, err
-	}
-	node, err := manifest.Decode(o.Plain)
-	if err != nil {
-		return step, err
-	}
-	f.cache.put(key, node.Pack(scratch[:0]))
-	return node.Search(name), nil
+	return read(scratch[:])
 }
 
 func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
-	return manifest.Tree{Nodes: s.folders, Root: root.Tree}
+	return manifest.Tree{Nodes: folders{s}, Root: root.Tree}
 }
 
 // resolve is [manifest.Tree.Resolve], but skips the way to a folder that it has
@@ -114,7 +128,10 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, b
 	}
 	key := keyOf(c.file.Sum, keptFile)
 	if !s.cache.view(key, func(kept []byte) { buf = append(buf[:0], kept...) }) {
-		if buf, err = s.readContent(ctx, c.file, buf[:0]); err != nil {
+		if err := s.miss(ctx, func(scratch []byte) (err error) {
+			buf, err = s.readContent(ctx, c.file, buf[:0], scratch)
+			return err
+		}); err != nil {
 			return c, err
 		}
 		s.cache.put(key, buf)
@@ -126,15 +143,13 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, b
 }
 
 // readContent appends what the cache keeps of a file.
-func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst []byte) ([]byte, error) {
+func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst, scratch []byte) ([]byte, error) {
 	var first object.Object
-	scratch := scratches.Get().(*scratchpad)
-	defer scratches.Put(scratch)
-	for chunk, err := range manifest.Chunks(ctx, s.folders, file, 0) {
+	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
 		if err != nil {
 			return nil, err
 		}
-		if first, err = s.chunk(ctx, chunk, scratch[:]); err != nil {
+		if first, err = s.chunk(ctx, chunk, scratch); err != nil {
 			return nil, err
 		}
 		break

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // The express lane serves runs of plain requests for small files, for which
@@ -134,32 +136,36 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		return false, nil
 	}
 	defer release()
-	body := scratches.Get().(*scratchpad)
-	defer scratches.Put(body)
-	c, _ := s.open(context.Background(), root, path, body[:]) // a short, local read
+	scratch := scratches.Get().(*scratchpad)
+	defer scratches.Put(scratch)
+	const headRoom = 1 << 10                                             // twice the longest head
+	c, _ := s.open(context.Background(), root, path, scratch[headRoom:]) // a short, local read
 	if !c.small {
 		return false, nil
 	}
-	file := &c.file
 	s.metrics.observeRead(time.Since(asked))
-	return true, buffered(out, func(w *bufio.Writer) error {
-		head := responseDate(asked, file.Stamp).AppendFormat(append(w.AvailableBuffer(), "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
-		head = time.Unix(file.Stamp, 0).UTC().AppendFormat(append(head, "\r\nLast-Modified: "...), http.TimeFormat)
-		head = strconv.AppendUint(append(head, "\r\nSlipway-Version: "...), root.Version, 10)
-		head = appendCacheControl(append(head, "\r\nCache-Control: "...), root)
-		head = append(hex.AppendEncode(append(head, "\r\nEtag: \""...), file.Sum[:]), '"')
-		head = strconv.AppendUint(append(head, "\r\nContent-Length: "...), file.Size, 10)
-		if c.text {
-			head = append(head, "\r\nContent-Type: text/plain; charset=utf-8\r\nVary: Accept-Encoding"...)
-		} else {
-			head = append(head, "\r\nContent-Type: application/octet-stream"...)
-		}
-		_, err := w.Write(append(head, "\r\nAccept-Ranges: bytes\r\nContent-Security-Policy: sandbox\r\nX-Content-Type-Options: nosniff\r\n\r\n"...))
-		if !req.headOnly {
-			_, err = w.Write(c.plain)
-		}
-		return err
-	})
+	response := appendHead(scratch[:0], root, &c, asked)
+	if !req.headOnly {
+		response = append(response, c.plain...)
+	}
+	_, err = out.Write(response)
+	return true, err
+}
+
+// appendHead appends the head that net/http would send with a small file.
+func appendHead(head []byte, root trust.SignedRoot, c *content, now time.Time) []byte {
+	head = responseDate(now, c.file.Stamp).AppendFormat(append(head, "HTTP/1.1 200 OK\r\nDate: "...), http.TimeFormat)
+	head = time.Unix(c.file.Stamp, 0).UTC().AppendFormat(append(head, "\r\nLast-Modified: "...), http.TimeFormat)
+	head = strconv.AppendUint(append(head, "\r\nSlipway-Version: "...), root.Version, 10)
+	head = appendCacheControl(append(head, "\r\nCache-Control: "...), root)
+	head = hex.AppendEncode(append(head, "\r\nEtag: \""...), c.file.Sum[:])
+	head = strconv.AppendUint(append(head, "\"\r\nContent-Length: "...), c.file.Size, 10)
+	if c.text {
+		head = append(head, "\r\nContent-Type: text/plain; charset=utf-8\r\nVary: Accept-Encoding"...)
+	} else {
+		head = append(head, "\r\nContent-Type: application/octet-stream"...)
+	}
+	return append(head, "\r\nAccept-Ranges: bytes\r\nContent-Security-Policy: sandbox\r\nX-Content-Type-Options: nosniff\r\n\r\n"...)
 }
 
 type expressRequest struct {

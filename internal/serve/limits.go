@@ -34,11 +34,12 @@ const (
 )
 
 // limits are the resources that all requests share. With a mirror's 2,048
-// connections, content in hand takes at most 48 MiB and request bodies 16 MiB.
+// connections, content in hand takes at most 40 MiB and request bodies 16 MiB.
 type limits struct {
 	memory      *semaphore.Weighted // bytes of content being sent
 	buffers     *semaphore.Weighted // pooled buffers that batches may hold while they write
 	loads       *semaphore.Weighted // objects being read, before they count against memory
+	misses      *semaphore.Weighted // nodes and files being read for the cache
 	downloads   *semaphore.Weighted // of large files, which leave connections for all else
 	pages       *semaphore.Weighted // status pages being built or sent
 	bodies      *semaphore.Weighted // bytes of requests
@@ -53,9 +54,10 @@ type limits struct {
 func newLimits(connections int) *limits {
 	n := int64(connections)
 	return &limits{
-		memory:         semaphore.NewWeighted(n * 12 << 10),
+		memory:         semaphore.NewWeighted(n * 4 << 10),
 		buffers:        semaphore.NewWeighted(n / 64),
-		loads:          semaphore.NewWeighted(32),
+		loads:          semaphore.NewWeighted(16),
+		misses:         semaphore.NewWeighted(32),
 		downloads:      semaphore.NewWeighted(n / 2),
 		pages:          semaphore.NewWeighted(16),
 		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),

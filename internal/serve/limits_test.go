@@ -174,7 +174,7 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 	s.wantBody(s.do("/v/1/large"), 503, "", "Slipway-Reason: the server is busy")
 
 	reads := 0
-	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func() ([]byte, error) {
+	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func([]byte) ([]byte, error) {
 		reads++
 		return fmt.Appendf(nil, "%-100d", reads), nil
 	})

@@ -2,9 +2,12 @@ package serve
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"hash/crc32"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 // A client decides how long a write takes, so whatever a response holds during
@@ -15,35 +18,42 @@ import (
 
 var errContentChanged = errors.New("the stored form changed while it was being sent")
 
-// send writes the bytes that load returns, and may call it several times. Their
-// capacity must be all the memory that they keep alive.
-func (l *limits) send(ctx context.Context, out *bufio.Writer, load func() ([]byte, error)) error {
+// send writes the bytes that load returns, and may call it several times. They
+// may lie in buf, which has room for any object.
+func (l *limits) send(ctx context.Context, out *bufio.Writer, load func(buf []byte) ([]byte, error)) error {
+	var sent int
 	var firstSum uint32
-	for sent := 0; ; {
+	// take copies all that is unsent to memory of its own if there is any free,
+	// and otherwise as much as fits to out's buffer.
+	take := func() (kept []byte, finished bool, err error) {
 		if err := l.loads.Acquire(ctx, 1); err != nil {
-			return err
+			return nil, false, err
 		}
-		data, err := load()
-		if err == nil && sent > 0 && crc32.ChecksumIEEE(data) != firstSum {
-			err = errContentChanged // a repair can store an object under another codec
-		}
-		if err != nil {
-			l.loads.Release(1)
-			return err
-		}
-		if size := int64(cap(data)); l.memory.TryAcquire(size) {
-			l.loads.Release(1)
-			defer l.memory.Release(size)
-			_, err = out.Write(data[sent:])
-			return err
-		}
-		if sent == 0 {
+		defer l.loads.Release(1)
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		data, err := load(buffer[:])
+		switch {
+		case err != nil:
+			return nil, false, err
+		case sent > 0 && crc32.ChecksumIEEE(data) != firstSum:
+			return nil, false, errContentChanged // a repair can store an object under another codec
+		case len(data)-sent > out.Available() && l.memory.TryAcquire(int64(len(data)-sent)):
+			return bytes.Clone(data[sent:]), true, nil
+		case sent == 0:
 			firstSum = crc32.ChecksumIEEE(data)
 		}
 		n, err := out.Write(data[sent:min(len(data), sent+out.Available())]) // only copies
 		sent += n
-		finished := sent == len(data)
-		if l.loads.Release(1); err != nil || finished {
+		return nil, sent == len(data), err
+	}
+	for {
+		kept, finished, err := take()
+		if kept != nil {
+			_, err = out.Write(kept)
+			l.memory.Release(int64(len(kept)))
+		}
+		if err != nil || finished {
 			return err
 		}
 		if err := out.Flush(); err != nil {

@@ -23,8 +23,8 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	h["Content-Type"], h["Cache-Control"], h["Content-Security-Policy"] = octetStream, forever, sandbox
 	h.Set("Etag", `"`+id.String()+`"`)
 	return buffered(w, func(out *bufio.Writer) error {
-		return s.limits.send(r.Context(), out, func() ([]byte, error) {
-			o, err := s.Store.Get(r.Context(), id)
+		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
+			o, err := readInto(r.Context(), s.Store, id, buf)
 			if errors.Is(err, fail.ErrNotFound) {
 				return nil, refusal{http.StatusNotFound, "this server has no such object"}
 			}
@@ -88,8 +88,8 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 		return false, nil
 	}
 	// Slow receivers have all the pooled buffers.
-	err = limits.send(b.ctx, b.out, func() ([]byte, error) {
-		rec, err := store.Record(id, nil)
+	err = limits.send(b.ctx, b.out, func(buf []byte) ([]byte, error) {
+		rec, err := store.Record(id, buf)
 		if err != nil {
 			return nil, err
 		}

@@ -86,7 +86,6 @@ type Server struct {
 	Config
 	prefix  string // PublicURL's path
 	cache   *cache
-	folders *folders
 	limits  *limits
 	uplink  *uplink
 	metrics *metrics
@@ -108,7 +107,6 @@ func New(c Config) *Server {
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, 2048)
 	s := &Server{Config: c, cache: newCache(), limits: newLimits(c.MaxConnections), uplink: newUplink(c.UploadLimit)}
-	s.folders = &folders{c.Store.Nodes(), c.Store, s.cache}
 	if public, err := url.Parse(c.PublicURL); err == nil {
 		s.prefix = public.Path
 	}
