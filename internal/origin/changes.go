@@ -2,13 +2,10 @@ package origin
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"iter"
-	"net/http"
-	"os"
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
@@ -17,12 +14,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
-
-// maxChangeBytes bounds one publish's change stream, which is spooled to disk.
-// It is room for 20 million changes with paths of 600 bytes.
-const maxChangeBytes = 16 << 30
-
-const spoolAbove = 256 << 10
 
 type changeSeq = iter.Seq2[manifest.Change, error]
 
@@ -38,33 +29,15 @@ func (p *publication) open(ctx context.Context, body io.Reader) error {
 		}
 		p.base = &base.Tree
 	}
-	spool, size, err := p.spool(body)
+	spool, err := openSpool(p.node.dir, body)
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
 	}
-	p.changes = func(context.Context) changeSeq {
-		return control.Stream(bufio.NewReaderSize(io.NewSectionReader(spool, 0, size), 64<<10), manifest.ReadChange)
+	p.onClose(spool.close)
+	p.changes = func(ctx context.Context) changeSeq {
+		return control.Stream(bufio.NewReaderSize(&spoolReader{spool: spool, ctx: ctx}, 64<<10), manifest.ReadChange)
 	}
 	return nil
-}
-
-// spool keeps the changes, to be read more than once. A few stay in memory, so
-// that a publish which only deletes gets a hearing on a full disk.
-func (p *publication) spool(body io.Reader) (_ io.ReaderAt, size int64, err error) {
-	start, err := io.ReadAll(io.LimitReader(body, spoolAbove))
-	if err != nil || len(start) < spoolAbove {
-		return bytes.NewReader(start), int64(len(start)), err
-	}
-	file, err := os.CreateTemp(p.node.dir, "spool-*")
-	if err != nil {
-		return nil, 0, err
-	}
-	p.onClose(func() { file.Close() })
-	if err := os.Remove(file.Name()); err != nil { // so that a crash leaves nothing
-		return nil, 0, err
-	}
-	size, err = io.Copy(file, http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), body)), maxChangeBytes))
-	return file, size, err
 }
 
 func (p *publication) openRevert(ctx context.Context) error {

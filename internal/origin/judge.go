@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
@@ -19,9 +17,6 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
-
-// nodesAtOnce is how many new manifest nodes are stored and sealed while the next are built.
-const nodesAtOnce = 8
 
 // judge applies the changes to head, and returns the verdict for the log. Unless
 // this is a dry run, the tree that it names is whole in the store.
@@ -58,24 +53,18 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 			return state.Permit(p.grant, c)
 		},
 	}
-	storing, applying := errgroup.WithContext(ctx)
-	storing.SetLimit(nodesAtOnce)
+	storing := newShelver(ctx, n.store)
 	p.newNodes, p.newBytes = nil, 0
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {
 			if len(p.newNodes) < fetch.MaxBatch {
 				p.newNodes = append(p.newNodes, node.ID)
 			}
-			storing.Go(func() error {
-				err := n.store.Put(node.Compress())
-				_ = n.store.Seal(applying, node.ID) // a head start: the root's seal is what counts
-				return err
-			})
-			return nil
+			return storing.put(node)
 		}
 	}
-	result, err := tree.Apply(applying, p.permitted(applying), options)
-	if err = cmp.Or(storing.Wait(), err); err == nil {
+	result, err := tree.Apply(storing.ctx, p.permitted(storing.ctx), options)
+	if err = cmp.Or(storing.finish(), err); err == nil {
 		err = p.guardDeletes(ctx, head.Root, result.Deleted)
 	}
 	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) {

@@ -291,8 +291,8 @@ func TestBadPublishesLandNothing(t *testing.T) {
 
 	unreadable := errors.New("unreadable")
 	_, err = client.Publish(ctx, request{ID: begin(t, client)}, func(yield func(manifest.Change, error) bool) {
-		for i := range 5000 { // enough that some are sent
-			if !yield(manifest.Change{Path: fmt.Sprintf("%04d", i), New: small.New}, nil) {
+		for i := range 20_000 { // enough that the origin starts on them
+			if !yield(manifest.Change{Path: fmt.Sprintf("%05d", i), New: small.New}, nil) {
 				return
 			}
 		}

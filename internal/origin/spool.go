@@ -1,0 +1,104 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+)
+
+const (
+	// maxChangeBytes bounds one publish's change stream. It is room for 20 million
+	// changes with paths of 600 bytes.
+	maxChangeBytes = 16 << 30
+	// Up to spoolAbove stay in memory, so that a publish which only deletes gets
+	// a hearing on a full disk.
+	spoolAbove = 256 << 10
+)
+
+// A spool keeps a publish's changes, to be read while they arrive and again later.
+type spool struct {
+	kept io.ReaderAt
+	file *os.File // nil if they are in memory
+
+	mu      sync.Mutex
+	size    int64
+	end     error         // io.EOF once all have come
+	changed chan struct{} // closed when size or end next does
+	filling sync.WaitGroup
+}
+
+func openSpool(dir string, body io.Reader) (*spool, error) {
+	start, err := io.ReadAll(io.LimitReader(body, spoolAbove))
+	if err != nil || len(start) < spoolAbove {
+		return &spool{kept: bytes.NewReader(start), size: int64(len(start)), end: io.EOF}, err
+	}
+	file, err := os.CreateTemp(dir, "spool-*")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil { // so that a crash leaves nothing
+		file.Close()
+		return nil, err
+	}
+	s := &spool{kept: file, file: file, changed: make(chan struct{})}
+	s.filling.Go(func() {
+		all := http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), body)), maxChangeBytes)
+		if _, err := io.Copy(s, all); err != nil {
+			s.advance(0, fmt.Errorf("receive changes: %w", err))
+		} else {
+			s.advance(0, io.EOF)
+		}
+	})
+	return s, nil
+}
+
+func (s *spool) Write(p []byte) (int, error) {
+	n, err := s.file.Write(p)
+	s.advance(n, nil)
+	return n, err
+}
+
+func (s *spool) advance(bytes int, end error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.changed)
+	s.size, s.end, s.changed = s.size+int64(bytes), end, make(chan struct{})
+}
+
+// close waits for the body to end.
+func (s *spool) close() {
+	if s.filling.Wait(); s.file != nil {
+		s.file.Close()
+	}
+}
+
+// A spoolReader waits at the end of what has come so far.
+type spoolReader struct {
+	*spool
+	ctx    context.Context
+	offset int64
+}
+
+func (r *spoolReader) Read(p []byte) (int, error) {
+	for {
+		r.mu.Lock()
+		left, end, changed := r.size-r.offset, r.end, r.changed
+		r.mu.Unlock()
+		if left > 0 {
+			n, err := r.kept.ReadAt(p[:min(int64(len(p)), left)], r.offset)
+			r.offset += int64(n)
+			return n, err
+		} else if end != nil {
+			return 0, end
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return 0, r.ctx.Err()
+		}
+	}
+}
