@@ -121,3 +121,21 @@ func TestFailedDownloadLeavesNoPartialFile(t *testing.T) {
 	}
 	intact()
 }
+
+func TestDownloadClimbsPastTheFoldersThatItKeepsOpen(t *testing.T) {
+	t.Parallel()
+	repo, tree := testrepo.New(t), files{}
+	for depth := range 3 * keptAbove {
+		tree[strings.Repeat("deep/", depth)+"file"] = fmt.Sprint(depth)
+	}
+	root, dir := repo.Publish(tree), t.TempDir()
+	if err := get(t, pin(t, open(t, repo), 1), dir, "deep", "file"); err != nil {
+		t.Fatal(err)
+	}
+	for path, want := range tree {
+		got, folder := must(os.ReadFile(filepath.Join(dir, path))), must(os.Stat(filepath.Join(dir, path, "..")))
+		if string(got) != want || path != "file" && folder.ModTime().Unix() != root.Stamp {
+			t.Errorf("%s holds %q, in a folder of %v", path, got, folder.ModTime())
+		}
+	}
+}

@@ -38,28 +38,42 @@ type output struct {
 	status  *unix.Stat_t
 }
 
-// cursor holds one directory of a download open. It reaches each from the top,
-// a name at a time and refusing symlinks, so no path can lead it outside.
+// cursor holds one directory of a download open, and the nearest above it. It
+// reaches each from the top, a name at a time and refusing symlinks, so no path
+// can lead it outside.
 type cursor struct {
-	top  *os.File
-	path string
-	fd   int
+	top   *os.File
+	path  string
+	fd    int
+	above []int // at most keptAbove, the parent last; never the top
 }
+
+const keptAbove = 16
 
 func (d *download) cursor() *cursor { return &cursor{top: d.top, fd: int(d.top.Fd())} }
 
 // close returns to the top.
 func (c *cursor) close() {
-	if c.path != "" {
-		_ = unix.Close(c.fd)
+	for c.path != "" {
+		c.leave()
 	}
-	c.path, c.fd = "", int(c.top.Fd())
+}
+
+// leave moves to the parent if that is still open, and otherwise to the top.
+func (c *cursor) leave() {
+	_ = unix.Close(c.fd)
+	if last := len(c.above) - 1; last >= 0 {
+		c.path, _ = splitPath(c.path)
+		c.fd, c.above = c.above[last], c.above[:last]
+	} else {
+		c.path, c.fd = "", int(c.top.Fd())
+	}
 }
 
 // enter moves to a directory, making whatever is missing.
 func (c *cursor) enter(dir string) error {
-	if !manifest.Within(dir, c.path) {
-		c.close()
+	for !manifest.Within(dir, c.path) {
+		c.leave()
 	}
 	for c.path != dir {
 		name, _, _ := strings.Cut(strings.TrimPrefix(dir[len(c.path):], "/"), "/")
@@ -77,7 +91,13 @@ func (c *cursor) enter(dir string) error {
 		if err != nil {
 			return c.failure(path, err)
 		}
-		c.close()
+		if c.path != "" {
+			c.above = append(c.above, c.fd)
+		}
+		if len(c.above) > keptAbove {
+			_ = unix.Close(c.above[0])
+			c.above = c.above[1:]
+		}
 		c.path, c.fd = path, fd
 	}
 	return nil
