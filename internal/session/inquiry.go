@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -102,11 +101,9 @@ func (q *inquiry) receive(record object.Record) error {
 	return err
 }
 
-var errOverdue = errors.New("the lookup is taking long")
-
 // await returns how the inquiry ended. It gives up with errSilent on a server
-// that brings less than a flight in a spell of patience, and with errOverdue on
-// one that goes on for long, as any would over a slow link.
+// that brings less than a flight in a spell of patience, or goes on for long.
+// What came by then is kept.
 func (q *inquiry) await(ctx context.Context, patience time.Duration) error {
 	defer q.cancel()
 	spell := time.NewTicker(patience)
@@ -118,7 +115,7 @@ func (q *inquiry) await(ctx context.Context, patience time.Duration) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-overdue:
-			return errOverdue
+			return errSilent
 		case <-spell.C:
 			if q.moved.Swap(0) < firstFlight {
 				return errSilent

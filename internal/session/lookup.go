@@ -163,7 +163,7 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 			open = maxLanes
 		}
 		err := s.await(ctx, s.reader.inquire(ctx, c, s.memory, l, lanesFor(len(paths)*pathBytes, open)))
-		if err == nil || errors.Is(err, errOverdue) || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 		s.blame(c, err)
