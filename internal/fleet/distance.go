@@ -36,7 +36,7 @@ func (r *Register) chooseLandmarks(now time.Time) (urls []string) {
 	if len(r.origins) == 0 {
 		return nil
 	}
-	relays := slices.DeleteFunc(r.sorted(), func(m *member) bool { return !m.alive(now) || !m.relays(now) })
+	relays := slices.DeleteFunc(slices.Clone(r.sorted), func(m *member) bool { return !m.alive(now) || !m.relays(now) })
 	hash := func(m *member) uint32 { return crc32.ChecksumIEEE([]byte(m.name)) * 2654435761 }
 	slices.SortStableFunc(relays, func(a, b *member) int { return cmp.Compare(hash(a), hash(b)) })
 	urls = append(urls, slices.Min(r.origins))

@@ -348,3 +348,25 @@ func TestOneReportGivesTheLagOfEachVersionInABurst(t *testing.T) {
 		}
 	}
 }
+
+func TestARiseInOneLinkIsLookedForInOthers(t *testing.T) {
+	for _, all := range []bool{false, true} {
+		w := standardFleet(t, 300)
+		w.run(time.Minute)
+		first := w.children(origins[0])[0]
+		for _, m := range w.mirrors {
+			if m.probes = 0; all || m == first {
+				m.real = Link{2 * m.real.Down, 2 * m.real.Up}
+			}
+		}
+		first.Measure = true
+		w.run(time.Minute)
+		probes, relays := 0, 0
+		for _, m := range w.mirrors {
+			probes, relays = probes+m.probes, relays+rank(m.Relay)
+		}
+		if all && probes < relays || !all && probes != 1+spotChecks {
+			t.Errorf("%d probes among %d relays; all rose: %v", probes, relays, all)
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	mirrorsPerProbe = 3
 	// probeLease is how long a mirror counts as measuring if it never reports back.
 	probeLease = 20 * time.Second
+	// spotChecks is how many links are checked for each that has risen by half.
+	spotChecks = 8
 	// If one link in upheavalShare, and at least fewestFallen, lose half of their
 	// rate within upheavalTime, then the cause probably reaches the others too.
 	upheavalShare, fewestFallen = 30, 4
@@ -32,12 +34,29 @@ type probing struct {
 	outdated bool
 }
 
+func (p *probing) measuring(now time.Time) bool { return p.busy && now.Sub(p.probed) < probeLease }
+
 // noteLink takes a mirror's new report of its link.
-func (m *member) noteLink(link Link, now time.Time) {
+func (r *Register) noteLink(m *member, link Link, now time.Time) {
+	if m.busy && m.Link.Up > 0 && link.Up > m.Link.Up*3/2 && link.Down > m.Link.Down*3/2 {
+		r.spotCheck(now)
+	}
 	if link.Up < m.Link.Up/2 && link.Down < m.Link.Down {
 		m.fell = now
 	}
 	m.busy, m.outdated = false, m.outdated && !m.busy
+}
+
+// spotCheck has a few relays measure their links, after another's has risen. A
+// plan for slow links hides fast ones. If these have risen too, the checks spread.
+func (r *Register) spotCheck(now time.Time) {
+	asked := 0
+	for _, i := range r.random.Perm(len(r.sorted)) {
+		if m := r.sorted[i]; asked < spotChecks && !m.waiting && m.relays(now) && now.Sub(m.probed) > shortestTrust/2 {
+			m.waiting = true
+			asked++
+		}
+	}
 }
 
 // noteUpheaval outdates every older figure once many have proved far too high.
@@ -70,21 +89,19 @@ func (m *member) turn() int { return 2*rank(m.Link.Down > 0 && !m.outdated) + ra
 // nothing if it must wait.
 func (r *Register) references(m *member, now time.Time) []string {
 	room := 1 + len(r.members)/mirrorsPerProbe
+	for _, other := range r.sorted {
+		room -= rank(other != m && (other.measuring(now) || other.waiting && other.turn() < m.turn() && other.alive(now)))
+	}
+	if room <= 0 {
+		return nil
+	}
 	var relays []trust.Mirror
-	for _, other := range r.sorted() {
-		if other == m || !other.alive(now) {
-			continue
-		}
-		busy := other.busy && now.Sub(other.probed) < probeLease
-		room -= rank(busy || other.waiting && other.turn() < m.turn())
-		if !busy && other.Reference && !other.copying() && r.canFeed(other, m, now) {
+	for _, other := range r.sorted {
+		if other != m && other.Reference && !other.measuring(now) && !other.copying() && r.canFeed(other, m, now) {
 			// A probe at the root of the tree would hold up most mirrors.
 			s := r.plan.seats[other.name]
 			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: s == nil || s.depth > 1})
 		}
-	}
-	if room <= 0 {
-		return nil
 	}
 	urls := Draw(relays, References, r.random.ExpFloat64)
 	if len(urls) < References && len(r.origins) > 0 {

@@ -29,6 +29,7 @@ type Register struct {
 	started   time.Time
 	origins   []string
 	members   map[string]*member   // by name
+	sorted    []*member            // the same, in order of name
 	claimants map[string][]*member // by URL, earliest first
 	random    *rand.Rand
 	spreads   []*spread // of the latest versions, oldest first
@@ -94,13 +95,15 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	if m == nil {
 		m = &member{name: name, shuns: map[string]time.Time{}, accusers: map[string]time.Time{}}
 		r.members[name] = m
+		at, _ := slices.BinarySearchFunc(r.sorted, name, func(m *member, name string) int { return strings.Compare(m.name, name) })
+		r.sorted = slices.Insert(r.sorted, at, m)
 		r.inherited = r.inherited || report.Parent != ""
 	}
 	if slices.Contains(r.origins, report.URL) {
 		report.URL = ""
 	}
 	r.claim(m, report.URL)
-	m.noteLink(report.Link, now)
+	r.noteLink(m, report.Link, now)
 	if report.Pace > 0 {
 		m.pace, m.paced = report.Pace, now
 	}
@@ -122,6 +125,7 @@ func (r *Register) Forget(name string) {
 
 func (r *Register) drop(m *member) {
 	delete(r.members, m.name)
+	r.sorted = slices.DeleteFunc(r.sorted, func(other *member) bool { return other == m })
 	r.claim(m, "")
 }
 
@@ -147,21 +151,12 @@ func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.age(now)
-	for _, m := range r.sorted() {
+	for _, m := range r.sorted {
 		if m.URL != "" && m.alive(now) && !m.suspended(now) {
 			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.uplink(), Relay: m.Relay, Fresh: !r.behind(m)})
 		}
 	}
 	return list
-}
-
-func (r *Register) sorted() []*member {
-	members := make([]*member, 0, len(r.members))
-	for _, m := range r.members {
-		members = append(members, m)
-	}
-	slices.SortFunc(members, func(a, b *member) int { return strings.Compare(a.name, b.name) })
-	return members
 }
 
 // age applies the passing of time.

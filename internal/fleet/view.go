@@ -86,7 +86,7 @@ func (r *Register) View(now time.Time) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	view := View{Settled: r.Settled(now)}
-	for _, m := range r.sorted() {
+	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Seen: now.Sub(m.seen), Alive: m.alive(now),
 			Left: m.Left, Stopped: m.Stopped, Relay: m.Relay, Link: m.Link, Parent: m.Parent,
