@@ -97,7 +97,9 @@ func (a *attempt) receive(j *job, r object.Record) error {
 		}
 		return nil
 	}
-	o, err := r.Verify()
+	plain := object.BorrowBuffer()
+	defer plain.Return()
+	o, err := r.VerifyInto(plain[:])
 	if err != nil {
 		a.refused[r.ID] = err
 		return err

@@ -9,6 +9,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -127,7 +128,12 @@ func (p *Pool) Get(ctx context.Context, id object.ID) (got object.Object, err er
 // fetch. If some objects can't be had, Fetch delivers the rest and returns an
 // [*IncompleteError].
 func (p *Pool) Fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
-	return p.FetchArriving(ctx, ids, 0, func(o object.Object) error { return each(o.Clone()) })
+	return p.FetchArriving(ctx, ids, 0, func(o object.Object) error {
+		if o.Codec != object.Raw {
+			o.Plain = bytes.Clone(o.Plain) // it too is in a borrowed buffer
+		}
+		return each(o.Clone())
+	})
 }
 
 // FetchArriving is Fetch for objects that the sources may still be receiving:

@@ -149,7 +149,11 @@ func (b *batch) relay(ctx context.Context, ids []object.ID, wait time.Duration) 
 	// Each wait ends by putting its id here, whether or not the object came.
 	ended := make(chan object.ID, min(len(absent), maxAwaitsEach))
 	for waiting := 0; len(absent) > 0 || waiting > 0; waiting-- {
-		for ; len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
+		hoping := ctx.Err() == nil
+		if !hoping && waiting == 0 {
+			return b.sendAll(absent)
+		}
+		for ; hoping && len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
 			absent = absent[1:]
 		}
 		if len(ended) == 0 {
