@@ -55,10 +55,10 @@ func (s *supply) grace(wait, patience time.Duration, brought int64, now time.Tim
 	switch {
 	case s.drought.IsZero() && brought >= proof && now.Sub(s.answered) < wait+patience:
 		return patience + wait + extensions*wait
-	case s.drought.IsZero() || now.Sub(s.drought) < givingUp*wait:
-		return patience + wait
+	case !s.drought.IsZero() && s.rescued.Sub(s.drought) >= givingUp*wait && now.Sub(s.rescued) < wait:
+		return patience // only a look back at sources that have been given up
 	}
-	return patience
+	return patience + wait
 }
 
 // sawRescue notes that the last resort stood in, and returns the drought's length.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -292,12 +293,36 @@ func TestSourceThatSlowsDownIsRaced(t *testing.T) {
 func TestLastResortWaitsForObjectsThatAreArriving(t *testing.T) {
 	scenario(t, 10, 100, func(f *fixture) {
 		relay, origin := f.server("relay"), f.server("origin")
-		arrival := time.Now().Add(1500 * time.Millisecond)
-		relay.tamper = func(ctx context.Context, _ *object.Record) error { return sleep(ctx, time.Until(arrival)) }
 		f.pool.SetSources([]Source{relay}, origin)
-		err := f.pool.FetchArriving(f.Context(), f.ids, 2*time.Second, func(object.Object) error { return nil })
-		if err != nil || origin.requests.Load() > 0 {
-			f.Errorf("%d requests to the origin; %v", origin.requests.Load(), err)
+		for _, round := range []struct {
+			late     time.Duration
+			requests int64 // to the origin, so far
+		}{{1500 * time.Millisecond, 0}, {time.Minute, 1}, {1500 * time.Millisecond, 1}} {
+			arrival := time.Now().Add(round.late)
+			relay.tamper = func(ctx context.Context, _ *object.Record) error { return sleep(ctx, time.Until(arrival)) }
+			err := f.pool.FetchArriving(f.Context(), f.ids, 2*time.Second, func(object.Object) error { return nil })
+			if err != nil || origin.requests.Load() != round.requests {
+				f.Errorf("with the relay %v late, %d requests to the origin; %v", round.late, origin.requests.Load(), err)
+			}
+			time.Sleep(time.Minute)
 		}
 	})
+}
+
+func TestFetchedObjectsAreTheCallersToKeep(t *testing.T) {
+	only, pool := &server{name: "only", objects: map[object.ID]object.Record{}}, NewPool(PoolOptions{})
+	for i := range 10 {
+		o := object.New(fmt.Appendf(nil, "%2000d", i)).Compress()
+		only.objects[o.ID] = o.Record
+	}
+	pool.SetSources([]Source{only})
+	var kept []object.Object
+	if err := pool.Fetch(t.Context(), slices.Collect(maps.Keys(only.objects)), func(o object.Object) error { kept = append(kept, o); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range kept {
+		if o.Codec != object.Zstd || object.Sum(o.Plain) != o.ID {
+			t.Errorf("object %s, of codec %d, has changed", o.ID, o.Codec)
+		}
+	}
 }

@@ -71,9 +71,6 @@ func (j *job) review(ctx context.Context) time.Duration {
 	futile := len(j.running) > 1 && telling && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
 	proven := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.lastResort && a.gain() > 0 })
 	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving)
-	if heldUp {
-		j.fed = time.Now()
-	}
 	straggling := !heldUp && j.straggles()
 	j.prune(futile)
 	j.openWindow()
