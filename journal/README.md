@@ -22,6 +22,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
+| | [client-lookups](client-lookups.md) | How do 25 files arrive in three round trips, verified? |
 | | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |
 | | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
 | | [client-mount](client-mount.md) | How can rsync read whole versions without a second copy? |

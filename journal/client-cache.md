@@ -28,6 +28,25 @@ which list nodes a path had, and names them in its lookup, for 32 bytes each and
 round trip. `cat` of the stand-in's index at 100 ms took 0.48 s after a small change: four
 round trips and the hashing.
 
+## Reading it back
+A session took 39 ms, of which the mirror had 2.5. We guessed that the index was hashed twice. It wasn't: it was read into 32 MB
+of fresh memory, with five system calls a chunk, on at most four cores. Now a chunk costs two calls, and runs of 512 KiB are read
+and hashed just ahead of the reader, eight at a time, into buffers that go round. Only the chunks that must be fetched are asked for far ahead.
+
+| On a busy VM, in turns | Before | After |
+|---|---|---|
+| Pin and read an unchanged index on four cores: median | 29, 33 ms | 18, 20 ms |
+| Its CPU time | 65, 74 ms | 44, 52 ms |
+| `slipway-lab bench sessions --files 200000`, 22 a second: median | 40, 41 ms | 25, 21 ms |
+| Its p99 | 78, 72 ms | 96, 36 ms |
+
+The p99s follow the machine's other load, which was 35 to 40 on 32 cores. Of the CPU that is left, SHA-256 has 43% and copying from
+the page cache 31%. Mapping the file would save the copy, but another process could then change a chunk between its hash and its use.
+
+Real clients still give out long before the mirror, so the lab now replays their requests. On two cores the mirror then carried
+6,100 and 7,300 sessions a second, at 0.3 ms of CPU each. That is far less than the 2.5 ms at 22 a second, which
+also bears the mirror's syncing and clean-up. The replay has only 64 different sessions, so all that it asks for is in the mirror's caches.
+
 ## What it costs
 Up to 512 MiB of disk, and a second write of the first 170 MiB of large files in a session.
 Files over 128 MiB bypass it.

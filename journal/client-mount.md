@@ -28,9 +28,24 @@ the time. With that one call removed the time was the same (7.2 and 7.3 s agains
 refuses a store for a file that it hasn't met, and the block was ahead of rsync's listing.
 Storing when the kernel asks for the end of a listing took that part to 3.0 s.
 
+## Listing
+`rsync --list-only` of 300,000 files, on four cores of a busy VM. A plain folder in tmpfs took 2.7 s. Single runs.
+
+| | First listing of a version | Second | Mount's CPU for both |
+|---|---|---|---|
+| 0.1.0 | 17.8 s | 5.4 s | 9.2 s |
+| Symlinks kept by the kernel | 16.5 s | 2.8 s | 6.5 s |
+| **And relaxed timers**, as on a mirror | 16.2 s | **2.3 s** | 5.7 s |
+| The same, with rsync and the mount on one core | 8.7 s | 2.1 s | 2.4 s |
+| The same on four, with three `find`s running ahead | 5.9 s | | |
+
+The kernel keeps all symlinks or none, and `latest` changes. So it has another inode for each version that it leads to.
+
+We expected the first listing's time in the descent from rank to entry. That was 8% of the mount's CPU, and all of its own code
+18%. The rest is waking up: two switches for each folder and one for each symlink, each to an idle core, which is slow in a VM.
+
 ## What is left
-Two switches for each folder and one for each symlink. Every version has its own inodes, so
-the kernel's caches start cold for each. On the full stand-in a run with nothing changed
-had not finished after 120 s, at the 256-node step; the last step's rate suggests 140 s.
-The mount saves a second copy of the tree and gives whole versions, but it lists about five
-times slower than a plain folder.
+The first listing of each version is six times slower than a plain folder's, since every version has its own inodes and the kernel's
+caches start cold. For the full stand-in that suggests two minutes. FUSE has no way to push a listing into the kernel, and lets a folder have only one parent,
+so versions can't share theirs. Listing ahead of rsync in parallel works, as the last row shows, but the mount can't safely do so
+itself: killed while waiting for its own answer, it could never exit. That would take a second process, and was not built.

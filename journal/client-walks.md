@@ -35,11 +35,31 @@ a plain diff fetches, for a taller folder and a moved one too.
 A round trip for each level of depth, and 32 bytes upstream for each node. Rounds don't
 overlap, which is most of the 29 s above; two in flight is the next thing to try.
 
+## Walks that the client doesn't lead
+`fs.WalkDir` and `fs.Glob` list one folder at a time, so no scout can run for them. Fetching beneath every listing, as the mount
+does, would make a lone `ReadDir` of the top cost megabytes. So a session notices listings that follow each other in tree order,
+and at each folder that it has to wait for fetches eight times as far ahead, never beyond the folder where the run began.
+
+| At 100 ms, 300,000 files | Before | After | `Walk` |
+|---|---|---|---|
+| `fs.WalkDir` of 1,025 folders | stopped after 20 s | 1.5 s | |
+| `fs.Glob` over 512 folders | stopped after 20 s | 0.9 s | |
+| `fs.WalkDir` of 44,000 folders | not done in 20 s even on a near link | 13 s; 1.6 s near | 4.3 s |
+
+The same survey found that concurrent `ReadAt` calls on one file took turns at its one window: sixteen ranges of a 3 GB file took
+4.2 s. With a window for each place that is being read they take 0.64 s.
+
+Left as they are: a chain of 60 folders takes 60 round trips, and holds up a whole `ls -R` for that long (10.8 s in all);
+and `os.CopyFS` pays a round trip for each file, which `Download` doesn't.
+
 ## Downloads
 Items are cut into batches of 1,024 files or 4 MiB, and 32 run at once, since one
 connection carries about 4 MiB a round trip. Bytes go straight to their files. The stand-in
 (2 million files, 20 GB) took 18 s and 351 MB into tmpfs on loopback; 200,000 files and
 3.1 GB took 21 s at 300 ms. Creating and writing files is about half of the CPU.
+
+Each folder is reached from the top, a name at a time, so that no symlink is followed. Doing so afresh for each was quadratic in depth:
+20 chains of 900 folders took 26 s. With the nearest 16 kept open they take 3.2 s.
 
 A temporary name sits beside its file. `O_TMPFILE` would leave nothing after a kill, but NFS
 lacks it; a staging folder would make every rename cross directories, under one kernel lock.
