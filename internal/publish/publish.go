@@ -117,6 +117,8 @@ func (p *Publisher) run(ctx context.Context, read source, m memory) error {
 
 // attempt fails with [control.ErrIncomplete] only once its request cannot land.
 func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	edits := workcopy.NewEdits(p.StateDir)
 	defer edits.Close()
 	ticket, outcome, err := p.prepare(ctx, read, m, edits)
@@ -142,9 +144,9 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 
 // prepare reads the source, uploads it and saves the request, each step
 // overlapping the next. An outcome means that there is nothing left to send.
-func (p *Publisher) prepare(ctx context.Context, read source, m memory, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
+func (p *Publisher) prepare(attempt context.Context, read source, m memory, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
 	p.Progress.restart()
-	work, ctx := errgroup.WithContext(ctx)
+	work, ctx := errgroup.WithContext(attempt)
 	begin := sync.OnceValues(func() (control.Ticket, error) { return p.Origin.Begin(ctx) })
 	work.Go(func() (err error) {
 		ticket, err = begin()
@@ -154,7 +156,7 @@ func (p *Publisher) prepare(ctx context.Context, read source, m memory, edits *w
 		if p.Request.DryRun {
 			return read(ctx, func() manifest.Sink { return manifest.Discard }, edits)
 		}
-		uploads := newUploader(ctx, work, p.Origin, begin, &p.Progress.sent)
+		uploads := newUploader(ctx, attempt, work, p.Origin, begin, &p.Progress.sent)
 		if err := read(ctx, uploads.newLane, edits); err != nil {
 			return err
 		}

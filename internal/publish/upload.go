@@ -14,17 +14,19 @@ import (
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// A batch holds at most this much. With one filling and one in flight for
-// each of 32 workers, that is 128 MiB.
+// With a batch filling for each of 32 workers, these come to 128 MiB.
 const (
 	batchBytes   = 2 << 20
 	batchObjects = 2048
+	// batchesInFlight follows the round trip, not the cores: a routine publish waits for no slot.
+	batchesInFlight = 32
 )
 
 // An uploader sends the objects that the origin lacks, each once. It remembers
 // only those in flight: for the rest, the origin's answer is the memory.
 type uploader struct {
 	ctx    context.Context
+	hints  context.Context // outlasts work, since nothing waits for a hint
 	work   *errgroup.Group
 	origin Origin
 	begin  func() (control.Ticket, error)
@@ -41,12 +43,12 @@ type uploader struct {
 }
 
 // newUploader returns an uploader whose work is done when work.Wait returns.
-func newUploader(ctx context.Context, work *errgroup.Group, origin Origin, begin func() (control.Ticket, error), sent *atomic.Uint64) *uploader {
+func newUploader(ctx, hints context.Context, work *errgroup.Group, origin Origin, begin func() (control.Ticket, error), sent *atomic.Uint64) *uploader {
 	return &uploader{
-		ctx: ctx, work: work, origin: origin, begin: begin, sent: sent,
-		slots:       make(chan struct{}, workcopy.Workers()),
-		batches:     make(chan *batch, 2*workcopy.Workers()),
-		compressors: make(chan *object.Compressor, workcopy.Workers()),
+		ctx: ctx, hints: hints, work: work, origin: origin, begin: begin, sent: sent,
+		slots:       make(chan struct{}, batchesInFlight),
+		batches:     make(chan *batch, workcopy.Workers()+batchesInFlight),
+		compressors: make(chan *object.Compressor, batchesInFlight),
 		inFlight:    map[object.ID]struct{}{},
 	}
 }
@@ -96,7 +98,7 @@ func (l *lane) Put(o object.Object) error {
 		if b.memory == nil {
 			b.memory = make([]byte, 0, batchBytes)
 		}
-		l.open = &batch{b.memory[:0], b.objects[:0], b.leaves[:0]}
+		l.open = &batch{memory: b.memory[:0], objects: b.objects[:0]}
 	}
 	b := l.open
 	b.memory = append(b.memory, o.Plain...)
@@ -152,7 +154,9 @@ func (l *lane) dispatch() error {
 		if err != nil {
 			return err
 		}
-		_ = l.origin.Foretell(l.ctx, ticket.ID, b.leaves) // only a hint
+		if leaves := b.leaves; len(leaves) > 0 {
+			go func() { _ = l.origin.Foretell(l.hints, ticket.ID, leaves) }() // failing does no harm
+		}
 		l.batches <- b
 		return nil
 	})
