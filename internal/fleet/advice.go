@@ -53,10 +53,12 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		advice.Next = min(advice.Next, checkInEvery/3)
 	}
 	// Mirrors hear of a new plan one by one. One whose new parent is still below
-	// it waits, or each would wait for the other's bytes.
+	// it can't move there yet, or each would wait for the other's bytes.
 	if s.parent != nil && m.Parent != "" && r.isBelow(r.members[s.parent.name], m) {
-		advice.Next = soon
-		return advice
+		if advice.Next = soon; r.isFed(m, now) {
+			return advice
+		}
+		s = r.stopgap(s, m)
 	}
 	sources, names := r.plan.sources(s, r.origins), s.sourceNames()
 	stays := len(sources) == 0 || sources[0] == m.Parent
@@ -72,6 +74,21 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 	return advice
 }
 
+// stopgap returns a seat like s whose parent is not now below m.
+func (r *Register) stopgap(s *seat, m *member) *seat {
+	other := *s
+	other.shuns = func(url string) bool {
+		return s.shuns(url) || slices.ContainsFunc(r.claimants[url], func(c *member) bool { return r.isBelow(c, m) })
+	}
+	other.parent = r.plan.bestParent(&other)
+	return &other
+}
+
+// isFed reports whether m's parent works, and leads to the origin.
+func (r *Register) isFed(m *member, now time.Time) bool {
+	return slices.Contains(r.origins, m.Parent) || r.canFeed(r.parentOf(m), m, now) && r.reportedDepth(m) < deepest
+}
+
 func (r *Register) canFeed(relay, m *member, now time.Time) bool {
 	return relay != nil && relay.alive(now) && relay.relays(now) && !m.shunning(relay)
 }
@@ -80,14 +97,8 @@ func (r *Register) canFeed(relay, m *member, now time.Time) bool {
 // In a long transfer it is just behind that parent, and a new one may be far
 // behind it. Among mirrors that are all catching up, the plan knows this itself.
 func (r *Register) undisturbed(m *member, now time.Time) bool {
-	if m.Left <= longTransfer {
-		return false
-	}
-	parent := r.parentOf(m)
-	if parent == nil {
-		return slices.Contains(r.origins, m.Parent) && !r.behind(m)
-	}
-	return !r.behind(parent) && r.canFeed(parent, m, now) && r.reportedDepth(m) < deepest
+	feeder := cmp.Or(r.parentOf(m), m) // under the origin, its own state counts
+	return m.Left > longTransfer && !r.behind(feeder) && r.isFed(m, now)
 }
 
 // standing is everything about a mirror that a plan depends on.
@@ -121,7 +132,7 @@ func (r *Register) replan(now time.Time) {
 	r.auditRelays(now)
 	r.noteUpheaval(now)
 	r.assumedUplink, r.landmarks = r.guessUplink(), r.chooseLandmarks(now)
-	changes, alive := 0, 0
+	changes, relayChanges, alive := 0, 0, 0
 	for _, m := range r.members {
 		var current standing
 		if m.alive(now) {
@@ -129,14 +140,15 @@ func (r *Register) replan(now time.Time) {
 			alive++
 		}
 		if current != m.planned {
+			changes, relayChanges = changes+1, relayChanges+rank(current.relay || m.planned.relay)
 			m.planned = current
-			changes++
 		}
 	}
 	if changes == 0 && alive == len(r.plan.seats) {
 		return
 	}
-	if changes > alive/50 {
+	// Slow leaves fall behind and catch up all the time, which moves nobody else.
+	if relayChanges > alive/50 {
 		r.reshaped = now
 	}
 	seats := make([]*seat, 0, alive)
