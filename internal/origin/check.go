@@ -74,7 +74,7 @@ func (c *checker) checkFiles(ctx context.Context, changes changeSeq) error {
 }
 
 func (c *checker) checkFile(ctx context.Context, file manifest.Entry) error {
-	sum, err := c.hash(ctx, c.objects, object.ID{}, leaves(ctx, c.objects, file))
+	sum, err := c.hash(ctx, c.objects.appendChunk, object.ID{}, leaves(ctx, c.objects, file))
 	switch {
 	case errors.Is(err, fail.ErrNotFound):
 		return incomplete(err)
@@ -110,14 +110,15 @@ func (l *lastLoaded) Load(ctx context.Context, id object.ID) (*manifest.Node, er
 // A stretch is part of a file on its way to the hash: a known state, or else bytes.
 type stretch struct {
 	midstate []byte
-	parts    [][]byte
-	ends     object.ID // the content that it completes, if it is a leaf's last
+	plain    []byte
+	buffer   *object.Buffer // holds plain
+	ends     object.ID      // the content that it completes, if it is a leaf's last
 	err      error
 }
 
 // hash returns the SHA-256 of the named content followed by some leaves. It
 // hashes in order, while the chunks ahead are read and decoded side by side.
-func (c *checker) hash(ctx context.Context, from object.Getter, before object.ID, leaves iter.Seq2[object.ID, error]) (_ object.ID, err error) {
+func (c *checker) hash(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error]) (_ object.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := make(chan chan stretch, runsAhead)
@@ -143,8 +144,8 @@ func (c *checker) hash(ctx context.Context, from object.Getter, before object.ID
 			cancel()
 			continue
 		}
-		for _, part := range s.parts {
-			whole.Write(part)
+		if whole.Write(s.plain); s.buffer != nil {
+			s.buffer.Return()
 		}
 		if !s.ends.IsZero() {
 			midstate, _ := whole.(encoding.BinaryMarshaler).MarshalBinary() // never fails
@@ -155,7 +156,7 @@ func (c *checker) hash(ctx context.Context, from object.Getter, before object.ID
 }
 
 // plan queues the stretches of [checker.hash].
-func (c *checker) plan(ctx context.Context, from object.Getter, before object.ID, leaves iter.Seq2[object.ID, error], queue func(func() stretch)) error {
+func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error], queue func(func() stretch)) error {
 	resume := func(through object.ID) bool {
 		midstate, known := c.midstates.Get(through)
 		if known {
@@ -192,23 +193,40 @@ func (c *checker) plan(ctx context.Context, from object.Getter, before object.ID
 }
 
 func cutRun(links []manifest.Link) (run, rest []manifest.Link) {
-	n := 0
-	for size := uint64(0); n < len(links) && size < runBytes; n++ {
+	n := 1
+	for size := links[0].Size; n < len(links) && size+links[n].Size <= runBytes; n++ {
 		size += links[n].Size
 	}
 	return links[:n], links[n:]
 }
 
-func readRun(ctx context.Context, from object.Getter, run []manifest.Link, ends object.ID) stretch {
-	s := stretch{parts: make([][]byte, len(run)), ends: ends, err: ctx.Err()}
+// A chunkReader appends a chunk's verified bytes to dst.
+type chunkReader func(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error)
+
+func readRun(ctx context.Context, from chunkReader, run []manifest.Link, ends object.ID) stretch {
+	buffer := object.BorrowBuffer()
+	s := stretch{plain: buffer[:0], buffer: buffer, ends: ends, err: ctx.Err()}
 	for i := 0; i < len(run) && s.err == nil; i++ {
-		s.parts[i], s.err = manifest.ReadChunk(ctx, from, manifest.Chunk{ID: run[i].ID, Size: run[i].Size})
+		s.plain, s.err = from(ctx, s.plain, run[i])
 	}
 	return s
 }
 
 // reusable reads a store in which a damaged object is merely one to upload again.
 type reusable struct{ *store.Store }
+
+func (r reusable) appendChunk(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
+	frame := object.BorrowBuffer()
+	defer frame.Return()
+	if record, err := r.Record(chunk.ID, frame[:]); err == nil {
+		if o, err := record.VerifyInto(dst[len(dst):]); err == nil && uint64(o.Size) == chunk.Size {
+			return append(dst, o.Plain...), nil
+		}
+	}
+	// This way takes new memory, but says what is wrong and has the store note it.
+	plain, err := manifest.ReadChunk(ctx, r, manifest.Chunk{ID: chunk.ID, Size: chunk.Size})
+	return append(dst, plain...), err
+}
 
 func (r reusable) Get(ctx context.Context, id object.ID) (object.Object, error) {
 	o, err := r.Store.Get(ctx, id)

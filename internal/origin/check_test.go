@@ -33,10 +33,9 @@ func newHashRig(t *testing.T) *hashRig {
 	return &hashRig{T: t, checker: newChecker(s)}
 }
 
-func (r *hashRig) Get(ctx context.Context, id object.ID) (object.Object, error) {
-	o, err := r.objects.Get(ctx, id)
-	r.read.Add(int64(o.Size))
-	return o, err
+func (r *hashRig) appendChunk(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
+	r.read.Add(int64(chunk.Size))
+	return r.objects.appendChunk(ctx, dst, chunk)
 }
 
 // store stores a text of several leaves, whose line number edited differs.
@@ -56,7 +55,7 @@ func (r *hashRig) store(edited int) manifest.Entry {
 func (r *hashRig) cost(file manifest.Entry) float64 {
 	r.Helper()
 	r.read.Store(0)
-	if sum, err := r.hash(r.Context(), r, object.ID{}, leaves(r.Context(), r.objects, file)); err != nil || sum != file.Sum {
+	if sum, err := r.hash(r.Context(), r.appendChunk, object.ID{}, leaves(r.Context(), r.objects, file)); err != nil || sum != file.Sum {
 		r.Fatalf("got %s, %v; want %s", sum, err, file.Sum)
 	}
 	return float64(r.read.Load()) / float64(file.Size)

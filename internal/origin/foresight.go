@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -57,7 +58,7 @@ func (f *foresight) work() {
 	for leaf, ok := f.takeReady(); ok; leaf, ok = f.takeReady() {
 		last := leaf
 		// A failure leaves the file to the publish, which reports it.
-		_, _ = f.checker.hash(f.ctx, arriving{f.checker.objects}, leaf.Before, func(yield func(object.ID, error) bool) {
+		_, _ = f.checker.hash(f.ctx, f.checker.objects.appendArriving, leaf.Before, func(yield func(object.ID, error) bool) {
 			for more := true; more && yield(last.ID, nil); {
 				last, more = f.takeAfter(last)
 			}
@@ -105,17 +106,15 @@ func (f *foresight) release(through object.ID) {
 	}
 }
 
-// arriving reads a store that an upload is still filling.
-type arriving struct{ reusable }
-
-func (a arriving) Get(ctx context.Context, id object.ID) (object.Object, error) {
-	if o, err := a.reusable.Get(ctx, id); err == nil {
-		return o, nil
+// appendArriving is a [chunkReader] for a store that an upload is still filling.
+func (r reusable) appendArriving(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
+	if longer, err := r.appendChunk(ctx, dst, chunk); err == nil {
+		return longer, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, arrivalWait)
 	defer cancel()
-	if err := a.Await(ctx, id); err != nil {
-		return object.Object{}, err
+	if err := r.Await(ctx, chunk.ID); err != nil {
+		return nil, err
 	}
-	return a.reusable.Get(ctx, id)
+	return r.appendChunk(ctx, dst, chunk)
 }
