@@ -48,9 +48,19 @@ sent() { for i in 1 2 3; do ip netns exec $ns-$i awk '{print int($1 / 1e6)}' /sy
 
 slipway-lab tree --files 5000 --serial serial >change.tar
 publish >/dev/null
+leader=$(ip netns exec $ns-hub "$slipway" status | sed -n 's/^\([0-9.:]*\) .*leader.*/\1/p')
+# IMPORT files are piped in on the leader's own machine, which outruns its link.
+if [ -n "$IMPORT" ]; then
+  start=$SECONDS
+  slipway-lab tree --files "$IMPORT" | nsenter --net="/run/netns/$ns-${leader:7:1}" "$slipway" publish --tar - --prefix import >/dev/null
+  echo "import on $leader: acknowledged after $((SECONDS - start)) s; MB sent: $(sent)"
+  for i in 1 2 3; do
+    until [ "$(ip netns exec $ns-hub curl -s 10.9.0.$i:7000/latest)" = 2 ]; do sleep 0.2; done
+  done
+  echo "on all nodes after $((SECONDS - start)) s; MB sent: $(sent)"
+fi
 # CROWD readers download from the leader throughout.
 if [ -n "$CROWD" ]; then
-  leader=$(ip netns exec $ns-hub "$slipway" status | sed -n 's/^\([0-9.:]*\) .*leader.*/\1/p')
   ip netns exec $ns-hub curl -sZ --parallel-immediate --parallel-max "$CROWD" "http://$leader/v/1/index?[1-100000]" >/dev/null 2>&1 &
   pids="$pids $!"
   sleep 30
