@@ -155,6 +155,7 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("lock it (is another slipway using it?): %w", err)
 	}
 	s.lock = lock
+	s.reserve.size.Store(s.dir.Allocated(reserveName))
 	var skipped int
 	if s.catalog, skipped, err = catalog.Open(s.dir); err != nil {
 		return err

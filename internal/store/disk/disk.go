@@ -64,6 +64,16 @@ func (d Dir) Remove(name string) error {
 	return nil
 }
 
+// Allocated returns the disk space that a file takes, or 0 if that is not known.
+func (d Dir) Allocated(name string) int64 {
+	if info, err := d.FS.Stat(d.Join(name)); err == nil {
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			return stat.Blocks * 512
+		}
+	}
+	return 0
+}
+
 // ReadFile returns a small file's content.
 func (d Dir) ReadFile(name string) ([]byte, error) {
 	f := d.File(name, nil)

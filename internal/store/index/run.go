@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"sort"
 	"sync"
 
@@ -42,18 +41,19 @@ type run struct {
 	runInfo
 	lastSave uint32 // the newest whose entries it has
 	file     *disk.File
-	fences   []uint32 // the first four bytes of each block's last ID
-	filter   []uint64 // a Bloom filter that keeps each ID's bits in one word
+	// These are as in the trailer, so that opening a run is one read.
+	fences []byte // the prefix of each block's last ID
+	filter []byte // a Bloom filter that keeps each ID's bits in one word of eight bytes
 }
 
 func prefix(id *object.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // filterBits needs no hash function, since an ID is a hash.
-func (r *run) filterBits(id *object.ID) (word *uint64, bits uint64) {
+func (r *run) filterBits(id *object.ID) (word []byte, bits uint64) {
 	for _, b := range id[4:9] {
 		bits |= 1 << (b & 63)
 	}
-	return &r.filter[uint64(prefix(id))*uint64(len(r.filter))>>32], bits
+	return r.filter[uint64(prefix(id))*uint64(r.FilterWords)>>32*8:], bits
 }
 
 func openRun(dir disk.Dir, info runInfo) (*run, error) {
@@ -65,18 +65,16 @@ func openRun(dir disk.Dir, info runInfo) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.file.Close())
 	}
-	r.fences, r.filter = make([]uint32, info.blocks()), make([]uint64, info.FilterWords)
-	n, _ := binary.Decode(trailer, le, r.fences) // the lengths agree by construction
-	_, _ = binary.Decode(trailer[n:], le, r.filter)
+	r.fences, r.filter = trailer[:4*info.blocks()], trailer[4*info.blocks():]
 	return r, nil
 }
 
 // writeRun writes and syncs a run of at most limit items, which next yields in order.
 func writeRun(dir disk.Dir, number, limit int, next cursor) (*run, error) {
-	r := &run{runInfo: runInfo{Number: number}, fences: make([]uint32, 0, limit/blockItems+1)}
+	r := &run{runInfo: runInfo{Number: number}, fences: make([]byte, 0, 4*(limit/blockItems+1))}
 	if limit <= maxFiltered {
 		r.FilterWords = limit/itemsPerWord + 1
-		r.filter = make([]uint64, r.FilterWords)
+		r.filter = make([]byte, 8*r.FilterWords)
 	}
 	file, err := dir.Create(r.name())
 	if err != nil {
@@ -103,19 +101,18 @@ func (r *run) fill(next cursor) error {
 			}
 			if block = item.append(block); len(r.filter) > 0 {
 				word, bits := r.filterBits(&item.ID)
-				*word |= bits
+				le.PutUint64(word, le.Uint64(word)|bits)
 			}
 		}
 		if len(block) == 0 {
 			break
 		}
-		r.fences = append(r.fences, binary.BigEndian.Uint32(block[len(block)-itemSize:]))
+		r.fences = le.AppendUint32(r.fences, binary.BigEndian.Uint32(block[len(block)-itemSize:]))
 		if _, err := out.Write(disk.AppendChecksum(block)); err != nil {
 			return err
 		}
 	}
-	trailer, _ := binary.Append(make([]byte, 0, r.trailerSize()), le, r.fences) // fails only on other types
-	trailer, _ = binary.Append(trailer, le, r.filter)
+	trailer := append(append(make([]byte, 0, r.trailerSize()), r.fences...), r.filter...)
 	if _, err := out.Write(disk.AppendChecksum(trailer)); err != nil {
 		return err
 	}
@@ -132,15 +129,15 @@ func (r *run) mayHold(id *object.ID) bool {
 		return true
 	}
 	word, bits := r.filterBits(id)
-	return *word&bits == bits
+	return le.Uint64(word)&bits == bits
 }
 
 // find costs one read.
 func (r *run) find(id *object.ID) (e Entry, found bool, err error) {
 	buf := blocks.Get().(*[blockSize]byte)
 	defer blocks.Put(buf)
-	first, _ := slices.BinarySearch(r.fences, prefix(id))
-	for b := first; b < len(r.fences); b++ {
+	first := sort.Search(r.blocks(), func(b int) bool { return le.Uint32(r.fences[4*b:]) >= prefix(id) })
+	for b := first; b < r.blocks(); b++ {
 		block, err := r.readBlocks(buf[:], b)
 		if err == nil {
 			block, err = r.check(block)
