@@ -124,11 +124,11 @@ func syncOnce(cmd *cobra.Command, m *mirror.Mirror) error {
 		}
 		return fmt.Sprintf("version %d: %v left, at %v", p.Target, units.Bytes(p.BytesLeft), units.Rate(p.BytesPerSecond))
 	})
-	version, err := m.SyncOnce(cmd.Context(), timeout())
+	synced, err := m.SyncOnce(cmd.Context(), timeout())
 	if stop(); err != nil {
 		return err
 	}
-	return printResult(cmd, map[string]uint64{"version": version}, strconv.FormatUint(version, 10))
+	return printResult(cmd, synced, strconv.FormatUint(synced.Version, 10))
 }
 
 func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {

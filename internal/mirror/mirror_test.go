@@ -243,8 +243,8 @@ func TestOnceDropsOnlyVersionsThatWereNeverServed(t *testing.T) {
 	for i := range byte(3) {
 		want := u.publish(files{"file": {i + 1}})
 		m := must(Open(c, logTo(t)))
-		if got, err := m.SyncOnce(t.Context(), time.Minute); got != want || err != nil {
-			t.Fatalf("synced to %d, not %d: %v", got, want, err)
+		if got, err := m.SyncOnce(t.Context(), time.Minute); got.Version != want || err != nil {
+			t.Fatalf("synced to %d, not %d: %v", got.Version, want, err)
 		}
 		check(t, m.Close())
 	}

@@ -15,12 +15,19 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// SyncOnce brings the mirror up to the origin's head, cleans up, and returns
-// the version that it then holds. It gives up after timeout without progress.
-func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, error) {
+// Synced is the outcome of [Mirror.SyncOnce].
+type Synced struct {
+	Version uint64 `json:"version"`
+	// CleanUpSeconds went on expiring versions and freeing what only they used.
+	CleanUpSeconds float64 `json:"clean_up_seconds"`
+}
+
+// SyncOnce brings the mirror up to the origin's head, and cleans up. It gives up
+// after timeout without progress.
+func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, error) {
 	started := time.Now()
 	if err := m.keeper.beginUnserved(); err != nil {
-		return 0, err
+		return Synced{}, err
 	}
 	head, err := m.Head(ctx, timeout)
 	if err == nil && head.Version > m.version() {
@@ -28,10 +35,12 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (uint64, e
 		err = m.reach(ctx, head.Version, timeout)
 	}
 	if err != nil {
-		return 0, err
+		return Synced{}, err
 	}
 	err = m.mend(ctx)
-	return m.version(), errors.Join(err, m.tidy(ctx, time.Since(started)), m.board.Save())
+	tidying := time.Now()
+	err = errors.Join(err, m.tidy(ctx, tidying.Sub(started)))
+	return Synced{m.version(), time.Since(tidying).Seconds()}, errors.Join(err, m.board.Save())
 }
 
 // mend fetches whatever is damaged. A lost manifest hides what else was lost

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/mirror"
 )
 
 const (
@@ -33,11 +35,12 @@ const (
 // slipway is the product: an origin of one node, and a mirror.
 type slipway struct {
 	*bench
-	cluster *cluster.Cluster
-	mirror  *cluster.Server
-	web     *http.Client
-	home    string
-	head    uint64
+	cluster  *cluster.Cluster
+	mirror   *cluster.Server
+	web      *http.Client
+	home     string
+	head     uint64
+	freeings []cost // by the mirror's own clock
 }
 
 func (b *bench) runSlipway(ctx context.Context) error {
@@ -67,6 +70,9 @@ func (b *bench) runSlipway(ctx context.Context) error {
 func (s *slipway) standInRows(ctx context.Context, following []row) error {
 	if err := s.compare(ctx, s); err != nil {
 		return err
+	}
+	if len(s.freeings) > 0 {
+		s.report("free alone", s.freeings)
 	}
 	for _, r := range following {
 		if err := r.onStandIn(s, ctx); err != nil {
@@ -204,9 +210,20 @@ func (s *slipway) await(ctx context.Context, server *cluster.Server) error {
 	return errors.Join(fmt.Errorf("%s never offered version %d", server.Name, s.head), ctx.Err())
 }
 
-// free can't be timed alone from outside. A run with --once frees what it
-// supersedes, so this is an upper bound: it also starts, updates and stops.
-func (s *slipway) free(ctx context.Context, _ change) (cost, error) { return s.copyTree(ctx) }
+// free times a run with --once, which frees what it supersedes but also starts,
+// updates and stops. The mirror says how much of that went on the freeing.
+func (s *slipway) free(ctx context.Context, _ change) (cost, error) {
+	var out bytes.Buffer
+	used, err := measure(ctx, s.reader(nil).Command("mirror", "--once", "--json", "--data", s.mirror.Data), &out)
+	var synced mirror.Synced
+	if err = cmp.Or(err, json.Unmarshal(out.Bytes(), &synced)); err == nil && synced.Version != s.head {
+		err = fmt.Errorf("the mirror reached version %d, not %d", synced.Version, s.head)
+	}
+	if synced.CleanUpSeconds > 0 {
+		s.freeings = append(s.freeings, cost{took: time.Duration(synced.CleanUpSeconds * float64(time.Second))})
+	}
+	return used, err
+}
 
 func (s *slipway) sum(ctx context.Context, path string) (string, error) {
 	if !s.mirror.Running() {
