@@ -98,8 +98,11 @@ func (c *Copy) plan(ctx context.Context, v Version, tree object.ID, discard []st
 	if err != nil {
 		return nil, err
 	}
-	defer incoming.Close()
 	local, err := c.localEdits(ctx, rec, incoming, discard, tally)
+	if err == nil && local.Empty() {
+		return incoming, nil
+	}
+	defer incoming.Close()
 	if err != nil {
 		return nil, err
 	}
