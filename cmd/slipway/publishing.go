@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"unicode/utf8"
@@ -21,10 +22,11 @@ import (
 )
 
 const (
-	// publisherGarbage, in percent, spares a small publish most of its collections.
-	publisherGarbage = 400
-	// publisherMemory keeps that garbage from multiplying a large one's buffers.
-	publisherMemory = 704 << 20
+	// publisherMemory keeps garbage from doubling the publisher's bounded buffers.
+	publisherMemory = 768 << 20
+	// ballast is never touched, so it takes no memory, but the collector counts
+	// it and lets a small publish run without a pause.
+	ballast = 48 << 20
 )
 
 // requestOptions are what publish and revert share.
@@ -48,7 +50,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 		return fail.As(fail.ErrUsage, "the message must be at most %d bytes of UTF-8", trust.MaxMessage)
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
-	debug.SetGCPercent(publisherGarbage)
+	defer runtime.KeepAlive(make([]byte, ballast))
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err
