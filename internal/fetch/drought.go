@@ -51,9 +51,9 @@ func (s *supply) sawAnswer(from *standing, fed bool, wait time.Duration, now tim
 }
 
 // grace is how long a job may go unfed before the last resort is asked.
-func (s *supply) grace(wait, patience time.Duration, brought int64, now time.Time) time.Duration {
+func (s *supply) grace(wait, patience time.Duration, proven bool, now time.Time) time.Duration {
 	switch {
-	case s.drought.IsZero() && brought >= proof && now.Sub(s.answered) < wait+patience:
+	case s.drought.IsZero() && proven && now.Sub(s.answered) < wait+patience:
 		return patience + wait + extensions*wait
 	case !s.drought.IsZero() && s.rescued.Sub(s.drought) >= givingUp*wait && now.Sub(s.rescued) < wait:
 		return patience // only a look back at sources that have been given up
@@ -81,13 +81,16 @@ func (j *job) noteFlow(rate float64, moving bool) {
 	})
 }
 
+// proven reports whether relays have carried a good part of the stream. The caller holds mu.
+func (p *Pool) proven() bool { return p.relayed.Load()-p.stream.relayed >= proof }
+
 // parched reports whether the sources have had all the time that they are owed
 // for objects that are still on their way.
 func (j *job) parched() bool {
 	p := j.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.relayed.Load()-p.stream.relayed, time.Now())
+	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.proven(), time.Now())
 }
 
 // mayAsk keeps a last resort out of a race until there is a drought, unless the
@@ -115,11 +118,12 @@ func (j *job) noteAnswer(a *attempt) {
 		return
 	}
 	// The bench is as long as the drought so far, so each look back at the
-	// sources costs a shrinking share of the time.
-	if length := p.supply.sawRescue(time.Now()); j.rescued && length >= givingUp*j.wait {
+	// sources costs a shrinking share of the time. Unproven ones get no second
+	// chance, which would cost a wait for each level of a manifest.
+	if length := p.supply.sawRescue(time.Now()); j.rescued && (length >= givingUp*j.wait || !p.proven()) {
 		for _, m := range p.members {
 			if !m.lastResort && !m.sidelined(time.Now()) {
-				p.benchFor(m, min(length, m.longestBench()), errDry)
+				p.benchFor(m, min(max(length, shortBench), m.longestBench()), errDry)
 			}
 		}
 	}

@@ -89,9 +89,10 @@ func TestMirrorWithOnlyBadRelaysTurnsToTheOrigin(t *testing.T) {
 }
 
 func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
-	scenario(t, batchLength, 8, func(f *fixture) {
+	scenario(t, 3*batchLength, 8, func(f *fixture) {
 		t := f.tree(topRelays, 2, linkRate)
 		for i, m := range t.mirrors {
+			m.lanes = 1 // as the levels of a manifest come
 			t.advise(m, t.mirrors[(i+1)%topRelays], t.mirrors[(i+2)%topRelays])
 		}
 		t.expect(arrivalWait+2*time.Second, topRelays)

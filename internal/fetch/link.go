@@ -12,6 +12,8 @@ const (
 
 	// trickleRate, in bytes a second, is too slow for any link: an eighth of 1 Mbit/s.
 	trickleRate = 16e3
+	// fedRate is enough not to trouble a last resort, however fast the link once was.
+	fedRate = 500e3
 	// ampleRate is fast enough that nobody looks for better without evidence.
 	ampleRate = 2.5e6
 	// clearMargin is the ratio at which one rate is plainly worse than another.
@@ -73,7 +75,7 @@ func (l *link) starved(total float64) bool {
 	if l.tested {
 		floor = min(floor, l.peak/clearMargin)
 	}
-	return total <= floor || total < l.peak/lastResortMargin
+	return total <= floor || total < min(l.peak/lastResortMargin, fedRate)
 }
 
 // worthRacing says whether to add a rival to a request of the given age, while

@@ -64,12 +64,12 @@ func (j *job) review(ctx context.Context) time.Duration {
 	total := float64(j.pool.moved.Load()-j.window.poolMoved) / length.Seconds()
 	heldUp := slices.ContainsFunc(j.running, j.heldUp)
 	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
-	// Two trickles prove nothing while a source remains untried.
+	byOrigin := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.origin && a.gain() > 0 })
+	// Trickles prove nothing while a source remains untried, unless one is the origin's.
 	telling := false
-	j.pool.withLink(func(l *link) { telling = total > trickleRate && !l.starved(total) })
+	j.pool.withLink(func(l *link) { telling = byOrigin || total > trickleRate && !l.starved(total) })
 	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
 	futile := len(j.running) > 1 && telling && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
-	proven := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.lastResort && a.gain() > 0 })
 	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving)
 	straggling := !heldUp && j.straggles()
 	j.prune(futile)
@@ -89,8 +89,8 @@ func (j *job) review(ctx context.Context) time.Duration {
 	race := false
 	j.pool.withLink(func(l *link) {
 		l.sawRate(total)
-		if futile || drawn && (rival == nil || telling || proven) {
-			l.sawDraw(total, proven)
+		if futile || drawn && (rival == nil || telling) {
+			l.sawDraw(total, byOrigin)
 		}
 		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
 	})
