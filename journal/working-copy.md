@@ -12,7 +12,7 @@ from `slipway-lab tree` and `slipway-lab change`, in tmpfs unless said otherwise
 | One sorted file, rewritten by each publish (`experiments/flat-record`): read it, then update 40 | 0.05 s | 0.29 s on disk, 0.40 s in tmpfs |
 | Pebble: the **whole** small publish, with the 32 MB index and the origin's work | 0.24 to 0.30 s (three nodes) | 0.20 to 0.31 s (one node) |
 
-The flat file is simpler, and reads whole in 0.1 s, so it would scan faster: Pebble's seeks were 28 to 34% of a scan's CPU. But its
+The flat file is simpler, and reads whole in 0.1 s, so it would scan faster: Pebble's seeks were 28 to 34% of a scan's CPU ([since avoided](publisher-speed.md#the-scan)). But its
 update alone spends the small publish's budget at 2 million, and grows with the tree. Pebble it is, at 90 bytes an entry.
 
 A command lives for a fraction of a second, which is not what Pebble is tuned for.
@@ -61,6 +61,8 @@ Its steps are saved before it writes. A killed checkout that resumes to a *newer
 local edits.
 
 ## What the profiles showed
+These led to 0.1.0. [Later work](publisher-speed.md) has its own page.
+
 | Finding | Change | Result |
 |---|---|---|
 | zstd was 43% of an import's CPU. A shared encoder hands out its 32 table sets in rotation, so every call ran cold | A pool of single encoders | 130 MB of recipes: 5.4 to 2.3 CPU-s. Go's source: 2.4 to 0.9 |
