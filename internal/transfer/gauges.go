@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"cmp"
-	"fmt"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -23,16 +22,16 @@ func crowded() bool {
 // so by that measure every lane would call for another.
 func distance(p *fetch.Pool) func() time.Duration {
 	var mu sync.Mutex
-	var source string
-	var lowest time.Duration
+	lowest := map[string]time.Duration{}
 	return func() time.Duration {
 		sources, now := p.Sources(), p.RoundTrip()
+		if len(sources) == 0 {
+			return now
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		if first := fmt.Sprint(sources[:min(len(sources), 1)]); first != source {
-			source, lowest = first, now
-		}
-		lowest = min(cmp.Or(lowest, now), now)
-		return lowest
+		first := sources[0].String()
+		lowest[first] = min(cmp.Or(lowest[first], now), now)
+		return lowest[first]
 	}
 }

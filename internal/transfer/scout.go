@@ -7,14 +7,17 @@ import (
 	"errors"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 )
 
-// scoutBatches bounds the scout's requests in flight.
-const scoutBatches = 8
+// The scout's requests are many and small, since a copy starts on connections
+// that can carry little in a round trip.
+const (
+	scoutBatches = 16
+	scoutBatch   = 256
+)
 
 // scouted loads the nodes of a tree while a scout fetches them. The scout only
 // saves round trips: whatever it doesn't bring is fetched on demand.
@@ -134,13 +137,13 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 		return err
 	}
 	for {
-		for len(s.frontier) > 0 && len(s.batch) < fetch.MaxBatch {
+		for len(s.frontier) > 0 && len(s.batch) < scoutBatch {
 			if err := s.expand(ctx, heap.Pop(&s.frontier).(place)); err != nil {
 				return err
 			}
 		}
 		if len(s.batch) > 0 && inFlight < scoutBatches {
-			batch := s.batch[:min(len(s.batch), fetch.MaxBatch)]
+			batch := s.batch[:min(len(s.batch), scoutBatch)]
 			s.batch = s.batch[len(batch):]
 			inFlight++
 			go func() { results <- scoutResult{batch, s.fetchPlaces(ctx, batch)} }()

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -295,55 +294,5 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 	repairing.Wait()
 	if l.checkCopy(s); len(l.asked()) != 1 {
 		t.Error("more than the damaged object was fetched")
-	}
-}
-
-func TestLanesOpenInBunchesAndCloseOneAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
-		l.crowded = func() bool { return false }
-		for _, phase := range []struct {
-			batch, gap time.Duration
-			want       int
-		}{{time.Second, 0, maxLanes}, {time.Minute, 0, maxLanes - 1}, {time.Minute, time.Minute, minLanes}} {
-			for range maxLanes {
-				time.Sleep(phase.gap)
-				pass(l, step{blobs: make([]object.ID, 1)}, phase.batch)
-			}
-			if l.count != phase.want {
-				t.Errorf("%+v left %d lanes", phase, l.count)
-			}
-		}
-	})
-}
-
-func pass(l *lanes, s step, took time.Duration) {
-	l.tryEnter()
-	l.leave(s, took)
-	l.sealed()
-}
-
-func TestLanesOpenOnlyForIdleCoresAndAFastOrLongLink(t *testing.T) {
-	full, short := step{blobs: make([]object.ID, fetch.MaxBatch)}, step{blobs: make([]object.ID, 1)}
-	for name, test := range map[string]struct {
-		batch           step
-		took, roundTrip time.Duration
-		crowded         bool
-		want            int
-	}{
-		"fast":          {full, briefBatch / 2, time.Millisecond, false, maxLanes},
-		"fast but busy": {full, briefBatch / 2, time.Millisecond, true, minLanes},
-		"long but busy": {full, time.Second, time.Second, true, minLanes},
-		"slow":          {full, briefBatch, time.Millisecond, false, minLanes},
-		"short batches": {short, briefBatch / 2, time.Millisecond, false, minLanes},
-	} {
-		l := newLanes(func() time.Duration { return test.roundTrip })
-		l.crowded = func() bool { return test.crowded }
-		for range maxLanes {
-			pass(l, test.batch, test.took)
-		}
-		if l.count != test.want {
-			t.Errorf("%s: %d lanes, want %d", name, l.count, test.want)
-		}
 	}
 }

@@ -16,21 +16,15 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-const (
-	// batchBytes and fetch.MaxBatch bound one request for blobs.
-	batchBytes = 4 << 20
-)
-
 // step is a stretch of the walk: a batch of blobs, and the nodes that are
 // complete once it and every earlier step have arrived.
 type step struct {
 	blobs   []object.ID
 	bytes   uint64
+	full    bool        // the batch is as large as it may be
 	seals   []object.ID // children first
 	arrived chan struct{}
 }
-
-func (s step) full() bool { return s.bytes >= batchBytes || len(s.blobs) >= fetch.MaxBatch }
 
 // walker makes one pass over a tree.
 type walker struct {
@@ -40,9 +34,10 @@ type walker struct {
 	fetched *atomic.Uint64
 	cutoff  int64
 
-	group *errgroup.Group
-	next  step
-	steps chan step
+	group      *errgroup.Group
+	next       step
+	batchBytes uint64 // at which next is full
+	steps      chan step
 
 	mu sync.Mutex
 	// promised holds the references in steps that the sealer hasn't finished.
@@ -57,7 +52,8 @@ type promise struct {
 
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
-	w.steps, w.promised = make(chan step, maxLanes*stepsPerLane), map[promise]bool{}
+	w.batchBytes = w.lanes.batchBytes()
+	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
 		defer close(w.steps)
@@ -97,7 +93,8 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	w.mu.Lock()
 	w.promised[promise{ref.ID, ref.Node}] = true
 	w.mu.Unlock()
-	if w.next.full() || len(w.next.seals) >= fetch.MaxBatch {
+	w.next.full = w.next.bytes >= w.batchBytes || len(w.next.blobs) >= fetch.MaxBatch
+	if w.next.full || len(w.next.seals) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
 	return true, nil
@@ -145,9 +142,10 @@ func (w *walker) flush(ctx context.Context) error {
 		return nil
 	}
 	w.next, s.arrived = step{}, make(chan struct{})
-	if err := w.lanes.enter(ctx); err != nil {
+	if err := w.lanes.enter(ctx, s); err != nil {
 		return err
 	}
+	w.batchBytes = w.lanes.batchBytes()
 	w.steps <- s // the lanes leave room for it
 	w.group.Go(func() error { return w.fetchStep(ctx, s) })
 	return nil
@@ -183,7 +181,7 @@ func (w *walker) sealSteps(ctx context.Context) error {
 			delete(w.promised, promise{id, true})
 		}
 		w.mu.Unlock()
-		w.lanes.sealed()
+		w.lanes.sealed(s)
 	}
 	return nil
 }
