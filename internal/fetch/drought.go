@@ -57,8 +57,10 @@ func (s *supply) grace(wait, patience time.Duration, proven bool, now time.Time)
 		return patience + wait + extensions*wait
 	case !s.drought.IsZero() && s.rescued.Sub(s.drought) >= givingUp*wait && now.Sub(s.rescued) < wait:
 		return patience // only a look back at sources that have been given up
+	case proven:
+		return patience + wait // so that an answer which extends it comes first
 	}
-	return patience + wait
+	return wait
 }
 
 // sawRescue notes that the last resort stood in, and returns the drought's length.

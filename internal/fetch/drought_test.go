@@ -1,9 +1,12 @@
 package fetch
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 const (
@@ -96,5 +99,18 @@ func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
 			t.advise(m, t.mirrors[(i+1)%topRelays], t.mirrors[(i+2)%topRelays])
 		}
 		t.expect(arrivalWait+2*time.Second, topRelays)
+	})
+}
+
+func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
+	scenario(t, 1, 8, func(f *fixture) {
+		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		for try := range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			err := t.mirrors[topRelays].pool.FetchArriving(ctx, t.ids, arrivalWait, func(object.Object) error { return nil })
+			if cancel(); (err == nil) != (try == 1) {
+				t.Errorf("try %d: %v", try, err)
+			}
+		}
 	})
 }

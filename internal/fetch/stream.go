@@ -30,6 +30,9 @@ type stream struct {
 	jobs         []*job // oldest first
 	began, ended time.Time
 	relayed      int64 // the pool's count when it began
+	// The longest that any of the jobs last abandoned had gone unfed.
+	waited    time.Duration
+	abandoned time.Time
 }
 
 func (s *stream) lasted(now time.Time) time.Duration {
@@ -48,6 +51,10 @@ func (p *Pool) enter(j *job) *member {
 	if len(s.jobs) == 0 && now.Sub(s.ended) > basePatience/4 {
 		s.began, s.relayed = now, p.relayed.Load()
 	}
+	// A caller that keeps changing its target must not start the wait afresh each time.
+	if now.Sub(s.abandoned) < p.link.patience() {
+		j.fed = now.Add(-s.waited)
+	}
 	if s.jobs = append(s.jobs, j); s.lasted(now) < settledAfter {
 		return nil
 	}
@@ -63,10 +70,14 @@ func (p *Pool) enter(j *job) *member {
 // leave takes a job out of the stream. A relay that falls behind in a long one
 // loses every race until its end, through no fault of its own.
 func (p *Pool) leave(j *job) {
+	unfinished := len(j.remaining(nil, false)) > 0
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := &p.stream
 	s.jobs, s.ended = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j }), time.Now()
+	if waited := s.ended.Sub(j.fed); unfinished && (waited > s.waited || s.ended.Sub(s.abandoned) > p.link.patience()) {
+		s.waited, s.abandoned = waited, s.ended
+	}
 	if len(s.jobs) > 0 || s.ended.Sub(s.began) < longAfter {
 		return
 	}
