@@ -37,14 +37,14 @@ and hashed just ahead of the reader, eight at a time, into buffers that go round
 |---|---|---|
 | Pin and read an unchanged index on four cores: median | 29, 33 ms | 18, 20 ms |
 | Its CPU time | 65, 74 ms | 44, 52 ms |
-| `slipway-lab bench sessions --files 200000`, 22 a second: median | 40, 41 ms | 25, 21 ms |
-| Its p99 | 78, 72 ms | 96, 36 ms |
+| `slipway-lab bench sessions --files 200000`, 22 a second: median | 40, 41 ms | 25, 21, 23 ms |
+| Its p99 | 78, 72 ms | 96, 36, 49 ms |
 
-The p99s follow the machine's other load, which was 35 to 40 on 32 cores. Of the CPU that is left, SHA-256 has 43% and copying from
+The p99s follow the machine's other load, which was 35 to 90 on 32 cores. Of the CPU that is left, SHA-256 has 43% and copying from
 the page cache 31%. Mapping the file would save the copy, but another process could then change a chunk between its hash and its use.
 
 Real clients still give out long before the mirror, so the lab now replays their requests. On two cores the mirror then carried
-6,100 and 7,300 sessions a second, at 0.3 ms of CPU each. That is far less than the 2.5 ms at 22 a second, which
+6,100, 7,300 and 4,000 sessions a second, at 0.3 to 0.5 ms of CPU each. That is far less than the 2.5 ms at 22 a second, which
 also bears the mirror's syncing and clean-up. The replay has only 64 different sessions, so all that it asks for is in the mirror's caches.
 
 ## What it costs
