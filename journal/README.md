@@ -13,6 +13,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
+| | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | Fleet | [baseline](baseline.md) | How slow is it with no relays, and how fast are the peers? |

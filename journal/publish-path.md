@@ -26,7 +26,7 @@ publishes (10 MB and the 32 MB index), then one-file publishes back to back besi
 - Its price is a dependence on the first follower. With that one's downlink cut to 10 Mbit/s, routine publishes took 0.32, 0.34 and
   0.66 s: the second follower's pool races the trickle and goes to the leader.
 
-Forwarding along the chain might hide the upload as well. It was not built.
+Forwarding along the chain might hide the upload as well. It was [built later](origin-intake.md).
 
 **What building ahead costs.** Every changed manifest carries the version's stamp, so if the head moves, they are all made again at the
 serial point. Content is not checked or sent again. For millions of changes that still holds other publishers for seconds.

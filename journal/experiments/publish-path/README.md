@@ -6,4 +6,4 @@ API's reference".
 - `serial.patch` builds the tree at the serial point, and lets followers fetch it when its entry arrives.
 - `forward.patch` has followers fetch each uploaded megabyte at once.
 
-`run.sh BINARY SCRATCH_DIR` times one build.
+`run.sh BINARY SCRATCH_DIR` times one build. `acknowledge.sh` does so with a distant publisher, for [origin-intake.md](../../origin-intake.md).
