@@ -9,12 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/slipway/internal/object"
 )
 
 const (
-	// cacheBytes holds the folders of some 50,000 packages and 25,000 of their files.
-	cacheBytes  = 80 << 20
+	cacheBytes  = 96 << 20
 	cacheShards = 8
 	segmentBits = 18
 	segmentSize = 1 << segmentBits
@@ -45,8 +46,8 @@ func slotAt(segment []byte, at int) []byte {
 }
 
 // cache keeps popular values of up to 64 KiB or so, end to end in large
-// segments. It has no pointers to trace and makes no garbage, so it can be most
-// of the heap.
+// segments. They lie outside the heap, where the collector would set as much
+// again aside for garbage.
 //
 // A hand goes round the segments. On reaching one it drops the values that have
 // had no hits, takes a hit from each of the others and closes the gaps. New
@@ -59,16 +60,22 @@ type cache struct {
 type cacheShard struct {
 	mu       sync.Mutex
 	places   map[uint64]uint32 // by short key: a segment's number, then segmentBits of offset
+	memory   []byte            // room for all its segments
 	segments [][]byte
-	hand     int     // the segment being filled
-	room     int     // the most segments there may be
-	_        [8]byte // a cache line each
+	hand     int      // the segment being filled
+	room     int      // the most segments there may be
+	_        [48]byte // two cache lines each
 }
 
 func newCache() *cache {
 	c := new(cache)
+	memory, err := unix.Mmap(-1, 0, cacheBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(err) // as any allocation would
+	}
+	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	for i := range c.shards {
-		c.shards[i].places = map[uint64]uint32{}
+		c.shards[i].places, c.shards[i].memory = map[uint64]uint32{}, memory[i*cacheBytes/cacheShards:]
 	}
 	c.resize(cacheBytes)
 	return c
@@ -105,7 +112,8 @@ func (c *cache) put(key cacheKey, value []byte) {
 	}
 	for len(sh.segments) == 0 || len(sh.segments[sh.hand])+slotValue+len(value) > segmentSize {
 		if len(sh.segments) < sh.room {
-			sh.hand, sh.segments = len(sh.segments), append(sh.segments, make([]byte, 0, segmentSize))
+			sh.hand = len(sh.segments)
+			sh.segments = append(sh.segments, sh.memory[sh.hand*segmentSize:][:0:segmentSize])
 		} else {
 			sh.hand = (sh.hand + 1) % len(sh.segments)
 			sh.sweep(sh.hand, true)
@@ -135,17 +143,6 @@ func (sh *cacheShard) sweep(number int, spare bool) {
 	sh.segments[number] = kept
 }
 
-// size returns the bytes in all segments.
-func (c *cache) size() (bytes int64) {
-	for i := range c.shards {
-		sh := &c.shards[i]
-		sh.mu.Lock()
-		bytes += int64(len(sh.segments)) * segmentSize
-		sh.mu.Unlock()
-	}
-	return bytes
-}
-
 // resize lets the cache grow to a size, or cuts it to that.
 func (c *cache) resize(bytes int64) {
 	bytes = min(max(bytes, cacheShards*segmentSize), cacheBytes)
@@ -156,21 +153,28 @@ func (c *cache) resize(bytes int64) {
 		sh.room = int(bytes / cacheShards / segmentSize)
 		for last := len(sh.segments) - 1; last >= sh.room; last-- {
 			sh.sweep(last, false)
-			sh.segments[last], sh.segments, sh.hand = nil, sh.segments[:last], min(sh.hand, last-1)
+			_ = unix.Madvise(sh.segments[last][:segmentSize], unix.MADV_DONTNEED) // fails only for bad addresses
+			sh.segments, sh.hand = sh.segments[:last], min(sh.hand, last-1)
 		}
 		sh.mu.Unlock()
 	}
 }
 
-// yield has the cache take only the memory that nothing else needs, until ctx
-// ends. After each collection it is sized to leave two fifths of the process's
-// memory limit for garbage, so a sync or a crowd of slow clients pushes it out.
+// yield keeps the cache to the part of the process's memory limit that nothing
+// else needs, until ctx ends, so a sync or a crowd of slow clients pushes it out.
+// After each collection it leaves what the runtime holds, and what the heap may
+// grow by before the next.
 func (c *cache) yield(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	used := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	runtimemetrics.Read(used)
-	c.resize(c.size() + debug.SetMemoryLimit(-1)/5*3 - int64(used[0].Value.Uint64()+used[1].Value.Uint64()))
+	c.resize(debug.SetMemoryLimit(-1) - runtimeBytes("/memory/classes/total:bytes") + runtimeBytes("/memory/classes/heap/released:bytes") -
+		runtimeBytes("/gc/heap/live:bytes") - runtimeBytes("/gc/scan/stack:bytes"))
 	runtime.AddCleanup(new(*byte), c.yield, ctx)
+}
+
+func runtimeBytes(metric string) int64 {
+	sample := []runtimemetrics.Sample{{Name: metric}}
+	runtimemetrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }

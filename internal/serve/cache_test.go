@@ -24,6 +24,16 @@ func numbered(n int) (cacheKey, []byte) {
 	return keyOf(id, byte(n%2)), bytes.Repeat(id[:], repeats)
 }
 
+func (c *cache) size() (bytes int) {
+	for i := range c.shards {
+		sh := &c.shards[i]
+		sh.mu.Lock()
+		bytes += len(sh.segments) * segmentSize
+		sh.mu.Unlock()
+	}
+	return bytes
+}
+
 func TestTheCacheGivesBackWhatWasPutOrNothing(t *testing.T) {
 	c := newCache()
 	c.resize(3 * cacheShards * segmentSize)
