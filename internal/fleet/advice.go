@@ -14,7 +14,7 @@ const (
 	replanEvery = time.Second
 	// soon is when a mirror that waits for its turn asks again.
 	soon = 1500 * time.Millisecond
-	// longTransfer is how many bytes a mirror must still lack to be left alone.
+	// longTransfer is how many bytes a mirror must lack to be left alone until it has them.
 	longTransfer = 200e6
 	// deepest is the depth of a mirror whose reported parents lead nowhere, or in a cycle.
 	deepest = 256
@@ -24,7 +24,7 @@ const (
 func (r *Register) advise(m *member, now time.Time) Advice {
 	advice := Advice{Told: m.told, Next: checkInEvery}
 	// A probe would slow a long transfer, and itself read low.
-	if m.waiting = (m.waiting || m.Measure || m.outdated) && !m.copying(); m.waiting {
+	if m.waiting = (m.waiting || m.Measure || m.outdated) && !m.copying; m.waiting {
 		advice.Next = soon
 		if urls := r.references(m, now); len(urls) > 0 {
 			advice.Probe, advice.ProbeToo = urls[0], urls[1:]
@@ -32,7 +32,7 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		}
 	}
 	// Whatever changed the link may have changed the distances too.
-	if _, complete := r.positionOf(m); m.Reference && !m.copying() && (advice.Probe != "" || !complete && r.Settled(now)) {
+	if _, complete := r.positionOf(m); m.Reference && !m.copying && (advice.Probe != "" || !complete && r.Settled(now)) {
 		advice.Landmarks = r.landmarks
 	}
 	// A new leader has heard from few mirrors, and a plan for those alone would
@@ -60,10 +60,10 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		}
 		s = r.stopgap(s, m)
 	}
-	sources, names := r.plan.sources(s, r.origins), s.sourceNames()
+	sources, names := r.plan.sources(s, r.origins, m.Parent), s.sourceNames()
 	stays := len(sources) == 0 || sources[0] == m.Parent
 	failed := func(name string) bool { return !r.canFeed(r.members[name], m, now) }
-	if stays && m.Left > longTransfer && len(m.given) >= len(names) && !slices.ContainsFunc(m.given, failed) {
+	if stays && m.copying && len(m.given) >= len(names) && !slices.ContainsFunc(m.given, failed) {
 		return advice // a long transfer draws on the backups too
 	}
 	if !stays {
@@ -98,7 +98,7 @@ func (r *Register) canFeed(relay, m *member, now time.Time) bool {
 // behind it. Among mirrors that are all catching up, the plan knows this itself.
 func (r *Register) undisturbed(m *member, now time.Time) bool {
 	feeder := cmp.Or(r.parentOf(m), m) // under the origin, its own state counts
-	return m.Left > longTransfer && !r.behind(feeder) && r.isFed(m, now)
+	return m.copying && !r.behind(feeder) && r.isFed(m, now)
 }
 
 // standing is everything about a mirror that a plan depends on.
@@ -179,7 +179,7 @@ func (r *Register) guessUplink() units.Rate {
 func (r *Register) seatFor(m *member, now time.Time) *seat {
 	st := r.standingOf(m, now)
 	s := &seat{
-		name: m.name, url: m.URL, down: float64(st.link.Down), position: st.position, behind: st.behind, left: m.lacks(),
+		name: m.name, url: m.URL, down: float64(st.link.Down), position: st.position, behind: st.behind, cold: m.Version == 0, left: m.lacks(),
 		shuns: func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
 	}
 	if st.relay {

@@ -256,6 +256,27 @@ func TestAFirstCopyByTheWholeFleetHasTwoChildrenToARelay(t *testing.T) {
 			m.Left -= 15e6
 		}
 	}
+	w.checkFirstCopy(moves)
+
+	// The earliest end their copies and measure their links, which must not move the rest.
+	before := w.parents()
+	for _, m := range w.mirrors[:20] {
+		m.Left = 50e6
+	}
+	w.run(15 * time.Second)
+	for _, m := range w.mirrors[:20] {
+		m.Version, m.Left = 1, 0
+		w.run(5 * time.Second)
+		for i, other := range w.mirrors {
+			if other.Version == 0 && other.Parent != before[i] {
+				t.Fatalf("%s was moved in mid-copy", other.name)
+			}
+		}
+	}
+}
+
+func (w *world) checkFirstCopy(moves int) {
+	t := w.t
 	fed := 0
 	for _, url := range origins {
 		fed += len(w.children(url))

@@ -44,6 +44,7 @@ type seat struct {
 	down      float64 // bytes a second
 	budget    float64 // what it may send to other mirrors; zero for a leaf
 	behind    bool    // catching up, so it feeds only others that are
+	cold      bool    // making its first copy
 	left      uint64  // bytes that it lacks
 	position  position
 	shuns     func(url string) bool
@@ -77,6 +78,9 @@ type plan struct {
 func newPlan(seats []*seat) *plan {
 	median := medianDownlink(seats)
 	slices.SortFunc(seats, func(a, b *seat) int {
+		if a.behind && b.behind { // each after its old parent, so that it can stay
+			return cmp.Or(rank(a.budget == 0)-rank(b.budget == 0), a.oldDepth-b.oldDepth, strings.Compare(a.name, b.name))
+		}
 		return cmp.Or(
 			cmp.Compare(rank(a.behind), rank(b.behind)),
 			cmp.Compare(class(b.budget), class(a.budget)),
@@ -170,9 +174,7 @@ func (p *plan) demand(s *seat) float64 {
 
 // place gives s a parent among the relays placed so far, so no cycle can form.
 func (p *plan) place(s *seat) {
-	// Those who are behind use the origin only while no relay is current.
-	open := len(p.top) < originFanOut && (!s.behind || len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
-	if !open {
+	if !p.originFeeds(s) {
 		s.parent = p.bestParent(s)
 	}
 	if s.parent == nil {
@@ -188,6 +190,21 @@ func (p *plan) place(s *seat) {
 	if s.budget > 0 {
 		p.relays = append(p.relays, s)
 	}
+}
+
+func (p *plan) originFeeds(s *seat) bool {
+	if !s.behind {
+		return len(p.top) < originFanOut
+	}
+	copiers := 0
+	for _, other := range p.top {
+		copiers += rank(other.behind)
+	}
+	if s.cold && s.oldDepth == 1 {
+		return copiers < originFanOut // those that are whole take nothing meanwhile
+	}
+	// Others who are behind start there only while no relay is current.
+	return len(p.top) < originFanOut && (len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
 }
 
 func (p *plan) bestParent(s *seat) *seat {
@@ -218,6 +235,8 @@ func (p *plan) catchUpCost(s, r, old *seat) cost {
 	demand, depth := p.demand(s), float64(r.depth)
 	load := r.load + r.awaited + demand
 	switch {
+	case r == old && s.cold && !r.behind:
+		return cost{0, -1} // its children that are whole are idle
 	case !p.keepsUp(r, s) || r.load+demand > r.budget:
 		return cost{2 + demand/min(r.down, r.budget*demand/(r.load+demand)), float64(rank(r != old)), -depth}
 	case r == old:

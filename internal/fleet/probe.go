@@ -97,7 +97,7 @@ func (r *Register) references(m *member, now time.Time) []string {
 	}
 	var relays []trust.Mirror
 	for _, other := range r.sorted {
-		if other != m && other.Reference && !other.measuring(now) && !other.copying() && r.canFeed(other, m, now) {
+		if other != m && other.Reference && !other.measuring(now) && !other.copying && r.canFeed(other, m, now) {
 			// A probe at the root of the tree would hold up most mirrors.
 			s := r.plan.seats[other.name]
 			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: s == nil || s.depth > 1})

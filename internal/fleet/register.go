@@ -49,6 +49,8 @@ type member struct {
 	name string
 	seen time.Time
 	told uint64
+	// copying is true during a first copy, and to the very end of a long transfer.
+	copying bool
 
 	planned standing   // as the current plan took it
 	given   []string   // the names of the sources in its last advice
@@ -109,6 +111,7 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	}
 	r.recordArrival(m.told, report, now)
 	report.Earlier = nil
+	m.copying = report.Version == 0 || report.Left > longTransfer || m.copying && report.Left > 0 && report.Version == m.Version
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
 	r.complain(m, now)
 	return r.advise(m, now), nil
@@ -180,9 +183,6 @@ func (r *Register) behind(m *member) bool { return m.Stopped || m.Version < max(
 func (m *member) relays(now time.Time) bool {
 	return m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
 }
-
-// copying reports whether m is in a long transfer, or may be about to begin one.
-func (m *member) copying() bool { return m.Left > longTransfer || m.Version == 0 && m.Left == 0 }
 
 // uplink is what m has measured, unless its children have shown that to be too much.
 func (m *member) uplink() units.Rate { return min(m.Link.Up, cmp.Or(m.ceiling, m.Link.Up)) }

@@ -43,15 +43,18 @@ func (p *plan) candidates(s *seat) []*seat {
 }
 
 // sources lists where s should fetch from. The first origin node leads, and
-// so has a change first; first copies are shared among them all.
-func (p *plan) sources(s *seat, origins []string) []string {
+// so has a change first; first copies are shared among them all. parent is the
+// one that it has now.
+func (p *plan) sources(s *seat, origins []string, parent string) []string {
 	var urls []string
 	if s.parent != nil {
 		urls = append(urls, s.parent.url)
 	} else if len(origins) > 0 {
 		first, turn := 0, max(0, slices.Index(p.top, s))
 		if s.behind {
-			first = turn % len(origins)
+			if first = slices.Index(origins, parent); first < 0 {
+				first = turn % len(origins)
+			}
 		}
 		urls = append(urls, origins[first])
 		if others := len(origins) - 1; others > 0 {

@@ -100,7 +100,8 @@ func (r *Register) auditRelays(now time.Time) {
 	for _, m := range r.members {
 		relay := r.parentOf(m)
 		// A slow child is held to its own downlink, which is known only roughly.
-		if relay == nil || !m.alive(now) || float64(m.rate) < r.plan.stream/2 {
+		// One in a long transfer draws on its backups too.
+		if relay == nil || !m.alive(now) || m.copying || float64(m.rate) < r.plan.stream/2 {
 			continue
 		}
 		t := tallies[relay]
