@@ -18,6 +18,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | Fleet | [baseline](baseline.md) | How slow is it with no relays, and how fast are the peers? |
 | | [fleet-tree](fleet-tree.md) | How are mirrors arranged to feed each other? |
+| | [link-rates](link-rates.md) | How does the plan learn links and distances, and follow a change? |
 | | [fleet-rival](fleet-rival.md) | One tree, or stripes over every uplink? |
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |

@@ -28,7 +28,7 @@ The plan needs each link's capacity, and nobody may configure it.
 - **Probing the origin** measures the origin's link if many do it at once, and takes minutes if they queue.
 - **Probing a booked reference** was chosen. The origin is the first reference, and each fast relay that it finds becomes another.
 
-Measuring turned out to be most of the trouble.
+Measuring turned out to be most of the trouble, and has since been [done another way](link-rates.md).
 
 | What went wrong | How it showed | Change |
 |---|---|---|
