@@ -97,9 +97,13 @@ func (a *attempt) receive(j *job, r object.Record) error {
 		}
 		return nil
 	}
-	plain := object.BorrowBuffer()
-	defer plain.Return()
-	o, err := r.VerifyInto(plain[:])
+	var plain []byte
+	if r.Codec != object.Raw {
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		plain = buffer[:]
+	}
+	o, err := r.VerifyInto(plain)
 	if err != nil {
 		a.refused[r.ID] = err
 		return err

@@ -16,9 +16,9 @@ const (
 	// answering that it has nothing yet. The mirror directly below a failure gets
 	// no such answer, so it acts first, and those that it feeds need not.
 	extensions = 2
-	// proof is the bytes that relays must first have brought to the stream. Short
-	// of that, they may be on their way to another version, or waiting for this mirror.
-	proof = 32 << 20
+	// bulk is the size of transfer from which that is allowed. A smaller one costs
+	// the last resort little, and its relays may be waiting for this very mirror.
+	bulk = 32 << 20
 	// givingUp is how many waits a drought lasts before the sources are benched for it.
 	givingUp = 2
 )
@@ -30,6 +30,7 @@ var (
 
 // supply is how the ordinary sources have been keeping up. It is under Pool.mu.
 type supply struct {
+	expected uint64
 	feeder   *standing // the last to answer with objects; nil if none has
 	answered time.Time // when the feeder last ended an answer, empty or not
 	// The first and last times that a last resort stood in, in a drought that has not yet broken.
@@ -51,13 +52,13 @@ func (s *supply) sawAnswer(from *standing, fed bool, wait time.Duration, now tim
 }
 
 // grace is how long a job may go unfed before the last resort is asked.
-func (s *supply) grace(wait, patience time.Duration, proven bool, now time.Time) time.Duration {
+func (s *supply) grace(wait, patience time.Duration, bulky bool, now time.Time) time.Duration {
 	switch {
-	case s.drought.IsZero() && proven && now.Sub(s.answered) < wait+patience:
+	case s.drought.IsZero() && bulky && now.Sub(s.answered) < wait+patience:
 		return patience + wait + extensions*wait
 	case !s.drought.IsZero() && s.rescued.Sub(s.drought) >= givingUp*wait && now.Sub(s.rescued) < wait:
 		return patience // only a look back at sources that have been given up
-	case proven:
+	case bulky:
 		return patience + wait // so that an answer which extends it comes first
 	}
 	return wait
@@ -83,8 +84,19 @@ func (j *job) noteFlow(rate float64, moving bool) {
 	})
 }
 
-// proven reports whether relays have carried a good part of the stream. The caller holds mu.
-func (p *Pool) proven() bool { return p.relayed.Load()-p.stream.relayed >= proof }
+// Expect tells the pool roughly how many bytes the coming calls to
+// [Pool.FetchArriving] will fetch in all. It holds until the next call.
+func (p *Pool) Expect(bytes uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.supply.expected = bytes
+}
+
+// bulky reports whether the stream was expected to be large, or has turned out so.
+// The caller holds mu.
+func (p *Pool) bulky() bool {
+	return p.supply.expected >= bulk || p.relayed.Load()-p.stream.relayed >= bulk
+}
 
 // parched reports whether the sources have had all the time that they are owed
 // for objects that are still on their way.
@@ -92,14 +104,14 @@ func (j *job) parched() bool {
 	p := j.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.proven(), time.Now())
+	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.bulky(), time.Now())
 }
 
 // mayAsk keeps a last resort out of a race until there is a drought, unless the
 // pool was meant to be fed by one anyway.
 func (j *job) mayAsk(rival *member) bool {
 	j.pool.mu.Lock()
-	planned := len(j.pool.members) > 0 && j.pool.members[0].origin
+	planned := j.pool.fedByOrigin()
 	j.pool.mu.Unlock()
 	return !rival.lastResort || planned || j.running[0].member.lastResort || j.parched()
 }
@@ -120,9 +132,9 @@ func (j *job) noteAnswer(a *attempt) {
 		return
 	}
 	// The bench is as long as the drought so far, so each look back at the
-	// sources costs a shrinking share of the time. Unproven ones get no second
+	// sources costs a shrinking share of the time. A small transfer gives no second
 	// chance, which would cost a wait for each level of a manifest.
-	if length := p.supply.sawRescue(time.Now()); j.rescued && (length >= givingUp*j.wait || !p.proven()) {
+	if length := p.supply.sawRescue(time.Now()); j.rescued && (length >= givingUp*j.wait || !p.bulky()) {
 		for _, m := range p.members {
 			if !m.lastResort && !m.sidelined(time.Now()) {
 				p.benchFor(m, min(max(length, shortBench), m.longestBench()), errDry)

@@ -55,7 +55,7 @@ func (p *Pool) enter(j *job) *member {
 	if now.Sub(s.abandoned) < p.link.patience() {
 		j.fed = now.Add(-s.waited)
 	}
-	if s.jobs = append(s.jobs, j); s.lasted(now) < settledAfter {
+	if s.jobs = append(s.jobs, j); s.lasted(now) < settledAfter || p.fedByOrigin() {
 		return nil
 	}
 	for i, m := range members {
@@ -66,6 +66,10 @@ func (p *Pool) enter(j *job) *member {
 	}
 	return nil
 }
+
+// fedByOrigin reports whether the pool's first choice is the origin, whose link
+// is there for it, while other relays' are for their children. The caller holds mu.
+func (p *Pool) fedByOrigin() bool { return len(p.members) > 0 && p.members[0].origin }
 
 // leave takes a job out of the stream. A relay that falls behind in a long one
 // loses every race until its end, through no fault of its own.

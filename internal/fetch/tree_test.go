@@ -205,6 +205,7 @@ func (t *tree) run() (took time.Duration, copies float64) {
 }
 
 func (t *tree) copyTo(m *relay) error {
+	m.pool.Expect(uint64(len(t.ids) * weight))
 	lanes, ctx := errgroup.WithContext(t.Context())
 	lanes.SetLimit(m.lanes)
 	for batch := range slices.Chunk(t.ids, batchLength) {

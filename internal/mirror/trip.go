@@ -88,6 +88,7 @@ func (t *trip) progress() *wire.Progress {
 func (f *follower) travel(ctx context.Context, t *trip) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }}
+	f.sources.pool.Expect(t.left())
 	var beside sync.WaitGroup
 	beside.Go(func() { f.keepHeld(ctx, t) })
 	beside.Go(func() { stop(f.reviews(ctx, t)) })
