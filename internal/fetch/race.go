@@ -81,7 +81,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 	}
 
 	rival, ids := j.nextSource()
-	if straggling && rival != nil && !rival.origin {
+	if straggling && j.mayRelieve(rival) {
 		j.running[0].cancel(errStraggled)
 		return patience
 	}

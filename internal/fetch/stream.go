@@ -19,8 +19,10 @@ const (
 	longAfter    = 10 * time.Second
 	// sharingWait asks as a follower does, but for nothing that is yet to arrive.
 	sharingWait = time.Millisecond
-	// sharingRest is how long a backup that was not ahead is left alone.
-	sharingRest = 2 * time.Second
+	// sharingRest is how long a backup that was not ahead is left alone, and
+	// stragglerRest one that didn't finish its answer.
+	sharingRest   = 2 * time.Second
+	stragglerRest = 30 * time.Second
 )
 
 var errStraggled = errors.New("held up the jobs that came after it")
@@ -96,21 +98,32 @@ func (p *Pool) leave(j *job) {
 func (p *Pool) release(a *attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a.member.sharing = false; len(a.refused) > 0 {
+	switch a.member.sharing = false; {
+	case a.unanswered.Load() > 0:
+		a.member.restsUntil = time.Now().Add(stragglerRest)
+	case len(a.refused) > 0:
 		a.member.restsUntil = time.Now().Add(sharingRest)
 	}
 }
 
-// straggles reports whether the oldest job's one request gets far less than its
-// share of the stream. No race would be called while the others fill the link,
-// but every mirror below this one is waiting for those objects.
+// straggles reports whether the job's one request gets far less than its share of
+// the stream. No race would be called while the others fill the link, but every
+// mirror below this one is waiting for those objects. Only the oldest job's can
+// be expected to have arrived, or those that a backup holds.
 func (j *job) straggles() bool {
-	j.pool.mu.Lock()
-	defer j.pool.mu.Unlock()
-	a, jobs := j.running[0], j.pool.stream.jobs
-	if j.wait == 0 || jobs[0] != j || len(j.running) > 1 || time.Since(a.started) < 2*j.pool.link.patience() {
+	p, a := j.pool, j.running[0]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if j.wait == 0 || p.stream.jobs[0] != j && !a.sharing || len(j.running) > 1 || time.Since(a.started) < 2*p.link.patience() {
 		return false
 	}
-	share := (j.pool.relayed.Load() - j.window.relayed) / int64(len(jobs))
+	share := (p.relayed.Load() - j.window.relayed) / int64(len(p.stream.jobs))
 	return int64(a.gain())*2*clearMargin < share
+}
+
+// mayRelieve reports whether m is worth leaving a straggler for.
+func (j *job) mayRelieve(m *member) bool {
+	j.pool.mu.Lock()
+	defer j.pool.mu.Unlock()
+	return j.running[0].sharing || m != nil && !m.origin && m.lastBench == 0
 }
