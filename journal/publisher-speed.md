@@ -75,3 +75,17 @@ At 200,000 files, on four cores:
 **A renamed folder is still read again.** Its files keep their fingerprints, so a sort could match them with the deleted entries. But reading was 1.1 s of
 a 5.3 s publish, and most of the rest was the origin's commit. And a fingerprint has no device: two read-only images with fixed times can give
 different files the same one, so trusting it at another path could publish wrong bytes. With large files on a cold disk the reading would dominate.
+
+## In all
+With the origin's and the store's changes of the same day, at a load of 18 to 48, by `slipway-lab bench ROW... --seed 7`. Each figure is one run.
+
+| Rows | | 0.1.0 | After |
+|---|---|---|---|
+| `import publish scan --bytes 2GB` | Import of 2 million tiny files | 27.7 s, 584 MiB | 13.6 s, 706 MiB |
+| | Scan | 2.55 s, 142 MiB | 1.42 s, 243 MiB |
+| `import publish replicate --files 50000 --bytes 100MB` | Small publish to three nodes | 212, 179 ms | 104, 98 ms |
+| `huge` | A file of 5 GB | 13.2 s | 5.2 s |
+| `wide` | One of 500,000 files changed | 0.82 s | 0.76 s |
+| | The folder renamed | 6.2 s | 5.6 s |
+
+The ballast and the excerpts cost a scan 100 MiB. One very wide folder gained little, probably because one worker reads its record and then its listing.
