@@ -10,7 +10,7 @@ were each pinned to the same two cores, with their data in tmpfs. The tree is th
 wrk's rate counts the requests that its first threads make while the others load the list, which
 flatters both servers alike. So the server's CPU time per request is given too.
 
-## Small files: 0.7 of nginx, every byte checked
+## Small files in a small tree: the express lane
 
 On `net/http` with a 20 MiB cache of verified files, the first version did a third of nginx's rate.
 I expected hashing to be the cost. It was under 2% of a profile (taken at a load of 300) even with uniform popularity,
@@ -22,7 +22,7 @@ path and fetching a missed file were 13% each.
 |---|---|---|
 | `net/http` alone, cache by content hash | 50,600, 38,400, 40,700 | 47, 64, 60 |
 | With the express lane | 62,600, 51,100, 63,200 | 34, 46, 37 |
-| And the cache keyed by tree and path (kept) | 59,800, 90,900, 75,500 | 37, 23, 29 |
+| And the cache keyed by tree and path | 59,800, 90,900, 75,500 | 37, 23, 29 |
 | nginx | 88,300, 96,000, 84,800 | 25, 24, 26 |
 
 That is 0.68, 0.95 and 0.89 of nginx; on a busier machine two earlier pairs gave 0.61 and 0.64.
@@ -38,9 +38,80 @@ compares every answer. `experiments/small-files/net-http-only.patch` turns it of
 answering inside the connection's `Read`, which needs to know what `net/http` has buffered, and
 fasthttp, whose requests can't tell a long poll that its client has left.
 
-**Keying the cache by path** spares resolving a popular file, but every version starts cold and
-versions no longer share entries. During a burst of publishes the rate tends to the uniform figure,
-which is still hundreds of times the whole fleet's load.
+## Small files in a large tree: the cache
+
+At 2 million files that design made 0.38 of nginx. Resolving the path was 30% of a profile, nearly all of it in loading nodes: decoded,
+a node takes several times its encoded size, so 16 MiB held few. Reading the file was 20%. And 50 MB of live heap made a process of 127 MiB.
+
+These runs used the stand-in's 2 million paths and real text sizes, with files over 16 KiB emptied so that it fits in 2 GB, and the lab's
+load: 400,000 draws of 145,641 files, 64 connections, a server just started. The machine's load was 20 to 90, and one build
+ranged from 28 to 47 µs a request, so the steps are single runs and only the large ones mean much.
+
+| Step | CPU µs a request | nginx, just before |
+|---|---|---|
+| 0.1.0 | 63, 57 | 19 |
+| One cache without pointers, by hash, of packed nodes and plain bytes | 41, 39 | 21 |
+| And a folder's node remembered by its path, reads into pooled memory, one `read` less | 25, 31 | 22 |
+| As kept, on a later and slower spell (0.1.0 took 57, 68) | 36, 35 | 25, 20 |
+
+**By hash, not by path.** The old cache started cold with every version. Now a publish costs only the remembered way to each folder.
+I expected the walk from the root to be nearly free once its nodes were cached. It was 20% of the CPU, all of it waiting for
+memory: six or seven lookups, each a few cache misses. With the way remembered there are three.
+
+**Our own cache against a library.** `experiments/small-files/otter.patch` (on `026081f`) puts otter's W-TinyLFU behind the same two calls. To share the
+noise, the servers ran at the same moment on the same two cores, twice:
+
+| | 0.1.0 | otter, 80 MiB | Segments, 36 MiB | Segments, 80 MiB | nginx |
+|---|---|---|---|---|---|
+| CPU µs a request | 67, 72 | 50, 55 | 48, 52 | 37, 47 | 29, 32 |
+| Peak MiB | 134 | 179 | 122 | 176 | 7 |
+
+The segments do with 36 MiB what otter does with 80, for under 200 lines of ours. Hit rates were not measured, nor any other policy.
+
+**Outside the heap.** On the heap, 80 MiB of cache made a mirror of 173 MiB, since the collector fills whatever its limit leaves. Mapped, the
+same cache made one of 133, and the 96 MiB that is kept makes 142 to 152. Asking for huge pages gained nothing that stood out of
+the noise (40 against 42 µs, means of three), and was dropped.
+
+**The read that finds nothing.** After each response Go reads the socket, gets `EAGAIN` and only then waits. The lane now runs inside
+one `RawConn.Read`, where no wake-up can be lost, and waits at once after a short read.
+
+What is left is flat: the `write` 33%, reading and checking what missed 21%, the cache's lookups 16%, the `read` 6%. 36% of the lab's draws are the
+first of their file, which no cache helps. With 1,500 connections and 3 s from a cold start the rate was 0.40 of nginx, **a miss**.
+
+### It must give way
+A cache that is most of the budget can't sit beside a sync and slow clients, so after each collection it is cut to what the runtime
+leaves of the memory limit. Peak MiB, with small files at full rate throughout:
+
+| Beside them | 0.1.0 | Now |
+|---|---|---|
+| A sync of 150,000 new files | 152 | 167 |
+| 1,000 slow downloads | **236** | 185, with the cache still on the heap |
+| Both | not run | 190 |
+| Both, and 900 connections for the small files | not run | **242**, before the last two cuts; not run since |
+
+So 0.1.0 had broken its 200 MiB. A download that found no memory made a chunk of garbage for each 32 KiB, faster than a starved collector
+freed it. It now reads into a pooled buffer, the memory for whole chunks is 8 MiB where it was 24, and at most 32 misses are read at a
+time. In the last row the cache was already empty: the connections' own buffers and stacks were about 90 MiB.
+
+## The other requests
+
+Two cores, 3 s each, one run, requests a second. nginx sends unverified bytes by `sendfile`.
+
+| | 0.1.0 | Now | nginx |
+|---|---|---|---|
+| The 32 MB index, four clients | 13 | 102 | 81 |
+| 1,500 packages of 130 kB on average, by Zipf | 6,600 | 11,600 | 38,500 |
+| The same, in turn | 6,800 | 8,200 | 40,700 |
+| A 100 MiB file, four clients | 14 | 18 | 34 |
+| One 4 KiB range, over and over | 4,800 | 28,200 | 137,900 |
+| Three ranges, 1 MB in all, over and over | 135 | 4,000 | 3,700 |
+
+The index mattered most, since every client reads it and each read decoded and hashed it all. So chunks go in the cache too, in pieces of
+32 KiB, but only when one is read again within half the cache's worth of other reading. A lone 5 GB download therefore displaces nothing.
+A range in a cold chunk still costs that chunk's hash, and cold packages are bound by it (a third of their profile) and by two copies.
+
+On an earlier build, requests that stay with `net/http` ran at 0.38 of nginx for `If-Modified-Since`, 0.64 for absent files and 0.71 with a
+connection each. A listing of 100,000 entries takes 80 to 90 ms of CPU, and a small one 78 µs, as before.
 
 ## Large files
 
@@ -54,9 +125,7 @@ A 5 GB file to one curl, three runs, in MB/s:
 | nginx, unverified | 1,963, 1,634, 2,090 |
 
 I had taken the hash for the limit. It was a third; allocating and collecting each chunk's memory
-cost nearly as much. A 1,000-byte range at 4.5 GB took 1 to 8 ms. Several ranges in one request
-go through `http.ServeContent`'s 32 KiB reads, each of which verifies its chunk again: 78 MB/s,
-on a very busy machine. Such requests are for small parts, so that stays.
+cost nearly as much. A 1,000-byte range at 4.5 GB took 1 to 8 ms.
 
 ## Slow clients must not hold memory
 
@@ -100,8 +169,8 @@ listing is therefore rendered twice, once to count it, and streams aren't compre
   copy. The time is the latest of every link on the way.
 - A listing that links `a -> .`, or two folders that link to each other, sends a recursive copy in
   circles. A link is left out when it leads to a folder that the request's path has come through.
-- `http.ServeContent` drops read errors, and answers an unknown range unit with 416 where RFC 9110
-  says to ignore it. The reader keeps the error itself and screens the header first.
+- `http.ServeContent` drops read errors and departs from [the RFC](http-rules.md) in several ways, so
+  the reader has its own ranges and conditions.
 
 ## Relaying
 
