@@ -64,7 +64,7 @@ In a fleet of 30 on four shared cores, with 10 MB every 2 s (`fleet --mirrors 30
 | A later commit, mirrors not asking for patches | 1.12, 1.07, 0.99, 1.00 | 2.47, 2.45, 1.09, 1.11 |
 | The same, asking | 1.00, 1.06, 1.00, 0.99 | 1.10, 2.16, 1.80, 1.10 |
 
-The 9 s run began with ten mirrors behind from the warm-up, and had caught up by the seventh publish. I didn't find its cause. It prompted the last two rows,
+The 9 s run had ten mirrors late for its first counted publish, and had caught up by the seventh publish. I didn't find its cause. It prompted the last two rows,
 in which the long tails come with patches or without. A traced fleet met one missing base in some 590 patches.
 
 A fleet drawn half from 0.1.0, origin nodes included, took a small publish a second while leaders and relays were killed. Every fast mirror served every
