@@ -12,7 +12,7 @@ import (
 // breakOrigin runs episodes. Each starts with every member proven, which is what
 // keeps the lost disks to a minority.
 func (l *lane) breakOrigin() {
-	episodes := []func(){l.loseMinority, l.loseMinority, l.loseMinority, l.loseMinority, l.loseMajority, l.churn, l.ambush}
+	episodes := []func(){l.loseMinority, l.loseMinority, l.loseMinority, l.loseMinority, l.loseMajority, l.churn, l.ambush, l.interruptUpload}
 	if l.oneIn(2) {
 		episodes = append(episodes, func() { l.damage(l.fragile) })
 	}
@@ -59,6 +59,15 @@ func (l *lane) loseMinority() {
 	heal := l.strikeEach(l.shuffled(!l.oneIn(3))[:1+l.IntN(l.minority())], anyFault...)
 	l.awaitPublishing()
 	l.sleep(pick(l, []time.Duration{time.Second / 4, time.Second / 4, time.Second, 2 * retention}))
+	heal()
+}
+
+// interruptUpload takes the leader away while it has part of an import.
+func (l *lane) interruptUpload() {
+	leader := l.shuffled(true)[0]
+	l.await(3*time.Second, l.load.Uploading)
+	heal := l.strike(leader, pick(l, anyFault))
+	l.awaitPublishing()
 	heal()
 }
 

@@ -29,10 +29,14 @@ const (
 	HistoryFile = "history.jsonl"
 
 	port, ports = 7000, "7000-7001"
-	mirrors     = 3
-	retention   = 3 * time.Second
-	settle      = time.Minute
+	// The origin feeds four mirrors. With the liar, that leaves two to be fed by relays.
+	mirrors   = 5
+	retention = 3 * time.Second
+	settle    = time.Minute
 )
+
+// limits keep the measuring of a mirror's link cheap.
+var limits = []string{"--download-limit", "200Mbit", "--upload-limit", "200Mbit"}
 
 // Options describes one run.
 type Options struct {
@@ -50,8 +54,9 @@ type run struct {
 	load     *workload.Workload
 	clocks   bool // the binary lets its wall clock be set
 
-	nodes   []*node // every server, the spare too
+	nodes   []*node // every honest server, the spare too
 	mirrors []*node
+	liar    *node
 	// Only the origin's lane of faults uses these.
 	members     []*node
 	spare       *node
@@ -126,9 +131,9 @@ func (r *run) build(ctx context.Context, hub *network.Hub) (err error) {
 		case n == r.spare:
 			n.Server, r.spareConfig = r.cluster.PlanOrigin(addrs[i])
 		default:
-			flags := []string{"--download-limit", "200Mbit", "--upload-limit", "200Mbit"} // which keeps measuring the link cheap
-			if n == r.mirrors[mirrors-1] {                                                // a leaf, and slow enough to be caught midway
-				flags = append(flags, "--no-relay", "--download-limit", "20Mbit")
+			flags := limits
+			if n == r.mirrors[mirrors-1] { // a leaf, and slow enough to be caught midway
+				flags = slices.Concat(limits, []string{"--no-relay", "--download-limit", "20Mbit"})
 			}
 			if n.Server, err = r.cluster.AddMirror(ctx, fmt.Sprint("mirror-", i-origins-1), addrs[i], nil, flags...); err != nil {
 				return err
@@ -141,7 +146,11 @@ func (r *run) build(ctx context.Context, hub *network.Hub) (err error) {
 			return err
 		}
 	}
-	return nil
+	r.liar = &node{}
+	if r.liar.host, err = hub.AddHost(ctx, len(r.nodes)); err != nil {
+		return err
+	}
+	return r.startLiar(ctx)
 }
 
 // inspect stops the servers, and looks at what they leave.
@@ -156,7 +165,7 @@ func (r *run) inspect(ctx context.Context, servers []*node) {
 		})
 	}
 	inspecting.Wait()
-	for _, n := range r.nodes {
+	for _, n := range append(r.nodes, r.liar) {
 		if log, _ := os.ReadFile(n.Log); n.Crashes() > n.fairCrashes || bytes.Contains(log, []byte("panic")) {
 			r.recorder.Incident("%s ended by itself or panicked: see its log", n.Name)
 		}

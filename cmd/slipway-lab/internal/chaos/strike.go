@@ -83,7 +83,7 @@ func (l *lane) flows(n *node, f *history.Fault) (flows []network.Flow) {
 	}
 	var others []string
 	partial := l.oneIn(3)
-	for _, other := range l.nodes {
+	for _, other := range slices.Concat(l.nodes, []*node{l.liar}) {
 		if other == n || partial && l.oneIn(2) {
 			continue
 		}

@@ -37,13 +37,14 @@ var bugs = map[string][]edit{
 	"forget-the-floor": {{"session/state.go", `os.ReadFile(s.path("floor"))`, `os.ReadFile(s.path("flour"))`}},
 	// A version gets half of its retention.
 	"expire-early": {{"retention/ledger.go", "l.Now+t.Period,", "l.Now+t.Period/2,"}},
+	// Reads hold a version for as long as they keep coming.
+	"hold-for-ever": {{"retention/ledger.go", "l.Now+2*t.Period", "l.Now+2000*t.Period"}},
 	// A mirror counts retention on the wall clock.
 	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
-	// A server caches files by their path alone.
-	"mix-versions": {
-		{"serve/content.go", "place{root.Tree, path}", "place{path: path}"},
-		{"serve/content.go", "place{root.Tree, strings.Clone(path)}", "place{path: strings.Clone(path)}"},
-	},
+	// A server caches folders by their path alone.
+	"mix-versions": {{"serve/content.go", "root.Tree[:]...), path[:slash]", "root.Tree[:0]...), path[:slash]"}},
+	// An object that comes from another server isn't hashed.
+	"trust-the-relay": {{"object/object.go", " || Sum(plain) != r.ID", ""}},
 	// Nothing that is read from a pack is checked.
 	"trust-the-disk": {
 		{"store/pack/pack.go", " || binary.LittleEndian.Uint32(rest) != disk.Checksum(b[:end])^p.mask()", ""},

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,9 +86,7 @@ func (a *actor) content() []byte {
 	if r.IntN(10) == 0 {
 		size = 200<<10 + r.IntN(300<<10)
 	}
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032x", r.Uint64()))).Read(content)
-	return content
+	return noise(r, size)
 }
 
 // makeIndex gives each package a line, and a description that follows from its
@@ -118,7 +115,7 @@ func (a *actor) packageName() string { return fmt.Sprintf("%s/%d.pkg", poolDir, 
 func editedPath(number int) string { return fmt.Sprintf("%s/%s/%d", sharedDir, editedDir, number) }
 
 func (a *actor) firstTree() tree {
-	t := tree{}
+	t := tree{catalogPath: new(catalog).text()}
 	var names []string
 	for i := range packages {
 		names = append(names, a.packageName())

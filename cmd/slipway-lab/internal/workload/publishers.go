@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -49,11 +48,11 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	}
 	if kill {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(a.Int64N(int64(killWithin))))
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(a.Int64N(int64(killWithin+a.pipeTakes))))
 		defer cancel()
 	}
 	cmd := command(cli, append(args, "-m", p.Tag)...)
-	cmd.Stdin = bytes.NewReader(stdin)
+	cmd.Stdin = newPipe(stdin, a.pipeTakes)
 
 	a.mu.Lock()
 	p.Start = a.Recorder.Now()
@@ -68,6 +67,9 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 		p.Outcome, p.Error = history.OK, ""
 	}
 	a.Recorder.Publish(p)
+	if retention := time.Duration(a.retention.Load()); retention > 0 && p.Version > 0 {
+		time.AfterFunc(2*retention, func() { a.longAcked.Store(p.Version) })
+	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

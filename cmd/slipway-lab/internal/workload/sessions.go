@@ -64,17 +64,18 @@ func errorOutcome(ctx context.Context, err error) history.Outcome {
 	return history.Other
 }
 
-// session opens a session, and uses it unless it is from before the run.
+// session opens a session, mostly with some names given ahead, and uses it unless it is from before the run.
 func (v visit) session(ctx context.Context, ask history.Ask, version uint64, use func(*client.Session)) {
 	var s *client.Session
+	expected := []string{v.inFolder(indexPath), v.inFolder(editedPath(v.IntN(editedFiles))), v.inFolder(editedPath(v.IntN(editedFiles)))}[:v.IntN(4)]
 	if !v.call(ctx, history.Read{Ask: ask, Version: version}, func(read *history.Read) (err error) {
 		switch ask {
 		case history.Newest:
-			s, err = v.client.Pin(ctx)
+			s, err = v.client.Pin(ctx, expected...)
 		case history.Head:
 			s, err = v.client.PinOrigin(ctx)
 		case history.Named:
-			s, err = v.client.At(ctx, version)
+			s, err = v.client.At(ctx, version, expected...)
 		}
 		if err == nil {
 			read.Version = s.Version()
@@ -197,6 +198,7 @@ func (w *Workload) audit(ctx context.Context, servers []string) {
 	var auditing sync.WaitGroup
 	for _, server := range servers {
 		auditing.Go(func() { w.actor("auditor "+server).auditServer(ctx, server, head, files) })
+		auditing.Go(func() { w.actor("expiry "+server).auditExpiry(ctx, server, w.longAcked.Load()) })
 	}
 	auditing.Wait()
 }

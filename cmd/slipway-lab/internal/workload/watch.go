@@ -55,6 +55,9 @@ func (a *actor) watch(ctx context.Context, server string) {
 			w.file(ctx, latest.Version, names[a.IntN(len(names))], false)
 			w.file(ctx, latest.Version, editedPath(a.IntN(editedFiles)), false)
 		}
+		if a.IntN(16) == 0 {
+			w.file(ctx, latest.Version, a.bulkPath(), false)
+		}
 		w.roots(ctx, latest.Version)
 		if retention := time.Duration(a.retention.Load()); offered.Version != latest.Version && offered.Version != 0 {
 			w.due = append(w.due, revisit{offered.Start + retention*9/10, offered.Version}, revisit{offered.Start + retention*5/2, offered.Version})
@@ -158,7 +161,11 @@ func (w *watcher) file(ctx context.Context, version uint64, name string, final b
 	read := history.Read{Ask: history.Named, Version: version, Final: final}
 	ranges := []string{""}
 	if w.IntN(4) == 0 {
-		ranges = []string{"0-7", "8-"}
+		cut := 8
+		if name == catalogPath || name == imagePath {
+			cut += w.IntN(imageBytes - cut)
+		}
+		ranges = []string{fmt.Sprint("0-", cut-1), fmt.Sprint(cut, "-")}
 	}
 	var header http.Header
 	for _, byteRange := range ranges {
@@ -197,6 +204,22 @@ func (a *actor) auditServer(ctx context.Context, server string, head uint64, fil
 				a.Recorder.Incident("%s didn't give %s of version %d within %v of the end", server, name, head, a.Settle)
 				return
 			}
+		}
+	}
+}
+
+// auditExpiry waits for a server to let go of the versions below one, though it keeps reading them.
+func (a *actor) auditExpiry(ctx context.Context, server string, below uint64) {
+	w := a.watcher(server)
+	defer w.http.CloseIdleConnections()
+	for version := a.first; version < below; {
+		read := history.Read{Ask: history.Named, Version: version}
+		w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(editedPath(0))), "0-7")
+		if w.Recorder.Read(read); read.Outcome == history.Expired || read.Outcome == history.NotHeld {
+			version++
+		} else if !a.rest(ctx, 100*time.Millisecond) {
+			a.Recorder.Incident("%s hadn't let version %d expire within %v of the end", server, version, a.Settle)
+			return
 		}
 	}
 }

@@ -35,7 +35,10 @@ type Workload struct {
 	first     uint64        // the version that made the folder
 	retention atomic.Int64  // as the roots state it
 	lastOwn   atomic.Uint64 // the newest version known to be one of this run's
+	longAcked atomic.Uint64 // one acknowledged two retentions ago, so that no hold keeps those below it
 	serial    atomic.Uint64 // numbers changes and scratch folders
+
+	importBegan atomic.Int64 // on the recorder's clock
 
 	mu       sync.Mutex
 	acked    uint64
@@ -61,6 +64,7 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 		w.publishers.Go(func() { w.actor(fmt.Sprint("editor-", i)).edit(publishing) })
 	}
 	w.publishers.Go(func() { w.actor("reverter").revert(publishing) })
+	w.publishers.Go(func() { w.actor("importer").importBulk(publishing) })
 	for _, server := range w.servers() {
 		w.readers.Go(func() { w.actor(server).watch(ctx, server) })
 	}
@@ -143,6 +147,8 @@ type actor struct {
 	*rand.Rand
 	name string
 	cli  cluster.CLI
+	// pipeTakes is how long its publishes wait for their standard input.
+	pipeTakes time.Duration
 }
 
 func (w *Workload) actor(name string) *actor {

@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+)
+
+// The bulk files take an upload past its first batch, so that it is copied and
+// checked while it arrives, and keep a slow mirror in transfer for a second.
+const (
+	catalogPath  = "bulk/catalog" // text, whose chunk list has several leaves
+	catalogLines = 40_000
+	imagePath    = "bulk/image" // new bytes that don't compress
+	imageBytes   = 2 << 20
+
+	importEvery = 2 * time.Second
+	importTakes = 400 * time.Millisecond
+)
+
+// catalog holds the revision of each line.
+type catalog [catalogLines]uint64
+
+func (c *catalog) text() (text []byte) {
+	for line, revision := range c {
+		text = fmt.Appendf(text, "Package: library-%d, revision %d, built for every architecture\n", line, revision)
+	}
+	return text
+}
+
+// importBulk edits a few lines of the catalog, and may replace the image. It
+// sends them through a slow pipe, so that faults and kills fall inside the upload.
+func (a *actor) importBulk(ctx context.Context) {
+	a.pipeTakes = importTakes
+	for lines := new(catalog); a.carryOn(ctx, importEvery); {
+		for range 1 + a.IntN(3) {
+			lines[a.IntN(catalogLines)] = a.Uint64()
+		}
+		change := tree{catalogPath: lines.text()}
+		if a.IntN(3) > 0 {
+			change[imagePath] = noise(a.Rand, imageBytes)
+		}
+		p := history.Publish{Client: a.name, Change: a.newChange(), New: change.digests()}
+		archive, _ := change.tar()
+		if p.Base = a.pin(ctx, history.Head, "--origin"); p.Base != 0 {
+			a.importBegan.Store(int64(a.Recorder.Now()))
+			a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--base", fmt.Sprint(p.Base))
+		}
+	}
+}
+
+// Uploading reports whether the leader should have some of an import, but not all.
+func (w *Workload) Uploading() bool {
+	since := w.Recorder.Now() - time.Duration(w.importBegan.Load())
+	return importTakes*3/4 < since && since < importTakes
+}
+
+func (a *actor) bulkPath() string { return []string{catalogPath, imagePath}[a.IntN(2)] }
+
+func noise(r *rand.Rand, size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032x", r.Uint64()))).Read(content)
+	return content
+}
+
+// A pipe gives its bytes evenly, until a deadline.
+type pipe struct {
+	content *bytes.Reader
+	takes   time.Duration
+	ends    time.Time
+}
+
+func newPipe(content []byte, takes time.Duration) io.Reader {
+	return pipe{bytes.NewReader(content), takes, time.Now().Add(takes)}
+}
+
+func (p pipe) Read(b []byte) (int, error) {
+	time.Sleep(time.Until(p.ends) - p.takes*time.Duration(p.content.Len())/time.Duration(p.content.Size()+1))
+	return p.content.Read(b)
+}
