@@ -20,7 +20,8 @@ var (
 type attempt struct {
 	meter
 	member  *member
-	sharing bool // a backup, asked only for what it holds
+	relayed int64 // the pool's count at its start
+	sharing bool  // a backup, asked only for what it holds
 	started time.Time
 	cancel  context.CancelCauseFunc
 
@@ -45,7 +46,7 @@ type attempt struct {
 func (j *job) start(ctx context.Context, m *member, ids []object.ID, sharing bool) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
-	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, sharing: sharing, started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
+	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, sharing: sharing, relayed: j.pool.relayed.Load(), started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
 	j.rescued = j.rescued || m.lastResort && j.wait > 0 && j.parched()
 	a.unanswered.Store(int64(len(ids)))
 	j.running = append(j.running, a)

@@ -19,9 +19,11 @@ const (
 	longAfter    = 10 * time.Second
 	// sharingWait asks as a follower does, but for nothing that is yet to arrive.
 	sharingWait = time.Millisecond
-	// sharingRest is how long a backup that was not ahead is left alone, and
-	// stragglerRest one that didn't finish its answer.
+	// A backup is left alone for sharingRest if it was not ahead; for fullRest if it
+	// was slower than the other jobs' sources, which means that it sent at its own
+	// children's expense; and for stragglerRest if it didn't finish its answer.
 	sharingRest   = 2 * time.Second
+	fullRest      = 10 * time.Second
 	stragglerRest = 30 * time.Second
 )
 
@@ -98,11 +100,15 @@ func (p *Pool) leave(j *job) {
 func (p *Pool) release(a *attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	own := int64(a.moved.Load())
+	others := p.relayed.Load() - a.relayed - own
 	switch a.member.sharing = false; {
 	case a.unanswered.Load() > 0:
 		a.member.restsUntil = time.Now().Add(stragglerRest)
 	case len(a.refused) > 0:
 		a.member.restsUntil = time.Now().Add(sharingRest)
+	case own*int64(len(p.stream.jobs)-1) < others:
+		a.member.restsUntil = time.Now().Add(fullRest)
 	}
 }
 
