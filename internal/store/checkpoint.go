@@ -80,7 +80,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 	defer s.mu.Unlock()
 	s.index.Freeze()
 	state = checkpointState{
-		Epoch:      s.epoch,
+		Epoch:      s.epoch.Load(),
 		Counted:    slices.Collect(maps.Keys(s.counted)),
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,

@@ -153,7 +153,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if found.Damaged && errors.Is(err, fail.ErrCorrupt) {
-		s.deadEnd = cmp.Or(s.deadEnd, &deadEnd{id, s.epoch})
+		s.deadEnd = cmp.Or(s.deadEnd, &deadEnd{id, s.epoch.Load()})
 		return false, nil
 	}
 	if err != nil {

@@ -35,15 +35,16 @@ func (s *Store) rely(id object.ID) (index.Found, error) {
 // shield looks an object up and, if it exists, marks it as seen in this epoch.
 func (s *Store) shield(id object.ID) (index.Found, error) {
 	found, err := s.index.Get(id)
-	if err != nil || !found.Exists() {
+	// A lease that opens later starts a new epoch, and the older ones honour this mark.
+	if err != nil || !found.Exists() || found.Seen == s.epoch.Load() {
 		return found, err
 	}
 	s.mu.Lock()
 	found, err = s.index.Refresh(found)
-	changed := err == nil && found.Exists() && found.Seen != s.epoch
+	changed := err == nil && found.Exists() && found.Seen != s.epoch.Load()
 	if changed {
 		seen := found.Entry
-		seen.Seen = s.epoch
+		seen.Seen = s.epoch.Load()
 		s.set(found.Item, seen)
 	}
 	s.mu.Unlock()
@@ -55,7 +56,7 @@ func (s *Store) shield(id object.ID) (index.Found, error) {
 
 // adopt points an object's entry at a newly written frame. It needs mu.
 func (s *Store) adopt(old index.Item, stored index.Entry) {
-	stored.Refs, stored.Sealed, stored.Seen = old.Refs, old.Sealed, s.epoch
+	stored.Refs, stored.Sealed, stored.Seen = old.Refs, old.Sealed, s.epoch.Load()
 	s.set(old, stored)
 	if a := s.arrivals[old.ID]; a != nil {
 		close(a.done)

@@ -70,8 +70,8 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		case <-s.wake:
 		case <-ticker.C:
 			s.mu.Lock()
-			s.epoch++
-			quiet, lastTick = lastTick, s.epoch
+			s.epoch.Add(1)
+			quiet, lastTick = lastTick, s.epoch.Load()
 			s.mu.Unlock()
 			if err := s.settle(); err != nil && !errors.Is(err, ErrClosed) {
 				complain.Do(func() { s.log.Warn("store sync failed and will be tried again", "error", err) })

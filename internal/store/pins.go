@@ -70,8 +70,8 @@ func (s *Store) Lease(name string) error {
 			return nil
 		}
 		s.mu.Lock()
-		s.epoch++
-		start := s.epoch
+		s.epoch.Add(1)
+		start := s.epoch.Load()
 		s.leases[name] = start
 		s.mu.Unlock()
 		err := s.record(s.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
@@ -112,7 +112,7 @@ func (s *Store) Leases() []string {
 
 // horizon is the first epoch that an open lease shields. It needs mu.
 func (s *Store) horizon() uint32 {
-	horizon := s.epoch + 1
+	horizon := s.epoch.Load() + 1
 	for _, start := range s.leases {
 		horizon = min(horizon, start)
 	}

@@ -124,7 +124,7 @@ func (s *Store) forgetCounts() error {
 		if err == nil {
 			// Leases shielded whole subtrees through their seals.
 			e := found.Entry
-			e.Refs, e.Sealed, e.Seen = 0, false, s.epoch
+			e.Refs, e.Sealed, e.Seen = 0, false, s.epoch.Load()
 			s.set(found.Item, e)
 		}
 		s.mu.Unlock()

@@ -79,8 +79,8 @@ func (s *Store) restore(state checkpointState) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.epoch = max(s.epoch, state.Epoch)
-	s.restarted = s.epoch
+	s.epoch.Store(max(s.epoch.Load(), state.Epoch))
+	s.restarted = s.epoch.Load()
 	s.counted, s.garbage = map[object.ID]bool{}, nil
 	for _, tree := range state.Counted {
 		s.counted[tree] = true
@@ -102,7 +102,7 @@ func (s *Store) restore(state checkpointState) error {
 	}
 	var packs []*packFile
 	for number, saved := range states {
-		p := &packFile{packState: saved, file: s.packDir.File(pack.Name(number), nil), synced: saved.Size, seen: s.epoch}
+		p := &packFile{packState: saved, file: s.packDir.File(pack.Name(number), nil), synced: saved.Size, seen: s.epoch.Load()}
 		if old := previous[number]; old != nil {
 			p.tainted = old.tainted
 		}

@@ -82,7 +82,7 @@ func (s *Store) loadRoots() error {
 	for name, text := range s.catalog.Under(leasePrefix) {
 		epoch, parseErr := strconv.ParseUint(string(text), 10, 32)
 		s.leases[name], err = uint32(epoch), errors.Join(err, parseErr)
-		s.epoch = max(s.epoch, uint32(epoch))
+		s.epoch.Store(max(s.epoch.Load(), uint32(epoch)))
 	}
 	return explain("read the catalog", err)
 }

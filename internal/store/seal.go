@@ -174,7 +174,7 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 		s.addRef(c.Item)
 	}
 	sealed := node.Entry
-	sealed.Sealed, sealed.Seen = true, s.epoch
+	sealed.Sealed, sealed.Seen = true, s.epoch.Load()
 	s.set(node.Item, sealed)
 	return nil
 }

@@ -102,7 +102,7 @@ type Store struct {
 	// mu orders changes to index entries and guards what is derived from them.
 	mu         sync.Mutex
 	packs      packTable
-	epoch      uint32             // rises with each lease
+	epoch      atomic.Uint32      // rises with each lease; may be read without mu
 	restarted  uint32             // the epoch in which the index was last recovered
 	leases     map[string]uint32  // the epoch in which each began
 	counted    map[object.ID]bool // the trees whose roots have a reference for being held

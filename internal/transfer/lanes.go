@@ -19,7 +19,9 @@ const (
 	// than this many round trips is limited by distance and not by the link.
 	busyRoundTrips = 8
 	// A full batch that is over this soon was limited by the core that checked it.
+	// That opens up to coreLanes, which is as many as one walker keeps busy.
 	briefBatch = 50 * time.Millisecond
+	coreLanes  = 16
 
 	// A few lanes take large batches, to idle seldom. Many take smaller ones, to
 	// stay near each other in the tree and end together.
@@ -65,14 +67,19 @@ func newLanes(roundTrip func() time.Duration) *lanes {
 	return &lanes{roundTrip: roundTrip, crowded: crowded, changed: make(chan struct{}, 1), count: minLanes}
 }
 
-// batchBytes returns the size at which a batch is full.
-func (l *lanes) batchBytes() uint64 {
+// opened reports whether there are more lanes than the least.
+func (l *lanes) opened() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.count == minLanes {
-		return largeBatch
+	return l.count > minLanes
+}
+
+// batchBytes returns the size at which a batch is full.
+func batchBytes(opened bool) uint64 {
+	if opened {
+		return smallBatch
 	}
-	return smallBatch
+	return largeBatch
 }
 
 // enter waits until a step may begin. Then leave and sealed follow.
@@ -124,7 +131,7 @@ func (l *lanes) leave(s step, took time.Duration) {
 		switch {
 		case crowded:
 			l.count = max(l.count-1, minLanes)
-		case took < busy, s.full && took < briefBatch:
+		case took < busy, s.full && took < briefBatch && l.count < coreLanes:
 			l.count = min(l.count+growth, maxLanes)
 		// Slow batches end in a crowd. Closing a lane for each would leave the link
 		// to a few connections that have learnt only a small share of it.

@@ -42,7 +42,7 @@ func TestLanesOpenOnlyForIdleCoresAndAFastOrLongLink(t *testing.T) {
 		crowded         bool
 		want            int
 	}{
-		"fast":          {full, briefBatch / 2, time.Millisecond, false, maxLanes},
+		"fast":          {full, briefBatch / 2, time.Millisecond, false, coreLanes},
 		"fast but busy": {full, briefBatch / 2, time.Millisecond, true, minLanes},
 		"long but busy": {full, time.Second, time.Second, true, minLanes},
 		"slow":          {full, briefBatch, time.Millisecond, false, minLanes},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 )
+
+// maxSealers bounds the steps that are sealed at once.
+const maxSealers = 4
 
 // step is a stretch of the walk: a batch of blobs, and the nodes that are
 // complete once it and every earlier step have arrived.
@@ -34,10 +38,11 @@ type walker struct {
 	fetched *atomic.Uint64
 	cutoff  int64
 
-	group      *errgroup.Group
-	next       step
-	batchBytes uint64 // at which next is full
-	steps      chan step
+	group   *errgroup.Group
+	next    step
+	opened  bool // more than the least lanes are, so the link is fast or long and cores are idle
+	readers errgroup.Group
+	steps   chan step
 
 	mu sync.Mutex
 	// promised holds the references in steps that the sealer hasn't finished.
@@ -52,7 +57,8 @@ type promise struct {
 
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
-	w.batchBytes = w.lanes.batchBytes()
+	w.readers.SetLimit(maxReaders)
+	defer w.readers.Wait() //nolint:errcheck // they never fail
 	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
@@ -93,7 +99,7 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	w.mu.Lock()
 	w.promised[promise{ref.ID, ref.Node}] = true
 	w.mu.Unlock()
-	w.next.full = w.next.bytes >= w.batchBytes || len(w.next.blobs) >= fetch.MaxBatch
+	w.next.full = w.next.bytes >= batchBytes(w.opened) || len(w.next.blobs) >= fetch.MaxBatch
 	if w.next.full || len(w.next.seals) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
@@ -104,6 +110,9 @@ func (w *walker) visitChildren(ctx context.Context, parent manifest.Ref) (covere
 	node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
 	if err != nil {
 		return false, err
+	}
+	if w.opened {
+		w.readAhead(ctx, node)
 	}
 	covered = true
 	for ref := range children(node, parent) {
@@ -145,7 +154,7 @@ func (w *walker) flush(ctx context.Context) error {
 	if err := w.lanes.enter(ctx, s); err != nil {
 		return err
 	}
-	w.batchBytes = w.lanes.batchBytes()
+	w.opened = w.lanes.opened()
 	w.steps <- s // the lanes leave room for it
 	w.group.Go(func() error { return w.fetchStep(ctx, s) })
 	return nil
@@ -161,27 +170,39 @@ func (w *walker) fetchStep(ctx context.Context, s step) error {
 	return nil
 }
 
+// sealSteps starts on each step once it and all before it have arrived. Steps
+// may then overlap, since a seal takes in whatever beneath it is not yet sealed.
 func (w *walker) sealSteps(ctx context.Context) error {
+	sealers := make(chan struct{}, min(runtime.GOMAXPROCS(0), maxSealers))
 	for s := range w.steps {
 		select {
 		case <-s.arrived:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		for _, id := range s.seals {
-			if err := w.seal(ctx, id); err != nil {
-				return err
-			}
-		}
-		w.mu.Lock()
-		for _, id := range s.blobs {
-			delete(w.promised, promise{id, false})
-		}
-		for _, id := range s.seals {
-			delete(w.promised, promise{id, true})
-		}
-		w.mu.Unlock()
-		w.lanes.sealed(s)
+		sealers <- struct{}{}
+		w.group.Go(func() error {
+			defer func() { <-sealers }()
+			return w.sealStep(ctx, s)
+		})
 	}
+	return nil
+}
+
+func (w *walker) sealStep(ctx context.Context, s step) error {
+	for _, id := range s.seals {
+		if err := w.seal(ctx, id); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range s.blobs {
+		delete(w.promised, promise{id, false})
+	}
+	for _, id := range s.seals {
+		delete(w.promised, promise{id, true})
+	}
+	w.lanes.sealed(s)
 	return nil
 }
