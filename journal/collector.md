@@ -28,11 +28,34 @@ no reference, and a quiet pack with any is read once. That one rule finds abando
 ## Leases
 Each lease starts an epoch. `Put`, `Has` and `Whole` stamp the object with the current one, and nothing stamped since the oldest open lease
 began is freed. The alternative was to stamp objects as they lose their last reference, which saves a write on each hit. But then each level of a
-dying tree waits for the leases to turn over once more. Now only the root waits, and not even that when the store is full: a
-transfer that is waiting for room would otherwise be waiting for itself.
+dying tree waits for the leases to turn over once more.
+
+In 0.1.0 the root of an expired tree still waited for every older lease, in case its work had yet to ask for something in that tree. The origin always
+has a lease open and renews it every few seconds, and collections were a second apart. So `slipway-lab slow disk` saw the disk over its limit after a huge
+file expired, and one idle upload stopped all freeing for an hour. Now nothing waits, and an expiry starts a collection. One run of each, on a loaded machine:
+
+| Worst disk over distinct bytes; limit 1.3 | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Before: origin, mirror | **1.46, 1.35** | 1.23, 1.08 | 1.25, 1.18 |
+| After | 1.13, 1.10 | 1.11, 1.10 | 1.21, 1.13 |
+
+Turning the leases over sooner was the other way, and would still have waited for the publish under way. What this one costs:
+- A slow mirror may fetch again content that only an expired version had, if it expires before the walk or a survey has asked for it.
+- The origin must compact its log as versions expire, since a laggard can no longer fetch their trees a moment later.
+- Stamps made since the checkpoint don't survive a crash, and the wait had been hiding that. So a lease from before a restart still keeps every
+  tree, unless the store is full: a transfer that is waiting for room would otherwise be waiting for itself.
+- The model test said that a lease keeps what is let go. It now says that a lease keeps what was put, committed, pinned or found under it.
+
+A version is marked expired before it is freed, so a sample can still fall between the two. That gap is now one collection long.
 
 Leases are only an economy. `Seal` checks and counts a node's children in one step under the collector's lock, so a tree is whole or
 reported missing. A test pauses the collector before each of its reads while the expiring content comes back.
+
+## What grew with the store
+The lab times a whole `mirror --once`, which took 37, 54 and 120 ms at 200,000, 2 million and 20 million files. None of the growth was the collector's. A
+trace at 2 million showed one `fallocate` of 16 ms: each process allocated the reserve again, which is as large as the index, and tmpfs visits every page. The store
+now reads the reserve's size when it opens. Opening also decoded each run's filter into a second copy, and now uses the bytes as read. What still grows is
+that read, about 2 bytes an object up to a few million, and a `stat` for each pack. The mirror reports its clean-up's own time, as `free alone` in the lab.
 
 ## Where counts fail
 If a node is damaged when its version expires, no server may have it any more, and nothing says which objects it counted. At first it

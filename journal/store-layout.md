@@ -60,9 +60,31 @@ The same benchmark on ext4, at load averages of 25 to 50.
 Memory is flat because only runs of up to 2 million entries have a filter. The price is a read for each miss in the largest runs.
 The rebuild is one thread, and is the slowest thing here.
 
+## The cost of an object on one core
+A mirror on one core spent 18 µs on each tiny file. A third of that was index lookups, mostly reads of runs, and a tenth the write for each object.
+
+- **Writers gather.** A write for each object had been chosen so that a `Put` that has returned can't fail later. A `Writer` keeps that promise at its
+  `Flush` instead, and writes each 64 kB. Relays pass on only what is written, so it also writes after 5 ms.
+- **The index remembers 32,768 lookups** that had to read a run. A transfer asks after each node five times. Runs carry the number of their newest save, so
+  a remembered answer is only ever incomplete, never wrong, and nothing has to invalidate it.
+- **Write-back starts every 2 MiB.** It doesn't wait, since a waiting `sync_file_range` would use up the error that the next sync must see. Dirty pages are
+  bounded as before, by the sync at each checkpoint, to under 400 MiB. The gain on a slow disk was not measured.
+
+The first two together gained nothing that could be seen on a noisy machine: 36 s before and 44 s after, with the seal still reading a run for most children. The
+cause was in the [transfer](transfer.md#lanes-that-opened-themselves), whose sealer ran 130,000 objects behind, past the table. With that mended:
+
+| `mirror --once` on one core, in turn, at a load average of 55 | 0.1.0, s of CPU | After |
+|---|---|---|
+| 200,000 files in 2 GB, to ext4 | 10.0, 10.0, 11.4 | 6.5, 7.9, 7.1 |
+| 2 million tiny files, to tmpfs | 42.3, 40.4 | 22.7, 16.8 |
+
+"After" also decodes each object into a borrowed buffer.
+
+What is left for ordinary files is mostly the checks: zstd and SHA-256 took a third of the CPU before any of this. A table of our own in place of Go's map might
+save a twentieth on tiny files, and was not tried. Past 2 million objects each miss still reads the largest runs.
+
 ## Smaller choices
-- **A write for each object.** A buffer would save system calls, but then a Put that has returned could still fail.
-  Bulk loads write to up to four packs, since a file takes one writer at a time; small changes keep to one, and one sync.
+- **Bulk loads write to up to eight packs**, since a file takes one writer at a time; small changes keep to one, and one sync.
 - **Packs grow with the store.** At 4 MiB, the packs of a small, fast-changing tree die whole. At 128 MiB, 400 GB is about 3,300 files.
 - **The catalog is lines of base64, each twice.** Finding the next record after damage is finding a newline, and no stored
   value can imitate one.

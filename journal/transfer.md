@@ -9,7 +9,7 @@ both want the same objects in the same order.
 ## The design
 Three stages run at once (`internal/transfer`). A **scout** fetches manifest nodes in batches, earliest in the tree first,
 straight into the store. A **walker** goes depth first, waits for the scout where it must, and requests missing blobs in
-batches of 4 MiB or 1,024. A **sealer** takes those batches in order and seals the nodes that the walker had left by then.
+batches of 4 MiB or 1,024 (2 MiB once many are in flight). A **sealer** takes those batches in order and seals the nodes that the walker had left by then.
 
 Sealing in walk order makes the bookkeeping vanish. There are no counts of outstanding children: when a batch and all
 before it have arrived, every node closed so far is complete, repeated files and folders included. The scout is only an
@@ -52,7 +52,60 @@ Wrong guesses:
 | Restart to serving, after SIGTERM and after SIGKILL | 28 ms and 51 ms |
 
 In a profile at 200,000 files, verifying took 22% of the CPU, the garbage collector 21%, storing 17% and the walker 6%.
-Every record is read into a fresh buffer; reusing those is the next gain.
+
+## Lanes that opened themselves
+A batch that lasted fewer than 16 round trips opened more lanes. But the round trip was the time to the first byte, which includes the wait for a core and the link's queue,
+and both grow with the lanes. A log of each batch showed a mirror on one core, on loopback, at 48 lanes within a second, with a "round trip" of 20 to 340 ms. It held 200 MB
+in flight, and its sealer ran so far behind that everything it counted had left the store's table. I had bounded that lag by the lanes, and wondered why it changed nothing.
+
+Now lanes follow the lowest round trip seen to the source, and close while goroutines queue for a core, which Go's runtime reports. One core stays at four. The
+[store's page](store-layout.md#the-cost-of-an-object-on-one-core) has the figures.
+
+## Many cores
+20 GB took 37 s, as long as one `dd`, so we blamed the single writer. The store already wrote four packs at once. A profile pointed to four lanes, each reading,
+checking and writing in turn. A full batch that is over in 50 ms now opens more, up to 16. With that and the store's changes, 2 million files took 23 s at a load average of 70, and
+1 million 9.9 s at 29.
+
+Then the walker was the limit, with only 3 to 8 lanes in use: it reads, checks and decodes every node, and spent a sixth of its time waiting for the store's lock. Readers on spare cores
+now ask the store its questions first. That moved the limit to the sealer, so four steps are sealed at once. On 16 cores at real-time priority, for 200,000 files:
+
+| | Seconds | Of CPU | MiB |
+|---|---|---|---|
+| Before | 1.78, 1.77, 1.88 | 12.5 to 13.3 | 127 |
+| Readers and four sealers, up to 64 lanes | 1.44, 1.56, 1.53 | 14.1 to 15.2 | 155 to 161 |
+| **The same, up to 16** | 1.41, 1.32, 1.47 | 13.4 to 14.9 | 148 |
+
+At ordinary priority on that crowded machine the three could not be told apart. Holding the scout back, so that nodes are still cached when the walker comes, would
+spare one core that work as well. It was not built: surveys wait for the scout to end.
+
+## Distance, with a short queue
+The lab's link queues 50 ms, and there 0.1.0 got 69% of 1 Gbit/s. Each row is one copy of 2 GB at 300 ms with BBR, on four cores of a machine at load averages of 35 to 65, so a few points mean
+nothing. "Link" is its use from the tenth second to the tail, judged from a sample each second. Drops are offload segments.
+
+| 1 Gbit/s | Whole copy, s | Link | Drops |
+|---|---|---|---|
+| 48 lanes of 4 MB, the walker at most 144 batches ahead | 33.8, 30.6 | stops for up to 3 s | |
+| The same, far further ahead | 26.7, 33.3 | about 80% | 47,000 |
+| 28 lanes of 4 MB | 28.3 | 70% | |
+| 18 of up to 16 MB: fewer, longer requests | 26.3 | 85% | |
+| 96 of 8 MB | 31.0 | 90%, and a long tail | 12,000 |
+| 64 of 1 MB; 40 of 2 MB; 128 of 0.5 MB | 27.5; 28.3; 31.3 | 70 to 75% | 6,000; 11,000; 11,000 |
+| Started at a fixed rate just over the link's: 100 of 1 MB; 64 of 2 MB; 64 of 4 MB | 25.5; 25.3; 25.1 | over 90% | 1,800; 5,000; 17,000 |
+| 64 of 2 MB, at gaps of 0.85 of a batch's time over the lanes | 26.3 | 80% | 13,000 |
+| **The same at 1.15**, smoothed for longer (72 lanes in this run) | 25.1 | 90% | 6,000 |
+
+Two things were wrong. A connection that had lost packets could take 10 s over a batch, and the walker, at its limit, stopped all the others. And lanes fell into step: sampled each 100 ms, the
+link was full for 1.4 s and then a third full for 0.5 s. I expected small batches to cure that, and they formed convoys just the same. Spacing the starts did. A fixed rate was best, but
+it has to be told the link's. The gap that was kept needs no estimate, and works only if it, and not the number of lanes, is what holds requests back.
+
+At 100 Mbit/s that pacing at first lost badly, 68% over 55 s against 0.1.0's 82%: batches there wait on a full link, and their long times became long gaps. With each time capped at five round trips it
+got 85.5% against 82.8%, over 50 s with the start included. Few lanes don't fill that link either: 65% with 4 of 4 MB, 72% with 8 of 2 MB, 81% with 16.
+
+The scout's batches went from 8 of 1,024 to 16 of 256, since a new connection needs 2.7 s for the larger one; 24 of 192 started a copy about a second sooner.
+
+A whole copy of 1 million files then got 78% of 1 Gbit/s, in 172 MiB, and so still misses 90%.
+The start still loses about 7 s: a second for the version, two for the upper levels, and then slow start on connections that open only as batches
+succeed. Opening them all at once would swamp a 1 Mbit/s link before anything is known of it. Pipelining was not tried, since `net/http` has none.
 
 ## Whose fault is a slow transfer?
 A trickling source and a slow link of one's own look alike, and any fixed deadline is wrong for either 1 Gbit/s or
@@ -73,6 +126,10 @@ a mirror gave up several targets. It was current within 70 s, having fetched 66 
 That run and the 1 Mbit/s link showed three faults, all fixed. The rate read zero while only manifests were arriving. An
 update that couldn't be surveyed, on a full disk, showed the whole tree as left. And a survey begun early asked for the
 same nodes as the scout.
+
+`slipway-lab slow outlast` allows a tenth more bytes than the tree and its changes, and 0.1.0 passes or fails by the seed. It jumps every 3 s, and each jump drops four half-fetched objects, so I
+tried two lanes on a link known to be slow (`experiments/transfer/two-lanes-when-slow.patch`). Three seeds went from 1.12, 1.07 and 1.43 to 1.08, 1.08 and 1.37, and `outpaced` from 1.05 times
+its floor to 1.13, so it was dropped. The rest may be files that are fetched and then replaced by smaller ones, which the allowance leaves out; that was not confirmed.
 
 ## Runs from cron
 Retention counts only running time, so a mirror that runs for seconds an hour would keep versions for years. But it owes

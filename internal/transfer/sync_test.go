@@ -161,6 +161,20 @@ func TestColdCopyAsksForEachObjectOnceInFewRequests(t *testing.T) {
 	}
 }
 
+func TestCopyWithEveryLaneOpenAsksForEachObjectOnce(t *testing.T) {
+	l, s := newLibrary(t), openStore(t, t.TempDir())
+	tree, from := l.publish(1, sample()), supply{store: s, pool: l.pool()}
+	lanes := newLanes(func() time.Duration { return time.Hour })
+	lanes.count, lanes.crowded = maxLanes, func() bool { return false }
+	check(t, from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
+		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), cutoff: 1, opened: true}
+		return w.run(ctx, tree)
+	}))
+	if l.checkCopy(s); len(l.asked()) != len(l.objects) {
+		t.Error("some object was asked for twice")
+	}
+}
+
 func TestUpdateFetchesOnlyWhatIsNew(t *testing.T) {
 	l, s := newLibrary(t), openStore(t, t.TempDir())
 	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, sample()), SyncOptions{}))
