@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -192,7 +193,18 @@ func TestSlowMirrorFinishesItsTargetAcrossARestartAndHoldsIt(t *testing.T) {
 
 	u.publish(files{"news": {3}})
 	c.DownloadLimit = 0
+	// Had it finished before hearing of version 3, it would rightly go on to 2.
+	heard, hear := context.WithCancel(t.Context())
+	defer hear()
+	u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == wire.PathObjects {
+			<-heard.Done()
+		}
+		return false
+	}))
 	m = start(t, c)
+	eventually(t, "word of version 3", func() bool { return m.board.State().Newest.Version == 3 })
+	hear()
 	m.await(3)
 	m.expect("/v/1/news", 200, []byte{1})
 	m.expect("/v/2/news", 409, nil)
