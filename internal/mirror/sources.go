@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
@@ -38,6 +39,7 @@ type sources struct {
 	listed                []string // the origin's nodes in the signed list
 	originNodes           []*wire.Client
 	justStarted           bool
+	sparingUntil          time.Time // the origin is left out meanwhile
 	watches               [watched]struct {
 		source string
 		cancel context.CancelFunc
@@ -102,6 +104,9 @@ func (s *sources) setFound(url string) {
 func (s *sources) setStarting(starting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if starting && !s.justStarted {
+		s.sparingUntil = time.Now().Add(jitter(sparingTime))
+	}
 	s.justStarted = starting
 	s.arrange()
 }
@@ -126,7 +131,7 @@ func (s *sources) arrange() {
 		preferred = append(preferred, wire.NewClient(url, s.http))
 	}
 	for _, origin := range s.originNodes {
-		if !s.justStarted || len(preferred) == 0 || slices.Contains(s.advised, origin.String()) {
+		if !s.justStarted || time.Now().After(s.sparingUntil) || len(preferred) == 0 || slices.Contains(s.advised, origin.String()) {
 			origins = append(origins, origin)
 		}
 	}
