@@ -145,6 +145,21 @@ func TestAPatchCrossesRelaysUnchanged(t *testing.T) {
 	}
 }
 
+func TestAWatcherAtAnUnknownVersionGetsNoNodes(t *testing.T) {
+	c := smallChange(t)
+	a, _ := c.ask(t, false)
+	later := must(c.Chain().OpenRoot(a.Root)).Root
+	later.Version = 7
+	a.Root = must(c.signer.online.SignRoot(later)).Note
+	relay := c.follower()
+	check(relay.Relay(t.Context(), a, 6))
+	for after, want := range map[uint64]bool{6: true, 3: false} {
+		if _, nodes := relay.Watch(t.Context(), wire.Watch{After: after, Nodes: true}); (nodes != nil) != want {
+			t.Errorf("a watcher at %d got %d bytes of nodes", after, len(nodes))
+		}
+	}
+}
+
 func TestServersThatKnowNoPatchesGetAndGiveWholeNodes(t *testing.T) {
 	c := smallChange(t)
 	from := c.server
