@@ -44,9 +44,13 @@ fastest half read it as up to 268. The lesser of the second and one and a half t
 | 0.1.0 | 6.5, 13.6, 9.4, 7.3, 3.4, 4.9, 4.1, 3.5, 4.1, 3.2 |
 | Repeat a reading until two agree; doubt after any collapse | 6.3, 9.3, 7.2, 6.4, 6.0, 10.5, 14.9, 9.5, 4.1, 2.3 |
 | **Believe one reading; only the first collapse cuts the wait short** | **8.4, 6.9, 2.0, 1.7, 1.6, 1.5, 1.8, 1.9, 1.7, 2.2** |
+| The same with another seed, and an MTU of 60,000 | 10.1, 8.8, 3.9, 1.9, and 1.5 to 2.2 for the next fourteen |
 
 The wrong guess was that more readings are safer. Probes slowed the transfers, which called for more probes, and each mirror made six or seven. Keeping the
 better of two readings also kept the one from before the change.
+
+With the leader and four relays killed in every third publish, the survivors' p99 was 2.2 s over nine. With no distance and ordinary packets, at 50 mirrors,
+the p99 was 1.15 s against 0.1.0's 1.22 s.
 
 The simulation found three more things:
 
