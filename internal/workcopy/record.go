@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -44,16 +46,21 @@ func readRecord(dir string) (record, error) {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return record{}, nil
 	}
-	db, err := openDB(dir, true)
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return record{}, nil
+	options := recordOptions()
+	options.ReadOnly = true
+	db, err := pebble.Open(dir, options)
+	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return record{}, fmt.Errorf("open the working copy's record in %s: %w", dir, err)
 	}
-	return record{db}, err
+	return record{db}, nil
 }
 
-func openDB(dir string, readOnly bool) (*pebble.DB, error) {
+// recordFS is the disk. A test makes it fail.
+var recordFS = vfs.Default
+
+func recordOptions() *pebble.Options {
 	options := &pebble.Options{
-		ReadOnly:           readOnly,
+		FS:                 recordFS,
 		DisableWAL:         true, // the saved edits are the log
 		CacheSize:          32 << 20,
 		MemTableSize:       32 << 20,
@@ -67,11 +74,7 @@ func openDB(dir string, readOnly bool) (*pebble.DB, error) {
 		L0StopWritesThreshold: 64,
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, fmt.Errorf("open the working copy's record in %s: %w", dir, err)
-	}
-	return db, nil
+	return options
 }
 
 type quiet struct{ pebble.Logger }
@@ -101,18 +104,32 @@ func (r record) base() (b base, err error) {
 
 // updateRecord writes each edit's New into the record, durably. It is not
 // atomic, but may be repeated. With no new base, the paths are marked.
-func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err error) {
-	db, err := openDB(dir, false)
-	if err != nil {
+func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error {
+	b, options := newBreaker(), recordOptions()
+	b.attach(options)
+	var db *pebble.DB
+	err := b.guard(func() (err error) {
+		db, err = pebble.Open(dir, options)
 		return err
+	})
+	if err == nil {
+		err = writeEdits(db, b, edits, newBase)
+		err = cmp.Or(err, b.guard(db.Close))
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
-	old, err := record{db}.base()
 	if err != nil {
+		return fmt.Errorf("update the working copy's record in %s: %w", dir, err)
+	}
+	return nil
+}
+
+func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase *base) error {
+	var old base
+	if err := b.guard(func() (err error) { old, err = record{db}.base(); return err }); err != nil {
 		return err
 	}
 	marking, marks, bulk := newBase == nil && old.Version != 0, 0, false
 	batch := db.NewBatch() // a batch that isn't indexed fails only in Commit
+	commit := func() error { return batch.Commit(pebble.NoSync) }
 	key, value := []byte(markPrefix), []byte(nil)
 	for e, err := range edits {
 		if err != nil {
@@ -133,7 +150,7 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 			}
 		}
 		if batch.Len() >= 1<<20 {
-			if err := batch.Commit(pebble.NoSync); err != nil {
+			if err := b.guard(commit); err != nil {
 				return err
 			}
 			batch.Reset()
@@ -145,12 +162,12 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) (err 
 		_ = batch.Set([]byte(baseKey), value, nil)
 		_ = batch.DeleteRange([]byte(markPrefix), []byte(marksEnd), nil)
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := b.guard(commit); err != nil {
 		return err
 	}
-	if err := db.Flush(); err != nil || !bulk {
+	if err := b.guard(db.Flush); err != nil || !bulk {
 		return err
 	}
 	// Or the next few small updates would pay for this one's compactions.
-	return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true)
+	return b.guard(func() error { return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true) })
 }
