@@ -25,6 +25,8 @@ const (
 	sharingRest   = 2 * time.Second
 	fullRest      = 10 * time.Second
 	stragglerRest = 30 * time.Second
+	// fullShare lengthens fullRest to that many times the job, which on a slow link takes seconds.
+	fullShare = 10
 )
 
 var errStraggled = errors.New("held up the jobs that came after it")
@@ -108,7 +110,7 @@ func (p *Pool) release(a *attempt) {
 	case len(a.refused) > 0:
 		a.member.restsUntil = time.Now().Add(sharingRest)
 	case own*int64(len(p.stream.jobs)-1) < others:
-		a.member.restsUntil = time.Now().Add(fullRest)
+		a.member.restsUntil = time.Now().Add(max(fullRest, fullShare*time.Since(a.started)))
 	}
 }
 
