@@ -167,3 +167,16 @@ func TestTwentyFiveFilesTakeFourRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// io/fs allows names that no tree can hold.
+func TestImpossibleNamesAreAbsent(t *testing.T) {
+	repo := testrepo.New(t)
+	repo.Publish(testrepo.Files{"d/f": "x"})
+	s := pin(t, repo)
+	for _, name := range []string{"d\x00f", strings.Repeat("n", 2<<20)} {
+		_, statErr := s.Stat(name)
+		if err := s.Download(t.TempDir(), name); !errors.Is(err, client.ErrNotFound) || !errors.Is(statErr, client.ErrNotFound) {
+			t.Errorf("%.20q: Download gave %.80v, and Stat %.80v", name, err, statErr)
+		}
+	}
+}

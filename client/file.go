@@ -99,7 +99,7 @@ func (d *directory) Close() error {
 }
 
 func (d *directory) ReadDir(n int) (list []fs.DirEntry, err error) {
-	if d.next == nil {
+	if d.next == nil && d.err == nil {
 		d.next, d.stop = iter.Pull2(d.entries)
 	}
 	for d.err == nil && (n <= 0 || len(list) < n) {

@@ -56,8 +56,10 @@ func (s *Session) path(name string) (string, error) {
 	switch {
 	case name == ".":
 		return "", nil
-	case fs.ValidPath(name), s.raw && manifest.CheckPath(name) == nil:
+	case manifest.CheckPath(name) == nil && (s.raw || fs.ValidPath(name)):
 		return name, nil
+	case fs.ValidPath(name): // too long for any tree, or with a NUL
+		return "", ErrNotFound
 	}
 	return "", fs.ErrInvalid
 }
