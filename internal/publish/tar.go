@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,28 +58,21 @@ func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, int
 
 // splitTar puts each member on the conveyor.
 func splitTar(r *bufio.Reader, belt *conveyor) error {
-	start, err := r.Peek(4)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	for _, magic := range []string{"\x1f\x8b\x08", "\x28\xb5\x2f\xfd", "\xfd7zX"} {
-		if strings.HasPrefix(string(start), magic) {
-			return errors.New("the tar is compressed; pipe it through its decompressor to --tar -")
-		}
-	}
 	archive := &tarStream{source: r}
-	place := "at its start"
+	var previous string
 	for seq := uint64(0); ; seq++ {
 		header, content, err := archive.next()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return checkPadding(r)
-		} else if err != nil {
-			if seq > 0 {
-				place = fmt.Sprintf("after %q", place)
-			}
-			return fmt.Errorf("%w %s", err, place)
+		case err != nil && seq > 0:
+			return fmt.Errorf("%w after %.300q", err, previous)
+		case errors.Is(err, tar.ErrHeader), errors.Is(err, errCutOff):
+			return fmt.Errorf("%w at its start; if it is compressed, pipe it through its decompressor to --tar -", err)
+		case err != nil:
+			return err
 		}
-		place = header.Name
+		previous = header.Name
 		m, err := describe(header)
 		if m.seq = seq; err == nil && m.path != "" {
 			err = belt.add(m, content)

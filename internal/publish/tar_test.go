@@ -144,11 +144,20 @@ func TestTarRefusalsNameTheMember(t *testing.T) {
 		`"null": is a device`:                          header(tar.Header{Name: "null", Typeflag: tar.TypeChar}),
 		`"huge": holds 1099511627777 bytes`:            header(tar.Header{Name: "huge", Typeflag: tar.TypeReg, Size: 1<<40 + 1}),
 		`is compressed`:                                []byte("\x1f\x8b\x08\x00\x00"),
+		`its start; if it is compressed`:               append([]byte("BZh91AY&SY"), make([]byte, 600)...),
 		`invalid tar header at its start`:              bytes.Repeat([]byte("text"), 200),
 	} {
 		if _, err := unpack(t, t.TempDir(), archive); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
+	}
+}
+
+func TestAFirstNameMayLookCompressed(t *testing.T) {
+	const name = "\x28\xb5\x2f\xfd"
+	got, err := unpack(t, t.TempDir(), append(headerBlock(t, tar.Header{Name: name, Format: tar.FormatGNU}), make([]byte, 2*tarBlock)...))
+	if err != nil || got[name] != file("") {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
