@@ -51,7 +51,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 				}
 			}
 			if listed {
-				pathlist.Read(listFile, cmd.InOrStdin(), nul)(yield)
+				pathlist.Read(cmd.Context(), listFile, cmd.InOrStdin(), nul)(yield)
 			}
 		}
 		selection, err := session.SortPaths(paths)

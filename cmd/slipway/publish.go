@@ -99,7 +99,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	var paths iter.Seq2[string, error]
 	if o.pathsFrom != "" {
-		paths = pathlist.Read(o.pathsFrom, cmd.InOrStdin(), o.nul)
+		paths = pathlist.Read(cmd.Context(), o.pathsFrom, cmd.InOrStdin(), o.nul)
 	}
 	input := cmd.InOrStdin()
 	if o.tar != "" && o.tar != "-" {

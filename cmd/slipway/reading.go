@@ -9,8 +9,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"unicode"
 	"unicode/utf8"
 
@@ -128,6 +130,10 @@ func treePaths(args ...string) ([]string, error) {
 	return paths, nil
 }
 
+// dieOnSignal is for a command that has nothing to tidy up, and may be blocked
+// on its output, where no context reaches it.
+func dieOnSignal() { signal.Reset(os.Interrupt, syscall.SIGTERM) }
+
 // lister prints a long result, a line for each row.
 type lister struct {
 	out      *bufio.Writer
@@ -138,6 +144,7 @@ type lister struct {
 
 // list runs produce with a lister on the command's output.
 func list(cmd *cobra.Command, nul bool, produce func(*lister) error) error {
+	dieOnSignal()
 	l := &lister{out: bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), terminal: isTerminal(cmd.OutOrStdout()), nul: nul}
 	if shared.json {
 		l.json = json.NewEncoder(l.out)

@@ -6,6 +6,8 @@ package pathlist
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,19 +37,32 @@ func Clean(p string) (string, error) {
 	return p, manifest.CheckPath(p)
 }
 
-// Read yields the paths listed in the named file, or in stdin for "-".
-func Read(name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
-	if name == "-" {
-		return parse(stdin, "standard input", nul)
-	}
+// Read yields the paths listed in the named file, or in stdin for "-". It ends
+// with ctx, even while the list is a pipe that has nothing to give.
+func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		file, err := os.Open(name)
-		if err != nil {
-			yield("", err)
-			return
+		source, label := stdin, "standard input"
+		if name != "-" {
+			file, err := os.Open(name)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			defer file.Close()
+			source, label = file, name
 		}
-		defer file.Close()
-		parse(file, name, nul)(yield)
+		r, w := io.Pipe()
+		defer r.Close()
+		defer context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })()
+		go func() {
+			_, err := io.Copy(w, source)
+			w.CloseWithError(err)
+		}()
+		for p, err := range parse(r, label, nul) {
+			if err = cmp.Or(context.Cause(ctx), err); !yield(p, err) || err != nil {
+				return
+			}
+		}
 	}
 }
 

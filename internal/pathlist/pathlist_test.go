@@ -1,6 +1,7 @@
 package pathlist
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -12,7 +13,7 @@ import (
 )
 
 func collect(list string, nul bool) (paths []string, _ error) {
-	for p, err := range Read("-", iotest.OneByteReader(strings.NewReader(list)), nul) {
+	for p, err := range Read(context.Background(), "-", iotest.OneByteReader(strings.NewReader(list)), nul) {
 		if err != nil {
 			return nil, err
 		}
