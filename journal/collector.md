@@ -46,7 +46,8 @@ Turning the leases over sooner was the other way, and would still have waited fo
   tree, unless the store is full: a transfer that is waiting for room would otherwise be waiting for itself.
 - The model test said that a lease keeps what is let go. It now says that a lease keeps what was put, committed, pinned or found under it.
 
-A version is marked expired before it is freed, so a sample can still fall between the two. That gap is now one collection long.
+Two later rounds of those seeds had 1.08 to 1.16. One of them failed all the same, by retaining about 490 versions and not 576: its three runs shared three cores with
+benchmarks, and the publisher fell behind. A version is marked expired before it is freed, so a sample can still fall between the two. That gap is now one collection long.
 
 Leases are only an economy. `Seal` checks and counts a node's children in one step under the collector's lock, so a tree is whole or
 reported missing. A test pauses the collector before each of its reads while the expiring content comes back.
@@ -56,6 +57,7 @@ The lab times a whole `mirror --once`, which took 37, 54 and 120 ms at 200,000, 
 trace at 2 million showed one `fallocate` of 16 ms: each process allocated the reserve again, which is as large as the index, and tmpfs visits every page. The store
 now reads the reserve's size when it opens. Opening also decoded each run's filter into a second copy, and now uses the bytes as read. What still grows is
 that read, about 2 bytes an object up to a few million, and a `stat` for each pack. The mirror reports its clean-up's own time, as `free alone` in the lab.
+At 2 million files on four busy cores the whole run went from 80 to 50 ms, of which 1.9 ms was clean-up. 20 million were not run again.
 
 ## Where counts fail
 If a node is damaged when its version expires, no server may have it any more, and nothing says which objects it counted. At first it

@@ -75,7 +75,7 @@ now ask the store its questions first. That moved the limit to the sealer, so fo
 | Readers and four sealers, up to 64 lanes | 1.44, 1.56, 1.53 | 14.1 to 15.2 | 155 to 161 |
 | **The same, up to 16** | 1.41, 1.32, 1.47 | 13.4 to 14.9 | 148 |
 
-At ordinary priority on that crowded machine the three could not be told apart. Holding the scout back, so that nodes are still cached when the walker comes, would
+At ordinary priority on that crowded machine the three could not be told apart, and the one run of the last at 2 million files, at load averages of 60 to 108, took 43 s and 169 MiB. Holding the scout back, so that nodes are still cached when the walker comes, would
 spare one core that work as well. It was not built: surveys wait for the scout to end.
 
 ## Distance, with a short queue
@@ -103,7 +103,7 @@ got 85.5% against 82.8%, over 50 s with the start included. Few lanes don't fill
 
 The scout's batches went from 8 of 1,024 to 16 of 256, since a new connection needs 2.7 s for the larger one; 24 of 192 started a copy about a second sooner.
 
-A whole copy of 1 million files then got 78% of 1 Gbit/s, in 172 MiB, and so still misses 90%.
+A whole copy of 1 million files then got 78% of 1 Gbit/s, in 172 MiB, and one of 200,000 got 88.9% of 100 Mbit/s. Both still miss 90%.
 The start still loses about 7 s: a second for the version, two for the upper levels, and then slow start on connections that open only as batches
 succeed. Opening them all at once would swamp a 1 Mbit/s link before anything is known of it. Pipelining was not tried, since `net/http` has none.
 
