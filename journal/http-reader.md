@@ -54,6 +54,16 @@ ranged from 28 to 47 µs a request, so the steps are single runs and only the la
 | And a folder's node remembered by its path, reads into pooled memory, one `read` less | 25, 31 | 22 |
 | As kept, on a later and slower spell (0.1.0 took 57, 68) | 36, 35 | 25, 20 |
 
+By wrk's rate those last two pairs are 0.64 and 0.55 of nginx, and other pairs of late builds gave 0.44 to 0.87. The lab itself
+(`slipway-lab bench import copy http --tools slipway,nginx`, load 50 to 108) gave, in thousands a second:
+
+| | Slipway | nginx | Ratio | Mirror's peak |
+|---|---|---|---|---|
+| `--files 200000`, three runs | 99, 89, 80 | 117, 106, 110 | 0.84, 0.84, 0.73 | 136 MiB |
+| `--files 2000000 --bytes 2GB --index 1kB`, one run | 95 | 93 | 1.02 | 157 MiB |
+
+That tree's files are a tenth of the real size, so more of them fit in the cache. The full 20 GB was not run.
+
 **By hash, not by path.** The old cache started cold with every version. Now a publish costs only the remembered way to each folder.
 I expected the walk from the root to be nearly free once its nodes were cached. It was 20% of the CPU, all of it waiting for
 memory: six or seven lookups, each a few cache misses. With the way remembered there are three.
@@ -87,11 +97,13 @@ leaves of the memory limit. Peak MiB, with small files at full rate throughout:
 | A sync of 150,000 new files | 152 | 167 |
 | 1,000 slow downloads | **236** | 185, with the cache still on the heap |
 | Both | not run | 190 |
-| Both, and 900 connections for the small files | not run | **242**, before the last two cuts; not run since |
+| The slow downloads, and 900 connections for the small files | **253** | **217** |
+| All of that and the sync | not run | **242**, on an earlier build |
 
 So 0.1.0 had broken its 200 MiB. A download that found no memory made a chunk of garbage for each 32 KiB, faster than a starved collector
 freed it. It now reads into a pooled buffer, the memory for whole chunks is 8 MiB where it was 24, and at most 32 misses are read at a
-time. In the last row the cache was already empty: the connections' own buffers and stacks were about 90 MiB.
+time. **Near the limit on connections the mirror still passes 200 MiB.** In the last row the cache was all but empty, and the connections'
+own buffers and stacks were about 90 MiB. A buffer for each download smaller than 32 KiB is the next thing to try.
 
 ## The other requests
 
