@@ -38,7 +38,7 @@ all had it in 77 s. Because those changed together, the fix's own share of the g
 
 **Step 4 remains.** The origin sent 63 GB in that run, probes included: 34 times the tree. It also sent 16 copies of the 1 GB change. A mirror that once gets ahead of
 its relays stays ahead, and nothing at the origin turns it away. Two things to try: have the origin serve only its planned children while other relays are alive, and have a
-relay say "still fetching" so that its child waits.
+relay say "still fetching" so that its child waits. [Long transfers](long-transfers.md) has what was done.
 
 ## Routine publishes
 

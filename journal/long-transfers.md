@@ -1,0 +1,99 @@
+# Long transfers through the relay tree
+
+## The problem
+
+On 284 [real machines](real-machines.md) the origin sent 34 copies of a 2 GB tree and 16 of a 1 GB change, where the plan has four.
+
+The origin holds everything, so it wins any race against a relay that is still receiving. The loser was benched behind the origin, the mirror
+ran ahead of its relays, and from then on only the origin had what it wanted. Two things started this off:
+
+- A relay answered Missing for a batch when nothing of *that batch* had come for 3 s, however fast it was sending earlier ones. A child with
+  more batches open than its parent met this all the time, and a busy core made mirrors open 48.
+- Any stall passes down a whole branch, and every mirror in it reacted at the same moment.
+
+Order was not a cause. Parent and child ask for blobs in the same order, and only the batches' boundaries differ.
+
+## Finding it on one machine
+
+`slipway-lab fleet` hardly showed it: 4.95 and 5.27 copies at 40 mirrors and 250 MB, and 5.49 at 80 unshaped mirrors and 500 MB. What memory allows is over
+too soon. So real pools were put in a simulated tree on a fake clock (`internal/fetch/tree_test.go`), where 284 mirrors copy 1 GB in seconds of CPU.
+It has fair shared links, and no TCP, CPU or planner. With uneven uplinks and short freezes it gave 18 copies.
+
+## The options
+
+| Design | Why or why not |
+|---|---|
+| A relay says "still fetching", and its child waits | A liar can say so for ever, so the word needs a limit. With one, it adds nothing to Missing after a wait, which already shows that the relay is alive. Not built. |
+| The origin serves only its planned children | It must then judge whose relays are alive, from check-ins 10 s old, and mirrors without a key have no plan. Not built. |
+| **The mirror judges by what arrives** | Chosen. It needs no change to the protocol, and works with old relays. |
+
+The rules (`drought.go`):
+
+- A relay that only lost a race stays ahead of the origin.
+- Missing after a wait means "not yet". A batch counts as fed while earlier ones are moving; the oldest must move itself.
+- The origin is asked when all relays together have run dry for 3 s. In a large transfer a relay that was feeding, and still answers, gets 9.4 s.
+  The mirror just below a failure hears no answer, so it acts first and its descendants need not.
+- One rescue takes only the open batches. After 6 s more the relays are benched, for as long as the drought has lasted.
+
+## Backups as second uplinks
+
+That fixed the copies and not the time. A branch still ran at the rate of its worst relay, since a race needs a fourfold gap, and a dead relay's children
+overloaded one backup each. Now each backup takes one batch at a time, and only for what it holds already, so no cycle of waits can form (`stream.go`).
+
+Simulated, 1 GB, with a floor of 80 s at 100 Mbit/s. Each cell is one run: seconds until the last mirror has it, and the origin's copies.
+The scenarios are in `experiments/long-transfers/scenarios.patch`.
+
+| 84 mirrors, unless it says | Before | Now |
+|---|---|---|
+| Nothing wrong | 80, 4.0 | 80, 4.0 |
+| Distant, with 4 to 23 batches open | 98, 4.2 | 86, 4.0 |
+| Unequal links | 110, 4.0 | 81, 4.0 |
+| Downlinks of 150 MB/s, and uplinks of 30 to 150 | 123, 4.0 | 47, 4.0 |
+| A top relay dies | 99, 3.3 | 88, 3.3 |
+| It stalls | 112, 3.3 | 85, 3.3 |
+| It trickles | 129, 4.0 | 90, 4.0 |
+| It says "not yet" for ever | 102, 4.0 | 91, 4.0 |
+| Three of the four top relays say so | 187, 5.5 | 114, 5.5 |
+| One dies far ahead of two others, which need 160 s | 160, 11.2 | 160, 5.5 |
+| 284 mirrors, with overloaded uplinks and freezes | 178, 18.1 | 158, 4.0 |
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| 9.4 s of grace for every transfer | The fault runner broke its 10 s limit in 6 of 24 runs. Restarted mirrors were each other's only source, and each waited for the other. Small transfers now get 3 s, and no second chance. |
+| Earning that grace by bringing 32 MiB | Children that began a few seconds before their relays went to the origin: 4.27 copies. The mirror now tells the pool the size. |
+| Starting the wait afresh with each target | With 3 s of retention a mirror changed target every 2 s, and never asked the origin. |
+| Leaving the origin out for 10 s after a start | Older than this work. Once the fault runner had mirrors that relay, it broke the 10 s limit. It is now 4 s, so a fleet that restarts slowly leans on the origin sooner. |
+| Believing a drawn race between relays | Three tricklers taught the pool that its own link was slow, and a 1-minute copy took 3 hours. Only a race with the origin in it lowers the best rate now. |
+| That rule, with no ceiling and blind to a planned origin | A link that had dropped from loopback to 1 Mbit/s carried 1.53 times the bytes. Now 1.05. |
+| Drawing on every backup that is ahead | Where every relay is full, it comes out of that backup's own children: 96 s against 87 s with no sharing. A backup that is no faster than the other sources now rests. |
+| A free backup takes over half of a slow batch (`take-over.patch`, on 984ccef) | Within 4 s in 17 of 19 scenarios, one 6 s better and one 5 s worse. |
+| Benching any source whose batch straggles | No clear gain. |
+
+## With real processes
+
+Single runs on a shared machine, at a load of 30 to 110. None of this has run on real machines yet.
+
+| `slipway-lab fleet`, 40 mirrors, seed 7 | p99 | Origin's copies |
+|---|---|---|
+| Routine, with the old `fetch` | 1.03 s | 4.04 |
+| Routine, with the new, but for its last few changes | 1.03 s | 4.04 |
+| `--kill-every 3` | 1.21 s | 4.04 |
+| And `--kill-signal STOP` | 1.65 s | 4.04 |
+
+Sharing has yet to show a gain outside the simulation. Twenty cold mirrors on equal links, where every relay is full and there is nothing to gain, took 76 s
+without it. With it they took 82 s while a full backup rested for 10 s, and 76 s once it rested for ten times as long as its batch had taken.
+A distant seeding of 40 mirrors, with the first version of sharing, had a median of 36 s against 23 s for 0.1.0. In a smaller rerun the slow ones were
+those that the plan had put under weak relays; the two builds were not compared on one plan.
+
+## What it costs
+
+- A mirror whose relays are all bad loses up to 24 s of a large transfer, simulated. One bad relay among three costs under a second where the backups have room.
+- A mirror over 15 s ahead of all its relays looks the same, and becomes an extra child of the origin.
+- A backup that isn't ahead costs a request and a reply of refusals, up to 70 kB, every 2 s.
+
+## A relay's CPU
+
+In a profile of 12 one-core mirrors seeding 310 MB, relaying was 13% of all CPU time, for about two copies sent for each three received. Two thirds of that
+was `pread` and `write`; waiting for objects was under a tenth. Verifying was 28%, and is the same for a leaf. Decoding now reuses a buffer, and nothing else was changed.
