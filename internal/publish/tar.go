@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -111,7 +112,11 @@ func describe(h *tar.Header) (m member, err error) {
 	if m.path, err = pathlist.Clean(h.Name); err != nil {
 		return m, err
 	}
-	switch h.Typeflag {
+	kind := h.Typeflag
+	if kind == tar.TypeReg && h.Size == 0 && strings.HasSuffix(h.Name, "/") { // as old archives mark a directory
+		kind = tar.TypeDir
+	}
+	switch kind {
 	case tar.TypeDir:
 		m.Kind = manifest.Dir
 		return m, nil

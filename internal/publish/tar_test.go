@@ -161,6 +161,17 @@ func TestAFirstNameMayLookCompressed(t *testing.T) {
 	}
 }
 
+// Old archives mark a directory only by its slash, and tar programs honour that.
+func TestAnEmptyFileWithASlashIsADirectory(t *testing.T) {
+	archive := makeTar(t, "d/")
+	archive[156] = tar.TypeReg
+	copy(archive[148:], "        ")
+	copy(archive[148:], fmt.Sprintf("%06o\x00", byteSum(archive[:tarBlock])))
+	if got, err := unpack(t, t.TempDir(), archive); err != nil || got["d"] != dir {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestAPipeReplaysUpToALimit(t *testing.T) {
 	for size, want := range map[int64]error{1000: nil, maxReplay + 1: errNoReplay} {
 		rewind := replayable(io.LimitReader(rand.NewChaCha8([32]byte{}), size))
