@@ -47,9 +47,16 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 {
 		return 0, errors.New("negative offset")
 	}
-	err = f.each(uint64(offset), uint64(len(p)), func(data []byte) error {
-		n += copy(p[n:], data)
-		return nil
+	err = f.within(offset, uint64(len(p)), func(from, to uint64) error {
+		st, streams := f.join(from, to)
+		st.turn.Lock()
+		defer st.turn.Unlock()
+		defer f.leave(st)
+		st.limit = max(f.MaxAhead/uint64(streams), minAhead)
+		return st.read(from, to, func(data []byte) error {
+			n += copy(p[n:], data)
+			return nil
+		})
 	})
 	if err == nil && n < len(p) {
 		err = io.EOF
@@ -57,18 +64,23 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// CopyTo writes the file from offset on to w.
+// CopyTo writes the file from offset on to w. It has a stream of its own, so that
+// no other read waits for w.
 func (f *File) CopyTo(w io.Writer, offset int64) (n int64, err error) {
-	err = f.each(uint64(offset), f.item.Size, func(data []byte) error {
-		written, err := w.Write(data)
-		n += int64(written)
-		return err
+	err = f.within(offset, f.item.Size, func(from, to uint64) error {
+		st := f.newStream()
+		defer func() { st.abandon() }()
+		return st.read(from, to, func(data []byte) error {
+			written, err := w.Write(data)
+			n += int64(written)
+			return err
+		})
 	})
 	return n, err
 }
 
-// each passes on the bytes of a range, in order.
-func (f *File) each(offset, length uint64, use func([]byte) error) error {
+// within runs read, with the session in use, on any part of a range that the file has.
+func (f *File) within(offset int64, length uint64, read func(from, to uint64) error) error {
 	if err := context.Cause(f.ctx); err != nil {
 		return err
 	}
@@ -76,17 +88,14 @@ func (f *File) each(offset, length uint64, use func([]byte) error) error {
 		return err
 	}
 	defer f.session.hold.end()
-	end := min(offset+length, f.item.Size)
-	if offset >= end {
+	from, to := uint64(offset), min(uint64(offset)+length, f.item.Size)
+	if from >= to {
 		return nil
 	}
-	st, streams := f.join(offset, end)
-	st.turn.Lock()
-	defer st.turn.Unlock()
-	defer f.leave(st)
-	st.limit = max(f.MaxAhead/uint64(streams), minAhead)
-	return st.read(offset, end, use)
+	return read(from, to)
 }
+
+func (f *File) newStream() *stream { return &stream{File: f, abandon: func() {}, limit: f.MaxAhead} }
 
 // join picks the stream for a read: one that is at that place, or else an idle
 // one. Only when all are busy elsewhere does it add another.
@@ -99,7 +108,7 @@ func (f *File) join(offset, end uint64) (st *stream, streams int) {
 	} else {
 		i = slices.IndexFunc(f.streams, func(st *stream) bool { return st.readers == 0 })
 		if i < 0 && len(f.streams) < maxStreams {
-			i, f.streams = len(f.streams), append(f.streams, &stream{File: f, abandon: func() {}})
+			i, f.streams = len(f.streams), append(f.streams, f.newStream())
 		}
 		i = max(i, 0)
 		st = f.streams[i]

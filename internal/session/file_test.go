@@ -83,3 +83,22 @@ func TestManyReadersOfACachedFile(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestACopyThatWaitsOnItsWriterHoldsUpNoRead(t *testing.T) {
+	t.Parallel()
+	repo := testrepo.New(t)
+	content := testrepo.Binary(1, 1<<20)
+	repo.Publish(files{"f": content})
+	s := pin(t, open(t, repo, repo.Origin), 1)
+	file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "f")))
+	defer file.Close()
+
+	r, w := io.Pipe()
+	go func() { w.CloseWithError(second(file.CopyTo(w, 0))) }()
+	first, last := make([]byte, 1), make([]byte, 10)
+	must(r.Read(first))
+	must(file.ReadAt(last, int64(len(content)-len(last))))
+	if copied := string(first) + string(must(io.ReadAll(r))); copied != content || !strings.HasSuffix(content, string(last)) {
+		t.Errorf("copied %d bytes, and read %q", len(copied), last)
+	}
+}
