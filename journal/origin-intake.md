@@ -79,6 +79,11 @@ Followers hold most of an upload, and a new leader fetches what it lacks from an
 usual 20 s of silence. No test of ours had a silent peer, and the change had been merged on those tests. It now waits no longer than sending the bytes again would take: 0.7 s, and 1 s more for each 100 MB.
 Asking only the peers that are heard was tried first, and fails the very case that this is for, a leader deposed by a clogged link.
 
+## Catching up under steady expiry
+
+The fault runner also had a wiped node take 16 s to catch up. A snapshot is up to a second old, and the store had begun to free an expired version at once. With versions expiring several times a second, snapshot after
+snapshot named one that was gone, and each failure cost 3 s. Keeping every expired tree a little longer would undo the gain in disk space, so nodes do that only while a peer is catching up.
+
 ## Removed nodes
 
 `member remove` appends the node's name to the authority in `repo.toml`, as a PEM block of its own. A new setting would have been plainer, but 0.1.0 refuses unknown settings and reads only the first block.

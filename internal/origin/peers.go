@@ -44,6 +44,8 @@ type peers struct {
 	pool      *fetch.Pool
 	// chained counts the bytes fetched through pools that were made for one task.
 	chained atomic.Uint64
+	// catchingUp says whether any of them is.
+	catchingUp atomic.Bool
 
 	mu      sync.Mutex
 	sources []consensus.Member // best first
@@ -78,10 +80,11 @@ func (p *peers) prefer(members ...consensus.Member) {
 
 // follow makes the members the only ones to fetch from, their leader first.
 func (p *peers) follow(status consensus.Status) {
-	members := []consensus.Member{status.Leader}
+	members, catchingUp := []consensus.Member{status.Leader}, false
 	for _, m := range status.Members {
-		members = append(members, m.Member)
+		members, catchingUp = append(members, m.Member), catchingUp || m.CatchingUp
 	}
+	p.catchingUp.Store(catchingUp)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.setSources(members)

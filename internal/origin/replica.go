@@ -166,10 +166,24 @@ func (r *replica) reconcile() (err error) {
 	}
 	for version := range extra { // on a full disk too: this makes room
 		if version < min(head.Version, r.board.State().Whole) {
-			err = errors.Join(err, r.store.Expire(version))
+			err = errors.Join(err, r.expire(version))
 		}
 	}
 	return err
+}
+
+// lingerFor is longer than a snapshot takes to be replaced, and the new one to be sent.
+const lingerFor = 5 * time.Second
+
+// expire ends a version. Its objects linger while a peer catches up: snapshots
+// are up to a second old, so under steady expiry each could name one that is gone.
+func (r *replica) expire(version uint64) error {
+	if r.peers.catchingUp.Load() {
+		if _, release, err := r.store.Acquire(version); err == nil {
+			time.AfterFunc(lingerFor, release)
+		}
+	}
+	return r.store.Expire(version)
 }
 
 // lastExpired returns the highest number below the head that is not retained.

@@ -35,6 +35,11 @@ func TestFetchGivesWayToASnapshot(t *testing.T) {
 		}
 		w.await(5*second, "a snapshot", func() bool { return w.snapshots > 0 })
 		w.wait(30 * second)
+		for _, m := range n[0].replica.Status().Members {
+			if m.CatchingUp != (m.ID == n[1].ID) {
+				violated("the leader says %+v", m)
+			}
+		}
 		if w.snapshots > 2 {
 			violated("the snapshot's fetch began %d times", w.snapshots)
 		}

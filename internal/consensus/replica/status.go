@@ -32,6 +32,8 @@ type MemberStatus struct {
 	Voter     bool `json:"voter"` // false while a new member catches up
 	Reachable bool `json:"reachable"`
 	Proven    bool `json:"proven"`
+	// CatchingUp says that this peer is, or may soon be, fetching the objects of old versions.
+	CatchingUp bool `json:"catching_up,omitempty"`
 }
 
 // Status reports what the replica knows now.
@@ -62,6 +64,7 @@ func (r *Replica) memberStatus(s seat) MemberStatus {
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p)
 		status.Proven = status.Reachable && p.proven
+		status.CatchingUp = status.Reachable && (!p.proven || p.last.Snapshot != 0 || p.last.Starved)
 	}
 	return status
 }
