@@ -23,9 +23,7 @@ func newBreaker() breaker {
 	return breaker{tripped, trip}
 }
 
-func (b breaker) attach(o *pebble.Options) {
-	o.Logger, o.EventListener = b, &pebble.EventListener{BackgroundError: b.halt}
-}
+func (b breaker) attach(o *pebble.Options) { o.Logger, o.EventListener.BackgroundError = b, b.halt }
 
 // halt never returns, since Pebble would carry on.
 func (b breaker) halt(err error) {

@@ -2,7 +2,7 @@ package workcopy
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -31,13 +31,13 @@ func (c *cursor) close() error {
 	if c.it == nil {
 		return c.err
 	}
-	return errors.Join(c.err, c.it.Close())
+	return cmp.Or(c.err, c.it.Close())
 }
 
 // at notes the outcome of a move, and reports whether the key has the prefix.
 func (c *cursor) at(valid bool, prefix []byte) bool {
-	if !valid && c.err == nil {
-		c.err = c.it.Error()
+	if !valid && c.err == nil && c.it.Error() != nil {
+		c.err = fmt.Errorf("read the working copy's record: %w", c.it.Error())
 	}
 	return valid && c.err == nil && bytes.HasPrefix(c.it.Key(), prefix)
 }

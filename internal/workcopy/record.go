@@ -67,6 +67,8 @@ func recordOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableTableStats:  true,
 		Logger:             quiet{pebble.DefaultLogger},
+		// The read fails anyway, and the default ends the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 		// A process lives for one update and waits for the compaction that it
 		// starts, so keep the level that takes the updates small.
 		LBaseMaxBytes:         2 << 20,

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"context"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -44,5 +45,18 @@ func TestAFullDiskFailsTheUpdateAndTheNextRunFinishesIt(t *testing.T) {
 			check(t, c.Resume(t.Context(), func(context.Context, string) (bool, error) { return true, nil }))
 			commit(t, c, nil)
 		})
+	}
+}
+
+func TestADamagedRecordIsAnError(t *testing.T) {
+	c := open(t, "a")
+	commit(t, c, nil, "+a")
+	tables, _ := filepath.Glob(c.file(recordName + "/*.sst"))
+	table, err := os.ReadFile(tables[0])
+	check(t, err)
+	table[0] ^= 1
+	check(t, os.WriteFile(tables[0], table, 0o600))
+	if _, err := scan(t, c, Scan{}); err == nil || !strings.Contains(err.Error(), "the working copy's record") {
+		t.Errorf("got %v", err)
 	}
 }
