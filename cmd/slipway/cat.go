@@ -21,7 +21,7 @@ func newCatCommand() *cobra.Command {
 	}
 	flags := addReadFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		paths, err := treePaths(args...)
+		paths, err := cleanArgs("PATH", args)
 		if err != nil {
 			return err
 		}

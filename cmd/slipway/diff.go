@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"iter"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -46,15 +47,7 @@ func newDiffCommand() *cobra.Command {
 				holding = newer
 			}
 			return list(cmd, nul, func(l *lister) error {
-				for change, err := range holding.DiffTrees(cmd.Context(), older.Root().Tree, newer.Root().Tree) {
-					if err == nil {
-						err = printChange(l, change)
-					}
-					if err != nil {
-						return err
-					}
-				}
-				return nil
+				return printChanges(l, holding.DiffTrees(cmd.Context(), older.Root().Tree, newer.Root().Tree))
 			})
 		})
 	}
@@ -66,6 +59,18 @@ type changeRow struct {
 	pathJSON
 	Old *entryJSON `json:"old,omitempty"`
 	New *entryJSON `json:"new,omitempty"`
+}
+
+func printChanges(l *lister, changes iter.Seq2[manifest.Change, error]) error {
+	for change, err := range changes {
+		if err == nil {
+			err = printChange(l, change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func printChange(l *lister, c manifest.Change) error {

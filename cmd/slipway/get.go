@@ -40,7 +40,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 		} else if len(args) == 0 && !listed {
 			args = []string{"."}
 		}
-		named, err := treePaths(args...)
+		named, err := cleanArgs("PATH", args)
 		if err != nil {
 			return err
 		}

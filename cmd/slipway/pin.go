@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ With --for, print a tool's list of URLs for that version instead.`,
 
 func (o *pinOptions) run(cmd *cobra.Command) error {
 	var tool pinlist.Tool
-	paths, err := treePaths(o.dir)
+	paths, err := cleanArgs("--path", []string{cmp.Or(o.dir, ".")})
 	if err != nil {
 		return err
 	}

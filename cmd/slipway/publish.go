@@ -147,8 +147,8 @@ func prefixFlag(cmd *cobra.Command, value string) (*string, error) {
 	return &clean[0], nil
 }
 
-// cleanArgs cleans a flag's paths. An empty one is an unset shell variable more
-// often than it is the root, which is ".".
+// cleanArgs cleans a flag's or argument's paths. An empty one is an unset shell
+// variable more often than it is the root, which is ".".
 func cleanArgs(flag string, values []string) (paths []string, _ error) {
 	for _, value := range values {
 		path, err := pathlist.Clean(value)

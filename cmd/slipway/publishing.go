@@ -103,18 +103,6 @@ func repoAndState() (repo config.Repo, state string, _ error) {
 	return repo, state, err
 }
 
-func printChanges(l *lister, changes iter.Seq2[manifest.Change, error]) error {
-	for change, err := range changes {
-		if err == nil {
-			err = printChange(l, change)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {
 	text := strconv.FormatUint(o.Version, 10)
 	if dryRun {

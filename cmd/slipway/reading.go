@@ -21,7 +21,6 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
 )
 
@@ -116,18 +115,6 @@ func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *s
 		defer s.Close()
 		return use(cmd.Context(), s)
 	})
-}
-
-// treePaths cleans paths given as arguments.
-func treePaths(args ...string) ([]string, error) {
-	paths := make([]string, len(args))
-	for i, arg := range args {
-		var err error
-		if paths[i], err = pathlist.Clean(arg); err != nil {
-			return nil, fail.As(fail.ErrUsage, "%w", err)
-		}
-	}
-	return paths, nil
 }
 
 // dieOnSignal is for a command that has nothing to tidy up, and may be blocked
