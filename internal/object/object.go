@@ -32,7 +32,8 @@ func New(plain []byte) Object {
 	return Object{Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, plain}
 }
 
-// Clone returns the object in memory of its own.
+// Clone returns the object with Data in memory of its own. Plain moves with it
+// only under the raw codec.
 func (o Object) Clone() Object {
 	if o.Data = bytes.Clone(o.Data); o.Codec == Raw {
 		o.Plain = o.Data

@@ -89,7 +89,7 @@ func (s *Session) loadLists(ctx context.Context, spans []span) error {
 				remote = append(remote, p.id)
 			}
 		}
-		if err := s.Keep(ctx, remote); err != nil {
+		if err := s.keep(ctx, remote); err != nil {
 			return err
 		}
 		var below []part
@@ -169,8 +169,8 @@ func (s *Session) plan(pieces []piece) (remote []piece, runs [][]piece) {
 	return remote, runs
 }
 
-// readRun calls each for every piece of a run, by its index, with its verified
-// object. That lies in buffer, unless the cache had lost it. Calls may be concurrent.
+// readRun is fetchPieces for a run. Each object lies in buffer, unless the disk
+// cache had lost it.
 func (s *Session) readRun(ctx context.Context, run []piece, buffer *object.Buffer, each func(int, object.Object) error) error {
 	var lost []piece
 	free := buffer[:]
@@ -186,7 +186,8 @@ func (s *Session) readRun(ctx context.Context, run []piece, buffer *object.Buffe
 	return s.fetchPieces(ctx, lost, each)
 }
 
-// fetchPieces is readRun for pieces that are in memory or must come from a server.
+// fetchPieces calls each for every piece, by its index, with its object from memory
+// or a server. Calls may be concurrent.
 func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int, object.Object) error) error {
 	uses := make(map[object.ID][]piece, len(pieces))
 	var distinct []piece

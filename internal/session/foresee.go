@@ -73,7 +73,7 @@ func (s *Session) WarmFolders(ctx context.Context, nodes []object.ID, width int)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience+warmLevels*s.reader.pool.RoundTrip())
 	defer cancel()
-	for level := 0; level < warmLevels && len(nodes) > 0 && s.Keep(ctx, nodes) == nil; level++ {
+	for level := 0; level < warmLevels && len(nodes) > 0 && s.keep(ctx, nodes) == nil; level++ {
 		var below []object.ID
 		for _, id := range nodes {
 			node, err := s.atHand.Load(ctx, id)

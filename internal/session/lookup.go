@@ -132,7 +132,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 		for _, id := range next {
 			fetched[id] = true
 		}
-		if err := s.Keep(ctx, next); err != nil {
+		if err := s.keep(ctx, next); err != nil {
 			return err
 		}
 	}

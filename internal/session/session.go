@@ -4,25 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
-)
-
-// What one session keeps in memory, at most.
-const (
-	recentBytes  = 48 << 20
-	decodedBytes = 32 << 20
 )
 
 // Session reads one version. It is safe for concurrent use.
@@ -46,16 +36,6 @@ type Session struct {
 
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache
-}
-
-type memory struct {
-	recent *recent
-	atHand *manifest.Cache // decodes from recent, and never waits for a server
-}
-
-func newMemory() *memory {
-	recent := newRecent(recentBytes)
-	return &memory{recent, manifest.NewCache(recent, decodedBytes)}
 }
 
 func (r *Reader) newSession(o offer, l lineup, holders []server, early *inquiry) *Session {
@@ -176,61 +156,10 @@ func (s *Session) regroup(ctx context.Context, cause error) error {
 	return cause
 }
 
-// Keep fetches objects into memory.
-func (s *Session) Keep(ctx context.Context, ids []object.ID) error {
+// keep fetches objects into memory.
+func (s *Session) keep(ctx context.Context, ids []object.ID) error {
 	return s.fetch(ctx, ids, func(o object.Object) error {
 		s.recent.add(o)
 		return nil
 	})
-}
-
-// recent holds the objects last fetched ahead of their use.
-type recent struct {
-	mu      sync.Mutex
-	objects *simplelru.LRU[object.ID, object.Object]
-	room    int
-}
-
-// notAtHand is the error for an object that would have to be fetched.
-type notAtHand object.ID
-
-func (n notAtHand) Error() string { return "object " + object.ID(n).String() + " is not at hand" }
-
-func newRecent(bytes int) *recent {
-	objects, _ := simplelru.NewLRU[object.ID, object.Object](math.MaxInt, nil) // fails only for a size below 1
-	return &recent{objects: objects, room: bytes}
-}
-
-func (r *recent) get(id object.ID) (object.Object, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.objects.Get(id)
-}
-
-func (r *recent) has(id object.ID) bool {
-	_, ok := r.get(id)
-	return ok
-}
-
-func (r *recent) Get(_ context.Context, id object.ID) (object.Object, error) {
-	o, ok := r.get(id)
-	if !ok {
-		return o, notAtHand(id)
-	}
-	return o, nil
-}
-
-func (r *recent) add(o object.Object) {
-	const bookkeeping = 256
-	o.Codec, o.Data = object.Raw, o.Plain // lets the compressed copy go
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.objects.Contains(o.ID) {
-		return
-	}
-	r.objects.Add(o.ID, o)
-	for r.room -= bookkeeping + o.Size; r.room < 0; {
-		_, oldest, _ := r.objects.RemoveOldest()
-		r.room += bookkeeping + oldest.Size
-	}
 }
