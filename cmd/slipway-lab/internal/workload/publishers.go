@@ -116,7 +116,11 @@ func (a *actor) build(ctx context.Context, stateless bool) {
 			change[indexPath] = makeIndex(names)
 			archive, deletions := change.tar()
 			p.New = change.digests()
-			outcome = a.insist(ctx, p, archive, slices.Concat(args, deletions, []string{"--base", fmt.Sprint(p.Base)})...)
+			args := slices.Concat(args, deletions, []string{"--base", fmt.Sprint(p.Base)})
+			outcome = a.insist(ctx, p, archive, args...)
+			if outcome == history.OK && stateless && a.IntN(4) == 0 && a.rest(ctx, publishEvery/2) {
+				a.insist(ctx, p, archive, args...) // as if the job had failed at a later step
+			}
 		}
 	}
 }
