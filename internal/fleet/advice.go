@@ -37,7 +37,7 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 	}
 	// A new leader has heard from few mirrors, and a plan for those alone would
 	// tear up a tree that works.
-	if r.undisturbed(m, now) || !r.Settled(now) && m.Parent != "" && r.inherited {
+	if r.undisturbed(m, now) || !r.Settled(now) && m.Parent != "" && r.inherited && !r.isBelow(r.parentOf(m), m) {
 		return advice
 	}
 	if now.Sub(r.planned) > replanEvery {
@@ -50,11 +50,11 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		r.plan.pickBackups(s)
 	}
 	if now.Sub(r.reshaped) < checkInEvery {
-		advice.Next = min(advice.Next, checkInEvery/3)
+		advice.Next = min(advice.Next, checkInUnsure)
 	}
 	// Mirrors hear of a new plan one by one. One whose new parent is still below
 	// it can't move there yet, or each would wait for the other's bytes.
-	if s.parent != nil && m.Parent != "" && r.isBelow(r.members[s.parent.name], m) {
+	if s.parent != nil && r.isBelow(r.members[s.parent.name], m) {
 		if advice.Next = soon; r.isFed(m, now) {
 			return advice
 		}

@@ -391,3 +391,49 @@ func TestARiseInOneLinkIsLookedForInOthers(t *testing.T) {
 		}
 	}
 }
+
+// relayChain is three relays, each under the one before, as a new leader finds them.
+func relayChain(t *testing.T) (w *world, top, middle, last *mirror) {
+	w = newWorld(t)
+	parent := origins[0]
+	for range 3 {
+		m := w.add(Link{}, Report{Version: 5, Relay: true, Parent: parent})
+		m.Measure, parent = false, m.URL
+	}
+	return w, w.mirrors[0], w.mirrors[1], w.mirrors[2]
+}
+
+func (w *world) leadsToOrigin(m *mirror) bool {
+	for range w.mirrors {
+		if m = w.byURL[m.Parent]; m == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestARelayThatLostItsDiskIsNotPutUnderItsOwnChildren(t *testing.T) {
+	w, top, middle, last := relayChain(t)
+	w.checkIn(middle)
+	w.checkIn(last)
+	top.Version, top.Parent = 0, ""
+	if w.checkIn(top); !w.leadsToOrigin(top) {
+		t.Errorf("it was given %v", top.sources)
+	}
+}
+
+func TestANewLeaderBreaksACycleAtOnce(t *testing.T) {
+	w, top, _, last := relayChain(t)
+	top.Parent = last.URL
+	if advice := w.checkIn(top); advice.Next > checkInEvery/3 {
+		t.Errorf("a relay whose parents are unknown may wait %v for news", advice.Next)
+	}
+	for _, m := range w.mirrors[1:] {
+		w.checkIn(m)
+	}
+	for _, m := range w.mirrors {
+		if !w.leadsToOrigin(m) {
+			t.Errorf("%s is cut off", m.name)
+		}
+	}
+}

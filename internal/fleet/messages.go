@@ -60,6 +60,8 @@ type Advice struct {
 	Rate units.Rate `json:"rate,omitempty"`
 	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`
+	// Newest is the origin's newest version. The register leaves it to its caller.
+	Newest uint64 `json:"newest,omitempty"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
 	// Landmarks, if any, are the servers to take new round trips to.

@@ -15,6 +15,8 @@ import (
 const (
 	// checkInEvery is how often an idle mirror reports.
 	checkInEvery = 10 * time.Second
+	// checkInUnsure replaces it while a mirror's place is in doubt.
+	checkInUnsure = checkInEvery / 3
 	// silentAfter is when a mirror stops being offered to anyone.
 	silentAfter = 3 * checkInEvery
 	// forgetAfter is when a silent mirror leaves the status page.
@@ -114,7 +116,13 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	m.copying = report.Version == 0 || report.Left > longTransfer || m.copying && report.Left > 0 && report.Version == m.Version
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
 	r.complain(m, now)
-	return r.advise(m, now), nil
+	advice := r.advise(m, now)
+	// Relays that can't be traced to the origin may be listening only to each
+	// other, and then check-ins are all that tells them of a version.
+	if m.Relay && r.reportedDepth(m) == deepest {
+		advice.Next = min(advice.Next, checkInUnsure)
+	}
+	return advice, nil
 }
 
 // Forget drops a mirror whose key has been revoked.

@@ -31,6 +31,7 @@ type membership struct {
 	origin *control.Client
 	// told is the highest version that the origin has had reported under this key.
 	told    atomic.Uint64
+	newest  atomic.Uint64 // the origin's version, as of the last advice
 	advised chan struct{} // closed once the first advice has come, or is late
 	settle  func()
 	news    chan struct{} // there is something to report
@@ -97,6 +98,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
 			m.heed(advice.Told)
+			f.newest.Store(advice.Newest)
 			if m.takePlace(ctx, advice); advice.Probe != "" {
 				continue // reports the result, and makes way for the next mirror
 			}

@@ -43,6 +43,7 @@ type volunteer struct {
 	address  atomic.Pointer[url.URL]
 	spoil    atomic.Pointer[func(p []byte)]
 	spoiled  atomic.Int64 // bytes
+	silent   atomic.Bool  // it passes on objects, but no news
 }
 
 func newFlotilla(t *testing.T, leaves int) *flotilla {
@@ -146,6 +147,8 @@ func (v *volunteer) proxy(t *testing.T) string {
 		ModifyResponse: func(r *http.Response) error {
 			if r.Request.URL.Path == wire.PathObjects {
 				r.Body = spoiledBody{r.Body, v}
+			} else if v.silent.Load() {
+				<-r.Request.Context().Done()
 			}
 			return nil
 		},

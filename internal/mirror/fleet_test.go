@@ -147,3 +147,16 @@ func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
 	f.await()
 	eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.told.Load() == f.version })
 }
+
+func TestACheckInTellsOfAVersionThatNoSourceAnnounces(t *testing.T) {
+	f := newFlotilla(t, 1)
+	for _, relay := range f.relays {
+		relay.silent.Store(true)
+	}
+	f.publish()
+	published := time.Now()
+	f.leaves[0].fleet.prompt()
+	if f.await(); time.Since(published) > wire.MaxWait/2 {
+		t.Error("the leaf didn't hear of it until its watches had run out")
+	}
+}

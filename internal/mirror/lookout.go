@@ -25,6 +25,8 @@ const (
 	// every lookAroundCutOff while it has reason to think that it is missing news.
 	lookAroundEvery  = 10 * time.Second
 	lookAroundCutOff = time.Second
+	// announcingTime is ample for word of a version to pass down the tree.
+	announcingTime = 750 * time.Millisecond
 )
 
 // tend returns the watches to sources that have only restarted, until ctx ends.
@@ -49,6 +51,22 @@ func (m *Mirror) lookAround(ctx context.Context) {
 		if m.cutOff() || time.Since(last) > lookAroundEvery {
 			last = time.Now()
 			m.askAround(ctx)
+		}
+	}
+}
+
+// mendSilence asks the origin for a version that a check-in has told of and no
+// source has announced, until ctx ends. Sources that work can still be silent, as
+// when two leaders' advice has left some mirrors listening only to each other.
+func (m *Mirror) mendSilence(ctx context.Context) {
+	for told := uint64(0); delay.For(ctx, announcingTime); told = m.fleet.newest.Load() {
+		for _, origin := range m.sources.origins() {
+			if m.board.State().Newest.Version >= told {
+				break
+			}
+			asking, cancel := context.WithTimeout(ctx, announcingTime+3*m.sources.pool.RoundTrip())
+			_, _ = askHead(asking, origin, m.board, false) // the next node may answer
+			cancel()
 		}
 	}
 }

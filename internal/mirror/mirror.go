@@ -155,7 +155,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		tasks = append(tasks, func(ctx context.Context) { m.watch(ctx, rank) })
 	}
 	if m.fleet != nil {
-		tasks = append(tasks, m.checkIns, m.timeTransfers)
+		tasks = append(tasks, m.checkIns, m.mendSilence, m.timeTransfers)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })

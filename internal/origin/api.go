@@ -177,7 +177,9 @@ func (n *node) checkIn(ctx context.Context, from control.Caller, report fleet.Re
 	if err != nil {
 		return fleet.Advice{}, err
 	}
-	return t.register.CheckIn(grant.Name, report, time.Now())
+	advice, err := t.register.CheckIn(grant.Name, report, time.Now())
+	advice.Newest = n.board.State().Newest.Version
+	return advice, err
 }
 
 // witness stops publishing if note is a signed root that the origin lacks. The
