@@ -40,6 +40,7 @@ type standing struct {
 	sharing      bool          // it has taken a job as a backup
 	restsUntil   time.Time     // from doing so
 	outrun       bool          // its bench is only for losing a race, so it stays ahead of the last resorts
+	dry          bool          // its bench is for a drought
 }
 
 // sidelined reports whether the source is to be asked after even the last resorts.
@@ -94,6 +95,7 @@ func (p *Pool) bench(m *member, cause error) {
 
 func (p *Pool) benchFor(m *member, length time.Duration, cause error) {
 	m.lastBench, m.benchedUntil, m.outrun = length, time.Now().Add(length), errors.Is(cause, errBehind)
+	m.dry = errors.Is(cause, errDry)
 	p.log.Debug("benched a source", "source", m.String(), "for", length, "error", cause)
 }
 
@@ -112,12 +114,12 @@ func (p *Pool) Failing() (names []string) {
 }
 
 // Pardon forgets the failures of every source but those benched for the longest
-// time, as a liar is.
+// time, as a liar is, or for a drought, which would have to be waited out again.
 func (p *Pool) Pardon() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, m := range p.members {
-		if m.lastBench < longBench {
+		if m.lastBench < longBench && (!m.dry || time.Now().After(m.benchedUntil)) {
 			*m.standing = standing{}
 		}
 	}

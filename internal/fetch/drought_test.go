@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,6 +100,22 @@ func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
 			t.advise(m, t.mirrors[(i+1)%topRelays], t.mirrors[(i+2)%topRelays])
 		}
 		t.expect(arrivalWait+2*time.Second, topRelays)
+	})
+}
+
+func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
+	scenario(t, 2, 8, func(f *fixture) {
+		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		pool, start := t.mirrors[topRelays].pool, time.Now()
+		for level := range slices.Chunk(t.ids, 1) {
+			pool.Pardon()
+			if err := pool.FetchArriving(t.Context(), level, arrivalWait, func(object.Object) error { return nil }); err != nil {
+				t.Error(err)
+			}
+		}
+		if took := time.Since(start); took > arrivalWait+time.Second {
+			t.Errorf("took %v", took)
+		}
 	})
 }
 
