@@ -186,10 +186,9 @@ func TestAFetchForADeposedLeaderIsGivenUp(t *testing.T) {
 	defer silent.Close()
 	c.Publish(files{"f": "two"})
 	settings, err := origin.LoadConfig(deposed.ConfigFile)
-	key := filepath.Join(t.TempDir(), "deposed.key")
-	check(t, errors.Join(err, os.WriteFile(key, []byte(settings.Credential), 0o600)))
+	check(t, err)
 	order := map[string]any{"tree": object.Sum([]byte("a tree")), "from": []uint64{settings.ID}}
-	_, err = control.Call[any, control.None]("/v1/peer/fetch").Do(t.Context(), c.Client(key), order)
+	_, err = control.Call[any, control.None]("/v1/peer/fetch").Do(t.Context(), nodeClient(t, c, deposed), order)
 	if err == nil || !strings.Contains(err.Error(), context.Canceled.Error()) {
 		t.Errorf("the order ended with %v", err)
 	}
@@ -254,12 +253,8 @@ func TestMembersCanAllBeReplaced(t *testing.T) {
 		wantFiles(t, c.AddMember(), 1, want)
 	}
 	wantError(t, c.Admin.AddMember(t.Context(), founder.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
-	settings, err := origin.LoadConfig(founder.ConfigFile)
-	check(t, err)
-	founderKey := filepath.Join(t.TempDir(), "founder.key")
-	check(t, os.WriteFile(founderKey, []byte(settings.Credential), 0o600))
 	callAsPeer := func() error {
-		_, err := control.Call[[]uint64, control.None]("/v1/peer/relay").Do(t.Context(), c.Client(founderKey), nil)
+		_, err := control.Call[[]uint64, control.None]("/v1/peer/relay").Do(t.Context(), nodeClient(t, c, founder), nil)
 		return err
 	}
 	testcluster.Eventually(t, callAsPeer)

@@ -2,9 +2,14 @@ package origin
 
 import (
 	"context"
-	"slices"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
+
+// maxIntakes bounds the memory that abandoned uploads hold. Past it, the upload
+// that has been quiet longest loses its head start, but none of its objects.
+const maxIntakes = 32
 
 // An intake is the work that a leader does on an upload before its publish is
 // asked for. All of it is a head start: the publish does whatever is left.
@@ -14,39 +19,38 @@ type intake struct {
 	stop context.CancelFunc
 }
 
-// intakes are one term's, by the name of the upload.
+// intakes are one term's, by the name of the upload. Removing one stops its
+// work. If more of the upload comes, that starts afresh.
 type intakes struct {
-	mu     sync.Mutex
-	byName map[string]*intake
+	*lru.Cache[string, *intake]
+	adding sync.Mutex
+}
+
+func newIntakes() *intakes {
+	byName, _ := lru.NewWithEvict(maxIntakes, func(_ string, in *intake) { in.stop() }) // fails only for a size below 1
+	return &intakes{Cache: byName}
 }
 
 func (n *node) intake(t *term, upload string) *intake {
-	t.intakes.mu.Lock()
-	defer t.intakes.mu.Unlock()
-	if t.intakes.byName[upload] == nil {
+	t.intakes.adding.Lock()
+	defer t.intakes.adding.Unlock()
+	in, known := t.intakes.Get(upload)
+	if !known {
 		ctx, stop := context.WithCancel(t.ctx)
-		t.intakes.byName[upload] = &intake{n.newForwarder(ctx, upload), newForesight(ctx, n.checker, n.background.Go), stop}
+		in = &intake{n.newForwarder(ctx, upload), newForesight(ctx, n.checker, n.background.Go), stop}
+		t.intakes.Add(upload, in)
 	}
-	return t.intakes.byName[upload]
+	return in
 }
 
-// end stops the work on an upload. If more of it comes, that starts afresh.
-func (s *intakes) end(upload string) {
-	s.endIf(func(name string) bool { return name == upload })
-}
-
-// keepOnly stops the work on uploads that have been abandoned.
-func (s *intakes) keepOnly(uploads []string) {
-	s.endIf(func(name string) bool { return !slices.Contains(uploads, name) })
-}
-
-func (s *intakes) endIf(over func(upload string) bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for name, in := range s.byName {
-		if over(name) {
-			in.stop()
-			delete(s.byName, name)
+// pruneIntakes stops the work on uploads that have been dropped or abandoned, and names the others.
+func (n *node) pruneIntakes(t *term) (left []string) {
+	for _, upload := range t.intakes.Keys() {
+		if n.leases.unfinished(upload) {
+			left = append(left, upload)
+		} else {
+			t.intakes.Remove(upload)
 		}
 	}
+	return left
 }

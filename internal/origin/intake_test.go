@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
@@ -86,4 +90,55 @@ func TestFalseForetellingDoesNoHarm(t *testing.T) {
 	outcome, err := honest.Send(t.Context(), client)
 	check(t, err)
 	wantFiles(t, c.Nodes[0], outcome.Version, honest.Files)
+}
+
+// nodeClient calls the leader with the credential of an origin node.
+func nodeClient(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) *control.Client {
+	settings, err := origin.LoadConfig(n.ConfigFile)
+	key := filepath.Join(t.TempDir(), "node.key")
+	check(t, errors.Join(err, os.WriteFile(key, []byte(settings.Credential), 0o600)))
+	return c.Client(key)
+}
+
+// uploadsKept returns the uploads that the leader tells its followers to keep.
+func uploadsKept(t *testing.T, peer *control.Client) []string {
+	t.Helper()
+	news, err := control.Call[[]uint64, struct{ Uploads []string }]("/v1/peer/relay").Do(t.Context(), peer, nil)
+	check(t, err)
+	return news.Uploads
+}
+
+func TestFollowersAreToldToKeepAnUploadUntilItIsDecided(t *testing.T) {
+	c := start(t, 1)
+	client, peer := c.Client(c.AdminKey), nodeClient(t, c, c.Nodes[0])
+	paused := change{Request: request{ID: begin(t, client)}, Files: files{"f": "one"}}
+	records, changes, err := paused.Build()
+	check(t, errors.Join(err, client.Upload(t.Context(), paused.ID, records)))
+	if kept := uploadsKept(t, peer); len(kept) != 1 || !strings.HasSuffix(kept[0], paused.ID) {
+		t.Errorf("during the upload, followers keep %q", kept)
+	}
+	_, err = client.Publish(t.Context(), paused.Request, testcluster.Sequence(changes))
+	check(t, errors.Join(err, client.Foretell(t.Context(), paused.ID, []control.Leaf{{}})))
+	if kept := uploadsKept(t, peer); len(kept) != 0 {
+		t.Errorf("after the publish, followers keep %q", kept)
+	}
+}
+
+func TestOnlyTheLatestOfManyAbandonedUploadsAreWorkedOn(t *testing.T) {
+	c := start(t, 1)
+	client := c.Client(c.AdminKey)
+	first := change{Request: request{ID: begin(t, client)}, Files: files{"f": "one"}}
+	records, changes, err := first.Build()
+	check(t, errors.Join(err, client.Upload(t.Context(), first.ID, records)))
+	var last string
+	for range 40 {
+		last = begin(t, client)
+		check(t, client.Upload(t.Context(), last, nil))
+	}
+	if kept := uploadsKept(t, nodeClient(t, c, c.Nodes[0])); len(kept) != 32 || !strings.HasSuffix(kept[31], last) {
+		t.Errorf("the leader works on %d uploads: %q", len(kept), kept)
+	}
+	outcome, err := client.Publish(t.Context(), first.Request, testcluster.Sequence(changes))
+	check(t, err)
+	wantFiles(t, c.Nodes[0], outcome.Version, first.Files)
 }

@@ -29,7 +29,7 @@ const (
 type term struct {
 	ctx      context.Context // ends with it
 	register *fleet.Register
-	intakes  intakes
+	intakes  *intakes
 
 	announcing      sync.Mutex
 	beatAt, listsAt time.Time // when a heartbeat and a mirror list were last signed
@@ -76,14 +76,14 @@ func (n *node) lead(ctx context.Context) {
 	if !n.takeOffice(ctx) {
 		return
 	}
-	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now()), intakes: intakes{byName: map[string]*intake{}}}
+	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now()), intakes: newIntakes()}
 	n.term.Store(t)
 	defer n.term.CompareAndSwap(t, nil)
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	ticking.Go(func() { n.countTime(ctx) })
 	ticking.Go(func() { every(ctx, reviewEvery, func() { n.reviewLead(ctx) }) })
-	ticking.Go(func() { every(ctx, time.Minute, func() { t.intakes.keepOnly(n.leases.unfinished()) }) })
+	ticking.Go(func() { every(ctx, time.Minute, func() { n.pruneIntakes(t) }) })
 	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
 	every(ctx, announceEvery, func() { complain(ctx, n.announce(ctx, t)) })
 }

@@ -74,16 +74,12 @@ func (l *leases) begin(name string, own bool) (pause func()) {
 	}
 }
 
-// unfinished names this node's own work.
-func (l *leases) unfinished() (names []string) {
+// unfinished reports whether the named work is this node's own, and may go on.
+func (l *leases) unfinished(name string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for name, u := range l.uses {
-		if u.own && (!u.done || u.active > 0) {
-			names = append(names, name)
-		}
-	}
-	return names
+	u := l.uses[name]
+	return u != nil && u.own && (!u.done || u.active > 0)
 }
 
 // renew says that the leader is still keeping the named work.

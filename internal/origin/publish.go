@@ -38,7 +38,7 @@ func (n *node) publish(ctx context.Context, from control.Caller, request control
 	defer context.AfterFunc(t.ctx, cancel)()
 	upload := uploadName(from.Identity, request.ID)
 	defer n.leases.use(upload)()
-	defer t.intakes.end(upload)
+	defer t.intakes.Remove(upload)
 	defer reportProgress(from, n.work)()
 
 	p := &publication{node: n, by: from.Identity, grant: grant, intake: n.intake(t, upload), Request: request}

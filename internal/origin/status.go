@@ -92,14 +92,15 @@ func (n *node) ownFleet() (fleet.View, error) {
 
 // relay answers a follower's relayCall.
 func (n *node) relay(_ context.Context, _ control.Caller, holds []uint64) (relayed, error) {
-	if n.term.Load() == nil {
-		return relayed{Uploads: n.leases.unfinished()}, errNotLeader
+	t := n.term.Load()
+	if t == nil {
+		return relayed{}, errNotLeader
 	}
 	for _, version := range holds {
 		n.Hold(version)
 	}
 	posted := n.board.State()
-	return relayed{Heartbeat: posted.HeartbeatNote, Mirrors: posted.MirrorsNote}, nil
+	return relayed{Heartbeat: posted.HeartbeatNote, Mirrors: posted.MirrorsNote, Uploads: n.pruneIntakes(t)}, nil
 }
 
 // followLeader passes this node's holds to the leader, and posts what it signed.

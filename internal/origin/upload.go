@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -106,7 +105,7 @@ func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pa
 func (n *node) foretell(ctx context.Context, from control.Caller, request string, leaves []control.Leaf) error {
 	t, _, err := n.admit(ctx, from, credential.Publisher)
 	// A hint may come after its publish is decided, so it opens no lease.
-	if name := uploadName(from.Identity, request); err == nil && slices.Contains(n.leases.unfinished(), name) {
+	if name := uploadName(from.Identity, request); err == nil && n.leases.unfinished(name) {
 		n.intake(t, name).foretell(leaves)
 	}
 	return err
