@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -42,11 +43,12 @@ func filesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
 type checker struct {
 	objects   reusable
 	midstates *lru.Cache[object.ID, []byte] // by [control.Leaf.Through]
+	foreseen  *semaphore.Weighted           // the files that every [foresight] is hashing
 }
 
 func newChecker(s *store.Store) *checker {
 	midstates, _ := lru.New[object.ID, []byte](maxMidstates) // fails only for a size below 1
-	return &checker{reusable{s}, midstates}
+	return &checker{reusable{s}, midstates, semaphore.NewWeighted(maxForeseen)}
 }
 
 // knows reports whether hashing can go on from the named content.

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -102,5 +103,71 @@ func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {
 		if left := r.cost(file); len(told) < 3 || left != 0 || f.count != 0 {
 			t.Errorf("of %d leaves, %d still wait, and %v of the file was left to hash", len(told), f.count, left)
 		}
+	}
+}
+
+// Whatever order is foretold, and whatever the list repeats, only a file's true SHA-256 passes.
+func TestRearrangedLeavesAreHashedAsTheyStand(t *testing.T) {
+	r := newHashRig(t)
+	content, ids := map[rune][]byte{}, map[rune]object.ID{}
+	for _, name := range "ab" {
+		content[name] = bytes.Repeat([]byte{byte(name)}, object.MinChunk)
+		ids[name] = r.chunkList(0, r.put(content[name]))
+	}
+	var files []manifest.Entry
+	var working sync.WaitGroup
+	f := newForesight(t.Context(), r.checker, working.Go)
+	for _, order := range []string{"ab", "ba", "aa", "aba", "abb", "bab"} {
+		var whole []byte
+		var listed []object.ID
+		var before object.ID
+		for _, name := range order {
+			whole, listed = append(whole, content[name]...), append(listed, ids[name])
+			leaf := control.Leaf{ID: ids[name], Before: before}
+			f.foretell([]control.Leaf{leaf, leaf, {ID: ids[name], Before: ids[name]}})
+			before = leaf.Through()
+		}
+		files = append(files, manifest.Entry{Kind: manifest.File, Size: uint64(len(whole)), Sum: object.Sum(whole), Tree: r.chunkList(1, listed...)})
+	}
+	working.Wait()
+	for i, file := range files {
+		for j, other := range files {
+			file.Sum = other.Sum
+			if err := r.checkFile(t.Context(), file); (err == nil) != (i == j) {
+				t.Errorf("file %d with the SHA-256 of file %d gave %v", i, j, err)
+			}
+		}
+	}
+}
+
+func (r *hashRig) put(plain []byte) object.ID {
+	o := object.New(plain)
+	if err := r.objects.Put(o); err != nil {
+		r.Fatal(err)
+	}
+	return o.ID
+}
+
+// chunkList stores a node whose links each cover the smallest chunk.
+func (r *hashRig) chunkList(height byte, links ...object.ID) object.ID {
+	node := []byte{1, 'c', height}
+	for _, id := range links {
+		node = binary.AppendUvarint(append(node, id[:]...), object.MinChunk)
+	}
+	return r.put(node)
+}
+
+func TestAllUploadsTogetherHashOnlySoManyFilesAhead(t *testing.T) {
+	r := newHashRig(t)
+	var workers []func()
+	foretell := func() {
+		newForesight(t.Context(), r.checker, func(work func()) { workers = append(workers, work) }).foretell([]control.Leaf{{ID: object.ID{1}}})
+	}
+	for range 2 * maxForeseen {
+		foretell()
+	}
+	workers[0]()
+	if foretell(); len(workers) != maxForeseen+1 {
+		t.Errorf("%d files were begun, and one has ended", len(workers))
 	}
 }

@@ -13,6 +13,9 @@ import (
 const (
 	// maxForetold bounds the leaves that wait for one upload, at about 10 MB.
 	maxForetold = 1 << 16
+	// maxForeseen bounds the files that all uploads together hash ahead. Each holds
+	// up to 6 MiB while it waits for its chunks.
+	maxForeseen = 32
 	// arrivalWait is how long a foretold leaf's chunks may take to come.
 	arrivalWait = 10 * time.Second
 )
@@ -48,13 +51,14 @@ func (f *foresight) foretell(leaves []control.Leaf) {
 			f.waiting[leaf.Before] = append(f.waiting[leaf.Before], leaf.ID)
 		}
 	}
-	for idle := len(f.ready); idle > 0 && f.workers < filesAtOnce(); idle-- {
+	for idle := len(f.ready); idle > 0 && f.workers < filesAtOnce() && f.checker.foreseen.TryAcquire(1); idle-- {
 		f.workers++
 		f.start(f.work)
 	}
 }
 
 func (f *foresight) work() {
+	defer f.checker.foreseen.Release(1)
 	for leaf, ok := f.takeReady(); ok; leaf, ok = f.takeReady() {
 		last := leaf
 		// A failure leaves the file to the publish, which reports it.
