@@ -27,9 +27,7 @@ type hashRig struct {
 
 func newHashRig(t *testing.T) *hashRig {
 	s, err := store.Open(t.TempDir(), store.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	check(t, err)
 	t.Cleanup(func() { s.Close() })
 	return &hashRig{T: t, checker: newChecker(s)}
 }
@@ -46,9 +44,7 @@ func (r *hashRig) store(edited int) manifest.Entry {
 		text = fmt.Appendln(text, "package", line, line == edited)
 	}
 	file, err := manifest.BuildFile(bytes.NewReader(text), r.objects.Put)
-	if err != nil {
-		r.Fatal(err)
-	}
+	check(r.T, err)
 	return file
 }
 
@@ -85,9 +81,7 @@ func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {
 		var told []control.Leaf
 		var before object.ID
 		for id, err := range leaves(t.Context(), r.objects, file) {
-			if err != nil {
-				t.Fatal(err)
-			}
+			check(t, err)
 			told = append(told, control.Leaf{ID: id, Before: before})
 			before = told[len(told)-1].Through()
 		}
@@ -142,9 +136,7 @@ func TestRearrangedLeavesAreHashedAsTheyStand(t *testing.T) {
 
 func (r *hashRig) put(plain []byte) object.ID {
 	o := object.New(plain)
-	if err := r.objects.Put(o); err != nil {
-		r.Fatal(err)
-	}
+	check(r.T, r.objects.Put(o))
 	return o.ID
 }
 

@@ -12,28 +12,22 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	dir := t.TempDir()
 	var s *store.Store
 	var l *leases
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	open := func() {
 		var err error
 		s, err = store.Open(dir, store.Options{})
-		must(err)
+		check(t, err)
 		l, err = openLeases(s, 48*time.Hour)
-		must(err)
+		check(t, err)
 	}
 	upload := func(name string) (pause func()) {
 		pause = l.use(name)
-		must(s.Put(object.New([]byte(name))))
+		check(t, s.Put(object.New([]byte(name))))
 		return pause
 	}
 	wantAfter := func(wait time.Duration, name string, kept bool) {
 		t.Helper()
-		must(l.rotate(time.Now().Add(wait)))
-		must(s.Collect(t.Context()))
+		check(t, l.rotate(time.Now().Add(wait)))
+		check(t, s.Collect(t.Context()))
 		if _, err := s.Get(t.Context(), object.Sum([]byte(name))); (err == nil) != kept {
 			t.Fatalf("%s after %v: %v", name, wait, err)
 		}
@@ -52,7 +46,7 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	wantAfter(0, "refused", false)
 
 	l.borrow("forwarded")()
-	must(s.Put(object.New([]byte("forwarded"))))
+	check(t, s.Put(object.New([]byte("forwarded"))))
 	wantAfter(borrowedFor/2, "forwarded", true)
 	l.uses["forwarded"].last = time.Time{}
 	l.renew([]string{"forwarded"})
@@ -60,7 +54,7 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	wantAfter(2*borrowedFor, "forwarded", false)
 
 	upload("cut off")
-	must(s.Close())
+	check(t, s.Close())
 	open()
 	wantAfter(59*time.Minute, "cut off", true)
 	wantAfter(61*time.Minute, "cut off", false)

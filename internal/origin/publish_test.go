@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
@@ -34,12 +35,7 @@ func start(t *testing.T, nodes int) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Options{Nodes: nodes})
 }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = origin.Check
 
 func wantError(t *testing.T, err, kind error) {
 	t.Helper()
