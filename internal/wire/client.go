@@ -139,13 +139,7 @@ func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) 
 		owed[id]++
 	}
 	r := bufio.NewReaderSize(body, 16<<10)
-	buffer := object.BorrowBuffer()
-	defer buffer.Return()
-	for range ids {
-		rec, err := object.ReadRecordInto(r, buffer[:])
-		if err != nil {
-			return err
-		}
+	take := func(rec object.Record) error {
 		if owed[rec.ID] == 0 {
 			return fmt.Errorf("object %s wasn't asked for", rec.ID)
 		}
@@ -153,12 +147,38 @@ func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) 
 		if err := each(rec); err != nil {
 			return callerError{err}
 		}
+		return nil
+	}
+	for range ids {
+		if err := lendRecord(r, take); err != nil {
+			return err
+		}
 	}
 	// Reaching the end frees the connection for the next request.
 	if _, err := r.ReadByte(); err == nil {
 		return errors.New("more records than ids")
 	}
 	return nil
+}
+
+// lendRecord reads one record for the length of a call. Only one that r doesn't
+// hold whole takes a large buffer, so many requests at once need few of those.
+func lendRecord(r *bufio.Reader, use func(object.Record) error) error {
+	if _, err := r.Peek(1); err != nil {
+		return err
+	}
+	ahead, _ := r.Peek(r.Buffered())
+	if rec, rest, err := object.ParseRecord(ahead); err == nil {
+		_, _ = r.Discard(len(ahead) - len(rest)) // it is buffered
+		return use(rec)
+	}
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	rec, err := object.ReadRecordInto(r, buffer[:])
+	if err != nil {
+		return err
+	}
+	return use(rec)
 }
 
 // readRecords reads records to the end of r. Together they may take limit bytes.
