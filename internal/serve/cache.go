@@ -21,6 +21,8 @@ const (
 	segmentSize = 1 << segmentBits
 	// maxHits is how many rounds of the hand a value can outlast unused.
 	maxHits = 3
+	// connectionBytes is about what a download holds, in stacks and buffers.
+	connectionBytes = 64 << 10
 )
 
 // cacheKey is an object's ID, and then what is kept of it.
@@ -55,6 +57,8 @@ func slotAt(segment []byte, at int) []byte {
 type cache struct {
 	shards [cacheShards]cacheShard
 	limit  atomic.Int64 // bytes
+	// newcomers is the rise in open connections since the last collection.
+	newcomers atomic.Int64
 }
 
 type cacheShard struct {
@@ -160,18 +164,34 @@ func (c *cache) resize(bytes int64) {
 	}
 }
 
-// yield keeps the cache to the part of the process's memory limit that nothing
-// else needs, until ctx ends, so a sync or a crowd of slow clients pushes it out.
-// After each collection it leaves what the runtime holds, and what the heap may
-// grow by before the next.
+// yield fits the cache after each collection until ctx ends, so a sync or a crowd
+// of slow clients pushes it out.
 func (c *cache) yield(ctx context.Context) {
-	if ctx.Err() != nil {
-		return
+	if ctx.Err() == nil {
+		c.newcomers.Store(0)
+		c.fit()
+		runtime.AddCleanup(new(*byte), c.yield, ctx)
 	}
-	c.resize(debug.SetMemoryLimit(-1) - runtimeBytes("/memory/classes/total:bytes") + runtimeBytes("/memory/classes/heap/released:bytes") -
-		runtimeBytes("/gc/heap/live:bytes") - runtimeBytes("/gc/scan/stack:bytes"))
-	runtime.AddCleanup(new(*byte), c.yield, ctx)
 }
+
+// fit keeps the cache to the part of the process's memory limit that nothing else
+// needs. It leaves what the runtime holds, and what that may grow by before the
+// next collection.
+func (c *cache) fit() {
+	held := runtimeBytes("/memory/classes/total:bytes") - runtimeBytes("/memory/classes/heap/released:bytes")
+	growth := runtimeBytes("/gc/heap/live:bytes") + runtimeBytes("/gc/scan/stack:bytes")
+	c.resize(debug.SetMemoryLimit(-1) - held - growth - max(c.newcomers.Load(), 0)*connectionBytes)
+}
+
+// arrive makes room for a new connection, since a crowd takes memory faster than
+// collections tell of it. depart follows.
+func (c *cache) arrive() {
+	if n := c.newcomers.Add(1); n > 0 && n%128 == 0 {
+		c.fit()
+	}
+}
+
+func (c *cache) depart() { c.newcomers.Add(-1) }
 
 func runtimeBytes(metric string) int64 {
 	sample := []runtimemetrics.Sample{{Name: metric}}

@@ -45,8 +45,7 @@ type earlyChunk struct {
 }
 
 // startEarly reads a chunk into a pooled buffer, on another core unless there is
-// nothing else to do. The caller has taken one of
-// limits.earlyChunks.
+// nothing else to do. The caller has taken one of limits.earlyChunks.
 func startEarly(read func(buf []byte) ([]byte, error), inline bool) *earlyChunk {
 	early := &earlyChunk{buffer: object.BorrowBuffer(), done: make(chan struct{})}
 	work := func() {
@@ -114,7 +113,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 			s.noteRead(o)
 			return o.Plain[part.from-chunk.Offset : part.to-chunk.Offset], nil
 		}
-		if s.limits.earlyChunks.TryAcquire(1) {
+		if s.limits.spare(s.limits.earlyChunks, 1) {
 			queue = append(queue, startEarly(read, part.to == whole.to))
 			return shorten(readAhead - 1)
 		}

@@ -94,7 +94,7 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error)
 	}
 	z := gzippers.Get().(*gzip.Writer)
 	defer gzippers.Put(z)
-	return true, buffered(w, func(out *bufio.Writer) error {
+	return true, s.limits.buffered(w, func(out *bufio.Writer) error {
 		z.Reset(out)
 		if err := write(z); err != nil {
 			return err

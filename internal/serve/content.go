@@ -50,6 +50,8 @@ type content struct {
 	// small says that the file is one object, and that plain is its verified bytes.
 	small bool
 	plain []byte
+	// reserved is what it holds of limits.smallFiles until [Server.close].
+	reserved int64
 }
 
 func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
@@ -121,15 +123,16 @@ func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string
 }
 
 // open resolves a path, and reads the content too if it leads to a file. A small
-// one is put in buf if it fits.
-func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, buf []byte) (c content, err error) {
+// one is appended to what room returns, which is not asked while open may yet wait.
+func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, room func() []byte) (c content, err error) {
 	if c.file, err = s.resolve(ctx, root, path); err != nil || c.file.Kind != manifest.File {
 		return c, err
 	}
 	key := keyOf(c.file.Sum, keptFile)
-	if !s.cache.view(key, func(kept []byte) { buf = append(buf[:0], kept...) }) {
+	var buf []byte
+	if !s.cache.view(key, func(kept []byte) { buf = append(room(), kept...) }) {
 		if err := s.miss(ctx, func(scratch []byte) (err error) {
-			buf, err = s.readContent(ctx, c.file, buf[:0], scratch)
+			buf, err = s.readContent(ctx, c.file, room(), scratch)
 			return err
 		}); err != nil {
 			return c, err
@@ -139,7 +142,22 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, b
 	traits := buf[len(buf)-1]
 	c.text, c.compressible, c.plain = traits&isText != 0, traits&isCompressible != 0, buf[:len(buf)-1]
 	c.small = uint64(len(c.plain)) == c.file.Size && c.file.Tree.IsZero()
+	if c.small && len(c.plain) > len(scratchpad{}) {
+		// It may be held twice, for as long as the client likes. With no memory
+		// free for that, it is sent as a large file is.
+		if cost := 2 * int64(len(c.plain)); s.limits.smallFiles.TryAcquire(cost) {
+			c.reserved = cost
+		} else {
+			c.small, c.plain = false, nil
+		}
+	}
 	return c, nil
+}
+
+func (s *Server) close(c *content) {
+	if c.reserved > 0 {
+		s.limits.smallFiles.Release(c.reserved)
+	}
 }
 
 // readContent appends what the cache keeps of a file.

@@ -136,10 +136,16 @@ func (s *Server) answerExpress(out io.Writer, req expressRequest, asked time.Tim
 		return false, nil
 	}
 	defer release()
-	scratch := scratches.Get().(*scratchpad)
-	defer scratches.Put(scratch)
-	const headRoom = 1 << 10                                             // twice the longest head
-	c, _ := s.open(context.Background(), root, path, scratch[headRoom:]) // a short, local read
+	const headRoom = 1 << 10 // twice the longest head
+	var scratch *scratchpad
+	c, _ := s.open(context.Background(), root, path, func() []byte { // a short, local read
+		scratch = scratches.Get().(*scratchpad)
+		return scratch[headRoom:headRoom]
+	})
+	if scratch != nil {
+		defer scratches.Put(scratch)
+	}
+	defer s.close(&c)
 	if !c.small {
 		return false, nil
 	}

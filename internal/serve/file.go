@@ -70,7 +70,7 @@ func (b *fileBody) writeSpan(w io.Writer, part extent) error {
 		_, err := w.Write(b.plain[part.from:part.to])
 		return err
 	}
-	return buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part, false) })
+	return b.server.limits.buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part, false) })
 }
 
 // coding chooses how to compress the file, if at all.
@@ -107,7 +107,7 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 	if r.Method == http.MethodHead {
 		return true, nil
 	}
-	return true, buffered(w, func(w *bufio.Writer) error {
+	return true, b.server.limits.buffered(w, func(w *bufio.Writer) error {
 		return b.server.sendChunks(b.ctx, w, b.file, extent{0, b.file.Size}, true)
 	})
 }

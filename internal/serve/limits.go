@@ -34,9 +34,11 @@ const (
 )
 
 // limits are the resources that all requests share. With a mirror's 2,048
-// connections, content in hand takes at most 40 MiB and request bodies 16 MiB.
+// connections, content in hand takes at most 44 MiB beyond a
+// 16 KiB buffer each, and request bodies 16 MiB.
 type limits struct {
 	memory      *semaphore.Weighted // bytes of content being sent
+	smallFiles  *semaphore.Weighted // bytes of small files being sent, but for the smallest
 	buffers     *semaphore.Weighted // pooled buffers that batches may hold while they write
 	loads       *semaphore.Weighted // objects being read, before they count against memory
 	misses      *semaphore.Weighted // nodes and files being read for the cache
@@ -49,14 +51,16 @@ type limits struct {
 
 	maxConnections int64
 	connections    atomic.Int64
+	writing        atomic.Int64 // responses that have a buffer
 }
 
 func newLimits(connections int) *limits {
 	n := int64(connections)
 	return &limits{
 		memory:         semaphore.NewWeighted(n * 4 << 10),
+		smallFiles:     semaphore.NewWeighted(n * 4 << 10),
 		buffers:        semaphore.NewWeighted(n / 64),
-		loads:          semaphore.NewWeighted(16),
+		loads:          semaphore.NewWeighted(8),
 		misses:         semaphore.NewWeighted(32),
 		downloads:      semaphore.NewWeighted(n / 2),
 		pages:          semaphore.NewWeighted(16),

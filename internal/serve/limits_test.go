@@ -182,3 +182,33 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 		t.Errorf("content that changed between reads: %v", err)
 	}
 }
+
+// Each of a server's connections could otherwise hold 64 KiB, twice over.
+func TestSmallFilesAreHeldOnlyWithinTheirMemory(t *testing.T) {
+	s := newSite(t)
+	content := noise(smallFile)
+	s.publish(files{"f": content})
+	var open []string
+	for range s.server.MaxConnections {
+		c := must(s.server.open(t.Context(), s.head, "f", func() []byte { return nil }))
+		defer s.server.close(&c)
+		open = append(open, string(c.plain))
+	}
+	if held := len(strings.Join(open, "")); held == 0 || held > 4<<20 {
+		t.Errorf("the responses hold %d bytes", held)
+	}
+	for range 2 * expressAfter {
+		s.wantBody(s.do("/v/1/f"), 200, content)
+	}
+	s.wantBody(s.do("/v/1/f", "Range: bytes=5-9"), 206, content[5:10])
+}
+
+func TestACrowdOfDownloadsGetsExactBytes(t *testing.T) {
+	s := newSite(t)
+	content := indexText(1000) + noise(600_000)
+	s.publish(files{"f": content})
+	s.server.limits.writing.Add(int64(s.server.MaxConnections / 2))
+	for range 3 { // from the store, and then the cache
+		s.wantBody(s.do("/v/1/f"), 200, content)
+	}
+}

@@ -93,11 +93,13 @@ func (l *listener) admit(socket net.Conn) *conn {
 	c := &conn{Conn: socket, listener: l, limits: l.server.limits, uplink: l.server.uplink}
 	l.open.Add(1)
 	c.limits.connections.Add(1)
+	l.server.cache.arrive()
 	forget := context.AfterFunc(l.closed, func() { _ = c.Close() })
 	c.finish = sync.OnceFunc(func() {
 		forget()
 		_ = c.Close() // often closed already
 		c.limits.connections.Add(-1)
+		l.server.cache.depart()
 		l.open.Done()
 	})
 	return c

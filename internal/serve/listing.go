@@ -45,7 +45,7 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 	asPage(w.Header())
 	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
 	return s.stream(w, r, func(out io.Writer) error {
-		return buffered(out, func(out *bufio.Writer) error {
+		return s.limits.buffered(out, func(out *bufio.Writer) error {
 			fmt.Fprintf(out, listingHead, html.EscapeString(visible("/"+path)), root.Version, html.EscapeString(root.Repository), up)
 			for entry, err := range tree.List(ctx, dir, "") {
 				target := entry

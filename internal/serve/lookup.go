@@ -49,7 +49,7 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 		l.Tree = cmp.Or(l.Tree, root.Tree)
 	}
 	w.speakProtocol()
-	return buffered(w, func(out *bufio.Writer) error {
+	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		p := &proof{batch: batch{server: s, ctx: r.Context(), reply: w, out: out}, known: make(map[object.ID]bool, len(l.Have))}
 		for _, id := range l.Have {
 			p.known[id] = true

@@ -6,6 +6,10 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/object"
 )
@@ -15,6 +19,37 @@ import (
 // for. A response that finds none free sends its content a buffer at a time,
 // reading it afresh for each: slow clients then cost CPU in proportion to their
 // own speed, and hold nobody up.
+
+// The first responses get wide buffers, and any beyond them narrow ones.
+const wideBuffers = 64
+
+var (
+	wideWriters   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+	narrowWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+)
+
+// buffered runs write with a buffer in front of w, which spares small writes a
+// system call each. If write fails, what is still buffered is dropped.
+func (l *limits) buffered(w io.Writer, write func(*bufio.Writer) error) error {
+	writers := &wideWriters
+	if l.writing.Add(1) > wideBuffers {
+		writers = &narrowWriters
+	}
+	defer l.writing.Add(-1)
+	b := writers.Get().(*bufio.Writer)
+	b.Reset(w)
+	defer func() { b.Reset(nil); writers.Put(b) }()
+	if err := write(b); err != nil {
+		return err
+	}
+	return b.Flush()
+}
+
+// spare takes some of a resource that makes a response cheaper, if it is free.
+// Among very many responses it would help only a few, and their buffers need the memory.
+func (l *limits) spare(resource *semaphore.Weighted, n int64) bool {
+	return l.writing.Load() <= l.maxConnections/4 && resource.TryAcquire(n)
+}
 
 var errContentChanged = errors.New("the stored form changed while it was being sent")
 
@@ -38,7 +73,7 @@ func (l *limits) send(ctx context.Context, out *bufio.Writer, load func(buf []by
 			return nil, false, err
 		case sent > 0 && crc32.ChecksumIEEE(data) != firstSum:
 			return nil, false, errContentChanged // a repair can store an object under another codec
-		case len(data)-sent > out.Available() && l.memory.TryAcquire(int64(len(data)-sent)):
+		case len(data)-sent > out.Available() && l.spare(l.memory, int64(len(data)-sent)):
 			return bytes.Clone(data[sent:]), true, nil
 		case sent == 0:
 			firstSum = crc32.ChecksumIEEE(data)

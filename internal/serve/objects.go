@@ -22,7 +22,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	h := w.Header()
 	h["Content-Type"], h["Cache-Control"], h["Content-Security-Policy"] = octetStream, forever, sandbox
 	h.Set("Etag", `"`+id.String()+`"`)
-	return buffered(w, func(out *bufio.Writer) error {
+	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
 			o, err := readInto(r.Context(), s.Store, id, buf)
 			if errors.Is(err, fail.ErrNotFound) {
@@ -54,7 +54,7 @@ func (s *Server) objects(w *reply, r *http.Request, _ string) error {
 		defer sendAs(r, relaying)()
 	}
 	w.speakProtocol()
-	return buffered(w, func(out *bufio.Writer) error {
+	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}
 		if wait == 0 {
 			return b.sendAll(ids)
@@ -78,7 +78,7 @@ type batch struct {
 // damaged counts as absent; the store has noted it.
 func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 	store, limits := b.server.Store, b.server.limits
-	if limits.buffers.TryAcquire(1) {
+	if limits.spare(limits.buffers, 1) {
 		defer limits.buffers.Release(1)
 		buffer := object.BorrowBuffer()
 		defer buffer.Return()

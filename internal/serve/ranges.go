@@ -100,7 +100,7 @@ func (b *fileBody) serveRanges(w *reply, parts []extent) error {
 	}
 	h.Set("Content-Type", "multipart/byteranges; boundary="+boundary)
 	h.Set("Content-Length", strconv.FormatUint(length, 10))
-	return buffered(w, func(out *bufio.Writer) error {
+	return b.server.limits.buffered(w, func(out *bufio.Writer) error {
 		for i, part := range parts {
 			_, _ = out.WriteString(heads[i]) // an error sticks
 			if err := b.writeSpan(out, part); err != nil {

@@ -1,13 +1,10 @@
 package serve
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -106,20 +103,6 @@ func (w *reply) speakProtocol() {
 	h.Set(wire.HeaderProtocol, wire.Protocol)
 	h.Set("X-Accel-Buffering", "no")
 	h["Content-Type"] = octetStream
-}
-
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
-
-// buffered runs write with a buffer in front of w, which spares small writes a
-// system call each. If write fails, what is still buffered is dropped.
-func buffered(w io.Writer, write func(*bufio.Writer) error) error {
-	b := writers.Get().(*bufio.Writer)
-	b.Reset(w)
-	defer func() { b.Reset(nil); writers.Put(b) }()
-	if err := write(b); err != nil {
-		return err
-	}
-	return b.Flush()
 }
 
 // refusal is an error that a client should get with this status and text.

@@ -97,10 +97,11 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 		return err
 	}
 	defer release()
-	c, err := s.open(r.Context(), root, path, nil)
+	c, err := s.open(r.Context(), root, path, func() []byte { return nil })
 	if err != nil {
 		return err
 	}
+	defer s.close(&c)
 	pinned(w.Header(), root)
 	switch {
 	case c.file.Kind == manifest.File:
