@@ -32,7 +32,7 @@ Probes therefore stay. One moves about 10 MB on a 100 Mbit/s link, and at most 6
 **The slow ramp was the receiver's.** `TCP_INFO` showed some connections still offered 58 kB after 1.7 s, and limited by that for three
 quarters of the time. With large packets, Linux's tuning can wait for ever to see a window's worth in one round trip. Raising
 `SO_RCVLOWAT` for a moment enlarges the buffer and leaves the tuning on. Every connection that Slipway dials now does so, and a first publish over cold
-connections fell from a p99 of 2.9 s to 1.9 s, at 30 mirrors. It costs up to a megabyte of burst on each connection past `--download-limit`.
+connections fell from a p99 of 2.9 s to 1.9 s, at 30 mirrors. Under `--download-limit` it opens them [less far](reading-servers.md).
 
 Downlinks are counted as the program reads them, so a lost packet hides the bytes behind it. The level rate read 100 as 46 to 98, and the
 fastest half read it as up to 268. The lesser of the second and one and a half times the first is used.

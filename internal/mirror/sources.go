@@ -54,7 +54,7 @@ func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger)
 }
 
 func newHTTPClient(downloadLimit units.Rate) (client *http.Client, closeIdle func()) {
-	direct := wire.NewHTTPClient()
+	direct := wire.NewLimitedHTTPClient(downloadLimit)
 	return &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}, direct.CloseIdleConnections
 }
 

@@ -39,12 +39,12 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // coalescing makes a dialler return coalescedConns. Linux alone is known to wake
 // a reader whose buffer fills before the low-water mark is reached.
-func coalescing(dial dialFunc) dialFunc {
+func coalescing(dial dialFunc, window uint64) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
 			if raw, err := tcp.SyscallConn(); err == nil {
-				WidenWindow(conn)
+				widen(conn, window)
 				return &coalescedConn{Conn: conn, raw: raw}, nil
 			}
 		}
@@ -101,8 +101,11 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 // slow start. Linux's own tuning lags behind that, and with large packets may stay
 // at 64 kB for good. Raising the low-water mark enlarges the buffer and, unlike
 // setting its size, leaves that tuning on.
-func WidenWindow(conn net.Conn) {
-	const window = 1 << 20
+func WidenWindow(conn net.Conn) { widen(conn, wideWindow) }
+
+const wideWindow = 1 << 20
+
+func widen(conn net.Conn, window uint64) {
 	if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
 		raw, _ := tcp.SyscallConn() // fails only for a nil connection
 		_ = raw.Control(func(fd uintptr) {

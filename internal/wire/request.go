@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/units"
 )
 
 // stallTimeout is how long a server may send nothing, beyond any wait that it
@@ -24,10 +25,19 @@ var errStalled = errors.New("the server stopped sending")
 // NewHTTPClient returns an HTTP client suited to this protocol. It takes its
 // proxy from the environment, keeps connections warm, and has no total timeout.
 // It speaks HTTP/1.1 only, since one HTTP/2 window would cap a distant link.
-func NewHTTPClient() *http.Client {
+func NewHTTPClient() *http.Client { return NewLimitedHTTPClient(0) }
+
+// NewLimitedHTTPClient is [NewHTTPClient] for a caller that reads no faster than
+// limit, unless that is zero. The kernel fills each connection's window however
+// slowly it is read, so windows start at only a moment's worth of the limit.
+func NewLimitedHTTPClient(limit units.Rate) *http.Client {
+	window := units.Rate(wideWindow)
+	if limit > 0 {
+		window = min(window, limit/50)
+	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 64
-	t.DialContext = coalescing(t.DialContext)
+	t.DialContext = coalescing(t.DialContext, uint64(window))
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2
