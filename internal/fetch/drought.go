@@ -104,7 +104,7 @@ func (j *job) parched() bool {
 	p := j.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return j.wait == 0 || time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.bulky(), time.Now())
+	return j.wait == 0 || j.waited+time.Since(j.fed) >= p.supply.grace(j.wait, p.link.patience(), p.bulky(), time.Now())
 }
 
 // mayAsk keeps a last resort out of a race until there is a drought, unless the

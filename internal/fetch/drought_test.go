@@ -119,6 +119,21 @@ func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 	})
 }
 
+func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
+	scenario(t, 3, 8, func(f *fixture) {
+		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		lacked, parent := t.ids[2], t.mirrors[0]
+		for try, scrap := range t.ids[:2] {
+			parent.update(func() { parent.held[scrap] = t.records[scrap] })
+			ctx, cancel := context.WithTimeout(t.Context(), 2200*time.Millisecond)
+			err := t.mirrors[topRelays].pool.FetchArriving(ctx, []object.ID{scrap, lacked}, arrivalWait, func(object.Object) error { return nil })
+			if cancel(); (err == nil) != (try == 1) {
+				t.Errorf("try %d: %v", try, err)
+			}
+		}
+	})
+}
+
 func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 1, 8, func(f *fixture) {
 		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches

@@ -37,8 +37,9 @@ type job struct {
 	ended     chan *attempt
 	histories map[*standing]*history
 	window    window
-	fed       time.Time // when ordinary sources last kept it, or an earlier job, moving
-	rescued   bool      // a last resort was called in because they had run dry
+	fed       time.Time     // when ordinary sources last kept it, or an earlier job, moving
+	waited    time.Duration // what abandoned jobs had gone unfed just before it began
+	rescued   bool          // a last resort was called in because they had run dry
 
 	mu     sync.Mutex
 	wanted map[object.ID]bool

@@ -36,7 +36,7 @@ type stream struct {
 	jobs         []*job // oldest first
 	began, ended time.Time
 	relayed      int64 // the pool's count when it began
-	// The longest that any of the jobs last abandoned had gone unfed.
+	// The longest that the jobs last abandoned, and those before them, had gone unfed.
 	waited    time.Duration
 	abandoned time.Time
 }
@@ -58,8 +58,8 @@ func (p *Pool) enter(j *job) *member {
 		s.began, s.relayed = now, p.relayed.Load()
 	}
 	// A caller that keeps changing its target must not start the wait afresh each time.
-	if now.Sub(s.abandoned) < p.link.patience() {
-		j.fed = now.Add(-s.waited)
+	if now.Sub(s.abandoned) < j.wait {
+		j.waited = s.waited
 	}
 	if s.jobs = append(s.jobs, j); s.lasted(now) < settledAfter || p.fedByOrigin() {
 		return nil
@@ -85,8 +85,12 @@ func (p *Pool) leave(j *job) {
 	defer p.mu.Unlock()
 	s := &p.stream
 	s.jobs, s.ended = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j }), time.Now()
-	if waited := s.ended.Sub(j.fed); unfinished && (waited > s.waited || s.ended.Sub(s.abandoned) > p.link.patience()) {
-		s.waited, s.abandoned = waited, s.ended
+	// A job that is being fed is seen to be only once in each spell of patience.
+	if unfed := s.ended.Sub(j.fed); unfinished && unfed > p.link.patience() {
+		if s.ended.Sub(s.abandoned) >= j.wait {
+			s.waited = 0
+		}
+		s.waited, s.abandoned = max(s.waited, j.waited+unfed), s.ended
 	}
 	if len(s.jobs) > 0 || s.ended.Sub(s.began) < longAfter {
 		return
