@@ -29,7 +29,7 @@ func newBenchCommand() *cobra.Command {
 	scale := addScaleFlags(cmd, 2_000_000, 32e6)
 	flags := cmd.Flags()
 	flags.StringVar(&o.Binary, "binary", "./slipway", "the slipway `program` to measure")
-	flags.StringSliceVar(&o.Tools, "tools", []string{"slipway"}, "what to time, in turn: slipway, rsync, ostree, casync, nginx")
+	flags.StringSliceVar(&o.Tools, "tools", []string{"slipway"}, "what to time, in turn: slipway, rsync, rsync-shards, ostree, casync, nginx")
 	flags.IntVar(&o.Repeat, "repeat", 9, "how often to time each small change, restart and fetch")
 	flags.BoolVar(&o.Stream, "stream", false, "publish tar streams, with no loose files (slipway only)")
 	flags.Var(&o.FarRate, "far-rate", "the link's rate for far-copy")

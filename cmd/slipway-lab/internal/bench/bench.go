@@ -84,11 +84,12 @@ func Describe() string {
 }
 
 var tools = map[string]func(*bench, context.Context) error{
-	"slipway": (*bench).runSlipway,
-	"rsync":   (*bench).runRsync,
-	"ostree":  (*bench).runOSTree,
-	"casync":  (*bench).runCasync,
-	"nginx":   (*bench).runNginx,
+	"slipway":      (*bench).runSlipway,
+	"rsync":        (*bench).runRsync,
+	"rsync-shards": (*bench).runShardedRsync,
+	"ostree":       (*bench).runOSTree,
+	"casync":       (*bench).runCasync,
+	"nginx":        (*bench).runNginx,
 }
 
 // Check reports options that can't be run.

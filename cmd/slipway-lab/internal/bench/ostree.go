@@ -3,13 +3,11 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +16,8 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 )
 
-// packageShards is how many branches share the packages; one more has the rest.
-// A commit uses one core, so this is OSTree at its quickest, at the price of
-// having no single version of the tree.
-const packageShards = 16
-
-// ostree commits to an archive repository, which the mirror pulls from nginx.
+// ostree commits a branch for each shard to an archive repository, which the
+// mirror pulls from nginx.
 type ostree struct{ *bench }
 
 func (b *bench) runOSTree(ctx context.Context) error {
@@ -48,23 +42,23 @@ func ostreeCommand(repo, verb string, args ...string) process.Command {
 	return command("ostree", append([]string{verb, "--repo=" + repo}, args...)...)
 }
 
-func (o *ostree) originDir() string { return filepath.Join(o.dir, "origin") }
-func (o *ostree) storeDir() string  { return filepath.Join(o.dir, "mirror") }
+// mirrored is false if no row times a pull, since the first takes many times as
+// long as the import. The other rows then use the origin's repository.
+func (o *ostree) mirrored() bool { return o.wants("copy", "update") }
 
-func branchOf(path string) string {
-	rest, ok := strings.CutPrefix(path, "packages/")
-	if !ok {
-		return "top"
+func (o *ostree) originDir() string { return filepath.Join(o.dir, "origin") }
+
+func (o *ostree) storeDir() string {
+	if !o.mirrored() {
+		return o.originDir()
 	}
-	folder, _, _ := strings.Cut(rest, "/")
-	number, _ := strconv.ParseUint(folder, 16, 32) // the stand-in has no other names there
-	return fmt.Sprint("packages", number%packageShards)
+	return filepath.Join(o.dir, "mirror")
 }
 
 func byBranch(files []standin.File) map[string][]standin.File {
 	branches := map[string][]standin.File{}
 	for _, f := range files {
-		branches[branchOf(f.Path)] = append(branches[branchOf(f.Path)], f)
+		branches[shardOf(f.Path)] = append(branches[shardOf(f.Path)], f)
 	}
 	return branches
 }
@@ -84,19 +78,15 @@ func (o *ostree) commit(ctx context.Context, arguments map[string][]string) (cos
 }
 
 func (o *ostree) importTree(ctx context.Context) (cost, error) {
-	parts, err := filepath.Glob(filepath.Join(o.source.dir, "packages", "*"))
+	parts, err := o.source.parts()
 	if err != nil {
 		return cost{}, err
 	}
-	for i, part := range parts {
-		parts[i] = "packages/" + filepath.Base(part)
-	}
-	parts = append(parts, "by-name", standin.IndexPath, standin.SerialPath, standin.CatalogPath)
 	arguments := map[string][]string{}
 	for _, own := range parts {
-		branch, others := branchOf(own), ""
+		branch, others := shardOf(own), ""
 		for _, part := range parts {
-			if branchOf(part) != branch {
+			if shardOf(part) != branch {
 				others += "/" + part + "\n"
 			}
 		}
@@ -127,6 +117,9 @@ func (o *ostree) publish(ctx context.Context, c change) (cost, error) {
 func (o *ostree) scan(ctx context.Context) (cost, error) { return o.importTree(ctx) }
 
 func (o *ostree) pull(ctx context.Context, branches []string) (cost, error) {
+	if !o.mirrored() {
+		return cost{}, nil
+	}
 	return measure(ctx, ostreeCommand(o.storeDir(), "pull", append([]string{"--mirror", "--disable-static-deltas", "origin"}, branches...)...), io.Discard)
 }
 
@@ -150,6 +143,6 @@ func (o *ostree) free(ctx context.Context, c change) (cost, error) {
 }
 
 func (o *ostree) sum(ctx context.Context, path string) (string, error) {
-	content, err := ostreeCommand(o.storeDir(), "cat", branchOf(path), path).Output(ctx)
+	content, err := ostreeCommand(o.storeDir(), "cat", shardOf(path), path).Output(ctx)
 	return sumOf([]byte(content)), err
 }

@@ -41,14 +41,16 @@ func (b *bench) withServer(ctx context.Context, c process.Command, settings, add
 // rsync pulls from a daemon that serves the source tree itself.
 type rsync struct{ *bench }
 
-func (b *bench) runRsync(ctx context.Context) error {
+func (b *bench) runRsync(ctx context.Context) error { return b.withRsyncDaemon(ctx, &rsync{b}) }
+
+func (b *bench) withRsyncDaemon(ctx context.Context, r replicator) error {
 	if !b.wants(compared...) {
 		return nil
 	}
 	daemon := command("rsync", "--daemon", "--no-detach", "--port", fmt.Sprint(peerPort), "--config")
 	daemon.Place = b.origin.Do
 	settings := "use chroot = no\nreverse lookup = no\n[tree]\nmunge symlinks = no\nuid = root\ngid = root\npath = " + b.source.dir
-	return b.withServer(ctx, daemon, settings, b.peerAddr(), func() error { return b.compare(ctx, &rsync{b}) })
+	return b.withServer(ctx, daemon, settings, b.peerAddr(), func() error { return b.compare(ctx, r) })
 }
 
 func (r *rsync) pull(ctx context.Context, stdin io.Reader, flags ...string) (cost, error) {
