@@ -61,8 +61,11 @@ func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) 
 		if err == nil {
 			err = checkPlace(id, !step.ChunkList, step.Height, height)
 		}
-		if err != nil || step.Height == 0 {
-			return step.Entry, err
+		if err != nil {
+			return Entry{}, err
+		}
+		if step.Height == 0 {
+			return step.Entry, nil
 		}
 		id, height = step.Next, step.Height-1
 	}

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -150,5 +152,19 @@ func TestAnyPiecesMayBeMissing(t *testing.T) {
 		from := random.IntN(len(content))
 		to := from + 1 + random.IntN(len(content)-from)
 		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])
+	}
+}
+
+// A search that fails half way must not leave its last entry as the way to the folder.
+func TestAMalformedWayIsNotRemembered(t *testing.T) {
+	s := newSite(t)
+	root := s.publish(files{"d/f": "content"})
+	// The top node now links to that leaf from two levels up.
+	link := append(append([]byte{1, 'd', 2}, root.Tree[:]...), 7, 2, 1, 'd')
+	top := object.New(link)
+	check(s.put(top))
+	root.Tree = top.ID
+	if entry, err := s.server.resolve(t.Context(), root, "d/absent/f"); !errors.Is(err, fail.ErrCorrupt) {
+		t.Errorf("got %+v, %v", entry, err)
 	}
 }
