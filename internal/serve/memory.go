@@ -20,9 +20,7 @@ import (
 // reading it afresh for each: slow clients then cost CPU in proportion to their
 // own speed, and hold nobody up.
 
-// The first responses get wide buffers, and any beyond them narrow ones.
-const wideBuffers = 64
-
+// The first few responses get wide buffers, and any beyond them narrow ones.
 var (
 	wideWriters   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
 	narrowWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
@@ -32,7 +30,7 @@ var (
 // system call each. If write fails, what is still buffered is dropped.
 func (l *limits) buffered(w io.Writer, write func(*bufio.Writer) error) error {
 	writers := &wideWriters
-	if l.writing.Add(1) > wideBuffers {
+	if l.writing.Add(1) > l.maxConnections/32 {
 		writers = &narrowWriters
 	}
 	defer l.writing.Add(-1)

@@ -87,7 +87,7 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 		}
 		return false, nil
 	}
-	// Slow receivers have all the pooled buffers.
+	// Slow receivers have all the pooled buffers, or are too many to be given any.
 	err = limits.send(b.ctx, b.out, func(buf []byte) ([]byte, error) {
 		rec, err := store.Record(id, buf)
 		if err != nil {
@@ -96,7 +96,7 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 		if !held {
 			held, b.bytes = true, b.bytes+object.MaxHeaderSize+len(rec.Data)
 		}
-		return rec.Append(nil), nil
+		return rec.Append(buf[:0]), nil // which is how it lies there already
 	})
 	if !held {
 		return false, b.ctx.Err()

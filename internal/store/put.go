@@ -53,14 +53,14 @@ type parcelled struct {
 
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
-func (l *parcel) add(r object.Record, found index.Found) {
-	l.objects = append(l.objects, parcelled{found, l.Add(r), uint32(r.Size)})
+func (p *parcel) add(r object.Record, found index.Found) {
+	p.objects = append(p.objects, parcelled{found, p.Add(r), uint32(r.Size)})
 }
 
-func (l *parcel) recycle() {
-	l.Reset()
-	l.objects = l.objects[:0]
-	parcels.Put(l)
+func (p *parcel) recycle() {
+	p.Reset()
+	p.objects = p.objects[:0]
+	parcels.Put(p)
 }
 
 // NewWriter returns a Writer, which must be flushed.

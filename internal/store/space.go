@@ -21,7 +21,7 @@ type reserve struct {
 	starved atomic.Bool  // the last new object found no room
 }
 
-// admit decides whether a new object of the given size may be written.
+// admit decides whether that many bytes of new objects may be written.
 func (s *Store) admit(size int) error {
 	err := s.pace()
 	if limit := s.options.DiskLimit; err == nil && limit > 0 && s.diskBytes()+s.catalog.Size()+max(s.reserve.size.Load(), s.reserveStep())+int64(size) > int64(limit) {
