@@ -137,13 +137,15 @@ type lane struct {
 	pack *packFile
 }
 
+// bulkIntake is how many bytes put without a sync make a bulk load.
+const bulkIntake = 32 << 20
+
 // lockIntake returns a locked lane for a new object. A file takes one writer at
 // a time, so bulk loads spread over several; small changes keep to one, which
 // costs one sync.
 func (s *Store) lockIntake() *lane {
-	const bulk = 32 << 20
 	l := &s.intake[0]
-	if s.unsyncedIntake.Load() > bulk {
+	if s.unsyncedIntake.Load() > bulkIntake {
 		for i := range s.intake {
 			if l := &s.intake[i]; l.TryLock() {
 				return l

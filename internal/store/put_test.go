@@ -2,11 +2,18 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/object"
 )
@@ -59,4 +66,73 @@ func TestWriterWritesByItselfAndKeepsTheFailure(t *testing.T) {
 			t.Fatalf("an object whose write failed is held: %t, %v", held, err)
 		}
 	})
+}
+
+// Writers share objects and spread over the lanes, beside expiry and compaction,
+// while every so many writes or syncs of a pack fail.
+func TestBulkWritersKeepEveryCommitThroughFailuresAndPowerCuts(t *testing.T) {
+	t.Parallel()
+	const writers, rounds = 8, 5
+	fs := newFaultFS()
+	s := open(t, tiny(fs))
+	defer kill(s)
+	var operations atomic.Int64
+	fs.setHook(func(op, name string) error {
+		if op == "read" || !strings.HasSuffix(name, ".pack") {
+			return nil
+		}
+		if runtime.Gosched(); operations.Add(1)%41 == 0 { // so that lanes are found taken
+			return syscall.EIO
+		}
+		return nil
+	})
+	commit := func(lease string, version uint64, tr *tree) error {
+		err := s.Lease(lease)
+		for some := range slices.Chunk(tr.objects, 4) {
+			s.unsyncedIntake.Store(2 * bulkIntake)
+			w := s.NewWriter()
+			for _, o := range some {
+				err = errors.Join(err, w.Put(o))
+			}
+			err = errors.Join(err, w.Flush())
+		}
+		return errors.Join(err, s.Commit(rootOf(t, version, tr.id)), s.Release(lease))
+	}
+	trees, cuts := make([]*tree, writers*rounds), make([]vfs.FS, writers*rounds)
+	for n := range trees {
+		trees[n] = release(t, n)
+	}
+	var running sync.WaitGroup
+	for writer := range writers {
+		running.Go(func() {
+			for n := writer; n < len(trees); n += writers {
+				for try := 0; ; try++ {
+					if err := commit(fmt.Sprint(writer), uint64(n+1), trees[n]); err == nil {
+						break
+					} else if try == 200 {
+						t.Errorf("version %d: %v", n+1, err)
+						return
+					}
+				}
+				cuts[n] = fs.CrashClone(vfs.CrashCloneCfg{})
+				if n+writers < len(trees) {
+					_, _ = s.Expire(uint64(n+1)), s.Collect(ctx) // the last collection makes up for a failure
+				}
+			}
+		})
+	}
+	if running.Wait(); t.Failed() {
+		return
+	}
+	for n, cut := range cuts {
+		after := open(t, roomy(cut))
+		wantReadable(at{t, fmt.Sprint("a cut after version ", n+1)}, after, trees[n])
+		if incomplete := after.Incomplete(); len(incomplete) > 0 {
+			t.Fatalf("a cut after version %d left %v incomplete", n+1, incomplete)
+		}
+		kill(after)
+	}
+	fs.setHook(nil)
+	check(t, errors.Join(s.Sync(), s.Collect(ctx)))
+	wantOnly(t, s, trees[len(trees)-writers:]...)
 }
