@@ -272,9 +272,20 @@ func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 		})
 	}
 	const versions = 3
+	client := c.Client(c.AdminKey)
 	var acknowledged [versions + 1][]powerCut
 	for v := 1; v <= versions; v++ {
-		c.Publish(files{"f": fmt.Sprint(v), fmt.Sprint("d/", v): noise(byte(v), 2000)})
+		next := change{Request: request{ID: begin(t, client), Overwrite: true}, Files: files{"f": fmt.Sprint(v), fmt.Sprint("d/", v): noise(byte(v), 2000)}}
+		if v == versions { // this one is forwarded, so the followers have it unsynced before the publish
+			next.Files["forwarded"] = noise(0, 70_000)
+			records, _, err := next.Build()
+			check(t, errors.Join(err, client.Upload(t.Context(), next.ID, records)))
+			for _, n := range c.Nodes {
+				awaitObjects(t, n, records)
+			}
+		}
+		_, err := next.Send(t.Context(), client)
+		check(t, err)
 		mu.Lock()
 		for i := range c.Nodes {
 			acknowledged[v] = append(acknowledged[v], cut(i, 0))
