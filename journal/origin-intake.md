@@ -73,7 +73,8 @@ shares its source's link with every mirror, a connection each, as the first row 
 
 ## A pipe and a new leader
 
-Followers hold most of an upload, and a new leader fetches what it lacks from any peer before it answers `incomplete`. A pipe is lost only if the leader dies with bytes that it has not passed on.
+Followers hold most of an upload, and a new leader fetches what it lacks from any peer before it answers `incomplete`. A pipe is lost only if the leader dies with bytes that it has not passed on,
+or if it then sends nothing for 30 s, since the new leader keeps only what it is asked for.
 
 **That fetch held publishes for 13 and 15 s** in the fault runner (seeds 14 and 4). Each had lost its leader mid-upload while a node was cut off, and the fetch gave that node the
 usual 20 s of silence. No test of ours had a silent peer, and the change had been merged on those tests. It now waits no longer than sending the bytes again would take: 0.7 s, and 1 s more for each 100 MB.
@@ -89,6 +90,31 @@ snapshot named one that was gone, and each failure cost 3 s. Keeping every expir
 `member remove` appends the node's name to the authority in `repo.toml`, as a PEM block of its own. A new setting would have been plainer, but 0.1.0 refuses unknown settings and reads only the first block.
 A list of the current nodes instead would also void those that `recover` leaves behind, but an old `repo.toml` would then stop working whenever a newer node led. Nodes also check that the log goes to the
 very node that it is meant for, since it holds the online key.
+
+## A second reading
+
+**Followers were never told which uploads to keep.** The leader's list had been put in the reply of a node that doesn't lead. So a follower dropped any upload that
+paused for 30 s, and a pipe that paused could not outlive its leader. Nothing wrong could be committed, as the tree's fetch brings what is lacking. The leases had a test, and the reply had none.
+
+**Each limit was for one upload, and uploads had none.** An abandoned one kept up to 10 MB of foretold leaves for an hour, and each could hash 16 files at once, whose buffers waited 10 s for chunks
+that might never come. A leader now works on the 32 uploads that were last active, and hashes 32 files ahead in all. Refusing a 33rd upload would have let one publisher that keeps crashing shut out the others;
+losing a head start costs only time. It also keeps the list for followers short.
+
+These suspicions came to nothing:
+
+| Suspicion | How it was tried |
+|---|---|
+| Repeated, reordered or falsely foretold leaves get a wrong SHA-256 past the check | Six orders of two leaves, each with every other's sum. A state is named by all the leaves before it, and only the origin's own hashing makes one. |
+| A follower counts for an entry whose forwarded objects are unsynced | The power-cut test's files were too small to be forwarded, and now one is. The pin syncs every pack, whoever wrote it. |
+| Followers keep abandoned uploads | With a retention of 1 s, where an upload may idle for 10 s, all three nodes had freed one after 31 s; 35 s if a follower restarted, and 32 s if the leader did. Too slow to keep as a test. |
+
+Still unbounded, for the holder of a publisher's key: the bytes that it uploads in an hour, now on every node's disk; one small record for each request id that it opens in that time; and the number of its
+`publish` calls at once, each with its own buffers and spool. One queue for all the checks would bound the buffers, but then a few huge files would hold up everyone's publishes. The remedy is `revoke`.
+
+If `member remove` succeeds but its reply never comes, a second run finds no such member, and `repo.toml` never voids the credential.
+
+The package's tests mostly wait for elections, so they now run five at a time even on two cores. Under the race detector on a busy machine that took them from 118 s to 61 s.
+Ten more runs, two at a time on two cores, had no failure.
 
 ## The stall that needs an operator stays
 
