@@ -42,10 +42,10 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 		}
 	}
 	if !race.KeepTarget() {
-		if !race.Overtaken() {
-			f.health.report(keepingUp, outOfReach(t))
+		if f.jump(newest, other); race.Overtaken() {
+			return errOvertaken
 		}
-		f.jump(newest, other)
+		f.health.report(keepingUp, outOfReach(t))
 		return errNewPlan
 	}
 	if t.cutoffs == nil && t.backlog != nil {

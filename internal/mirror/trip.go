@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,11 +24,17 @@ const (
 	// settlingTime is how long a transfer runs before anything is concluded
 	// from it. Most are over sooner, and pay for none of the planning here.
 	settlingTime = 2 * time.Second
+	// lull is how long a transfer that is being wound up may bring nothing.
+	lull = 250 * time.Millisecond
 	// longTrip is the length from which a transfer is worth a line in the log.
 	longTrip = time.Minute
 )
 
-var errNewPlan = errors.New("the plan changed")
+var (
+	errNewPlan = errors.New("the plan changed")
+	// errOvertaken is a change of plan that has no use for the blobs under way.
+	errOvertaken = fmt.Errorf("%w: a newer version is nearer", errNewPlan)
+)
 
 // trip is the way to one target. Its fields belong to the follower, or to its
 // reviewer while that runs, unless they are atomic.
@@ -86,19 +93,36 @@ func (t *trip) progress() *wire.Progress {
 // travel syncs the trip's target. It returns errNewPlan, with f.trip set to
 // match, if a review finds a better target or order.
 func (f *follower) travel(ctx context.Context, t *trip) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }}
+	ctx, stop := context.WithCancel(ctx)
+	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }, Stop: new(atomic.Bool)}
 	f.sources.pool.Expect(t.left())
 	var beside sync.WaitGroup
+	var cause error
 	beside.Go(func() { f.keepHeld(ctx, t) })
-	beside.Go(func() { stop(f.reviews(ctx, t)) })
+	beside.Go(func() {
+		if cause = f.reviews(ctx, t); !errors.Is(cause, errOvertaken) {
+			options.Stop.Store(true)
+			f.awaitLull(ctx)
+		}
+		stop()
+	})
 	err := transfer.Sync(ctx, f.store, f.sources.pool, t.target.Tree, options)
-	stop(nil)
+	stop()
 	beside.Wait()
-	if err != nil && (f.trip != t || errors.Is(context.Cause(ctx), errNewPlan)) {
+	if err != nil && (f.trip != t || errors.Is(cause, errNewPlan)) {
 		return errNewPlan
 	}
 	return err
+}
+
+// awaitLull gives the blobs that are half fetched up to settlingTime, while bytes keep coming.
+func (f *follower) awaitLull(ctx context.Context) {
+	for end := time.Now().Add(settlingTime); time.Now().Before(end); {
+		before := f.sources.pool.Received()
+		if !delay.For(ctx, lull) || f.sources.pool.Received() == before {
+			return
+		}
+	}
 }
 
 // keepHeld keeps a superseded target from expiring at the origin, until ctx ends.

@@ -41,7 +41,13 @@ type SyncOptions struct {
 	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
 	// A [Survey] begun sooner would ask for the same ones.
 	Scouted func()
+	// Stop, once true, has each request end with the blob that it is receiving, and
+	// Sync then return [ErrStopped]. Cancelling would throw those parts away.
+	Stop *atomic.Bool
 }
+
+// ErrStopped is the end of a Sync that was told to stop.
+var ErrStopped = errors.New("the sync was stopped")
 
 // Sync fetches whatever the store lacks of a tree, and seals it. The caller
 // holds a lease on the store meanwhile, and makes the result durable by
@@ -50,9 +56,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	if whole, err := s.Whole(tree); whole || err != nil {
 		return err
 	}
-	if o.Fetched == nil {
-		o.Fetched = new(atomic.Uint64)
-	}
+	o.Fetched, o.Stop = cmp.Or(o.Fetched, new(atomic.Uint64)), cmp.Or(o.Stop, new(atomic.Bool))
 	from := supply{s, p, o.Wait}
 	return from.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
 		if o.Scouted != nil {
@@ -60,7 +64,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 		}
 		lanes := newLanes(distance(p))
 		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
-			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, cutoff: cutoff}
+			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, stop: o.Stop, cutoff: cutoff}
 			if err := w.run(ctx, tree); err != nil {
 				return err
 			}
@@ -77,18 +81,17 @@ type supply struct {
 }
 
 func (s supply) fetch(ctx context.Context, ids ...object.ID) error {
-	return s.fetchCounting(ctx, ids, new(atomic.Uint64))
+	return s.fetchEach(ctx, ids, func(object.Object) error { return nil })
 }
 
-// fetchCounting adds the size of each object that arrives to fetched.
-func (s supply) fetchCounting(ctx context.Context, ids []object.ID, fetched *atomic.Uint64) error {
+// fetchEach calls stored after each object. An error from that ends the fetch.
+func (s supply) fetchEach(ctx context.Context, ids []object.ID, stored func(object.Object) error) error {
 	w := s.store.NewWriter()
 	err := s.pool.FetchArriving(ctx, ids, s.wait, func(o object.Object) error {
-		err := w.Put(o)
-		if err == nil {
-			fetched.Add(uint64(o.Size))
+		if err := w.Put(o); err != nil {
+			return err
 		}
-		return err
+		return stored(o)
 	})
 	return cmp.Or(w.Flush(), err)
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"runtime"
 	"sync"
@@ -36,6 +37,7 @@ type walker struct {
 	nodes   *scouted
 	lanes   *lanes
 	fetched *atomic.Uint64
+	stop    *atomic.Bool
 	cutoff  int64
 
 	group   *errgroup.Group
@@ -43,6 +45,7 @@ type walker struct {
 	opened  bool // more than the least lanes are, so the link is fast or long and cores are idle
 	readers errgroup.Group
 	steps   chan step
+	open    atomic.Int32 // steps that are being fetched
 
 	mu sync.Mutex
 	// promised holds the references in steps that the sealer hasn't finished.
@@ -156,14 +159,26 @@ func (w *walker) flush(ctx context.Context) error {
 	}
 	w.opened = w.lanes.opened()
 	w.steps <- s // the lanes leave room for it
+	w.open.Add(1)
 	w.group.Go(func() error { return w.fetchStep(ctx, s) })
 	return nil
 }
 
 func (w *walker) fetchStep(ctx context.Context, s step) error {
 	start := time.Now()
-	if err := w.fetchCounting(ctx, s.blobs, w.fetched); err != nil {
+	err := w.fetchEach(ctx, s.blobs, func(o object.Object) error {
+		if w.fetched.Add(uint64(o.Size)); w.stop.Load() {
+			return ErrStopped
+		}
+		return nil
+	})
+	switch last := w.open.Add(-1) == 0; {
+	case err != nil && !errors.Is(err, ErrStopped):
 		return err
+	case w.stop.Load() && last:
+		return ErrStopped
+	case w.stop.Load():
+		return nil // an error would cancel the other steps
 	}
 	w.lanes.leave(s, time.Since(start))
 	close(s.arrived)
