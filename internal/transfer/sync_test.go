@@ -167,7 +167,7 @@ func TestCopyWithEveryLaneOpenAsksForEachObjectOnce(t *testing.T) {
 	lanes := newLanes(func() time.Duration { return time.Hour })
 	lanes.count, lanes.crowded = maxLanes, func() bool { return false }
 	check(t, from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
-		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), cutoff: 1, opened: true}
+		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), stop: new(atomic.Bool), cutoff: 1, opened: true}
 		return w.run(ctx, tree)
 	}))
 	if l.checkCopy(s); len(l.asked()) != len(l.objects) {
@@ -210,6 +210,45 @@ func TestInterruptedCopyKeepsItsProgressThroughRestartsAndCleanUp(t *testing.T) 
 			t.Fatalf("run %d of %d objects each, of %d: whole %v, %v", run, perRun, len(l.objects), whole, err)
 		}
 		check(t, s.Close())
+	}
+}
+
+// stopper stops a sync once every lane has asked for blobs, and then answers them in turn.
+type stopper struct {
+	*library
+	stop  atomic.Bool
+	asked atomic.Int32
+	all   chan struct{}
+}
+
+const stopperBlob = 30_000
+
+func (s *stopper) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	if s.objects[ids[0]].Size == stopperBlob {
+		turn := s.asked.Add(1)
+		if turn == minLanes {
+			s.stop.Store(true)
+			close(s.all)
+		}
+		<-s.all
+		if time.Sleep(time.Duration(turn) * 5 * time.Millisecond); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return s.library.Objects(ctx, ids, wait, each)
+}
+
+func TestStoppingKeepsTheBlobThatEachLaneIsReceiving(t *testing.T) {
+	l, files := newLibrary(t), map[string][]byte{}
+	for blob := range slices.Chunk(noise(1, (minLanes+1)*largeBatch/stopperBlob*stopperBlob), stopperBlob) {
+		files[fmt.Sprint(len(files))] = blob
+	}
+	source, pool := &stopper{library: l, all: make(chan struct{})}, l.pool()
+	pool.SetSources([]fetch.Source{source})
+	var fetched atomic.Uint64
+	err := Sync(t.Context(), openStore(t, t.TempDir()), pool, l.publish(1, files), SyncOptions{Fetched: &fetched, Stop: &source.stop})
+	if !errors.Is(err, ErrStopped) || fetched.Load() != minLanes*stopperBlob {
+		t.Errorf("fetched %d bytes: %v", fetched.Load(), err)
 	}
 }
 
