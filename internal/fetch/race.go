@@ -112,11 +112,15 @@ func (j *job) helped(a *attempt) bool {
 // prune cancels the attempts that only waste the link: all but one of a futile
 // race, and any that follows in another's tracks. They may be asked again.
 func (j *job) prune(futile bool) {
-	i := slices.IndexFunc(j.running, func(a *attempt) bool { return a.gain() > 0 && !a.trailing.Load() })
-	if i < 0 {
+	var leader *attempt // the earliest, unless it only trickles beside a later one
+	for _, a := range j.running {
+		if a.gain() > 0 && !a.trailing.Load() && (leader == nil || a.gain() > clearMargin*leader.gain()) {
+			leader = a
+		}
+	}
+	if leader == nil {
 		return
 	}
-	leader := j.running[i]
 	for _, a := range j.running {
 		if a != leader && (futile || a.trailing.Load() && a.gain() <= clearMargin*leader.gain()) {
 			a.cancel(errOutrun)
