@@ -70,8 +70,8 @@ func (j *job) review(ctx context.Context) time.Duration {
 	j.pool.withLink(func(l *link) { telling = byOrigin || total > trickleRate && !l.starved(total) })
 	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
 	futile := len(j.running) > 1 && telling && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
-	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving)
 	straggling := !heldUp && j.straggles()
+	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving && !straggling)
 	j.prune(futile)
 	j.openWindow()
 	for _, a := range j.running {
@@ -81,7 +81,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 	}
 
 	rival, ids := j.nextSource()
-	if straggling && j.mayRelieve(rival) {
+	if straggling && len(j.running) == 1 && j.mayRelieve(rival) {
 		j.running[0].cancel(errStraggled)
 		return patience
 	}
@@ -92,7 +92,7 @@ func (j *job) review(ctx context.Context) time.Duration {
 		if futile || drawn && (rival == nil || telling) {
 			l.sawDraw(total, byOrigin)
 		}
-		race = rival != nil && !heldUp && l.worthRacing(total, age, rival.lastResort)
+		race = rival != nil && !heldUp && (straggling && moving || l.worthRacing(total, age, rival.lastResort))
 	})
 	if race && j.mayAsk(rival) {
 		if moving && len(j.running)%2 == 1 {

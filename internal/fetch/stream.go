@@ -118,7 +118,7 @@ func (p *Pool) release(a *attempt) {
 	}
 }
 
-// straggles reports whether the job's one request gets far less than its share of
+// straggles reports whether the job's requests get far less than its share of
 // the stream. No race would be called while the others fill the link, but every
 // mirror below this one is waiting for those objects. Only the oldest job's can
 // be expected to have arrived, or those that a backup holds.
@@ -126,11 +126,15 @@ func (j *job) straggles() bool {
 	p, a := j.pool, j.running[0]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if j.wait == 0 || p.stream.jobs[0] != j && !a.sharing || len(j.running) > 1 || time.Since(a.started) < 2*p.link.patience() {
+	if j.wait == 0 || p.stream.jobs[0] != j && !a.sharing || time.Since(a.started) < 2*p.link.patience() {
 		return false
 	}
 	share := (p.relayed.Load() - j.window.relayed) / int64(len(p.stream.jobs))
-	return int64(a.gain())*2*clearMargin < share
+	var gain uint64
+	for _, a := range j.running {
+		gain += a.gain()
+	}
+	return int64(gain)*2*clearMargin < share
 }
 
 // mayRelieve reports whether m is worth leaving a straggler for.
