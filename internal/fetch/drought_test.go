@@ -105,7 +105,7 @@ func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
 
 func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 	scenario(t, 2, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
 		pool, start := t.mirrors[topRelays].pool, time.Now()
 		for level := range slices.Chunk(t.ids, 1) {
 			pool.Pardon()
@@ -121,7 +121,7 @@ func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 
 func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 3, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
 		lacked, parent := t.ids[2], t.mirrors[0]
 		for try, scrap := range t.ids[:2] {
 			parent.update(func() { parent.held[scrap] = t.records[scrap] })
@@ -136,7 +136,7 @@ func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
 
 func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 1, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 2, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
 		for try := range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			err := t.mirrors[topRelays].pool.FetchArriving(ctx, t.ids, arrivalWait, func(object.Object) error { return nil })
