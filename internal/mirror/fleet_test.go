@@ -75,6 +75,20 @@ func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 	})
 }
 
+func TestAStartingMirrorSparesTheOriginOnlyWithAFullSetOfRelays(t *testing.T) {
+	t.Parallel()
+	const origin = "http://origin"
+	relays := []string{"http://a", "http://b", "http://c"}
+	for n := range len(relays) + 1 {
+		s := newSources([]string{origin}, 0, logTo(t))
+		s.advise(relays[:n])
+		s.setStarting(true)
+		if spared := len(s.ranked()) == n; spared != (n == len(relays)) {
+			t.Errorf("with %d relays its sources are %v", n, s.ranked())
+		}
+	}
+}
+
 func TestARestartedOriginIsHeardAgainAndFeedsOnlyItsTopRelays(t *testing.T) {
 	f := newFlotilla(t, 4)
 	origin := f.Nodes[0]

@@ -141,12 +141,16 @@ func (f *follower) recover(ctx context.Context, cause error) {
 	stalled := t.progress()
 	stalled.BytesPerSecond, stalled.SecondsLeft = 0, 0
 	f.health.setProgress(stalled)
-	f.reviewSources()
-	f.retry.longest = 2 * time.Second
-	if full {
+	switch {
+	case full:
 		f.retry.longest = max(time.Second, retention.TickEvery(t.target.Retention))
+	case f.sources.starting(): // the origin will soon be among the sources
+		f.retry.longest = time.Second / 2
+	default:
+		f.retry.longest = 2 * time.Second
 	}
 	f.retry.pause(ctx)
+	f.reviewSources()
 
 	next, newest := t.target, f.board.State().Newest
 	switch err := f.holdAtOrigin(ctx, t.target.Version); {

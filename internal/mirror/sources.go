@@ -130,8 +130,10 @@ func (s *sources) arrange() {
 	for _, url := range slices.Concat(s.advised, s.drawn, s.found) {
 		preferred = append(preferred, wire.NewClient(url, s.http))
 	}
+	// A fleet with too few relays to go round is too small to stampede.
+	sparing := s.justStarted && time.Now().Before(s.sparingUntil) && len(preferred) >= drawnSources
 	for _, origin := range s.originNodes {
-		if !s.justStarted || time.Now().After(s.sparingUntil) || len(preferred) == 0 || slices.Contains(s.advised, origin.String()) {
+		if !sparing || slices.Contains(s.advised, origin.String()) {
 			origins = append(origins, origin)
 		}
 	}
