@@ -71,6 +71,27 @@ The scenarios are in `experiments/long-transfers/scenarios.patch`.
 | A free backup takes over half of a slow batch (`take-over.patch`, on 984ccef) | Within 4 s in 17 of 19 scenarios, one 6 s better and one 5 s worse. |
 | Benching any source whose batch straggles | No clear gain. |
 
+## Stalls that the fault runner found later
+
+Each broke the 10 s limit by about 2 s, in one run of 60 or 70. All have a package test now.
+
+| What happened | Cause | Change |
+|---|---|---|
+| All five mirrors lacked a version until one checked in | Nobody heard of it. A new leader would put a relay that had lost its disk under its own child, and then move nobody for 15 s. The record doesn't show the sources, but the planner does this in a test. | No such cycle is planned, one that is seen is broken at once, and advice names the newest version. |
+| Two mirrors jumped from target to target, and never asked the origin | Going by the timing, a relay sent a scrap of each new target, which started the 3 s wait for the rest again. | The wait adds up across targets. |
+| A wiped leaf asked only its one dead relay for 7 s | It spared the origin, and then slept through the end of that. | Only a mirror with three relays spares it, and it retries every 0.5 s. |
+
+A wrong guess: that pardoning sources each second after a start was the cause. It did make each level of a manifest wait again, and no longer does,
+but three real mirrors in a cycle lagged 6.3 s with it or without. Having every mirror also watch the origin would end all silence, but
+sends 600 announcements for each small change, ahead of the nodes that make them useful.
+
+## A batch that trickles
+
+With every relay trickling, the simulated copy of 60 s took 76 to 83 s over 60 runs. The spread was one batch, which stayed on the tricklers
+for up to 50 s while the others filled the link. A race that didn't raise the total rate was called off in favour of the older request,
+however slow, and a few bytes a second made the oldest batch count as fed. With both mended it takes 73 to 77 s over 80 runs. In the other
+scenarios the origin's copies are the same; single runs of the last mirror's time moved by between 7 s less and 11 s more.
+
 ## With real processes
 
 Single runs on a shared machine, at a load of 30 to 110. None of this has run on real machines yet.

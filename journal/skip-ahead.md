@@ -45,6 +45,19 @@ deleted for 12 h on day 20, the copy at 1 Mbit/s took 50.2 days. It now keeps wh
 a twentieth of the tree, and takes 39.6. Nothing else is freed meanwhile unless the disk fills, so this is for first copies only: a mirror
 that has a version retains the deleted files anyway, and risks only one transfer's progress.
 
+## What a jump throws away
+`slipway-lab slow outlast` jumps every 3 s, and its link carried 1.18 and 1.12 times the tree and its changes on seeds 1 and 2, against a limit
+of 1.1. Each jump cancelled four requests in the middle of objects of up to 512 kB. Now each request ends with the object that it is
+receiving, for up to 2 s and only while bytes come. Letting whole batches finish was not built: that is 13 s at 10 Mbit/s.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Times the tree and its changes | **1.12** | 1.06 | 1.00 | 1.02 | 1.01 | **1.14** |
+
+In a rerun of the two that still fail (1.13 and 1.11), the mirror stored 99% of what it read, and nothing twice. The excess is files that were
+replaced after it had fetched them. The limit allows for the bytes that changes add, 6.8 and 6.1 MB, but these changes took the tree from 148 to 58 MB
+and from 99 to 57. No mirror can know which of the first version's files will go, so on such seeds passing is luck. The check was left as it is.
+
 ## False races
 No simulation showed this one. On a real 1 Mbit/s link with six sources, a lone 10 MB publish took 203 to 238 s against a floor of 80,
 and crossed the link 2.4 to 2.8 times (`slipway-lab slow lone`). One run of each:
