@@ -77,6 +77,19 @@ func (l *limits) crowded() bool { return l.connections.Load() > l.maxConnections
 
 var errBusy = unavailable{errors.New("the server is busy")}
 
+// headCost returns what a request's head counts against limits.bodies while it is
+// answered, which for nearly all is nothing.
+func headCost(r *http.Request) int64 {
+	const perField = 64
+	size := 2 * len(r.RequestURI) // raw and decoded
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += perField + len(name) + len(value)
+		}
+	}
+	return int64(max(0, 2*(size-bodyStep))) // reading it left as much garbage
+}
+
 // readBody returns a request's body, which counts against the server's memory
 // until release.
 func (l *limits) readBody(w *reply, r *http.Request, limit int) (body []byte, release func(), err error) {

@@ -212,3 +212,13 @@ func TestACrowdOfDownloadsGetsExactBytes(t *testing.T) {
 		s.wantBody(s.do("/v/1/f"), 200, content)
 	}
 }
+
+func TestOnlyLargeHeadsAreRefusedWhenTheirMemoryIsTaken(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"f": "content"})
+	padding := "X-Padding: " + strings.Repeat("x", 30_000)
+	s.wantBody(s.do("/v/1/f", padding), 200, "content")
+	check(s.server.limits.bodies.Acquire(t.Context(), int64(s.server.MaxConnections)*8<<10))
+	s.want(s.do("/v/1/f", padding), 503)
+	s.wantBody(s.do("/v/1/f"), 200, "content")
+}

@@ -205,6 +205,12 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
 	}
+	if cost := headCost(r); cost > 0 {
+		if !s.limits.bodies.TryAcquire(cost) {
+			return errBusy
+		}
+		defer s.limits.bodies.Release(cost)
+	}
 	return rt.handle(s, w, r, rest)
 }
 
