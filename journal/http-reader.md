@@ -102,8 +102,8 @@ leaves of the memory limit. Peak MiB, with small files at full rate throughout:
 
 So 0.1.0 had broken its 200 MiB. A download that found no memory made a chunk of garbage for each 32 KiB, faster than a starved collector
 freed it. It now reads into a pooled buffer, the memory for whole chunks is 8 MiB where it was 24, and at most 32 misses are read at a
-time. **Near the limit on connections the mirror still passes 200 MiB.** In the last row the cache was all but empty, and the connections'
-own buffers and stacks were about 90 MiB. A buffer for each download smaller than 32 KiB is the next thing to try.
+time. **Near the limit on connections the mirror still passed 200 MiB.** In the last row the cache was all but empty, and the connections'
+own buffers and stacks were about 90 MiB. That was [mended later](reading-servers.md).
 
 ## The other requests
 
