@@ -103,14 +103,30 @@ Single runs on a shared machine, at a load of 30 to 110. None of this has run on
 | `--kill-every 3` | 1.21 s | 4.04 |
 | And `--kill-signal STOP` | 1.65 s | 4.04 |
 
-Sharing has yet to show a gain outside the simulation. Twenty cold mirrors on equal links, where every relay is full and there is nothing to gain, took 76 s
+Sharing at first showed no gain outside the simulation. Twenty cold mirrors on equal links, where every relay is full and there is nothing to gain, took 76 s
 without it. With it they took 82 s while a full backup rested for 10 s, and 76 s once it rested for ten times as long as its batch had taken.
 A distant seeding of 40 mirrors, with the first version of sharing, had a median of 36 s against 23 s for 0.1.0. In a smaller rerun the slow ones were
 those that the plan had put under weak relays; the two builds were not compared on one plan.
 
+It was then compared in pairs run side by side, and kept: the last mirror was sooner in six of seven. The command is `slipway-lab fleet --origins 1 --files 4000
+--count 1 --warm-up 0 --sessions 0 --stagger 5s`. Each cell is one run, in seconds to the median fast mirror and the last. The order of arrival, and so the plan, may differ within a pair.
+
+| Fleet | Seed | No sharing | Sharing | A backup must be 1.5 times as fast, or rest |
+|---|---|---|---|---|
+| 20 standard mirrors, so uplinks of 50 and 500 Mbit/s; `--bytes 200MB` | 1 | 76, 103 | 71, 109 | |
+| | 2 | 23, 46 | 21, 25 | |
+| | 3 | 20, 60 | 24, 53 | |
+| | 4 | 26, 64 | 21, 49 | |
+| 14, with the roster changed to give all 100 down and 50 up; `--bytes 130MB` | 1 | 54, 66 | 46, 61 | 47, 54 |
+| | 2 | 46, 62 | 44, 52 | 45, 55 |
+| | 3 | 39, 49 | 36, 40 | 36, 48 |
+
+The last column was meant to guard a full relay's children better. It gained nothing there, and cost up to 13 s in the simulation, so their only guard is still
+the rest that a full backup gets. A relay can't refuse for itself: in a first copy it doesn't know its uplink, and a child's slow downlink looks the same as a full one.
+
 ## What it costs
 
-- A mirror whose relays are all bad loses up to 24 s of a large transfer, simulated. One bad relay among three costs under a second where the backups have room.
+- A mirror whose relays are all bad loses up to 20 s of a large transfer, simulated. One bad relay among three costs under a second where the backups have room.
 - A mirror over 15 s ahead of all its relays looks the same, and becomes an extra child of the origin.
 - A backup that isn't ahead costs a request and a reply of refusals, up to 70 kB, every 2 s.
 
