@@ -91,6 +91,37 @@ Someone who wrote neither the runner nor the stall's fix ran the same command on
 Seeds 1001 to 1096 had passed on `35bb014`, a few commits earlier: 6,709 faults, 7,324 versions and 864,481 reads. A seed doesn't fix the
 interleaving, and the stall came once in 200 runs, so this says little about its fix. The evidence for that is `succession_test.go`.
 
+## Relays had never been broken
+
+The origin feeds four mirrors and the runner had three, so no mirror had a relay for its parent. Its largest file had 500 kB, so no upload
+passed its first batch. It now has five mirrors, a relay that flips bits, and an importer of 3 to 5 MB whose leader is sometimes struck
+in mid-upload. No limit changed. A build with `-cover` shows the difference on seeds 1 to 4, counting only processes that ended in good
+order, and before the strike in mid-upload was added:
+
+| Statements run in | Before | After | Of |
+|---|---|---|---|
+| `origin/foresight.go` | 3 | 41 | 47 |
+| `fleet/plan.go` | 61 | 93 | 94 |
+| `fleet/trouble.go` | 24 | 39 | 53 |
+| `serve/compress.go` | 13 | 30 | 64 |
+
+Such a run takes 63 CPU-s, not 43. It still has no transfer of 32 MiB and no long list of changes, and never fills the reader's cache.
+
+No run showed a fault of safety. But mirrors with no fault of their own lacked a version for 10 to 12 s, in 2 of the first 20 runs, and
+after the first fix in 1 of 60 and 1 of 70. Each time they had just restarted.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 5, 11 | For 10 s after a start a mirror wouldn't ask the origin, whatever its relays did. 0.1.0 has the same rule. | 4 s |
+| 5, in someone else's run | The plan put a wiped relay under its own child, so nobody in that cycle heard of new versions | No such plan, and a check-in names the newest version |
+| 53 | At each change of target a relay sent a scrap, which began the 3 s wait for the rest again | The wait adds up across targets |
+| 1068 | A wiped leaf's only source was dead. It spared the origin, and then sat out a pause of 2 s | With under three relays it doesn't spare the origin, and while starting it tries again sooner |
+
+For seed 53 I blamed the pardons that a starting mirror grants each second. Three mirrors in a cycle lagged by about 6 s with or without them.
+
+Seeds 1 to 200 then ran once on `345d4dd`, which lacks the last of those fixes, with no violation and no stall excused;
+[Testing](../docs/testing.md) has the counts. Stalls this rare can pass 200 runs, so the evidence for each fix is its own test.
+
 ## Where the runner was wrong
 
 - **It missed the full leader** at first. It counted any decided publish as progress, and conflicts and deletions need no room. And
@@ -106,19 +137,21 @@ interleaving, and the stall came once in 200 runs, so this says little about its
 
 ## Planted bugs
 
-Seeds 1 to 4 each.
+Seeds 1 to 4 each, with five mirrors. `forget-the-id` got by all four until the stateless builder began to send some changes again.
 
 | Bug | Runs that failed | Broken, among others |
 |---|---|---|
 | `acknowledge-early` | 4 | saved, linearizable |
-| `vote-while-unproven` | 3 | saved, no number used twice, never back |
+| `vote-while-unproven` | 4 | saved, no number used twice, never back |
 | `switch-early` | 4 | whole |
 | `forget-the-floor` | 4 | never back |
 | `expire-early` | 4 | retention |
 | `trust-the-clock` | 3 | retention |
 | `mix-versions` | 4 | one version |
-| `trust-the-disk` | 2 | no wrong bytes |
-| `forget-the-id` | 1 | a change applies once |
+| `trust-the-disk` | 4 | no wrong bytes |
+| `trust-the-relay` | 2 | no wrong bytes |
+| `hold-for-ever` | 4 | sound servers |
+| `forget-the-id` | 4 | linearizable |
 | `ignore-conflicts` | 4 | linearizable |
-| `read-stale` | 3 | linearizable |
+| `read-stale` | 4 | linearizable |
 | `elect-slowly` | 4 | no stall |
