@@ -120,7 +120,8 @@ after the first fix in 1 of 60 and 1 of 70. Each time they had just restarted.
 For seed 53 I blamed the pardons that a starting mirror grants each second. Three mirrors in a cycle lagged by about 6 s with or without them.
 
 Seeds 1 to 200 then ran once on `345d4dd`, which lacks the last of those fixes, with no violation and no stall excused;
-[Testing](../docs/testing.md) has the counts. Stalls this rare can pass 200 runs, so the evidence for each fix is its own test.
+[Testing](../docs/testing.md) has the counts. Seeds 1 to 60 passed on `b635774`, which has it.
+Stalls this rare can pass 200 runs, so the evidence for each fix is its own test.
 
 ## Where the runner was wrong
 
