@@ -18,7 +18,7 @@ const (
 
 func longTransfer(t *testing.T, mirrors int, run func(*tree)) {
 	t.Parallel()
-	scenario(t, longCopy, 8, func(f *fixture) { run(f.tree(mirrors, 2, linkRate)) })
+	scenario(t, longCopy, 8, func(f *fixture) { run(f.tree(mirrors, 2)) })
 }
 
 func (t *tree) expect(limit time.Duration, mostCopies float64) {
@@ -94,7 +94,7 @@ func TestMirrorWithOnlyBadRelaysTurnsToTheOrigin(t *testing.T) {
 
 func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
 	scenario(t, 3*batchLength, 8, func(f *fixture) {
-		t := f.tree(topRelays, 2, linkRate)
+		t := f.tree(topRelays, 2)
 		for i, m := range t.mirrors {
 			m.lanes = 1 // as the levels of a manifest come
 			t.advise(m, t.mirrors[(i+1)%topRelays], t.mirrors[(i+2)%topRelays])
@@ -105,7 +105,7 @@ func TestMirrorsThatWaitForEachOtherAskTheOriginAfterOneWait(t *testing.T) {
 
 func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 	scenario(t, 2, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1) // in which nobody else fetches
 		pool, start := t.mirrors[topRelays].pool, time.Now()
 		for level := range slices.Chunk(t.ids, 1) {
 			pool.Pardon()
@@ -121,7 +121,7 @@ func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 
 func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 3, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1) // in which nobody else fetches
 		lacked, parent := t.ids[2], t.mirrors[0]
 		for try, scrap := range t.ids[:2] {
 			parent.update(func() { parent.held[scrap] = t.records[scrap] })
@@ -136,7 +136,7 @@ func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
 
 func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 1, 8, func(f *fixture) {
-		t := f.tree(2*topRelays, 1, linkRate) // in which nobody else fetches
+		t := f.tree(2*topRelays, 1) // in which nobody else fetches
 		for try := range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			err := t.mirrors[topRelays].pool.FetchArriving(ctx, t.ids, arrivalWait, func(object.Object) error { return nil })

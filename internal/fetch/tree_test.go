@@ -146,20 +146,20 @@ type tree struct {
 	mirrors []*relay
 }
 
-// tree plans n mirrors, a multiple of topRelays, with the given downlink. Each has one parent, whose uplink
+// tree plans n mirrors, a multiple of topRelays, with downlinks of linkRate. Each has one parent, whose uplink
 // is just enough for its children, and two backups on other branches.
-func (f *fixture) tree(n, fanOut int, rate float64) *tree {
+func (f *fixture) tree(n, fanOut int) *tree {
 	newRelay := func(name string, up float64) *relay {
 		return &relay{
-			name: name, pool: NewPool(PoolOptions{}), up: &pipe{rate: up}, down: &pipe{rate: rate}, roundTrip: 5 * time.Millisecond,
+			name: name, pool: NewPool(PoolOptions{}), up: &pipe{rate: up}, down: &pipe{rate: linkRate}, roundTrip: 5 * time.Millisecond,
 			lanes: 4, held: map[object.ID]object.Record{}, changed: make(chan struct{}),
 		}
 	}
-	t := &tree{fixture: f, origin: newRelay("origin", 10*rate)}
+	t := &tree{fixture: f, origin: newRelay("origin", 10*linkRate)}
 	t.origin.held = f.records
 	branches := make([][]*relay, topRelays) // each in breadth-first order
 	for i := range n {
-		t.mirrors = append(t.mirrors, newRelay(fmt.Sprint(i), float64(fanOut)*rate/0.88))
+		t.mirrors = append(t.mirrors, newRelay(fmt.Sprint(i), float64(fanOut)*linkRate/0.88))
 		branches[i%topRelays] = append(branches[i%topRelays], t.mirrors[i])
 	}
 	random := rand.New(rand.NewPCG(1, 1))
