@@ -437,3 +437,26 @@ func TestANewLeaderBreaksACycleAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestLeavesThatJoinFirstDoNotNarrowAColdFleetsTree(t *testing.T) {
+	w := newWorld(t)
+	for i := range 180 {
+		m := w.add(Link{1200 * mbit, 1200 * mbit}, Report{Relay: i >= 12 && w.random.IntN(100) < 62})
+		w.checkIn(m)
+		m.Left = 17e9
+		w.run(20 * time.Millisecond)
+	}
+	w.run(20 * time.Second)
+	width, depth := map[int]int{}, 0
+	for _, m := range w.mirrors {
+		d := w.register.reportedDepth(w.register.members[m.name])
+		width[d] += rank(m.Relay)
+		depth = max(depth, d)
+		if children := len(w.children(m.URL)); children > 2 {
+			t.Errorf("%s has %d children", m.name, children)
+		}
+	}
+	if width[1] != originFanOut || width[3] != 4*originFanOut || depth > 12 {
+		t.Errorf("the tree is %d deep, with these relays at each depth: %v", depth, width)
+	}
+}

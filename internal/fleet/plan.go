@@ -14,6 +14,8 @@ const (
 	// relayShare is the part of a relay's uplink that the plan may fill. The
 	// rest is for its clients and for others' failovers.
 	relayShare = 0.88
+	// crown is the depth down to which a first copy's leaves give way to relays.
+	crown = 3
 	// backups is how many sources a mirror gets besides its parent.
 	backups = 2
 	// shortlist is how many relays are considered as one mirror's backups.
@@ -58,6 +60,7 @@ type seat struct {
 	delay   float64 // from the origin, in seconds
 	load    float64
 	awaited float64 // the demand of former children that are not placed yet
+	yielded float64 // the part of those two that gives way to a relay
 	standby int     // mirrors that have it as a backup
 	backups []*seat
 }
@@ -96,11 +99,13 @@ func newPlan(seats []*seat) *plan {
 	for _, s := range seats {
 		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited += p.demand(s)
+			old.yielded += p.yields(s)
 		}
 	}
 	for _, s := range seats {
 		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited -= p.demand(s)
+			old.yielded -= p.yields(s)
 		}
 		p.place(s)
 	}
@@ -172,6 +177,15 @@ func (p *plan) demand(s *seat) float64 {
 	return p.stream
 }
 
+// yields is the demand of a leaf in its first copy. Were those that join early to
+// keep their places near the root, all the rest would hang from one thin stem.
+func (p *plan) yields(s *seat) float64 {
+	if s.cold && s.budget == 0 {
+		return p.demand(s)
+	}
+	return 0
+}
+
 // place gives s a parent among the relays placed so far, so no cycle can form.
 func (p *plan) place(s *seat) {
 	if !p.originFeeds(s) {
@@ -184,6 +198,7 @@ func (p *plan) place(s *seat) {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
 		s.delay = s.parent.delay + hopRisk + s.position.distance(&s.parent.position)
 		s.parent.load += p.demand(s)
+		s.parent.yielded += p.yields(s)
 	}
 	s.order, p.seats[s.name] = p.placed, s
 	p.placed++
@@ -196,15 +211,16 @@ func (p *plan) originFeeds(s *seat) bool {
 	if !s.behind {
 		return len(p.top) < originFanOut
 	}
-	copiers := 0
+	copiers, taken := 0, 0
 	for _, other := range p.top {
 		copiers += rank(other.behind)
+		taken += rank(s.budget == 0 || p.yields(other) == 0)
 	}
 	if s.cold && s.oldDepth == 1 {
 		return copiers < originFanOut // those that are whole take nothing meanwhile
 	}
 	// Others who are behind start there only while no relay is current.
-	return len(p.top) < originFanOut && (len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
+	return taken < originFanOut && (len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
 }
 
 func (p *plan) bestParent(s *seat) *seat {
@@ -235,6 +251,8 @@ func (p *plan) catchUpCost(s, r, old *seat) cost {
 	demand, depth := p.demand(s), float64(r.depth)
 	load := r.load + r.awaited + demand
 	switch {
+	case s.cold && s.budget > 0 && old == nil && r.cold && r.depth < crown && load-r.yielded <= r.budget && p.keepsUp(r, s):
+		return cost{0, 1, depth}
 	case r == old && s.cold && !r.behind:
 		return cost{0, -1} // its children that are whole are idle
 	case !p.keepsUp(r, s) || r.load+demand > r.budget:
