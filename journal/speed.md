@@ -1,6 +1,64 @@
 # Speed with one origin and one mirror
 
-The figures are in [Performance](../docs/performance.md). This is how they were taken, what changed, and what is known of each miss.
+The figures are in [Performance](../docs/performance.md#one-origin-one-mirror). This is how they were taken, what changed, and what is known of each miss.
+
+## Against 0.1.0
+The work after 0.1.0 was timed on a crowded machine, so we took every figure again on idle 32-core VMs. Here 0.1.0 and `1a5177a` ran one after the
+other on one VM, with the same lab and seed, on the whole stand-in. The last column is three later runs on another.
+
+| | 0.1.0 | `1a5177a` | `0815c74` | Why |
+|---|---|---|---|---|
+| First import, s | 39.2 | 17.6 | 20.8, 19.8, 17.2 | [publisher](publisher-speed.md#the-import), [origin](origin-intake.md#hashing-ahead) |
+| Cold copy, s | 24.0 | 12.7 | 13.7, 12.6, 12.4 | [transfer](transfer.md#many-cores) |
+| Small publish to three nodes, ms | 185 | 97 | 103, 112, 107 | [publisher](publisher-speed.md#the-32-mb-index), [origin](origin-intake.md#hashing-ahead) |
+| By scanning, s | 2.79 | 0.89 | 0.90, 0.93, 0.91 | [publisher](publisher-speed.md#the-scan) |
+| Mirror update, ms | 10.5 | 7.7 | 8.1, 8.2, 8.6 | Within the noise: other pairs had 0.1.0 ahead |
+| Its kB beyond the payload | 49 | 16 | 17, 17, 7 | [deltas](deltas.md) |
+| A `mirror --once` that frees, ms | 58 | 47 | 51, 45, 45 | [collector](collector.md#what-grew-with-the-store) |
+| Small files, thousands a second | 36 | 54 | 58, 65, 63 | [HTTP reader](http-reader.md#small-files-in-a-large-tree-the-cache) |
+| 25 files at 100 ms, ms | 735 | 348 | 338, 343, 340 | [lookups](client-lookups.md) |
+| An empty origin node, s | 25.6 | 13.7 | 15.6, 14.2, 16.3 | [transfer](transfer.md#many-cores) |
+| Sessions' p99 at 22 a second, ms | 45 | 41 | 48, 50, 54 | No gain |
+| Mirror's MiB, copying and serving | 127, 122 | 165, 147 | up to 164, 148 | The price of the lanes and the cache |
+| Publisher's MiB, importing and scanning | 630, 144 | 691, 236 | up to 708, 236 | The price of the ballast and the excerpts |
+| Origin's MiB | 423 | 319 | up to 337 | |
+
+Two more pairs took turns on a third VM, with `--stream`. A tar is slower to import than a folder.
+
+| | 0.1.0 | `60a8d76` |
+|---|---|---|
+| First import, s | 60.7, 42.5 | 30.1, 29.3 |
+| Cold copy, s | 39.0, 23.2 | 13.5, 12.9 |
+| Small publish, ms | 371, 352 | 320, 242 |
+| Small files, thousands a second | 35, 36 | 58, 61 |
+
+### What the comparison taught
+**Part of the apparent gain was the VM.** 0.1.0 was published with 57 s for an import and 37 s for a copy, and takes 39 and 24 s above. Whatever runs first on
+a new VM is slow, presumably because the host has yet to supply its memory: see the first pair, and `dd`, which made 529 MB/s then and 2,100 now. The lab times
+Slipway before its peers, so that had counted against it. For the other runs we filled `/dev/shm` once and emptied it before timing anything. The real gain is
+about two times, not three.
+
+**One rsync was too easy a peer.** OSTree was given 17 shards for its import, and rsync one process for its copy. With the same shards it needs 8.3 and 9.0 s, not 100.
+
+**OSTree had never imported the whole tree**, because the lab always went on to its far longer pull. It now pulls only for rows that time a pull. Its import
+took 73 s, half of casync's, so it is the peer to beat.
+
+## The misses
+- **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
+  neither. 2 million tiny files take 8.4 s, so two thirds of our time goes by the object and not by the byte. One walker still visits every node
+  ([transfer](transfer.md#many-cores)); that is the suspect, and it was not profiled again.
+- **Small files:** 0.58 of nginx at `1a5177a`, and 0.64, 0.73 and 0.74 at `0815c74`. We don't credit the commits between them: nginx itself went from
+  94,000 a second to 85,000. A third of the requests are the first for their file, and cost an index read, a pack read, a zstd frame and a hash
+  ([HTTP reader](http-reader.md#small-files-in-a-large-tree-the-cache)).
+- **Bytes of an update:** 16 kB beyond the payload against rsync's 12, then 17 against 17, and 17 against 22. The index's edited chunks still travel whole. Sending them
+  as patches saved 38 kB and cost 4 ms ([deltas](deltas.md#what-to-encode)).
+- **Cold copy at 300 ms:** 82% of 1 Gbit/s over 181 s. Headers cap the figure at 96.5%, and a start that loses 7 s explains four points more
+  ([transfer](transfer.md#distance-with-a-short-queue)). So the link is not full in mid-copy either.
+- **Sessions.** The mirror spends 2 ms on one. The rest is the client verifying 32 MB from its cache, which it must, since nothing in that cache is trusted.
+  A run has 440 sessions, so its p99 is the fifth slowest.
+- **A renamed folder** costs as much as changing every file in it ([publisher](publisher-speed.md#other-shapes)).
+
+The rest of this page led to 0.1.0.
 
 ## Against `baseline`
 200,000 files, three alternating runs each on a quiet 32-core VM: `slipway-lab bench import copy free publish update scan --files 200000 --repeat 5`.
@@ -15,8 +73,8 @@ The figures are in [Performance](../docs/performance.md). This is how they were 
 | Mirror update, ms | 7.5, 10.1, 9.9 | 8.5, 9.6, 7.7 |
 
 Only the small publish gained by more than the noise. At 2 million files `baseline` ran once, and was stopped for lack of time after importing in 47 s
-and copying in 28 s. That is **quicker** than today's 54 to 57 s and 37 s. It ran last, on memory that the VM had already touched, and today's
-ran early, when `dd` into tmpfs made only 529 MB/s. That may be all of it: the runs below found no loss, but none of them held the full 20 GB.
+and copying in 28 s. That is **quicker** than 0.1.0's 54 to 57 s and 37 s. It ran last, on memory that the VM had already touched, and 0.1.0
+ran early, when `dd` into tmpfs made only 529 MB/s. That was all of it: on touched memory 0.1.0 later took 39 and 24 s.
 
 ### Did the late changes cost anything?
 We suspected coalesced reads and timer slack of slowing the cold copy and small files. "Off" is `b717506` with those two disabled. The builds took turns, all
@@ -49,38 +107,16 @@ no leak. The budget was buying nothing that we could measure.
 We feared more index merges in a very large import, but 20 million files then took 213 s and 328 MiB on a lightly loaded machine, against 240 s and
 703 MiB before. Readers that fall back to the origin find fewer cached nodes, which was not measured.
 
-## The misses
-- **Cold copy, 2.5 times rsync.** rsync took 93 s here, not the 287 s that the target was set from, with `--inplace` on an idle machine. Five times would be 19 s,
-  and one `dd` needs 38 s. The copy was not profiled again.
-- **Import against OSTree in shards.** Seventeen commits side by side use the cores well, and give no single version. Of our CPU at 200,000 files,
-  zstd took 26% and SHA-256 15%. The last third of the time comes after the uploads, while the origin builds the tree and hashes each chunked file again. Doing
-  that as files arrive is the next thing to try, and then a faster zstd level for small objects.
-- **Small publish.** Without the 32 MB index it takes 35 ms, and with it 170 to 200. The index is cut and hashed twice over by the publisher, and
-  then decoded and hashed twice over by the origin. Those are checks that stock tools rely on.
-- **Scan.** It needs one `lstat` for each file, as `find` does. The peer's figure leaves out comparing, reading and publishing.
-- **Bytes of an update.** Four edited lines cost four chunks, 34 kB ([chunk size](chunk-size.md)), and the manifests 27 kB ([shape](manifest-shape.md)),
-  less what compression saves. rsync's blocks are finer. A delta codec would close the gap, and records have a byte for one.
-- **Small files.** The ratio to nginx falls with the tree: 0.55 at 200,000 files and 0.38 at 2 million. The verified cache holds some 10,000 files, and a
-  miss costs an index read, a pack read and a zstd frame ([HTTP reader](http-reader.md)). nginx has the kernel's unbounded cache.
-  At 2 million tiny files a profile had 25% of the mirror's CPU in loading manifest nodes, whose cache is 16 MiB, 10% in reading files, and 30% in the `write`.
-  A larger node cache is untried: the mirror already peaks at 126 MiB there, under a heap limit of 165.
-- **25 files at 100 ms.** Four exchanges, but 6.2 round trips at 10,000 files and 7.4 at 2 million. The rest is TCP's slow start, under the lookup's reply.
-  A trace at 40,000 files showed one connection, and no request for keys or mirrors: start-up 18 ms, connect 108, `/head` 107, `/lookup` **312** for 52 kB,
-  and `/objects` 123 for 22 kB. Medians of nine from `slipway-lab bench import copy far-get --files 40000 --seed 7`, with BBR unless said:
+## Slow start under a lookup
+25 files at 100 ms took four exchanges, but 6.2 round trips at 10,000 files and 7.4 at 2 million.
+A trace at 40,000 files showed one connection, and no request for keys or mirrors: start-up 18 ms, connect 108, `/head` 107, `/lookup` **312** for 52 kB,
+and `/objects` 123 for 22 kB. Medians of nine from `slipway-lab bench import copy far-get --files 40000 --seed 7`, with BBR unless said:
 
-  | `b717506` | Off | `baseline` | Reno | `initcwnd 100` on the mirror's route |
-  |---|---|---|---|---|
-  | 663 ms | 668 | 675 | 638 | **441** |
+| `b717506` | Off | `baseline` | Reno | `initcwnd 100` on the mirror's route |
+|---|---|---|---|---|
+| 663 ms | 668 | 675 | 638 | **441** |
 
-  A delaying proxy hides this, since it ends each connection nearby. The cost is still ours, because the proof is over twice the size of the files. Smaller
-  nodes ([shape](manifest-shape.md)) would cut it, and so might splitting a lookup over several connections. Neither was tried here.
-- **Cold copy at 300 ms.** Sampled each second on a 2 GB copy at 1 Gbit/s, the first 8 s brought almost nothing, the middle ran at 650 to 1,000 Mbit/s with a
-  dip to 150, and the last 3 s were a tail. The busy connections retransmitted about a fifth of their bytes: 48 BBR flows overrun the lab's 50 ms queue.
-  [Transfer](transfer.md) got 89% once under way, through a queue of 300 ms. Headers alone cap the figure at 96.5%. Fewer, longer requests are untried.
-- **Freeing at 20 million.** The lab can time only a whole `mirror --once`, which opens and closes the store. The collector alone took 0.7 and 1.0 ms at the
-  two smaller sizes ([collector](collector.md)).
-- **Sessions.** The mirror spends 2.5 ms on one. The rest is the client verifying 32 MB from its cache, which it must, since nothing in that cache is trusted.
-- **A renamed folder** costs as much as changing every file in it: the publisher reads them again, and every entry gets a new stamp.
+A delaying proxy hides this, since it ends each connection nearby. [Several connections](client-lookups.md) were the cure.
 
 ## A wrong figure
 The first quiet run said that an update moved 19 MB. A count for each update showed 100 MB in the first three and the usual amount after: the mirror
