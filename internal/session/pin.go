@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
@@ -100,7 +101,11 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 	defer early.cancelIf(&err)
 	replies := canvass(ctx, waves, func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
-		if err != nil && (!errors.Is(ctx.Err(), context.Canceled) || l.named()) {
+		excused := errors.Is(ctx.Err(), context.Canceled)
+		if l.named() { // one that refuses at once may be restarting, and is cheap to ask again
+			excused = errors.Is(err, syscall.ECONNREFUSED)
+		}
+		if err != nil && !excused {
 			r.pool.Bench(c, err)
 		}
 		if err == nil && o.root.Version < floor.Version {
