@@ -30,7 +30,9 @@ func administer[In any](n *node, mux *http.ServeMux, call control.Call[In, contr
 			return control.None{}, err
 		}
 		t.register.Forget(command.Revoke)
-		return control.None{}, n.announce(ctx, t)
+		// The command stands whether or not this works. The leader's loop tries again, and reports.
+		_ = n.announce(ctx, t)
+		return control.None{}, nil
 	})
 }
 

@@ -3,8 +3,10 @@ package transfer
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
@@ -13,6 +15,8 @@ import (
 const (
 	firstRepairRetry = 250 * time.Millisecond
 	lastRepairRetry  = 15 * time.Second
+	// damageRecheck is how long an attempt may keep later damage waiting.
+	damageRecheck = time.Second
 )
 
 // Repair fetches again each object that the store finds damaged, and says so,
@@ -22,7 +26,12 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 	for ctx.Err() == nil {
 		ids, changed := s.Damaged()
 		if len(ids) > 0 {
-			err := Mend(ctx, s, p, ids, log)
+			attempt, stop := untilMoreDamage(ctx, s, ids)
+			err := Mend(attempt, s, p, ids, log)
+			overtaken := attempt.Err() != nil
+			if stop(); overtaken {
+				continue
+			}
 			if err != nil && pause == firstRepairRetry && ctx.Err() == nil {
 				log.Warn("damaged objects can't be fetched yet; reads of them fail until they are", "error", err)
 			}
@@ -42,6 +51,24 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 		case <-ctx.Done():
 		}
 	}
+}
+
+// untilMoreDamage returns a context that ends once objects other than known are
+// damaged. One that only a silent peer holds must not hold up their repair.
+func untilMoreDamage(ctx context.Context, s *store.Store, known []object.ID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		isKnown := make(map[object.ID]bool, len(known))
+		for _, id := range known {
+			isKnown[id] = true
+		}
+		for delay.For(ctx, damageRecheck) {
+			if ids, _ := s.Damaged(); slices.ContainsFunc(ids, func(id object.ID) bool { return !isKnown[id] }) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // Mend makes one attempt to replace the given damaged objects, durably.
