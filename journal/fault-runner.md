@@ -156,3 +156,15 @@ Seeds 1 to 4 each, with five mirrors. `forget-the-id` got by all four until the 
 | `ignore-conflicts` | 4 | linearizable |
 | `read-stale` | 4 | linearizable |
 | `elect-slowly` | 4 | no stall |
+
+## Two failures in 200 fresh seeds
+
+Seeds 2001 to 2200 passed on `d8aecc6`. One unrelated fix later, seeds 3001 to 3200 failed twice on `bb66be6`, so a clean run of 200 bounds a rate and no more.
+Both causes were read from logs and code.
+
+- **3083.** Two publishes waited 13.3 and 14.8 s for the leader to replace damaged objects. Repair made one attempt at a time, and the one under way was waiting for
+  an object that only a cut-off peer had. An attempt now starts over within a second of new damage. `TestAStuckRepairHoldsUpNoLaterOne` covers it.
+- **3047.** `rotate` exited 7 although it was committed: the leader's disk was full, so the announcement that follows each admin command failed, and its error
+  became the command's. It no longer does. Only the runner tests this.
+
+The unrelated fix was for `slow failover`, which had passed only while reads were slow enough to outlast a 2 s bench. A named mirror that refuses a pin is no longer benched.

@@ -1,21 +1,77 @@
 # Real machines
 
-The figures and the set-up are in [Performance](../docs/performance.md#real-machines). This page is what happened on the way to them.
-Of 300 mirror machines, 284 started.
+The figures and the set-up are in [Performance](../docs/performance.md#real-machines). This page is what happened on the way to them, in two campaigns.
 
-## Rehearsal: 30 mirrors
+## The second campaign: the whole tree on 186 machines
+
+We asked for 250 mirrors, which was what we could pay for, and 186 started. [Long transfers](long-transfers.md), [link rates](link-rates.md) and the
+[origin's intake](origin-intake.md) had been rebuilt from the first campaign's findings, and tried only on one machine.
+
+| | First campaign, 2 GB, 284 mirrors | Second, 20 GB, 183 |
+|---|---|---|
+| Routine lag, p99 | 4.7 s | 2.0 s |
+| 1 GB: acknowledged, p99, origin's copies | 32 s, 192 s, 16 | 5.6 s, 96 s, 4.7 |
+| Seeding: origin's copies | 34 | 4.0 |
+| Import of 20 GB | 242 s | 107 s |
+
+### Rehearsal: 20 mirrors
+
+Two machines copied the tree alone in 126 and 305 s. Twenty through relays took 562 s, with three restarts for these trials:
+
+| MB/s into each mirror, over 10 to 30 s | Top relays | Lowest |
+|---|---|---|
+| As built, in the first minute and a half | 17 | 17 |
+| Without drawing on backups | 33 to 48 | 20 |
+| As built, later in the copy | 30 to 42 | 31 |
+| A relay with a queue for its core refuses to act as a backup | 23 to 46 | 24 |
+
+We guessed that backups were starving the top relays, one of which took 19 MB/s and sent 138. The guess was mostly wrong: without them the top was a little faster and
+the bottom far slower, and refusing under load changed nothing. A top relay's core was simply full: about 40% ours, half of that in system calls, and the rest the
+tunnel, interrupts and stolen time. Nothing was changed.
+
+### What showed only at size: a stem
+
+At 183 mirrors the copy ran at 15 MB/s everywhere, and the tree was 18 deep. Mirrors that don't relay had checked in first and taken three of the origin's four places, and
+most places below. Nothing moves a mirror in mid-copy, so the fleet hung from a stem one or two relays wide, at the pace of its slowest. The planner's test had a random
+order of arrival, and no limit on depth.
+
+| Fix | Result |
+|---|---|
+| Leaves give way to any newer relay | 153 moves in the test of a staggered start, against its limit of 50 |
+| **Only in the top three levels** | Within that limit; 7 deep and 37 MB/s on the same machines, started again from cold |
+
+In 300 random simulated fleets with deaths and wipes it made no cycle, but moves rose from 6,225 to 8,776, and those under a relay far behind from 824 to 1,536.
+Seeding still misses its target. Every branch has a slow machine in it, and the plan knows nothing of their speed until they have finished.
+
+### Our mistakes
+
+- **The load generator ran out of memory again**, a minute after the links were shaped, with over 300 sessions under way, and again we saw it only afterwards. Its bound
+  of 400 sessions is too high for 32 GB. Why those sessions queued is unknown, and their outcomes died with it. The two later runs that we have records of had no failure.
+- **The origin wasn't capped** at first: the machines' kernel has no `prio` queue, and the failure went to a file that nobody read. `htb` worked. The first campaign used
+  the same recipe, so its cap is in doubt too.
+- So the lag, the faults and the large change ran again, capped and with clients. **We then gave the machines back before checking that the clients' records had been copied.**
+  They hadn't. The generator was seen at 0.6 GB early in that run, and no more is known of it.
+
+### Seen and left
+
+Mirrors on 1 Mbit/s kept completing versions, with a median lag of 199 s, but often could not check in within 5 s on their full links, where one packet takes half a second.
+Their link figures stayed stale for that reason, and some on 10 Mbit/s read under 1. They feed nobody, so the plan didn't suffer.
+
+## The first campaign: a tenth of the tree on 284 machines
+
+### Rehearsal: 30 mirrors
 
 A small tree on shaped links gave a p50 of 1.7 s and a p99 of 3.4 s over five publishes. The first attempt moved nothing: the shaper's burst
 was smaller than the network's 60 kB packets, so it dropped them all.
 
-## Power cuts
+### Power cuts
 
 Three machines each ran an origin node and a mirror, under `slipway-lab record` from a fourth. Each lost power alone, one of them twice, and all
 three lost it together four times; a cut dropped whatever had not been synced. Six of the eight restarts also erased the off-disk marks, and there was one
 partition. Of 1,211 publishes 804 were acknowledged, and 75,399 reads were checked. The judge found no violation, and the longest gap in
 publishing was 3.8 s.
 
-## The full tree did not get seeded
+### The full tree did not get seeded
 
 **The import failed once.** Six minutes into a piped import of 20 GB, with the followers halfway through their copies, the lead moved, and the
 publish ended with nothing published because a pipe can't be read twice. No node logged anything, so the cause is unknown; a link or disk too busy
@@ -40,7 +96,7 @@ all had it in 77 s. Because those changed together, the fix's own share of the g
 its relays stays ahead, and nothing at the origin turns it away. Two things to try: have the origin serve only its planned children while other relays are alive, and have a
 relay say "still fetching" so that its child waits. [Long transfers](long-transfers.md) has what was done.
 
-## Routine publishes
+### Routine publishes
 
 Links were shaped after seeding, so every figure that the plan held was wrong. The p99 of each of the first publishes was 5.0 to 6.4 s, and fell to about 4.3 s within
 two minutes as mirrors noticed and measured again. They measured badly under load: 100 Mbit/s links read 24 Mbit/s at the tenth percentile and 65 at the median, and ten minutes later a tenth of them
@@ -50,7 +106,7 @@ up to 150 ms away, is the likely reason for missing 4 s; the simulation with tru
 The load generator ran its 32 GB machine out of memory about a minute into the run of 100 publishes, and that was noticed only afterwards. Each session holds
 the 32 MB index, so a backlog is the likely cause; it is now bounded. Forty more publishes were run with the load in place.
 
-## The large change
+### The large change
 
 It was acknowledged after 32 s, of an allowance of 26 s over the floor, so the target was lost before any mirror began: mirrors start only
 once a version is committed. The copy then took a median of 110 s against the floor's 84.

@@ -321,11 +321,8 @@ func TestAdoptTakesWhatMatchesAndLeavesTheRest(t *testing.T) {
 	}
 }
 
-func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
-	l, dir := newLibrary(t), t.TempDir()
-	s, victim := openStore(t, dir), noise(1, 1000)
-	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"victim": victim, "other": noise(2, 1000)}), SyncOptions{}))
-	check(t, s.Pin("tree", l.head))
+// damage flips a bit of an object in its pack, and has the store notice.
+func damage(t *testing.T, s *store.Store, dir string, victim []byte) {
 	packs, _ := filepath.Glob(filepath.Join(dir, "packs", "*"))
 	for _, pack := range packs {
 		data, err := os.ReadFile(pack)
@@ -334,10 +331,18 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 			check(t, os.WriteFile(pack, data, 0o644))
 		}
 	}
-	l.asked()
 	if _, err := s.Get(t.Context(), object.Sum(victim)); !errors.Is(err, fail.ErrCorrupt) {
 		t.Fatalf("reading the damage: %v", err)
 	}
+}
+
+func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
+	l, dir := newLibrary(t), t.TempDir()
+	s, victim := openStore(t, dir), noise(1, 1000)
+	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"victim": victim, "other": noise(2, 1000)}), SyncOptions{}))
+	check(t, s.Pin("tree", l.head))
+	damage(t, s, dir, victim)
+	l.asked()
 
 	ctx, stop := context.WithCancel(t.Context())
 	var repairing sync.WaitGroup
@@ -348,4 +353,44 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 	if l.checkCopy(s); len(l.asked()) != 1 {
 		t.Error("more than the damaged object was fetched")
 	}
+}
+
+// withholder never answers for one object, as a peer that has been cut off.
+type withholder struct {
+	*library
+	id    object.ID
+	asked chan struct{}
+}
+
+func (w withholder) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	rest := slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return id == w.id })
+	if err := w.library.Objects(ctx, rest, wait, each); err != nil || len(rest) == len(ids) {
+		return err
+	}
+	select {
+	case w.asked <- struct{}{}:
+	default:
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAStuckRepairHoldsUpNoLaterOne(t *testing.T) {
+	l, dir := newLibrary(t), t.TempDir()
+	s, first, later := openStore(t, dir), noise(1, 1000), noise(2, 1000)
+	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"first": first, "later": later}), SyncOptions{}))
+	check(t, s.Pin("tree", l.head))
+	source := withholder{l, object.Sum(first), make(chan struct{}, 1)}
+	pool := fetch.NewPool(fetch.PoolOptions{IdleTimeout: time.Hour})
+	pool.SetSources([]fetch.Source{source})
+
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	var repairing sync.WaitGroup
+	defer repairing.Wait()
+	defer stop()
+	damage(t, s, dir, first)
+	repairing.Go(func() { Repair(ctx, s, pool, slog.New(slog.DiscardHandler)) })
+	<-source.asked
+	damage(t, s, dir, later)
+	check(t, s.Await(ctx, object.Sum(later)))
 }
