@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -56,7 +55,7 @@ func (r Record) VerifyInto(buf []byte) (Object, error) {
 		return Object{}, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
 	case Zstd:
 		var err error
-		if plain, err = decoder().DecodeAll(r.Data, slices.Grow(buf[:0], r.Size)[:0:r.Size]); err != nil {
+		if plain, err = decoder.DecodeAll(r.Data, slices.Grow(buf[:0], r.Size)[:0:r.Size]); err != nil {
 			return Object{}, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
 		}
 	}
@@ -66,9 +65,8 @@ func (r Record) VerifyInto(buf []byte) (Object, error) {
 	return Object{r, plain}, nil
 }
 
-var decoder = sync.OnceValue(func() *zstd.Decoder {
-	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
-})
+// decoder is made at the start, since a channel made lazily would belong to one test's synctest bubble.
+var decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
 
 // must is for constructors that fail only on bad constants.
 func must[T any](value T, err error) T {

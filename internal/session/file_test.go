@@ -14,91 +14,91 @@ import (
 )
 
 func TestReadsAtDifferentPlacesWaitTogether(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	content := testrepo.Binary(1, 10<<20)
-	repo.Publish(files{"f": content})
-	s := pin(t, open(t, repo, repo.Origin), 1)
-	file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "f")))
-	defer file.Close()
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := testrepo.Binary(1, 10<<20)
+		repo.Publish(files{"f": content})
+		s := pin(t, open(t, repo, repo.Origin), 1)
+		file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "f")))
+		defer file.Close()
 
-	offsets := []int{1 << 20, 5 << 20, 9 << 20}
-	var asked atomic.Int32
-	all := make(chan struct{})
-	repo.Origin.Break(on(wire.PathObjects, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if int(asked.Add(1)) == len(offsets) {
-			close(all)
-		}
-		select {
-		case <-all:
-			honest.ServeHTTP(w, r)
-		case <-t.Context().Done():
-		}
-	}))
-	var readers sync.WaitGroup
-	for _, offset := range offsets {
-		readers.Go(func() {
-			p := make([]byte, 10)
-			if _, err := file.ReadAt(p, int64(offset)); err != nil || string(p) != content[offset:offset+len(p)] {
-				t.Errorf("at %d: %q, %v", offset, p, err)
+		offsets := []int{1 << 20, 5 << 20, 9 << 20}
+		var asked atomic.Int32
+		all := make(chan struct{})
+		repo.Origin.Break(on(wire.PathObjects, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if int(asked.Add(1)) == len(offsets) {
+				close(all)
 			}
-		})
-	}
-	readers.Wait()
+			select {
+			case <-all:
+				honest.ServeHTTP(w, r)
+			case <-t.Context().Done():
+			}
+		}))
+		var readers sync.WaitGroup
+		for _, offset := range offsets {
+			readers.Go(func() {
+				p := make([]byte, 10)
+				if _, err := file.ReadAt(p, int64(offset)); err != nil || string(p) != content[offset:offset+len(p)] {
+					t.Errorf("at %d: %q, %v", offset, p, err)
+				}
+			})
+		}
+		readers.Wait()
+	})
 }
 
 // Cached chunks pass through buffers that all files share, so one taken back too
 // soon would show as another place's bytes.
 func TestManyReadersOfACachedFile(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	content := testrepo.Binary(1, 12<<20)
-	repo.Publish(files{"index": content})
-	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
-	wantFile(t, pin(t, openWith(t, o, repo.Origin), 1), "index", content)
-	content = "first\n" + content[:6<<20] + "middle\n" + content[6<<20:] + "last\n"
-	repo.Publish(files{"index": content})
-	s := pin(t, openWith(t, o, repo.Origin), 2, "index")
-	file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "index")))
-	defer file.Close()
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := testrepo.Binary(1, 12<<20)
+		repo.Publish(files{"index": content})
+		o := options(t, repo)
+		wantFile(t, pin(t, openWith(t, o, repo.Origin), 1), "index", content)
+		content = "first\n" + content[:6<<20] + "middle\n" + content[6<<20:] + "last\n"
+		repo.Publish(files{"index": content})
+		s := pin(t, openWith(t, o, repo.Origin), 2, "index")
+		file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "index")))
+		defer file.Close()
 
-	before := repo.Origin.Requests(wire.PathObjects)
-	var got strings.Builder
-	must(io.Copy(&got, io.NewSectionReader(file, 0, int64(len(content)))))
-	if n := repo.Origin.Requests(wire.PathObjects) - before; got.String() != content || n != 1 {
-		t.Errorf("small reads gave %d bytes in %d requests; want the file, and its changes at once", got.Len(), n)
-	}
-	var readers sync.WaitGroup
-	for seed := range uint64(maxStreams + 4) {
-		readers.Go(func() {
-			random := rand.New(rand.NewPCG(seed, 0))
-			p, offset := make([]byte, 300<<10), random.IntN(len(content)/2)
-			for range 8 {
-				if _, err := file.ReadAt(p, int64(offset)); err != nil || string(p) != content[offset:offset+len(p)] {
-					t.Errorf("wrong bytes at %d: %v", offset, err)
+		before := repo.Origin.Requests(wire.PathObjects)
+		var got strings.Builder
+		must(io.Copy(&got, io.NewSectionReader(file, 0, int64(len(content)))))
+		if n := repo.Origin.Requests(wire.PathObjects) - before; got.String() != content || n != 1 {
+			t.Errorf("small reads gave %d bytes in %d requests; want the file, and its changes at once", got.Len(), n)
+		}
+		var readers sync.WaitGroup
+		for seed := range uint64(maxStreams + 4) {
+			readers.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				p, offset := make([]byte, 300<<10), random.IntN(len(content)/2)
+				for range 8 {
+					if _, err := file.ReadAt(p, int64(offset)); err != nil || string(p) != content[offset:offset+len(p)] {
+						t.Errorf("wrong bytes at %d: %v", offset, err)
+					}
+					offset += len(p)
 				}
-				offset += len(p)
-			}
-		})
-	}
-	readers.Wait()
+			})
+		}
+		readers.Wait()
+	})
 }
 
 func TestACopyThatWaitsOnItsWriterHoldsUpNoRead(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	content := testrepo.Binary(1, 1<<20)
-	repo.Publish(files{"f": content})
-	s := pin(t, open(t, repo, repo.Origin), 1)
-	file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "f")))
-	defer file.Close()
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := testrepo.Binary(1, 1<<20)
+		repo.Publish(files{"f": content})
+		s := pin(t, open(t, repo, repo.Origin), 1)
+		file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "f")))
+		defer file.Close()
 
-	r, w := io.Pipe()
-	go func() { w.CloseWithError(second(file.CopyTo(w, 0))) }()
-	first, last := make([]byte, 1), make([]byte, 10)
-	must(r.Read(first))
-	must(file.ReadAt(last, int64(len(content)-len(last))))
-	if copied := string(first) + string(must(io.ReadAll(r))); copied != content || !strings.HasSuffix(content, string(last)) {
-		t.Errorf("copied %d bytes, and read %q", len(copied), last)
-	}
+		r, w := io.Pipe()
+		go func() { w.CloseWithError(second(file.CopyTo(w, 0))) }()
+		first, last := make([]byte, 1), make([]byte, 10)
+		must(r.Read(first))
+		must(file.ReadAt(last, int64(len(content)-len(last))))
+		if copied := string(first) + string(must(io.ReadAll(r))); copied != content || !strings.HasSuffix(content, string(last)) {
+			t.Errorf("copied %d bytes, and read %q", len(copied), last)
+		}
+	})
 }

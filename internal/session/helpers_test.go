@@ -17,9 +17,19 @@ type files = testrepo.Files
 
 func must[T any](value T, err error) T { return testrepo.Must(value, err) }
 
+func simulate(t *testing.T, test func(*testing.T, *testrepo.Repo)) {
+	t.Parallel()
+	testrepo.Simulate(t, test)
+}
+
+// options are those of a new client.
+func options(t *testing.T, repo *testrepo.Repo) Options {
+	return Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient}
+}
+
 // open returns a reader with its own state that tries the origin only once.
 func open(t *testing.T, repo *testrepo.Repo, mirrors ...*testrepo.Server) *Reader {
-	return openWith(t, Options{Repo: repo.Config, StateDir: t.TempDir()}, mirrors...)
+	return openWith(t, options(t, repo), mirrors...)
 }
 
 func openWith(t *testing.T, o Options, mirrors ...*testrepo.Server) *Reader {

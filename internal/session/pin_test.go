@@ -27,272 +27,274 @@ func offerRoot(note []byte) testrepo.Fault {
 }
 
 func TestNeverBack(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	behind := repo.NewMirror()
-	repo.Publish(files{"a": "1"}, behind)
-	repo.Publish(files{"a": "2"})
-	repo.List(behind)
-	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
-	pin(t, openWith(t, o, behind), 1)
-	pin(t, openWith(t, o, behind, repo.Origin), 2)
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		behind := repo.NewMirror()
+		repo.Publish(files{"a": "1"}, behind)
+		repo.Publish(files{"a": "2"})
+		repo.List(behind)
+		o := options(t, repo)
+		pin(t, openWith(t, o, behind), 1)
+		pin(t, openWith(t, o, behind, repo.Origin), 2)
 
-	wantKind(t, second(openWith(t, o, behind).Pin(t.Context())), fail.ErrUnavailable)
-	wantFile(t, pin(t, openWith(t, o), 2), "a", "2")
+		wantKind(t, second(openWith(t, o, behind).Pin(t.Context())), fail.ErrUnavailable)
+		wantFile(t, pin(t, openWith(t, o), 2), "a", "2")
 
-	r := openWith(t, o, behind)
-	wantFile(t, must(r.At(t.Context(), 1)), "a", "1")
-	if floor := must(r.Floor()); floor.Version != 2 {
-		t.Errorf("naming version 1 left the floor at %d", floor.Version)
-	}
+		r := openWith(t, o, behind)
+		wantFile(t, must(r.At(t.Context(), 1)), "a", "1")
+		if floor := must(r.Floor()); floor.Version != 2 {
+			t.Errorf("naming version 1 left the floor at %d", floor.Version)
+		}
+	})
 }
 
 func TestFloorOnlyRisesAmongManyReaders(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
-	var roots []trust.SignedRoot
-	for i := range 20 {
-		roots = append(roots, repo.Publish(files{"a": strings.Repeat("x", i)}))
-	}
-	var readers sync.WaitGroup
-	for _, root := range roots {
-		r := openWith(t, o) // each has its own lock file descriptor, as a process would
-		readers.Go(func() {
-			must(r.RaiseFloor(t.Context(), root.Note))
-			if floor := must(r.Floor()); floor.Version < root.Version {
-				t.Errorf("the floor fell from %d to %d", root.Version, floor.Version)
-			}
-		})
-	}
-	readers.Wait()
-	if floor := must(openWith(t, o).Floor()); floor.Version != 20 {
-		t.Errorf("the floor ended at %d", floor.Version)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		o := options(t, repo)
+		var roots []trust.SignedRoot
+		for i := range 20 {
+			roots = append(roots, repo.Publish(files{"a": strings.Repeat("x", i)}))
+		}
+		var readers sync.WaitGroup
+		for _, root := range roots {
+			r := openWith(t, o) // each has its own lock file descriptor, as a process would
+			readers.Go(func() {
+				must(r.RaiseFloor(t.Context(), root.Note))
+				if floor := must(r.Floor()); floor.Version < root.Version {
+					t.Errorf("the floor fell from %d to %d", root.Version, floor.Version)
+				}
+			})
+		}
+		readers.Wait()
+		if floor := must(openWith(t, o).Floor()); floor.Version != 20 {
+			t.Errorf("the floor ended at %d", floor.Version)
+		}
+	})
 }
 
 func TestNoSessionWithoutAStoredFloor(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	repo.Publish(files{"a": "1"})
-	r := open(t, repo)
-	if err := os.WriteFile(r.state.path("floor"), []byte("torn"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := r.Pin(t.Context()); err == nil || !strings.Contains(err.Error(), "floor") {
-		t.Errorf("pin with a damaged floor: %v", err)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"a": "1"})
+		r := open(t, repo)
+		if err := os.WriteFile(r.state.path("floor"), []byte("torn"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := r.Pin(t.Context()); err == nil || !strings.Contains(err.Error(), "floor") {
+			t.Errorf("pin with a damaged floor: %v", err)
+		}
+	})
 }
 
 func TestForgedRootRaisesNothing(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	liar := repo.NewMirror()
-	forged := repo.Publish(files{"a": "1"}, liar).Root
-	forged.Version = 99
-	note := must(testrepo.NewSigner().SignRoot(forged)).Note
-	liar.Break(offerRoot(note))
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		liar := repo.NewMirror()
+		forged := repo.Publish(files{"a": "1"}, liar).Root
+		forged.Version = 99
+		note := must(testrepo.NewSigner().SignRoot(forged)).Note
+		liar.Break(offerRoot(note))
 
-	r := open(t, repo, liar)
-	wantKind(t, second(r.Pin(t.Context())), fail.ErrCorrupt)
-	wantKind(t, second(r.RaiseFloor(t.Context(), note)), fail.ErrCorrupt)
-	if floor := must(r.Floor()); floor.Version != 0 {
-		t.Errorf("the floor rose to %d", floor.Version)
-	}
-	pin(t, open(t, repo, liar, repo.Origin), 1)
+		r := open(t, repo, liar)
+		wantKind(t, second(r.Pin(t.Context())), fail.ErrCorrupt)
+		wantKind(t, second(r.RaiseFloor(t.Context(), note)), fail.ErrCorrupt)
+		if floor := must(r.Floor()); floor.Version != 0 {
+			t.Errorf("the floor rose to %d", floor.Version)
+		}
+		pin(t, open(t, repo, liar, repo.Origin), 1)
+	})
 }
 
 func TestForkIsReported(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	fork := repo.Publish(files{"a": "1"}).Root
-	r := open(t, repo)
-	pin(t, r, 1)
-	fork.Message = "another history"
-	repo.Origin.Break(offerRoot(must(repo.Signer.SignRoot(fork)).Note))
-	wantKind(t, second(r.Pin(t.Context())), fail.ErrCorrupt)
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		fork := repo.Publish(files{"a": "1"}).Root
+		r := open(t, repo)
+		pin(t, r, 1)
+		fork.Message = "another history"
+		repo.Origin.Break(offerRoot(must(repo.Signer.SignRoot(fork)).Note))
+		wantKind(t, second(r.Pin(t.Context())), fail.ErrCorrupt)
+	})
 }
 
 func TestRotationsAreFollowedAndRemembered(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	mirror := repo.NewMirror()
-	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
-	stolen, retired := repo.Publish(files{"a": "1"}, mirror).Root, repo.Signer
-	pin(t, openWith(t, o, mirror), 1)
-	repo.Rotate()
-	repo.Publish(files{"a": "2"})
-	repo.Rotate()
-	repo.Publish(files{"a": "3"}, mirror)
-	wantFile(t, pin(t, openWith(t, o, mirror), 3), "a", "3")
-	wantFile(t, must(open(t, repo, mirror).At(t.Context(), 3)), "a", "3")
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		o := options(t, repo)
+		stolen, retired := repo.Publish(files{"a": "1"}, mirror).Root, repo.Signer
+		pin(t, openWith(t, o, mirror), 1)
+		repo.Rotate()
+		repo.Publish(files{"a": "2"})
+		repo.Rotate()
+		repo.Publish(files{"a": "3"}, mirror)
+		wantFile(t, pin(t, openWith(t, o, mirror), 3), "a", "3")
+		wantFile(t, must(open(t, repo, mirror).At(t.Context(), 3)), "a", "3")
 
-	stolen.Version = 50
-	mirror.Break(offerRoot(must(retired.SignRoot(stolen)).Note))
-	wantKind(t, second(openWith(t, o, mirror).Pin(t.Context())), fail.ErrCorrupt)
-	// A client that has yet to hear of the rotations learns of them in the same round.
-	pin(t, open(t, repo, mirror, repo.Origin), 3)
+		stolen.Version = 50
+		mirror.Break(offerRoot(must(retired.SignRoot(stolen)).Note))
+		wantKind(t, second(openWith(t, o, mirror).Pin(t.Context())), fail.ErrCorrupt)
+		// A client that has yet to hear of the rotations learns of them in the same round.
+		pin(t, open(t, repo, mirror, repo.Origin), 3)
+	})
 }
 
 func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	frozen := repo.NewMirror()
-	repo.Now = func() time.Time { return time.Now().Add(-time.Hour) }
-	repo.Publish(files{"a": "1"}, frozen)
-	repo.List(frozen)
-	warnings := func(want uint64) string {
-		var log strings.Builder
-		pin(t, openWith(t, Options{Repo: repo.Config, StateDir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}), want)
-		return log.String()
-	}
-	if log := warnings(1); !strings.Contains(log, "still the newest") {
-		t.Errorf("with only stale servers it logged %q", log)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		frozen := repo.NewMirror()
+		repo.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		repo.Publish(files{"a": "1"}, frozen)
+		repo.List(frozen)
+		warnings := func(want uint64) string {
+			var log strings.Builder
+			o := options(t, repo)
+			o.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			pin(t, openWith(t, o), want)
+			return log.String()
+		}
+		if log := warnings(1); !strings.Contains(log, "still the newest") {
+			t.Errorf("with only stale servers it logged %q", log)
+		}
 
-	repo.Now = time.Now
-	frozen.Beat()
-	asked := repo.Origin.Requests(wire.PathHead)
-	if log := warnings(1); log != "" || repo.Origin.Requests(wire.PathHead) != asked {
-		t.Errorf("an idle repository with a fresh heartbeat troubled the origin, or logged %q", log)
-	}
+		repo.Now = time.Now
+		frozen.Beat()
+		asked := repo.Origin.Requests(wire.PathHead)
+		if log := warnings(1); log != "" || repo.Origin.Requests(wire.PathHead) != asked {
+			t.Errorf("an idle repository with a fresh heartbeat troubled the origin, or logged %q", log)
+		}
 
-	// A fresh heartbeat for a later version doesn't vouch for a replayed root.
-	other := repo.NewMirror()
-	repo.Publish(files{"a": "2"})
-	other.Take(must(open(t, repo).At(t.Context(), 1)).Root())
-	repo.List(other)
-	if log := warnings(2); log != "" {
-		t.Errorf("logged %q", log)
-	}
+		// A fresh heartbeat for a later version doesn't vouch for a replayed root.
+		other := repo.NewMirror()
+		repo.Publish(files{"a": "2"})
+		other.Take(must(open(t, repo).At(t.Context(), 1)).Root())
+		repo.List(other)
+		if log := warnings(2); log != "" {
+			t.Errorf("logged %q", log)
+		}
+	})
 }
 
 func TestOriginIsLeftAlone(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	mirrors := []*testrepo.Server{repo.NewMirror(), repo.NewMirror(), repo.NewMirror(), repo.NewMirror()}
-	repo.Publish(files{"a": "1"}, mirrors...)
-	repo.List(mirrors...)
-	o := Options{Repo: repo.Config, StateDir: t.TempDir()}
-	mirrors[0].Stop()
-	for range 20 {
-		wantFile(t, pin(t, openWith(t, o), 1), "a", "1")
-	}
-	if all, lists := repo.Origin.Requests("/"), repo.Origin.Requests(wire.PathMirrors); all != 1 || lists != 1 {
-		t.Errorf("the origin had %d requests, %d for the list; want only one for the list", all, lists)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirrors := []*testrepo.Server{repo.NewMirror(), repo.NewMirror(), repo.NewMirror(), repo.NewMirror()}
+		repo.Publish(files{"a": "1"}, mirrors...)
+		repo.List(mirrors...)
+		o := options(t, repo)
+		mirrors[0].Stop()
+		for range 20 {
+			wantFile(t, pin(t, openWith(t, o), 1), "a", "1")
+		}
+		if all, lists := repo.Origin.Requests("/"), repo.Origin.Requests(wire.PathMirrors); all != 1 || lists != 1 {
+			t.Errorf("the origin had %d requests, %d for the list; want only one for the list", all, lists)
+		}
 
-	r := openWith(t, o)
-	must(r.RaiseFloor(t.Context(), repo.Publish(files{"a": "2"}).Note))
-	s := pin(t, r, 2)
-	wantFile(t, s, "a", "2")
-	mirrors[2].Take(repo.Head)
-	if got, want := s.Holders(t.Context()), []string{mirrors[2].URL, repo.Origin.URL}; !slices.Equal(got, want) {
-		t.Errorf("holders are %q, want %q", got, want)
-	}
+		r := openWith(t, o)
+		must(r.RaiseFloor(t.Context(), repo.Publish(files{"a": "2"}).Note))
+		s := pin(t, r, 2)
+		wantFile(t, s, "a", "2")
+		mirrors[2].Take(repo.Head)
+		if got, want := s.Holders(t.Context()), []string{mirrors[2].URL, repo.Origin.URL}; !slices.Equal(got, want) {
+			t.Errorf("holders are %q, want %q", got, want)
+		}
+	})
 }
 
 func TestNamedServersOnlyAndInOrder(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	a, b := repo.NewMirror(), repo.NewMirror()
-	repo.Publish(files{"f": "1"}, a, b)
-	wantFile(t, pin(t, open(t, repo, b, a), 1), "f", "1")
-	if a.Requests(wire.PathObjects) != 0 || b.Requests(wire.PathObjects) != 1 {
-		t.Error("the first named server didn't serve the file")
-	}
-	s := pin(t, open(t, repo, a), 1)
-	a.Stop()
-	wantKind(t, second(read(t, s, "f")), fail.ErrUnavailable)
-	if n := repo.Origin.Requests("/"); n != 0 {
-		t.Errorf("the origin had %d requests", n)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		a, b := repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"f": "1"}, a, b)
+		wantFile(t, pin(t, open(t, repo, b, a), 1), "f", "1")
+		if a.Requests(wire.PathObjects) != 0 || b.Requests(wire.PathObjects) != 1 {
+			t.Error("the first named server didn't serve the file")
+		}
+		s := pin(t, open(t, repo, a), 1)
+		a.Stop()
+		wantKind(t, second(read(t, s, "f")), fail.ErrUnavailable)
+		if n := repo.Origin.Requests("/"); n != 0 {
+			t.Errorf("the origin had %d requests", n)
+		}
+	})
 }
 
 func TestAtTellsItsFailuresApart(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	gone, skipped, dead, wrong := repo.NewMirror(), repo.NewMirror(), repo.NewMirror(), repo.NewMirror()
-	repo.Publish(files{"a": "1"}, gone)
-	repo.Publish(files{"a": "2"}, gone, skipped)
-	gone.Expire(1)
-	dead.Stop()
-	wrong.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = w.Write(repo.Head.Note) })
-	at := func(version uint64, mirrors ...*testrepo.Server) error {
-		return second(open(t, repo, mirrors...).At(t.Context(), version))
-	}
-	wantKind(t, at(1, gone, repo.Origin), nil)
-	wantKind(t, at(1, gone, skipped), fail.ErrExpired)
-	wantKind(t, at(1, gone, dead), fail.ErrUnavailable)
-	wantKind(t, at(1, skipped), fail.ErrUnavailable)
-	wantKind(t, at(1, wrong), fail.ErrCorrupt)
-	wantKind(t, at(3), fail.ErrNotFound)
-	wantKind(t, at(3, skipped), fail.ErrUnavailable)
-	repo.Origin.Expire(1)
-	wantKind(t, at(1, dead, repo.Origin), fail.ErrExpired)
-	wantKind(t, at(1), fail.ErrExpired)
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		gone, skipped, dead, wrong := repo.NewMirror(), repo.NewMirror(), repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"a": "1"}, gone)
+		repo.Publish(files{"a": "2"}, gone, skipped)
+		gone.Expire(1)
+		dead.Stop()
+		wrong.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = w.Write(repo.Head.Note) })
+		at := func(version uint64, mirrors ...*testrepo.Server) error {
+			return second(open(t, repo, mirrors...).At(t.Context(), version))
+		}
+		wantKind(t, at(1, gone, repo.Origin), nil)
+		wantKind(t, at(1, gone, skipped), fail.ErrExpired)
+		wantKind(t, at(1, gone, dead), fail.ErrUnavailable)
+		wantKind(t, at(1, skipped), fail.ErrUnavailable)
+		wantKind(t, at(1, wrong), fail.ErrCorrupt)
+		wantKind(t, at(3), fail.ErrNotFound)
+		wantKind(t, at(3, skipped), fail.ErrUnavailable)
+		repo.Origin.Expire(1)
+		wantKind(t, at(1, dead, repo.Origin), fail.ErrExpired)
+		wantKind(t, at(1), fail.ErrExpired)
+	})
 }
 
 func TestPinWaitsForAStartingOrigin(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	repo.Publish(files{"a": "1"})
-	repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		if w.WriteHeader(http.StatusServiceUnavailable); repo.Origin.Requests(wire.PathHead) == 2 {
-			repo.Origin.Break(nil)
-		}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"a": "1"})
+		repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			if w.WriteHeader(http.StatusServiceUnavailable); repo.Origin.Requests(wire.PathHead) == 2 {
+				repo.Origin.Break(nil)
+			}
+		})
+		r := must(Open(options(t, repo)))
+		defer r.Close()
+		wantFile(t, must(r.PinOrigin(t.Context())), "a", "1")
 	})
-	r := must(Open(Options{Repo: repo.Config, StateDir: t.TempDir()}))
-	defer r.Close()
-	wantFile(t, must(r.PinOrigin(t.Context())), "a", "1")
 }
 
 func TestOvertakenSessionDoesNotWrite(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	repo.Publish(files{"a": "1"})
-	r := open(t, repo)
-	older := pin(t, r, 1)
-	repo.Publish(files{"a": "2"})
-	pin(t, r, 2)
-	if err := older.WhileHighest(func() error { return nil }); !errors.Is(err, ErrOvertaken) {
-		t.Errorf("got %v", err)
-	}
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"a": "1"})
+		r := open(t, repo)
+		older := pin(t, r, 1)
+		repo.Publish(files{"a": "2"})
+		pin(t, r, 2)
+		if err := older.WhileHighest(func() error { return nil }); !errors.Is(err, ErrOvertaken) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestHistorySkipsGapsAndEndsAtExpiry(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	mirror := repo.NewMirror()
-	for i := range 40 {
-		if root := repo.Publish(files{"a": strings.Repeat("x", i)}); root.Version%10 == 0 {
-			mirror.Take(root)
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		for i := range 40 {
+			if root := repo.Publish(files{"a": strings.Repeat("x", i)}); root.Version%10 == 0 {
+				mirror.Take(root)
+			}
 		}
-	}
-	repo.Origin.Expire(1)
-	versions := func(r *Reader) (got []uint64) {
-		for root, err := range pin(t, r, 40).History(t.Context()) {
-			got = append(got, must(root, err).Version)
+		repo.Origin.Expire(1)
+		versions := func(r *Reader) (got []uint64) {
+			for root, err := range pin(t, r, 40).History(t.Context()) {
+				got = append(got, must(root, err).Version)
+			}
+			return got
 		}
-		return got
-	}
-	if got := versions(open(t, repo, mirror)); !slices.Equal(got, []uint64{40, 30, 20, 10}) {
-		t.Errorf("from the mirror: %v", got)
-	}
-	if got := versions(open(t, repo)); len(got) != 39 || got[38] != 2 {
-		t.Errorf("from the origin: %v", got)
-	}
+		if got := versions(open(t, repo, mirror)); !slices.Equal(got, []uint64{40, 30, 20, 10}) {
+			t.Errorf("from the mirror: %v", got)
+		}
+		if got := versions(open(t, repo)); len(got) != 39 || got[38] != 2 {
+			t.Errorf("from the origin: %v", got)
+		}
+	})
 }
 
 func TestAStampFarAheadOfTheClockProvesNoFreshness(t *testing.T) {
-	t.Parallel()
-	repo := testrepo.New(t)
-	frozen := repo.NewMirror()
-	repo.Now = func() time.Time { return time.Now().Add(1000 * time.Hour) }
-	repo.Publish(files{"a": "1"}, frozen)
-	frozen.Beat()
-	repo.Now = time.Now // the leader's clock is set right
-	repo.List(frozen)
-	repo.Publish(files{"a": "2"})
-	pin(t, open(t, repo), 2)
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		frozen := repo.NewMirror()
+		repo.Now = func() time.Time { return time.Now().Add(1000 * time.Hour) }
+		repo.Publish(files{"a": "1"}, frozen)
+		frozen.Beat()
+		repo.Now = time.Now // the leader's clock is set right
+		repo.List(frozen)
+		repo.Publish(files{"a": "2"})
+		pin(t, open(t, repo), 2)
+	})
 }

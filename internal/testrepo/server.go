@@ -42,7 +42,7 @@ func (r *Repo) NewMirror() *Server {
 	check(s.store.Lease("test"))
 	s.board = Must(bulletin.Open(s.store, Must(r.Config.Chain())))
 	honest := serve.New(serve.Config{Store: s.store, Board: s.board, Node: node{s}, Logger: slog.New(slog.DiscardHandler)})
-	s.http = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
 		s.requests = append(s.requests, r.URL.Path)
 		fault := s.fault
@@ -53,7 +53,9 @@ func (r *Repo) NewMirror() *Server {
 		} else {
 			honest.ServeHTTP(w, r)
 		}
-	}))
+	})
+	s.http = &httptest.Server{Listener: r.listen(), Config: &http.Server{Handler: handler}}
+	s.http.Start()
 	s.URL = s.http.URL
 	r.t.Cleanup(func() {
 		s.Stop()

@@ -6,17 +6,22 @@ package testrepo
 import (
 	"maps"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 const name = "harborline"
@@ -41,7 +46,10 @@ type Repo struct {
 	Now       func() time.Time
 	// Signer is the current online key.
 	Signer trust.Signer
+	// HTTPClient reaches the servers.
+	HTTPClient *http.Client
 
+	listen   func() net.Listener
 	t        testing.TB
 	rootKey  trust.Signer
 	keys     trust.KeyList
@@ -67,9 +75,23 @@ func NewSigner() trust.Signer {
 	return Must(trust.NewSigner(secret))
 }
 
-// New returns an empty repository.
+// Simulate runs a test on an empty repository, with a simulated clock and network.
+// Time passes only while every goroutine waits, so no reader's timer races a server.
+func Simulate(t *testing.T, test func(*testing.T, *Repo)) {
+	synctest.Test(t, func(t *testing.T) {
+		network, client := new(testnet.Network), wire.NewHTTPClient()
+		client.Transport.(*http.Transport).DialContext = network.Dial
+		test(t, newRepo(t, network.Listen, client))
+	})
+}
+
+// New returns an empty repository on real sockets, for tests that can't use [Simulate].
 func New(t testing.TB) *Repo {
-	r := &Repo{t: t, Retention: 48 * time.Hour, Now: time.Now, Signer: NewSigner(), rootKey: NewSigner()}
+	return newRepo(t, func() net.Listener { return Must(net.Listen("tcp", "127.0.0.1:0")) }, wire.NewHTTPClient())
+}
+
+func newRepo(t testing.TB, listen func() net.Listener, client *http.Client) *Repo {
+	r := &Repo{t: t, listen: listen, HTTPClient: client, Retention: 48 * time.Hour, Now: time.Now, Signer: NewSigner(), rootKey: NewSigner()}
 	r.keys = trust.FirstKeyList(name, r.Signer.Public())
 	r.keyNotes = [][]byte{Must(r.rootKey.SignKeyList(r.keys))}
 	r.Config = config.Repo{Name: name, RootKey: r.rootKey.Public(), KeyList: string(r.keyNotes[0])}
@@ -88,7 +110,8 @@ func (r *Repo) File() string {
 // Publish makes the next version, and gives it to the origin and these mirrors.
 func (r *Repo) Publish(changed Files, mirrors ...*Server) trust.SignedRoot {
 	store := r.Origin.store
-	put := func(o object.Object) error { return store.Put(o.Compress()) }
+	var compressor object.Compressor // a pooled one would carry its channel out of the bubble
+	put := func(o object.Object) error { return store.Put(compressor.Compress(o).Clone()) }
 	changes := func(yield func(manifest.Change, error) bool) {
 		for _, path := range slices.SortedFunc(maps.Keys(changed), manifest.ComparePaths) {
 			change, content := manifest.Change{Path: path}, changed[path]
