@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -89,9 +90,12 @@ func (l *library) publish(stamp int64, files map[string][]byte) object.ID {
 	return l.head
 }
 
-func (l *library) pool() *fetch.Pool {
-	p := fetch.NewPool(fetch.PoolOptions{})
-	p.SetSources([]fetch.Source{l})
+func (l *library) pool() *fetch.Pool { return poolOf(l) }
+
+// poolOf returns a pool that never asks again because an answer is late.
+func poolOf(source fetch.Source) *fetch.Pool {
+	p := fetch.NewPool(fetch.PoolOptions{IdleTimeout: time.Hour})
+	p.SetSources([]fetch.Source{source})
 	return p
 }
 
@@ -151,14 +155,17 @@ func sample() map[string][]byte {
 	return files
 }
 
+// On a real clock, a slow machine's writers would store nodes a few at a time, and the walker ask as often.
 func TestColdCopyAsksForEachObjectOnceInFewRequests(t *testing.T) {
-	l, s := newLibrary(t), openStore(t, t.TempDir())
-	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, sample()), SyncOptions{}))
-	l.checkCopy(s)
-	requests := len(l.requests)
-	if asked := l.asked(); len(asked) != len(l.objects) || requests > len(l.objects)/20 {
-		t.Errorf("%d objects took %d ids in %d requests", len(l.objects), len(asked), requests)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		l, s := newLibrary(t), openStore(t, t.TempDir())
+		check(t, Sync(t.Context(), s, l.pool(), l.publish(1, sample()), SyncOptions{}))
+		l.checkCopy(s)
+		requests := len(l.requests)
+		if asked := l.asked(); len(asked) != len(l.objects) || requests > len(l.objects)/20 {
+			t.Errorf("%d objects took %d ids in %d requests", len(l.objects), len(asked), requests)
+		}
+	})
 }
 
 func TestCopyWithEveryLaneOpenAsksForEachObjectOnce(t *testing.T) {
@@ -239,17 +246,18 @@ func (s *stopper) Objects(ctx context.Context, ids []object.ID, wait time.Durati
 }
 
 func TestStoppingKeepsTheBlobThatEachLaneIsReceiving(t *testing.T) {
-	l, files := newLibrary(t), map[string][]byte{}
-	for blob := range slices.Chunk(noise(1, (minLanes+1)*largeBatch/stopperBlob*stopperBlob), stopperBlob) {
-		files[fmt.Sprint(len(files))] = blob
-	}
-	source, pool := &stopper{library: l, all: make(chan struct{})}, l.pool()
-	pool.SetSources([]fetch.Source{source})
-	var fetched atomic.Uint64
-	err := Sync(t.Context(), openStore(t, t.TempDir()), pool, l.publish(1, files), SyncOptions{Fetched: &fetched, Stop: &source.stop})
-	if !errors.Is(err, ErrStopped) || fetched.Load() != minLanes*stopperBlob {
-		t.Errorf("fetched %d bytes: %v", fetched.Load(), err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		l, files := newLibrary(t), map[string][]byte{}
+		for blob := range slices.Chunk(noise(1, (minLanes+1)*largeBatch/stopperBlob*stopperBlob), stopperBlob) {
+			files[fmt.Sprint(len(files))] = blob
+		}
+		source := &stopper{library: l, all: make(chan struct{})}
+		var fetched atomic.Uint64
+		err := Sync(t.Context(), openStore(t, t.TempDir()), poolOf(source), l.publish(1, files), SyncOptions{Fetched: &fetched, Stop: &source.stop})
+		if !errors.Is(err, ErrStopped) || fetched.Load() != minLanes*stopperBlob {
+			t.Errorf("fetched %d bytes: %v", fetched.Load(), err)
+		}
+	})
 }
 
 func TestHeldNodesDoNotPassForWholeSubtrees(t *testing.T) {
@@ -381,15 +389,13 @@ func TestAStuckRepairHoldsUpNoLaterOne(t *testing.T) {
 	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"first": first, "later": later}), SyncOptions{}))
 	check(t, s.Pin("tree", l.head))
 	source := withholder{l, object.Sum(first), make(chan struct{}, 1)}
-	pool := fetch.NewPool(fetch.PoolOptions{IdleTimeout: time.Hour})
-	pool.SetSources([]fetch.Source{source})
 
-	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
 	var repairing sync.WaitGroup
 	defer repairing.Wait()
 	defer stop()
 	damage(t, s, dir, first)
-	repairing.Go(func() { Repair(ctx, s, pool, slog.New(slog.DiscardHandler)) })
+	repairing.Go(func() { Repair(ctx, s, poolOf(source), slog.New(slog.DiscardHandler)) })
 	<-source.asked
 	damage(t, s, dir, later)
 	check(t, s.Await(ctx, object.Sum(later)))

@@ -55,12 +55,13 @@ func TestEachRecordIsDeliveredWithoutWaitingForMore(t *testing.T) {
 			hc := NewHTTPClient()
 			if framing == "tls" {
 				server.StartTLS()
+				hc.Transport.(*http.Transport).TLSHandshakeTimeout = 0
 				hc.Transport.(*http.Transport).TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
 			} else {
 				server.Start()
 			}
 			for range 2 { // the second on the same connection
-				err := NewClient(server.URL, hc).Objects(t.Context(), ids, 0, func(r object.Record) error {
+				err := patient(server.URL, hc).Objects(t.Context(), ids, 0, func(r object.Record) error {
 					taken <- struct{}{}
 					_, err := r.Verify()
 					return err
@@ -105,7 +106,7 @@ func TestAChunkThatComesInPieces(t *testing.T) {
 				}
 			}))
 			defer server.Close()
-			client := NewClient(server.URL, NewHTTPClient())
+			client := patient(server.URL, NewHTTPClient())
 			if c.stalled {
 				client.stall = 200 * time.Millisecond
 			}

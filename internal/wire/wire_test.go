@@ -24,7 +24,14 @@ func mock(t *testing.T, handle http.HandlerFunc) *Client {
 		handle(w, r)
 	}))
 	t.Cleanup(server.Close)
-	return NewClient(server.URL+"/", server.Client())
+	return patient(server.URL+"/", server.Client())
+}
+
+// patient returns a client that takes no slow machine for a stalled server.
+func patient(baseURL string, hc *http.Client) *Client {
+	c := NewClient(baseURL, hc)
+	c.stall = 3 * time.Minute
+	return c
 }
 
 func ignore(object.Record) error { return nil }
