@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testport"
 )
 
 // fill writes a release of a folder with awkward names. Every release has the
@@ -79,11 +80,12 @@ func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
 	s.sh("cp -a tree first; mkdir mnt")
 	release(2)
 
-	addr := freeAddr("127.0.0.1")
+	port := testport.Reserve(t, 1)
+	addr := fmt.Sprint("127.0.0.1:", port)
 	s.write("rsyncd.conf", fmt.Sprintf("use chroot = no\nreverse lookup = no\nlog file = $W/rsyncd.log\n[harborline]\npath = $W/mnt/latest\n%s",
 		map[bool]string{true: "uid = root\n"}[os.Geteuid() == 0]))
 	s.serve("slipway mount mnt")
-	s.serve("rsync --daemon --no-detach --config rsyncd.conf --address 127.0.0.1 --port %s", addr[strings.LastIndex(addr, ":")+1:])
+	s.serve("rsync --daemon --no-detach --config rsyncd.conf --address 127.0.0.1 --port %d", port)
 	s.eventually("the daemon served", func() bool { _, err := s.try("rsync rsync://%s/harborline/repo", addr); return err == nil })
 
 	// Stopping the client holds the connection open across the publish.

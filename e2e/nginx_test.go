@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testport"
 )
 
 // nginxConf has the location block of docs/mirroring.md.
@@ -29,7 +31,7 @@ http {
 
 // addMirrorBehindNginx returns the mirror's public URL, which has a path prefix.
 func (s *site) addMirrorBehindNginx() string {
-	front, back := freeAddr("127.0.0.2"), freeAddr("127.0.0.3")
+	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
 	url := "http://" + front + "/harborline"
 	s.write("nginx.conf", fmt.Sprintf(nginxConf, front, back))
 	s.serve("nginx -e stderr -c $W/nginx.conf")
@@ -49,7 +51,7 @@ func TestClientsReadThroughNginxUnderAPrefix(t *testing.T) {
 	apt.publish(s, 1)
 	s.sh("%s", apt.update)
 	apt.wantInstall(s, 1)
-	s.sh(`grep -q 'GET /harborline/v/1/repo/pool/demo_1_all.deb HTTP/1.1" 200' access.log`)
+	s.awaitOutput(`GET /harborline/v/1/repo/pool/demo_1_all.deb HTTP/1.1" 200`, "cat access.log") // nginx logs after it answers
 
 	s.fill(2)
 	s.publish()
@@ -70,7 +72,7 @@ func TestClientsReadThroughNginxUnderAPrefix(t *testing.T) {
 func TestAMirrorRelaysThroughNginxUnderAPrefix(t *testing.T) {
 	need(t, "nginx", "curl")
 	s := newLoneSite(t, time.Hour)
-	relay, addr := s.addMirrorBehindNginx(), freeAddr("127.0.0.4")
+	relay, addr := s.addMirrorBehindNginx(), testport.Addr(t, "127.0.0.4")
 	const leaf = "env -u SLIPWAY_KEY slipway mirror --data leaf --listen %s" // it finds the relay in the signed list
 	s.fill(1)
 	s.publish()

@@ -109,7 +109,7 @@ var managers = map[string]manager{
 func payload(release int) string { return testrepo.Binary(byte(release), payloadSize) }
 
 func (m manager) site(t *testing.T, retention time.Duration) *site {
-	need(t, m.programs...)
+	need(t, append(m.programs, "curl")...)
 	s := newSite(t, retention)
 	s.sh("mkdir root")
 	m.setUp(s)
@@ -187,7 +187,7 @@ func TestListNeverGoesBack(t *testing.T) {
 	defer frozen.Close()
 	s.write("tree/f", "2")
 	s.publish()
-	list := s.sh("slipway pin --for apt --write apt.list >/dev/null; cat apt.list")
+	list := s.awaitFullList("2", "slipway pin --for apt --write apt.list >/dev/null; cat apt.list")
 	if want := s.origin.Repo.OriginURLs()[0] + "/v/2/\tpriority:3"; !strings.HasSuffix(list, want) {
 		t.Errorf("the list doesn't end with the origin:\n%s", list)
 	}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testport"
 )
 
 // startProxy runs an outbound proxy that takes every host's name to mean this machine.
@@ -47,9 +47,7 @@ func (s *site) startProxy() (url string) {
 func TestEveryRoleWorksThroughAnOutboundProxy(t *testing.T) {
 	need(t, "curl")
 	s := newShell(t)
-	ports := must(testcluster.Listen())
-	ports.Close()
-	proxy, origin, mirror := s.startProxy(), ports.Public.Addr().String(), freeAddr("127.0.0.1")
+	proxy, origin, mirror := s.startProxy(), testport.Addr(t, "127.0.0.1"), testport.Addr(t, "127.0.0.1")
 	named := strings.NewReplacer("127.0.0.1", "slipway.invalid").Replace
 	s.env = append(s.env, "HTTP_PROXY="+proxy, "HTTPS_PROXY="+proxy,
 		"SLIPWAY_REPO=keys/repo.toml", "SLIPWAY_KEY=keys/admin.key", "SLIPWAY_MARK_DIR="+s.dir)

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -31,14 +31,7 @@ type archive struct {
 }
 
 func newArchive(t *testing.T) archive {
-	a := archive{site: newShell(t), mirrorAddr: freeAddr("127.0.0.2")}
-	for a.originAddr == "" { // an origin takes two ports
-		addr := freeAddr("127.0.0.8")
-		if listeners, err := origin.Listen(addr); err == nil {
-			listeners.Close()
-			a.originAddr = addr
-		}
-	}
+	a := archive{newShell(t), testport.Addr(t, "127.0.0.8"), testport.Addr(t, "127.0.0.2")}
 	a.env = append(a.env, "SLIPWAY_REPO=here.toml", "SLIPWAY_STATE=state", "SLIPWAY_MARK_DIR=marks")
 	return a
 }
@@ -122,7 +115,7 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.startMirror()
 			a.awaitLatest(a.mirrorAddr, 3)
 			a.wantVersions(a.mirrorAddr)
-			stale := freeAddr("127.0.0.3")
+			stale := testport.Addr(t, "127.0.0.3")
 			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
 			a.awaitLatest(stale, 1)
 			a.want("exit 6", "slipway pin --mirror http://%s", stale) // the client's floor

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -88,18 +89,12 @@ func newSite(t *testing.T, retention time.Duration) *site {
 	return s
 }
 
-func freeAddr(host string) string {
-	listener := must(net.Listen("tcp", host+":0"))
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // addMirror starts a mirror behind a proxy that can play its death.
 func (s *site) addMirror(name, host string) {
 	front := httptest.NewUnstartedServer(nil)
 	front.Listener.Close()
-	front.Listener = must(net.Listen("tcp", host+":0"))
-	addr := freeAddr(host)
+	front.Listener = must(net.Listen("tcp", testport.Addr(s.t, host))) // which stays closed after its death
+	addr := testport.Addr(s.t, host)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: addr})
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	var dead atomic.Bool
@@ -131,7 +126,7 @@ func (s *site) addMirror(name, host string) {
 
 func (s *site) command(ctx context.Context, script string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "sh", "-ec", script)
-	cmd.Dir, cmd.Env, cmd.WaitDelay = s.dir, s.env, 10*time.Second
+	cmd.Dir, cmd.Env, cmd.WaitDelay = s.dir, s.env, testcluster.Timeout
 	return cmd
 }
 
@@ -171,7 +166,7 @@ func (s *site) write(name, content string) {
 
 func (s *site) eventually(what string, holds func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(testcluster.Timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.t.Fatalf("it never happened that %s", what)
 		}
@@ -193,22 +188,31 @@ func (s *site) awaitLatest(addr string, version int) {
 }
 
 // publish publishes the folder tree, as a machine other than the client's, and
-// waits until both mirrors are offered with that version.
+// waits until every living mirror is offered with that version.
 func (s *site) publish() {
 	s.t.Helper()
 	version := s.sh("slipway publish tree --state publisher --allow-mass-delete 2>/dev/null")
-	s.eventually("the mirrors had version "+version, func() bool {
-		urls, _ := s.try("slipway pin --for urls --state publisher")
-		return strings.Count(urls, "/v/"+version+"/") == len(s.mirrors)+1-int(s.deaths.Load())
-	})
+	s.awaitFullList(version, "slipway pin --for urls --state publisher")
 }
 
-// awaitExpiry waits, without holding it, until a version is gone everywhere.
+// awaitFullList repeats a pin until it lists every living server, since it
+// leaves out a mirror that is slow to answer.
+func (s *site) awaitFullList(version, pin string) (list string) {
+	s.t.Helper()
+	s.eventually("the mirrors had version "+version, func() bool {
+		list, _ = s.try("%s", pin)
+		return strings.Count(list, "/v/"+version+"/") == len(s.mirrors)+1-int(s.deaths.Load())
+	})
+	return list
+}
+
+// awaitExpiry waits until a version is gone from every server.
 func (s *site) awaitExpiry(version string) {
 	s.t.Helper()
-	s.eventually("version "+version+" expired", func() bool {
-		time.Sleep(shortRetention / 2)
-		_, err := s.try("slipway ls --state publisher --version %s || test $? != 5", version)
-		return err != nil
-	})
+	for _, server := range append(s.origin.Repo.OriginURLs(), s.mirrors...) {
+		s.awaitOutput("410", "curl -s -o /dev/null -w '%%{http_code}' %s/v/%s/", server, version)
+	}
+	if out := s.sh("slipway ls --state publisher --version %s 2>/dev/null || echo $?", version); out != "5" {
+		s.t.Errorf("listing an expired version gave %q", out)
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,35 +14,20 @@ import (
 
 	"github.com/harborline/slipway/internal/localcluster"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testport"
 )
 
-// freePorts returns the first of a run of unused ports.
-func freePorts(t *testing.T, count int) int {
-	for range 100 {
-		first := 20000 + rand.N(1000)
-		if portsFree(first, count) == nil {
-			return first
-		}
-	}
-	t.Fatal("no free ports")
-	return 0
-}
-
-func portsFree(first, count int) error {
+func portsFree(first, count int) (err error) {
 	for port := range count {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+port))
-		if err != nil {
-			return err
-		}
-		listener.Close()
+		err = errors.Join(err, testport.Vacant(first+port))
 	}
-	return nil
+	return err
 }
 
 func TestUpResumesAndLeavesNoOrphans(t *testing.T) {
 	t.Parallel()
 	const ports = 3
-	dir, port := t.TempDir(), freePorts(t, ports)
+	dir, port := t.TempDir(), testport.Reserve(t, ports)
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.Command("slipway", args...)
 		cmd.Dir, cmd.Stderr = dir, t.Output()

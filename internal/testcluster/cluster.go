@@ -19,7 +19,7 @@ import (
 
 // Timeout is how long the cluster's clients keep trying. It is long only so
 // that a busy machine fails no test.
-const Timeout = time.Minute
+const Timeout = 3 * time.Minute
 
 // Options describes a cluster. The zero value is one node with the usual retention.
 type Options struct {

@@ -5,17 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -29,37 +28,17 @@ type Node struct {
 	FS         vfs.FS // under its store; nil for the real one
 
 	cluster *Cluster
-	held    *origin.Listeners // from choosing the ports to the first start
 	stop    func()
 	cuts    sync.Map // the addresses that it can't reach
 }
 
-var firstPair, pairsTaken = rand.Uint32(), atomic.Uint32{}
-
-// nextPort hands out pairs of ports in turn, below those that the kernel
-// chooses, so that a stopped node's stay free.
-func nextPort() uint32 { return 10000 + 2*((firstPair+pairsTaken.Add(1))%5000) }
-
-// Listen takes a free pair of ports for a node.
-func Listen() (listeners origin.Listeners, err error) {
-	const tries = 100
-	for range tries {
-		if listeners, err = origin.Listen(fmt.Sprint("127.0.0.1:", nextPort())); err == nil {
-			break
-		}
-	}
-	return listeners, err
-}
-
 func (c *Cluster) newNode() *Node {
 	c.t.Helper()
-	listeners, err := Listen()
-	c.must(err)
-	address, i := listeners.Public.Addr().String(), len(c.Nodes)
+	address, i := testport.Addr(c.t, "127.0.0.1"), len(c.Nodes)
 	n := &Node{
 		Address: address, URL: "http://" + address, ConfigFile: filepath.Join(c.Dir, admin.NodeFile(i)),
 		Dir: filepath.Join(c.Dir, fmt.Sprint("origin-", i)), MarkDir: filepath.Join(c.Dir, fmt.Sprint("mark-", i)),
-		cluster: c, held: &listeners, stop: listeners.Close,
+		cluster: c, stop: func() {},
 	}
 	c.Nodes = append(c.Nodes, n)
 	c.t.Cleanup(n.Stop)
@@ -73,12 +52,8 @@ func (n *Node) Start() {
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
 	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
-	if n.held != nil {
-		options.Listeners, n.held = *n.held, nil
-	} else {
-		options.Listeners, err = origin.Listen(n.Address)
-		c.must(err)
-	}
+	options.Listeners, err = origin.Listen(n.Address)
+	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
