@@ -1,4 +1,4 @@
-package memnet
+package testnet
 
 import (
 	"errors"
@@ -18,15 +18,13 @@ func TestAConnectionActsAsASocketOnTheBubblesClock(t *testing.T) {
 				t.Fatalf("got %v, want %v", err, kind)
 			}
 		}
-		l, err := Listen("127.0.0.1:0")
-		want(err, nil)
-		_, err = Listen(l.Addr().String())
-		want(err, syscall.EADDRINUSE)
-		client, err := Dial(t.Context(), "tcp", l.Addr().String())
+		var network Network
+		l := network.Listen()
+		client, err := network.Dial(t.Context(), "tcp", l.Addr().String())
 		want(err, nil)
 		server, err := l.Accept()
 		want(errors.Join(err, l.Close()), nil)
-		_, err = Dial(t.Context(), "tcp", l.Addr().String())
+		_, err = network.Dial(t.Context(), "tcp", l.Addr().String())
 		want(err, syscall.ECONNREFUSED)
 
 		_, err = client.Write(make([]byte, window))
