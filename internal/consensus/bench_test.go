@@ -2,18 +2,32 @@ package consensus
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 )
+
+func startOnLoopback(b *testing.B) *cluster {
+	c := &cluster{TB: b, name: "test", http2: true}
+	c.listen = func() net.Listener {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		c.must(err)
+		return l
+	}
+	for range 3 {
+		c.addMachine()
+	}
+	c.start(c.machines...)
+	c.awaitProven(c.machines...)
+	return c
+}
 
 // BenchmarkPropose times 256-byte entries on three nodes, over loopback TLS,
 // with their logs in the temporary directory.
 func BenchmarkPropose(b *testing.B) {
 	for _, callers := range []int{1, 64} {
 		b.Run(fmt.Sprint("callers=", callers), func(b *testing.B) {
-			c := newCluster(b, 3, true)
-			c.start(c.machines...)
-			c.awaitProven(c.machines...)
+			c := startOnLoopback(b)
 			leader, _ := c.commit("first")
 			node, entry := leader.node.Load(), make([]byte, 256)
 			for _, m := range c.machines {
@@ -40,9 +54,7 @@ func BenchmarkPropose(b *testing.B) {
 
 // BenchmarkProposeUntilAllApply also waits for both followers to apply each entry.
 func BenchmarkProposeUntilAllApply(b *testing.B) {
-	c := newCluster(b, 3, true)
-	c.start(c.machines...)
-	c.awaitProven(c.machines...)
+	c := startOnLoopback(b)
 	for b.Loop() {
 		leader, others := c.commit(string(make([]byte, 256)))
 		for _, m := range others {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,7 +17,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // list is a state machine that keeps every entry.
@@ -71,7 +75,7 @@ type machine struct {
 	fetch        func(ctx context.Context, data string) error
 }
 
-// A cluster is real nodes on loopback TLS.
+// A cluster is real nodes that speak TLS.
 type cluster struct {
 	testing.TB
 	name     string
@@ -79,29 +83,38 @@ type cluster struct {
 	machines []*machine
 	listed   []Member
 	tls      *tls.Config
+	listen   func() net.Listener
+	dial     func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 const nodeHeader = "Test-Node"
 
-func newCluster(t testing.TB, size int, http2 bool) *cluster {
-	c := &cluster{TB: t, name: "test", http2: http2}
-	for range size {
-		c.addMachine()
-	}
-	return c
+// simulate runs a test on stopped nodes, with a simulated clock and network. Time
+// passes only while every goroutine waits, so a slow machine deposes no leader.
+func simulate(t *testing.T, size int, http2 bool, test func(*testing.T, *cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := new(testnet.Network)
+		c := &cluster{TB: t, name: "test", http2: http2, listen: network.Listen, dial: network.Dial}
+		for range size {
+			c.addMachine()
+		}
+		test(t, c)
+	})
 }
 
-func startCluster(t *testing.T, size int) *cluster {
-	t.Parallel()
-	c := newCluster(t, size, true)
-	c.start(c.machines...)
-	c.awaitProven(c.machines...)
-	return c
+// onCluster is simulate with every node started and proven.
+func onCluster(t *testing.T, size int, test func(*testing.T, *cluster)) {
+	simulate(t, size, true, func(t *testing.T, c *cluster) {
+		c.start(c.machines...)
+		c.awaitProven(c.machines...)
+		test(t, c)
+	})
 }
 
 func (c *cluster) addMachine() *machine {
 	m := &machine{dir: filepath.Join(c.TempDir(), "raft"), markDir: filepath.Join(c.TempDir(), "marks")}
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		node := m.node.Load()
 		if node == nil {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -111,10 +124,9 @@ func (c *cluster) addMachine() *machine {
 			id, err := strconv.ParseUint(r.Header.Get(nodeHeader), 10, 64)
 			return id, err == nil
 		}).ServeHTTP(w, r)
-	}))
-	m.wire = &wire{Listener: server.Listener}
-	server.Listener = m.wire
-	server.EnableHTTP2 = c.http2
+	})
+	m.wire = &wire{Listener: c.listen()}
+	server := &httptest.Server{Listener: m.wire, EnableHTTP2: c.http2, Config: &http.Server{Handler: handler}}
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()
 	c.tls = server.Client().Transport.(*http.Transport).TLSClientConfig
@@ -140,7 +152,7 @@ func (s signingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 func (c *cluster) config(m *machine) Config {
 	return Config{
 		ID: m.ID, Members: c.listed, Cluster: c.name, Dir: m.dir, MarkDir: m.markDir, Logger: slog.New(slog.DiscardHandler),
-		Client: &http.Client{Transport: signingTransport{&http.Transport{TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: c.http2}, m.ID}},
+		Client: &http.Client{Transport: signingTransport{&http.Transport{DialContext: c.dial, TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: c.http2}, m.ID}},
 	}
 }
 

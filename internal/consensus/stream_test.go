@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -47,52 +48,56 @@ func TestDeadConnectionsAreReplaced(t *testing.T) {
 	t.Parallel()
 	for _, http2 := range []bool{false, true} {
 		t.Run(fmt.Sprint("http2=", http2), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 3, http2)
-			c.start(c.machines...)
-			c.commit("a")
-			c.expect("a")
-			for _, m := range c.machines {
-				m.wire.era.Add(1)
-			}
-			c.expect("a")
+			simulate(t, 3, http2, func(_ *testing.T, c *cluster) {
+				c.start(c.machines...)
+				c.commit("a")
+				c.expect("a")
+				for _, m := range c.machines {
+					m.wire.era.Add(1)
+				}
+				c.expect("a")
+			})
 		})
 	}
 }
 
 func TestHandlerRefusesStrangers(t *testing.T) {
-	c := startCluster(t, 1)
-	m := c.machines[0]
-	peer := c.config(&machine{Member: Member{ID: 2}}).Client
-	stranger := &http.Client{Transport: peer.Transport.(signingTransport).RoundTripper}
-	defer stranger.CloseIdleConnections()
-	for _, test := range []struct {
-		client *http.Client
-		query  string
-		want   int
-	}{
-		{stranger, "cluster=test&to=1", http.StatusForbidden},
-		{peer, "cluster=other&to=1", http.StatusConflict},
-		{peer, "cluster=test&to=3", http.StatusConflict},
-	} {
-		resp, err := test.client.Post("https://"+m.Addr+Path+"?"+test.query, "", strings.NewReader("junk"))
-		c.must(err)
-		resp.Body.Close()
-		if resp.StatusCode != test.want {
-			t.Errorf("%s got %s, want %d", test.query, resp.Status, test.want)
+	onCluster(t, 1, func(t *testing.T, c *cluster) {
+		m := c.machines[0]
+		peer := c.config(&machine{Member: Member{ID: 2}}).Client
+		stranger := &http.Client{Transport: peer.Transport.(signingTransport).RoundTripper}
+		defer stranger.CloseIdleConnections()
+		for _, test := range []struct {
+			client *http.Client
+			query  string
+			want   int
+		}{
+			{stranger, "cluster=test&to=1", http.StatusForbidden},
+			{peer, "cluster=other&to=1", http.StatusConflict},
+			{peer, "cluster=test&to=3", http.StatusConflict},
+		} {
+			resp, err := test.client.Post("https://"+m.Addr+Path+"?"+test.query, "", strings.NewReader("junk"))
+			c.must(err)
+			resp.Body.Close()
+			if resp.StatusCode != test.want {
+				t.Errorf("%s got %s, want %d", test.query, resp.Status, test.want)
+			}
 		}
-	}
-	c.commit("a")
+		c.commit("a")
+	})
 }
 
 func TestNothingIsSentToAnotherNodeAtAMembersAddress(t *testing.T) {
-	t.Parallel()
-	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") }))
-	defer server.Close()
-	n := &Node{ctx: t.Context(), client: server.Client(), identify: func(tls.ConnectionState) (uint64, bool) { return 3, true }}
-	if err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{}, nil); !isRefusal(err) {
-		t.Errorf("got %v", err)
-	}
+	simulate(t, 1, false, func(t *testing.T, c *cluster) {
+		sent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") })
+		server := &httptest.Server{Listener: c.listen(), Config: &http.Server{Handler: sent}}
+		server.StartTLS()
+		defer server.Close()
+		n := &Node{ctx: t.Context(), client: c.config(c.machines[0]).Client, identify: func(tls.ConnectionState) (uint64, bool) { return 3, true }}
+		if err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{}, nil); !errors.Is(err, errRefused) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestOversizedEnvelopeIsRefusedUnread(t *testing.T) {
