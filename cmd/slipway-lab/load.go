@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -39,7 +40,9 @@ func newLoadCommand() *cobra.Command {
 		o.Seed = cmp.Or(o.Seed, rand.Uint64N(1e9))
 		starting, cancel := context.WithTimeout(cmd.Context(), *length)
 		defer cancel()
-		return reporting(cmd, *out, func(_ string, report *fleet.Report) error {
+		return reporting(cmd, *out, func(out string, report *fleet.Report) error {
+			o.Out = out
+			fmt.Fprintln(cmd.ErrOrStderr(), "recording sessions in", out)
 			sessions, err := load.Run(starting, cmd.Context(), o)
 			report.Seed, report.Load = o.Seed, &sessions
 			return err

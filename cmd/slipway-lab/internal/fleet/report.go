@@ -71,8 +71,5 @@ func (r Report) Save(dir string) error {
 	if r.Lag != nil {
 		err = errors.Join(err, r.Lag.WriteSamples(filepath.Join(dir, "lag.csv")))
 	}
-	if r.Load != nil {
-		err = errors.Join(err, r.Load.WriteSessions(filepath.Join(dir, "sessions.csv")))
-	}
 	return err
 }

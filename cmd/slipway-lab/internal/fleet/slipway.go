@@ -53,7 +53,7 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 
 	clients := func(running context.Context, _ *lag.Record) error {
 		o.Clients.Repo, o.Clients.Mirrors, o.Clients.Seed = c.Repo, site.Roster, site.Tree.Seed
-		o.Clients.Dir = filepath.Join(site.Scratch, "clients")
+		o.Clients.Dir, o.Clients.Out = filepath.Join(site.Scratch, "clients"), site.Out
 		sessions, err := load.Run(running, ctx, o.Clients)
 		report.Load = &sessions
 		return err

@@ -2,13 +2,15 @@
 // package, and holds every session to the promises: all of its files come from
 // one version, and that version is no older than one the client saw before.
 //
-// The load is open loop: sessions start on schedule however slow the others are.
+// The load is open loop: sessions start on schedule however slow the others are,
+// and the share of new clients stays the same. Memory is bounded, and each
+// session is in the record as soon as it ends.
 package load
 
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -26,14 +28,8 @@ import (
 const StandardRate = 80_000
 
 const (
-	// regulars is how many returning clients take turns. Each comes back after a
-	// few seconds, so its copy of the index is a publish or so old.
-	regulars       = 128
 	sessionTimeout = 2 * time.Minute
 	maxFiles       = 400
-	// maxUnderWay bounds memory, as each session holds the index. One that is due
-	// beyond it counts as failed.
-	maxUnderWay = 400
 )
 
 // Options describes a load.
@@ -43,6 +39,7 @@ type Options struct {
 	PerHour int
 	Seed    uint64
 	Dir     string // for the clients' memories
+	Out     string // the folder for sessions.csv
 	// OwnChoice leaves the choice of mirrors to the client package.
 	OwnChoice bool
 }
@@ -56,50 +53,44 @@ type plan struct {
 	seed      uint64
 }
 
-// A user is one client machine. It runs one session at a time.
-type user struct {
-	state string
-	seen  uint64 // the newest version that it was given
-}
-
 type runner struct {
 	Options
 	origins []string
 	truth   *truth
-
-	mu       sync.Mutex
-	idle     []*user // longest idle first
-	users    int
-	underWay int
-	sessions []Session
+	users   users
 }
 
 // Run starts sessions until ctx ends. It then waits for those under way, unless
-// abort ends too.
+// abort ends too. The schedule begins after a first client, so that there is one to return.
 func Run(ctx, abort context.Context, o Options) (Report, error) {
 	repo, err := config.LoadRepo(o.Repo)
+	if err != nil || o.PerHour <= 0 {
+		return Report{}, err
+	}
+	file, err := os.Create(filepath.Join(o.Out, "sessions.csv"))
 	if err != nil {
 		return Report{}, err
 	}
-	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth()}
+	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir}}
 	random, choose := rand.New(rand.NewPCG(o.Seed, 'l')), chooser(o.Mirrors)
-	start := time.Now()
+	record, start := newRecord(file), time.Now()
+	play := func(p plan, due time.Time) {
+		s := r.run(abort, p)
+		s.Start, s.Took = sample.Of(due.Sub(start)), sample.Of(time.Since(due))
+		if abort.Err() == nil {
+			record.add(s)
+		}
+	}
+	play(newPlan(random, choose), start)
 	var running sync.WaitGroup
-	for due := start; o.PerHour > 0 && delay.For(ctx, time.Until(due)); {
+	for due := time.Now(); delay.For(ctx, time.Until(due)); {
 		p, began := newPlan(random, choose), due
-		running.Go(func() {
-			s := r.run(abort, p)
-			s.Start, s.Took = sample.Of(began.Sub(start)), sample.Of(time.Since(began))
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			if abort.Err() == nil {
-				r.sessions = append(r.sessions, s)
-			}
-		})
+		running.Go(func() { play(p, began) })
 		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Hour) / float64(o.PerHour)))
 	}
 	running.Wait()
-	return newReport(r.sessions), nil
+	report, err := record.report()
+	return report, errors.Join(err, file.Close())
 }
 
 func newPlan(random *rand.Rand, choose func(*rand.Rand) roster.Mirror) plan {
@@ -136,37 +127,15 @@ func chooser(mirrors []roster.Mirror) func(*rand.Rand) roster.Mirror {
 	}
 }
 
-// run runs a session as a returning client if the plan says so and one is idle.
 func (r *runner) run(ctx context.Context, p plan) Session {
-	r.mu.Lock()
-	if r.underWay == maxUnderWay {
-		r.mu.Unlock()
-		return Session{Mirror: p.mirrors[0].Name, Err: fmt.Errorf("%d sessions were already under way", maxUnderWay)}
+	s := Session{Mirror: p.mirrors[0].Name, Files: p.files, Lost: p.loses}
+	v, err := r.users.admit(p.returning)
+	if s.Returning, s.UnderWay, s.Err = v.returning, v.beside, err; err != nil {
+		return s
 	}
-	r.underWay++
-	var u *user
-	if p.returning = p.returning && len(r.idle) > 0; p.returning {
-		u, r.idle = r.idle[0], r.idle[1:]
-	} else {
-		r.users++
-		u = &user{state: filepath.Join(r.Dir, fmt.Sprint("client-", r.users))}
-	}
-	r.mu.Unlock()
-
 	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
 	defer cancel()
-	s := Session{Mirror: p.mirrors[0].Name, Files: p.files, Returning: p.returning, Lost: p.loses}
-	s.Err = r.session(ctx, p, u, &s)
-
-	r.mu.Lock()
-	r.underWay--
-	stays := len(r.idle) < regulars
-	if stays {
-		r.idle = append(r.idle, u)
-	}
-	r.mu.Unlock()
-	if !stays {
-		os.RemoveAll(u.state)
-	}
+	s.Err = r.session(ctx, p, v.user, &s)
+	r.users.dismiss(v, s.Err == nil)
 	return s
 }

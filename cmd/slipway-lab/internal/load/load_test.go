@@ -2,19 +2,38 @@ package load
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 )
 
+func digestOf(index []byte) (d digest) {
+	for piece := range slices.Chunk(index, 50) {
+		_, _ = d.Write(piece)
+	}
+	return d
+}
+
+func newReport(sessions []Session) Report {
+	r := newRecord(io.Discard)
+	for _, s := range sessions {
+		r.add(s)
+	}
+	report, _ := r.report()
+	return report
+}
+
 func TestMixedIndexesAreCaught(t *testing.T) {
 	first := standin.State{Seed: 1, Files: 100, IndexSize: 10e3}
 	second := first.Next(standin.Routine).After
 	old, current := first.Tree().Index().Bytes(), second.Tree().Index().Bytes()
 	truth := newTruth()
-	if tree, err := truth.check(2, current); err != nil || tree.State != second {
+	if tree, err := truth.check(2, digestOf(current)); err != nil || tree.State != second {
 		t.Fatalf("a right index: %v", err)
 	}
 	for name, index := range map[string][]byte{
@@ -23,7 +42,7 @@ func TestMixedIndexesAreCaught(t *testing.T) {
 		"cut short":         current[:len(current)-1],
 		"empty":             nil,
 	} {
-		if _, err := truth.check(2, index); !errors.Is(err, errMixed) {
+		if _, err := truth.check(2, digestOf(index)); !errors.Is(err, errMixed) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -56,6 +75,38 @@ func TestSessionsFollowTheStandardMix(t *testing.T) {
 	for what, want := range map[string]float64{"returning": 0.9, "loses": 0.05, "few": 0.8, "too many": 0, "on 100 Mbit/s": 0.5 * 45 / 297.55} {
 		if got := count[what]; got < want*0.9 || got > want*1.1 {
 			t.Errorf("%s: %.3f of sessions, want %.3f", what, got, want)
+		}
+	}
+}
+
+func TestEachSessionIsWrittenAsItEnds(t *testing.T) {
+	var file strings.Builder
+	newRecord(&file).add(Session{Start: 1.5, Took: 2, Mirror: "m", UnderWay: 7, Err: errors.New("a, b")})
+	if _, row, _ := strings.Cut(file.String(), "\n"); row != "1.5,2,m,0,0,0,false,false,\"a, b\",7\n" {
+		t.Errorf("wrote %q", file.String())
+	}
+}
+
+func TestABacklogIsBoundedAndMakesNoNewClients(t *testing.T) {
+	us := users{dir: t.TempDir()}
+	first, _ := us.admit(true)
+	if us.dismiss(first, true); first.returning {
+		t.Error("the first client returned")
+	}
+	for returning, most := range map[bool]int{true: maxReturning, false: maxNew} {
+		var last visit
+		for i := range most {
+			v, err := us.admit(returning)
+			if last = v; err != nil || v.returning != returning || (v.user == first.user) != returning {
+				t.Fatalf("visit %d, returning %v: %+v, %v", i, returning, v, err)
+			}
+		}
+		if _, err := us.admit(returning); err == nil {
+			t.Errorf("returning %v: more than %d were admitted", returning, most)
+		}
+		us.dismiss(last, false)
+		if _, err := us.admit(returning); err != nil {
+			t.Errorf("returning %v, after one ended: %v", returning, err)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package load
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"sync"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 )
@@ -16,6 +19,7 @@ type Session struct {
 	Bytes       int64 // received, headers included
 	Returning   bool
 	Lost        bool // its mirror was cut off midway
+	UnderWay    int  // other sessions, when it was due
 	Err         error
 }
 
@@ -27,26 +31,50 @@ type Report struct {
 	WentBack int           `json:"went_back"`
 	Bytes    int64         `json:"bytes"`
 	Example  string        `json:"example_failure,omitempty"`
-	Sessions []Session     `json:"-"`
 }
 
-func newReport(sessions []Session) Report {
-	r := Report{Sessions: sessions}
-	var times []sample.Seconds
-	for _, s := range sessions {
-		if s.Err != nil {
-			s.Took, r.Example = sample.Never, s.Err.Error()
-		}
-		if errors.Is(s.Err, errMixed) {
-			r.Mixed++
-		}
-		if errors.Is(s.Err, errWentBack) {
-			r.WentBack++
-		}
-		times, r.Bytes = append(times, s.Took), r.Bytes+s.Bytes
-	}
-	r.Took = sample.Summarize(times)
+// record writes each session as a row of CSV at once, and keeps only its time.
+type record struct {
+	mu     sync.Mutex
+	rows   *csv.Writer
+	times  []sample.Seconds
+	totals Report
+}
+
+func newRecord(w io.Writer) *record {
+	r := &record{rows: csv.NewWriter(w)}
+	r.write("start_s", "took_s", "mirror", "version", "files", "bytes", "returning", "lost", "error", "under_way")
 	return r
+}
+
+// write leaves any error for report.
+func (r *record) write(values ...any) {
+	_ = r.rows.Write(sample.Cells(values))
+	r.rows.Flush()
+}
+
+func (r *record) add(s Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	took, failure := s.Took, ""
+	if s.Err != nil {
+		took, failure = sample.Never, s.Err.Error()
+		r.totals.Example = failure
+	}
+	if errors.Is(s.Err, errMixed) {
+		r.totals.Mixed++
+	}
+	if errors.Is(s.Err, errWentBack) {
+		r.totals.WentBack++
+	}
+	r.times, r.totals.Bytes = append(r.times, took), r.totals.Bytes+s.Bytes
+	r.write(s.Start, s.Took, s.Mirror, s.Version, s.Files, s.Bytes, s.Returning, s.Lost, failure, s.UnderWay)
+}
+
+// report follows the last add.
+func (r *record) report() (Report, error) {
+	r.totals.Took = sample.Summarize(r.times)
+	return r.totals, r.rows.Error()
 }
 
 // Err reports why a measurement taken under this load doesn't count: a broken
@@ -61,15 +89,4 @@ func (r Report) Err() error {
 func (r Report) String() string {
 	return fmt.Sprintf("sessions: %d, of which %d failed, %d mixed versions and %d went back; %v; %.1f MB received\n",
 		r.Took.Count, r.Took.Never, r.Mixed, r.WentBack, r.Took, float64(r.Bytes)/1e6)
-}
-
-// WriteSessions writes every session as CSV.
-func (r Report) WriteSessions(path string) error {
-	return sample.WriteCSV(path, "start_s,took_s,mirror,version,files,bytes,returning,lost,error", r.Sessions, func(s Session) []any {
-		failure := ""
-		if s.Err != nil {
-			failure = s.Err.Error()
-		}
-		return []any{s.Start, s.Took, s.Mirror, s.Version, s.Files, s.Bytes, s.Returning, s.Lost, failure}
-	})
 }

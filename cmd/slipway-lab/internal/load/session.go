@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -40,17 +41,18 @@ func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) 
 		return err
 	}
 	defer c.Close()
+	floor := u.see(0)
 	s, err := c.Pin(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	if result.Version = s.Version(); result.Version < u.seen {
-		return fmt.Errorf("%w from version %d to %d", errWentBack, u.seen, result.Version)
+	if result.Version = s.Version(); result.Version < floor {
+		return fmt.Errorf("%w from version %d to %d", errWentBack, floor, result.Version)
 	}
-	u.seen = result.Version
+	u.see(result.Version)
 
-	index, err := s.ReadFile(standin.IndexPath)
+	index, err := readIndex(s)
 	if err != nil {
 		return err
 	}
@@ -72,6 +74,28 @@ func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) 
 		files = files[p.files/2:]
 	}
 	return readFiles(s, files)
+}
+
+// digest is what is kept of an index.
+type digest struct {
+	start []byte // enough for its first line
+	sum   uint32
+}
+
+func (d *digest) Write(p []byte) (int, error) {
+	const kept = 256
+	d.start, d.sum = append(d.start, p[:min(len(p), kept-len(d.start))]...), crc32.Update(d.sum, crc32.IEEETable, p)
+	return len(p), nil
+}
+
+func readIndex(s *client.Session) (d digest, err error) {
+	index, err := s.Open(standin.IndexPath)
+	if err != nil {
+		return d, err
+	}
+	defer index.Close()
+	_, err = io.Copy(&d, index)
+	return d, err
 }
 
 func readFiles(s *client.Session, files []standin.File) error {
@@ -107,8 +131,8 @@ func newTruth() *truth {
 
 // check returns the tree that an index describes, if the index is wholly that
 // tree's and the version has never been anything else.
-func (t *truth) check(version uint64, index []byte) (*standin.Tree, error) {
-	state, err := standin.ParseState(index)
+func (t *truth) check(version uint64, index digest) (*standin.Tree, error) {
+	state, err := standin.ParseState(index.start)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMixed, err)
 	}
@@ -123,7 +147,7 @@ func (t *truth) check(version uint64, index []byte) (*standin.Tree, error) {
 		expected = known
 	}
 	tree, sum := expected()
-	if crc32.ChecksumIEEE(index) != sum {
+	if index.sum != sum {
 		return nil, fmt.Errorf("%w: the index of version %d is not the one that its first line names", errMixed, version)
 	}
 	return tree, nil

@@ -60,19 +60,23 @@ func Summarize(times []Seconds) Spread {
 
 func (s Spread) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", s.P50, s.P99, s.Max) }
 
+// Cells formats a row of CSV.
+func Cells(values []any) (cells []string) {
+	for _, value := range values {
+		if s, ok := value.(Seconds); ok {
+			value = float64(s)
+		}
+		cells = append(cells, fmt.Sprint(value))
+	}
+	return cells
+}
+
 // WriteCSV writes a header and a row for each item.
 func WriteCSV[T any](path, header string, items []T, row func(T) []any) error {
 	text := bytes.NewBufferString(header + "\n")
 	w := csv.NewWriter(text)
 	for _, item := range items {
-		var cells []string
-		for _, value := range row(item) {
-			if s, ok := value.(Seconds); ok {
-				value = float64(s)
-			}
-			cells = append(cells, fmt.Sprint(value))
-		}
-		if err := w.Write(cells); err != nil {
+		if err := w.Write(Cells(row(item))); err != nil {
 			return err
 		}
 	}
