@@ -1,14 +1,18 @@
 package session
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,6 +213,32 @@ func TestNamedServersOnlyAndInOrder(t *testing.T) {
 			t.Errorf("the origin had %d requests", n)
 		}
 	})
+}
+
+func TestANamedMirrorThatRefusedThePinKeepsItsPlace(t *testing.T) {
+	for failure, keepsPlace := range map[syscall.Errno]bool{syscall.ECONNREFUSED: true, syscall.EHOSTUNREACH: false} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+				restarting, spare := repo.NewMirror(), repo.NewMirror()
+				repo.Publish(files{"f": "1"}, restarting, spare)
+				var back atomic.Bool
+				transport := repo.HTTPClient.Transport.(*http.Transport)
+				dial := transport.DialContext
+				transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+					if "http://"+address == restarting.URL && !back.Load() {
+						return nil, &net.OpError{Op: "dial", Net: network, Err: os.NewSyscallError("connect", failure)}
+					}
+					return dial(ctx, network, address)
+				}
+				s := pin(t, open(t, repo, restarting, spare), 1)
+				back.Store(true)
+				wantFile(t, s, "f", "1")
+				if first, second := restarting.Requests(wire.PathObjects), spare.Requests(wire.PathObjects); first+second != 1 || (first == 1) != keepsPlace {
+					t.Errorf("the first mirror had %d requests for content, and the second %d", first, second)
+				}
+			})
+		})
+	}
 }
 
 func TestAtTellsItsFailuresApart(t *testing.T) {
