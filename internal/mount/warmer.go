@@ -24,11 +24,16 @@ const (
 	warmingAtOnce = 64
 )
 
+// pageCache is the part of a [fuse.Server] that takes content unasked.
+type pageCache interface {
+	InodeNotifyStoreCache(node uint64, offset int64, data []byte) fuse.Status
+}
+
 // warmer runs ahead of whoever copies the tree. It fetches small files a block
 // at a time and stores them in the kernel's page cache, so that reading one
 // takes neither a request to a server nor a switch to this process.
 type warmer struct {
-	kernel  *fuse.Server
+	kernel  pageCache
 	warming errgroup.Group
 
 	mu    sync.Mutex

@@ -1,0 +1,129 @@
+package mount
+
+import (
+	"log/slog"
+	"net/http"
+	"path"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// kernel stands in for the real one, whose waits a simulated clock can't see.
+type kernel struct {
+	*fileSystem
+	pages sync.Map // inode number to content
+}
+
+func newKernel(t *testing.T, repo *testrepo.Repo) *kernel {
+	reader := must(session.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, ShareMemory: true}))
+	k := &kernel{fileSystem: newFileSystem(t.Context(), newVersions(reader, 0), slog.New(slog.DiscardHandler))}
+	k.warmer.kernel = k
+	t.Cleanup(func() {
+		synctest.Wait()
+		k.versions.close()
+		_ = reader.Close()
+	})
+	return k
+}
+
+func (k *kernel) InodeNotifyStoreCache(node uint64, _ int64, data []byte) fuse.Status {
+	k.pages.Store(node, string(data))
+	return fuse.OK
+}
+
+func (k *kernel) lookup(dir uint64, name string) (uint64, fuse.Status) {
+	var out fuse.EntryOut
+	status := k.Lookup(nil, &fuse.InHeader{NodeId: dir}, name, &out)
+	return out.NodeId, status
+}
+
+func (k *kernel) read(node, size uint64) (string, fuse.Status) {
+	if content, ok := k.pages.Load(node); ok {
+		return content.(string), fuse.OK
+	}
+	buffer := make([]byte, size)
+	result, status := k.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: node}, Size: uint32(size)}, buffer)
+	if !status.Ok() {
+		return "", status
+	}
+	return string(buffer[:result.Size()]), status
+}
+
+// walk calls each for everything beneath a folder, listing it as the kernel does:
+// until an answer is empty.
+func (k *kernel) walk(t *testing.T, node uint64, dir string, each func(node uint64, path string, e manifest.Entry)) {
+	var names []fuse.DirEntry
+	var entries []manifest.Entry
+	for offset, had := uint64(dots), -1; len(names) > had; {
+		had = len(names)
+		if err := k.list(node, offset, func(d fuse.DirEntry, e manifest.Entry) bool {
+			names, entries, offset = append(names, d), append(entries, e), d.Off
+			return true
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, d := range names {
+		if each(d.Ino, path.Join(dir, d.Name), entries[i]); entries[i].Kind == manifest.Dir {
+			k.walk(t, d.Ino, path.Join(dir, d.Name), each)
+		}
+	}
+}
+
+func TestACopyFetchesSmallFilesTogether(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		want := sampleTree()
+		root := repo.Publish(want)
+		repo.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(time.Millisecond)
+			honest.ServeHTTP(w, r)
+		})
+		k, seen := newKernel(t, repo), uint64(0)
+		top, _ := k.lookup(versionsInode, "1")
+		k.walk(t, top, "", func(node uint64, path string, e manifest.Entry) {
+			if seen++; e.Kind != manifest.File {
+				return
+			}
+			if got, status := k.read(node, e.Size); !status.Ok() || got != want[path] {
+				t.Errorf("%q: %d bytes, %v", path, len(got), status)
+			}
+		})
+		if n := repo.Origin.Requests("/objects"); seen != root.Count || n > 100 {
+			t.Errorf("%d of %d entries took %d requests", seen, root.Count, n)
+		}
+	})
+}
+
+func TestAFailingServerGivesEIO(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(testrepo.Files{"d/f": "1"})
+		root := repo.Publish(testrepo.Files{"d/f": "2", "g": "3"})
+		k := newKernel(t, repo)
+		top, _ := k.lookup(versionsInode, strconv.FormatUint(root.Version, 10))
+		dir, _ := k.lookup(top, "d")
+		file, _ := k.lookup(top, "g")
+		repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusNotFound) })
+
+		_, name := k.lookup(dir, "f")
+		_, version := k.lookup(versionsInode, "1")
+		_, latest := k.lookup(topInode, "latest")
+		_, content := k.read(file, 1)
+		listing := k.ReadDirPlus(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: dir}}, fuse.NewDirEntryList(make([]byte, 4096), 0))
+		for what, status := range map[string]fuse.Status{"a name": name, "a version": version, "latest": latest, "content": content, "a listing": listing} {
+			if status != fuse.EIO {
+				t.Errorf("%s: %v", what, status)
+			}
+		}
+	})
+}
