@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
@@ -15,60 +16,65 @@ import (
 const (
 	firstRepairRetry = 250 * time.Millisecond
 	lastRepairRetry  = 15 * time.Second
-	// damageRecheck is how long an attempt may keep later damage waiting.
+	// damageRecheck is how long new damage may wait while attempts are under way.
 	damageRecheck = time.Second
+	// maxRepairs bounds the attempts at once. One that silent sources keep
+	// waiting ends well within that many rechecks.
+	maxRepairs = 128
 )
 
 // Repair fetches again each object that the store finds damaged, and says so,
-// until ctx ends.
+// until ctx ends. New damage gets an attempt of its own, so that it neither
+// waits for an earlier one nor interrupts it.
 func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) {
-	pause := firstRepairRetry
+	taken, attempts, ended := map[object.ID]bool{}, 0, make(chan []object.ID)
+	var failures atomic.Int32 // since nothing was damaged
 	for ctx.Err() == nil {
 		ids, changed := s.Damaged()
-		if len(ids) > 0 {
-			attempt, stop := untilMoreDamage(ctx, s, ids)
-			err := Mend(attempt, s, p, ids, log)
-			overtaken := attempt.Err() != nil
-			if stop(); overtaken {
-				continue
-			}
-			if err != nil && pause == firstRepairRetry && ctx.Err() == nil {
-				log.Warn("damaged objects can't be fetched yet; reads of them fail until they are", "error", err)
-			}
-			if err != nil {
-				changed, pause = nil, min(2*pause, lastRepairRetry)
-			} else {
-				pause = firstRepairRetry
-			}
+		if len(ids) == 0 {
+			failures.Store(0)
 		}
-		var retry <-chan time.Time
-		if len(ids) > 0 {
-			retry = time.After(pause)
+		if ids = slices.DeleteFunc(ids, func(id object.ID) bool { return taken[id] }); len(ids) > 0 && attempts < maxRepairs {
+			for _, id := range ids {
+				taken[id] = true
+			}
+			attempts++
+			go func() {
+				mendAndPause(ctx, s, p, ids, log, &failures)
+				ended <- ids
+			}()
+		}
+		var recheck <-chan time.Time
+		if attempts > 0 {
+			changed, recheck = nil, time.After(damageRecheck)
 		}
 		select {
+		case tried := <-ended:
+			attempts--
+			for _, id := range tried {
+				delete(taken, id)
+			}
 		case <-changed:
-		case <-retry:
+		case <-recheck:
 		case <-ctx.Done():
 		}
 	}
+	for range attempts {
+		<-ended
+	}
 }
 
-// untilMoreDamage returns a context that ends once objects other than known are
-// damaged. One that only a silent peer holds must not hold up their repair.
-func untilMoreDamage(ctx context.Context, s *store.Store, known []object.ID) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		isKnown := make(map[object.ID]bool, len(known))
-		for _, id := range known {
-			isKnown[id] = true
+// mendAndPause returns when the objects may be tried again.
+func mendAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger, failures *atomic.Int32) {
+	pause := firstRepairRetry
+	if err := Mend(ctx, s, p, ids, log); err != nil && ctx.Err() == nil {
+		n := failures.Add(1)
+		if n == 1 {
+			log.Warn("damaged objects can't be fetched yet; reads of them fail until they are", "error", err)
 		}
-		for delay.For(ctx, damageRecheck) {
-			if ids, _ := s.Damaged(); slices.ContainsFunc(ids, func(id object.ID) bool { return !isKnown[id] }) {
-				cancel()
-			}
-		}
-	}()
-	return ctx, cancel
+		pause = min(pause<<min(n, 16), lastRepairRetry)
+	}
+	delay.For(ctx, pause)
 }
 
 // Mend makes one attempt to replace the given damaged objects, durably.
