@@ -35,7 +35,10 @@ const (
 )
 
 // Hub is the namespace that the lab itself runs in.
-type Hub struct{ namespace *os.File }
+type Hub struct {
+	PID       string // the lab's, as the rest of the machine knows it
+	namespace *os.File
+}
 
 // NewHub makes the process's namespace a router. It must be a new, empty one:
 // see [Isolate].
@@ -53,7 +56,7 @@ func NewHub(ctx context.Context) (*Hub, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Hub{namespace}, errors.Join(
+	return &Hub{namespace: namespace}, errors.Join(
 		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
 		batch(ctx, nil, "ip", "link set lo up"))
 }

@@ -1,5 +1,5 @@
 // Package process starts, kills, pauses and meters the lab's child processes.
-// Each is signalled only through its own handle, and none outlives the lab.
+// Each leads a process group, which is signalled as one, and none outlives the lab.
 package process
 
 import (
@@ -37,7 +37,7 @@ func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = c.Stdin, stdout, stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	cmd.WaitDelay = 5 * time.Second
+	cmd.WaitDelay = time.Minute // for a pipe that the command has left open
 	if c.Place == nil {
 		return cmd, cmd.Start()
 	}
@@ -81,9 +81,13 @@ type Process struct {
 }
 
 type run struct {
-	*os.Process
+	pid    int
 	ending bool // the lab asked it to
 	ended  chan struct{}
+}
+
+func (r *run) signal(signal syscall.Signal) {
+	_ = syscall.Kill(-r.pid, signal) // fails only if it has just ended
 }
 
 // Usage is what a process has consumed over all of its runs.
@@ -108,7 +112,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	current := &run{Process: cmd.Process, ended: make(chan struct{})}
+	current := &run{pid: cmd.Process.Pid, ended: make(chan struct{})}
 	p.running = current
 	go func() {
 		_ = cmd.Wait() // the log says why; Crashes says whether it was asked to
@@ -142,7 +146,7 @@ func (p *Process) end(signal syscall.Signal) {
 	current := p.running
 	if current != nil {
 		current.ending = true
-		_ = current.Signal(signal) // fails only if it has just ended
+		current.signal(signal)
 	}
 	p.mu.Unlock()
 	if current != nil {
@@ -160,7 +164,7 @@ func (p *Process) signal(signal syscall.Signal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.running != nil {
-		_ = p.running.Signal(signal) // fails only if it has just ended
+		p.running.signal(signal)
 	}
 }
 
@@ -184,7 +188,7 @@ func (p *Process) Usage() Usage {
 	defer p.mu.Unlock()
 	var current Usage
 	if p.running != nil {
-		current = UsageOf(p.running.Pid)
+		current = UsageOf(p.running.pid)
 	}
 	// Not from wait4, whose figure includes the lab's own memory at the fork.
 	p.past.PeakRSS = max(p.past.PeakRSS, current.PeakRSS)
