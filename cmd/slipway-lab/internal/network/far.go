@@ -42,17 +42,22 @@ func (hub *Hub) AddFarHost(ctx context.Context, number int, roundTrip time.Durat
 		batch(ctx, h.Do, "ip", "link set lo up", "route add default via "+HubAddr))
 }
 
+// openTunnel makes a device that passes offload segments whole, as a veth does.
+// Packet by packet, 1 Gbit/s takes over a core, and the link falls behind.
 func openTunnel(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a tunnel: %w", err)
 	}
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
+		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("make a tunnel: %w", err), unix.Close(fd))
 	}
 	return os.NewFile(uintptr(fd), name), nil
@@ -72,7 +77,7 @@ func carry(from, to *os.File, delay time.Duration) {
 			_, _ = to.Write(p.data) // a device that is down drops it
 		}
 	}()
-	for buffer := make([]byte, 1<<16); ; {
+	for buffer := make([]byte, 1<<17); ; {
 		n, err := from.Read(buffer)
 		if err != nil {
 			return
