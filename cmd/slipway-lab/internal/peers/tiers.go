@@ -26,6 +26,9 @@ import (
 // origin stands for the origin among the indexes of mirrors.
 const origin = -1
 
+// maxUnchecked is how many updates a busy mirror makes between checks and clean-ups.
+const maxUnchecked = 8
+
 // A Node is the origin or a mirror.
 type Node struct {
 	*network.Host
@@ -45,7 +48,7 @@ type Tool interface {
 	Update(ctx context.Context, n *Node, paths []string) error
 	// Read returns the start of a file in the node's tree.
 	Read(ctx context.Context, n *Node, path string, length int64) ([]byte, error)
-	// Tidy frees what older versions used. It is not timed.
+	// Tidy frees what older versions used. It is timed only if it delays an update.
 	Tidy(ctx context.Context, n *Node) error
 }
 
@@ -144,18 +147,26 @@ func (t *tiers) Follow(ctx context.Context, r *lag.Record, mirror int) error {
 	if t.parents[mirror] != origin {
 		parent = r.Served[t.parents[mirror]]
 	}
-	for parent.Await(ctx, own.Count()+1) {
+	for unchecked := 0; parent.Await(ctx, own.Count()+1); {
 		target := parent.Count()
 		err := t.tool.Update(ctx, node, changedPaths(r.Publishes[own.Count():target]...))
-		if err == nil {
-			own.Reach(target, time.Now())
-			// The check waits for the rush to pass, unless more work comes first.
-			calm, cancel := context.WithTimeout(ctx, r.Schedule.Interval*3/4-time.Since(r.Publishes[target-1].Due))
-			parent.Await(calm, target+1)
-			cancel()
-			err = cmp.Or(t.check(ctx, r, node, target-1), t.tool.Tidy(ctx, node))
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // the run is over, and the tool was killed
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
 		}
-		if err != nil && ctx.Err() == nil {
+		own.Reach(target, time.Now())
+
+		// The lab's chores wait for the rush to pass, and give way to the next update.
+		calm, cancel := context.WithTimeout(ctx, r.Schedule.Interval*3/4-time.Since(r.Publishes[target-1].Due))
+		parent.Await(calm, target+1)
+		cancel()
+		if unchecked++; parent.Count() > target && unchecked < maxUnchecked && ctx.Err() == nil {
+			continue
+		}
+		unchecked = 0
+		lasting := context.WithoutCancel(ctx) // the last update ends the run
+		if err := cmp.Or(t.check(lasting, r, node, target-1), t.tool.Tidy(lasting, node)); err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}
 	}

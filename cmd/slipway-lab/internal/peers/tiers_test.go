@@ -1,11 +1,42 @@
 package peers
 
 import (
+	"context"
+	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 )
+
+// sloth takes a second to update and to tidy, and holds only zeroes.
+type sloth struct{ Tool }
+
+func (sloth) Commit(context.Context, *Node, string, []string) error { return nil }
+func (sloth) Update(context.Context, *Node, []string) error         { time.Sleep(time.Second); return nil }
+func (sloth) Tidy(context.Context, *Node) error                     { time.Sleep(time.Second); return nil }
+
+func (sloth) Read(ctx context.Context, _ *Node, _ string, length int64) ([]byte, error) {
+	return make([]byte, length), ctx.Err()
+}
+
+func TestChoresDelayNoUpdateAndTheLastIsChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedule := lag.Schedule{Kind: standin.Small, Count: 2, Interval: time.Second / 2, Drain: time.Minute}
+		r := lag.NewRecord(schedule, standin.State{}, []roster.Mirror{{Mbit: 100}})
+		system := &tiers{tool: sloth{}, scratch: t.TempDir(), parents: []int{origin}, nodes: map[int]*Node{0: {}}}
+		if err := r.Run(t.Context(), system, io.Discard); err != nil {
+			t.Fatal(err)
+		}
+		if report := r.Report(); report.Groups[0].Max != 1.5 || len(report.Wrong) != 1 {
+			t.Errorf("the longest lag was %v, and these were wrong: %q", report.Groups[0].Max, report.Wrong)
+		}
+	})
+}
 
 func TestTiersAreWellPlaced(t *testing.T) {
 	mirrors := roster.Standard(600, 1)
