@@ -70,6 +70,7 @@ func newFaultsCommand() *cobra.Command {
 			if o.Out, err = os.MkdirTemp("", "slipway-faults-"); err != nil {
 				return err
 			}
+			defer os.Remove(o.Out) // if it is empty
 		}
 		return o.runAll(cmd)
 	}

@@ -108,17 +108,6 @@ func (t *trial) faulted(server string, during history.Span, kinds ...history.Fau
 
 func (t *trial) isMirror(server string) bool { return slices.Contains(t.Mirrors, server) }
 
-// Broken lists the promises that were broken.
-func (v Verdict) Broken() []Promise {
-	var broken []Promise
-	for _, violation := range v.Violations {
-		if !slices.Contains(broken, violation.Promise) {
-			broken = append(broken, violation.Promise)
-		}
-	}
-	return broken
-}
-
 // String gives the summary, and the first few violations of each promise.
 func (v Verdict) String() string {
 	text := v.Summary()

@@ -174,7 +174,8 @@ func TestJudge(t *testing.T) {
 			s := sound()
 			test.edit(s)
 			verdict := judge.Judge(&s.History)
-			if broken := verdict.Broken(); test.want == "" && len(broken) > 0 || test.want != "" && !slices.Contains(broken, test.want) {
+			broken := slices.ContainsFunc(verdict.Violations, func(v judge.Violation) bool { return v.Promise == test.want })
+			if test.want == "" && len(verdict.Violations) > 0 || test.want != "" && !broken {
 				t.Errorf("want %q broken, and got:\n%v", test.want, verdict)
 			}
 		})

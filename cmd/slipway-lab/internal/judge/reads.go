@@ -110,7 +110,7 @@ func (t *trial) checkClients() {
 				t.fail(r.End, NeverBack, "%s pinned %d, having seen %d at %.3f s", r.Client, r.Version, floor.version, floor.End.Seconds())
 			}
 		case history.Expired, history.Unavailable, history.Killed: // see checkExpiry and checkTime
-		default: // every server is honest, and every version asked for exists
+		default: // no client is given wrong objects, and every version asked for exists
 			t.fail(r.End, ClearErrors, "%s failed with %s: %s", r.Client, r.Outcome, r.Error)
 		}
 	}

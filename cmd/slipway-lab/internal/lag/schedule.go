@@ -142,8 +142,8 @@ func (r *Record) awaitMirrors(ctx context.Context, count int, slowToo bool) bool
 func (r *Record) describe(n int) string {
 	p := r.Publishes[n]
 	var lags []sample.Seconds
-	for i, m := range r.Mirrors {
-		if s := r.sample(n, i); m.Fast() && !s.Down {
+	for i := range r.Mirrors {
+		if s := r.sample(n, i); s.Headline() {
 			lags = append(lags, s.Lag)
 		}
 	}

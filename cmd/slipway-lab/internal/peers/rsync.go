@@ -5,15 +5,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
-	"github.com/harborline/slipway/internal/delay"
 )
 
 // Rsync pushes the changed paths to a daemon on each mirror.
@@ -33,16 +30,8 @@ func (r Rsync) Start(ctx context.Context, n *Node) error {
 	}
 	daemon := &process.Process{Log: filepath.Join(r.Logs, n.Name+".log"), Command: process.Command{Path: "rsync", Place: n.Do,
 		Args: []string{"--daemon", "--no-detach", "--config", n.Dir + ".conf", "--port", fmt.Sprint(fleet.MirrorPort)}}}
-	if err := daemon.Start(); err != nil {
-		return err
-	}
 	context.AfterFunc(ctx, daemon.Kill)
-	for daemon.Running() && delay.For(ctx, 10*time.Millisecond) {
-		if conn, err := net.Dial("tcp", serverAddr(n)); err == nil {
-			return conn.Close()
-		}
-	}
-	return fmt.Errorf("the rsync daemon didn't start: see %s", daemon.Log)
+	return daemon.Serve(ctx, serverAddr(n))
 }
 
 // Commit renames each file into place.

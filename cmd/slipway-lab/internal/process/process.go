@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // A Place calls start where the process should run, such as in a network
@@ -48,24 +51,36 @@ func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd
 // carries its standard error, and wraps an [exec.ExitError] if it ran.
 func (c Command) Output(ctx context.Context) (string, error) {
 	var stdout bytes.Buffer
-	_, err := c.Meter(ctx, &stdout)
+	err := c.run(ctx, &stdout, (*exec.Cmd).Wait)
 	return stdout.String(), err
 }
 
 // Meter is like Output, but streams the standard output and returns what the
 // command consumed.
 func (c Command) Meter(ctx context.Context, stdout io.Writer) (used Usage, err error) {
+	err = c.run(ctx, stdout, func(cmd *exec.Cmd) error {
+		peak := watchMemory(cmd.Process.Pid)
+		err := cmd.Wait()
+		used = Usage{cpuOf(cmd), peak()}
+		return err
+	})
+	return used, err
+}
+
+func (c Command) run(ctx context.Context, stdout io.Writer, wait func(*exec.Cmd) error) error {
 	var stderr bytes.Buffer
 	cmd, err := c.start(ctx, stdout, &stderr)
 	if err == nil {
-		peak := watchMemory(cmd.Process.Pid)
-		err = cmd.Wait()
-		used = Usage{cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime(), peak()}
+		err = wait(cmd)
 	}
 	if err != nil {
-		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(c.Path), strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+		return fmt.Errorf("%s %s: %w: %s", filepath.Base(c.Path), strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return used, err
+	return nil
+}
+
+func cpuOf(ended *exec.Cmd) time.Duration {
+	return ended.ProcessState.UserTime() + ended.ProcessState.SystemTime()
 }
 
 // Process is a server that can be started again after it ends. Its methods are
@@ -118,7 +133,7 @@ func (p *Process) Start() error {
 		_ = cmd.Wait() // the log says why; Crashes says whether it was asked to
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.past.CPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		p.past.CPU += cpuOf(cmd)
 		if !current.ending {
 			p.crashes++
 		}
@@ -126,6 +141,20 @@ func (p *Process) Start() error {
 		close(current.ended)
 	}()
 	return nil
+}
+
+// Serve starts the process, and waits until addr accepts connections.
+func (p *Process) Serve(ctx context.Context, addr string) error {
+	if err := p.Start(); err != nil {
+		return err
+	}
+	for p.Running() && delay.For(ctx, 10*time.Millisecond) {
+		if conn, err := net.Dial("tcp", addr); err == nil {
+			return conn.Close()
+		}
+	}
+	log, _ := os.ReadFile(p.Log) // only a help with the error
+	return fmt.Errorf("%s didn't start: %s", p.Path, log)
 }
 
 // Kill ends the process with SIGKILL and waits until it is gone.
