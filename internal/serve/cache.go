@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"encoding/binary"
 	"runtime"
 	"runtime/debug"
@@ -164,13 +163,13 @@ func (c *cache) resize(bytes int64) {
 	}
 }
 
-// yield fits the cache after each collection until ctx ends, so a sync or a crowd
+// yield fits the cache after each collection until stopped, so a sync or a crowd
 // of slow clients pushes it out.
-func (c *cache) yield(ctx context.Context) {
-	if ctx.Err() == nil {
+func (c *cache) yield(stopped *atomic.Bool) {
+	if !stopped.Load() {
 		c.newcomers.Store(0)
 		c.fit()
-		runtime.AddCleanup(new(*byte), c.yield, ctx)
+		runtime.AddCleanup(new(*byte), c.yield, stopped)
 	}
 }
 

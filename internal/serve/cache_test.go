@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -90,7 +91,9 @@ func TestTheCacheYieldsToTheRestOfTheHeap(t *testing.T) {
 	for n := range 10_000 {
 		c.put(numbered(n))
 	}
-	c.yield(t.Context())
+	stopped := new(atomic.Bool)
+	defer stopped.Store(true)
+	c.yield(stopped)
 	if c.size() < 4*cacheShards*segmentSize {
 		t.Fatalf("with no limit it kept only %d bytes", c.size())
 	}

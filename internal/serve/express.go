@@ -40,6 +40,9 @@ func (s *Server) considerExpress(w *reply, r *http.Request) {
 	if !ok {
 		return
 	}
+	if _, socket := c.Conn.(syscall.Conn); !socket {
+		return
+	}
 	if c.smallRun++; !w.small || w.last || r.Close || r.ContentLength != 0 {
 		c.smallRun = 0
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/wire"
@@ -30,7 +31,9 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 			}
 		},
 	}
-	s.cache.yield(s.stopping)
+	stopped := new(atomic.Bool)
+	defer stopped.Store(true)
+	s.cache.yield(stopped)
 	l := &listener{Listener: ln, server: s, http: server}
 	l.closed, l.close = context.WithCancel(context.Background())
 	var serving sync.WaitGroup
