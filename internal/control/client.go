@@ -52,6 +52,7 @@ func NewPeer(node string, like *http.Transport, timeout time.Duration) *Client {
 // NewClient is [Open] with no proxy.
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
 	c := &Client{timeout: timeout, http: &http.Transport{
+		DialContext:         http.DefaultTransport.(*http.Transport).DialContext,
 		TLSClientConfig:     secure,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,

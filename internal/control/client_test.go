@@ -13,24 +13,28 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 type publishFunc = func(context.Context, Caller, Request, io.Reader) (Outcome, error)
 
 type fixture struct {
 	*testing.T
-	admin *credential.Credential
+	admin   *credential.Credential
+	network *testnet.Network
 }
 
-func newFixture(t *testing.T) fixture {
-	t.Parallel()
-	return fixture{t, must(credential.NewAuthority())}
+// simulate runs a test with a simulated clock and network.
+func simulate(t *testing.T, test func(*testing.T, fixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, fixture{t, must(credential.NewAuthority()), new(testnet.Network)}) })
 }
 
 func must[T any](value T, err error) T {
@@ -40,9 +44,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// public returns the address whose control port is l.
-func public(l net.Listener) string {
-	return "127.0.0.1:" + strconv.Itoa(l.Addr().(*net.TCPAddr).Port-1)
+// listen opens the control port of a new address.
+func (f fixture) listen() (address string, l net.Listener) {
+	address = f.network.NewAddress()
+	return address, f.network.ListenAt(config.ControlAddr(address))
 }
 
 // node starts a server that leads unless it has a leader to name.
@@ -64,22 +69,24 @@ func (f fixture) node(leader string, publish publishFunc) string {
 }
 
 func (f fixture) serve(mux *http.ServeMux) string {
-	server := httptest.NewUnstartedServer(mux)
+	address, l := f.listen()
+	server := &httptest.Server{Listener: l, Config: &http.Server{Handler: mux}}
 	server.TLS = must(must(f.admin.Issue(credential.Origin, "1")).ServerTLS(f.admin.CertificatePEM()))
 	server.StartTLS()
 	f.Cleanup(server.Close)
-	return public(server.Listener)
+	return address
 }
 
 // frozen returns a node that takes connections and never says a word.
 func (f fixture) frozen() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	address, l := f.listen()
 	f.Cleanup(func() { l.Close() })
-	return public(l)
+	return address
 }
 
 func (f fixture) client(timeout time.Duration, nodes ...string) *Client {
 	c := NewClient(nodes, must(f.admin.ClientTLS(f.admin.CertificatePEM())), timeout)
+	c.http.DialContext = f.network.Dial
 	f.Cleanup(c.Close)
 	return c
 }
@@ -93,39 +100,42 @@ func answers(errs ...error) publishFunc {
 }
 
 func TestFindsALeaderThatIsNotListed(t *testing.T) {
-	f := newFixture(t)
-	client := f.client(time.Minute, f.frozen(), f.node(f.node("", answers(nil)), nil))
-	if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 7 {
-		t.Errorf("%+v, %v", outcome, err)
-	}
+	simulate(t, func(t *testing.T, f fixture) {
+		client := f.client(time.Minute, f.frozen(), f.node(f.node("", answers(nil)), nil))
+		if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 7 {
+			t.Errorf("%+v, %v", outcome, err)
+		}
+	})
 }
 
 func TestBeginFindsTheLeaderItself(t *testing.T) {
-	f := newFixture(t)
-	var calls atomic.Int64
-	leader := func(err error) string {
-		mux := http.NewServeMux()
-		Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{Version: uint64(calls.Add(1))}, err })
-		return f.serve(mux)
-	}
-	if ticket, err := f.client(time.Minute, f.frozen(), leader(nil)).Begin(t.Context()); err != nil || ticket.Version != 1 {
-		t.Errorf("%+v, %v", ticket, err)
-	}
-	if _, err := f.client(time.Minute, f.frozen(), leader(ErrDenied)).Begin(t.Context()); !errors.Is(err, ErrDenied) {
-		t.Errorf("a refusal came back as %v", err)
-	}
+	simulate(t, func(t *testing.T, f fixture) {
+		var calls atomic.Int64
+		leader := func(err error) string {
+			mux := http.NewServeMux()
+			Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{Version: uint64(calls.Add(1))}, err })
+			return f.serve(mux)
+		}
+		if ticket, err := f.client(time.Minute, f.frozen(), leader(nil)).Begin(t.Context()); err != nil || ticket.Version != 1 {
+			t.Errorf("%+v, %v", ticket, err)
+		}
+		if _, err := f.client(time.Minute, f.frozen(), leader(ErrDenied)).Begin(t.Context()); !errors.Is(err, ErrDenied) {
+			t.Errorf("a refusal came back as %v", err)
+		}
+	})
 }
 
 func TestAPeersCallsNeverGoToTheLeader(t *testing.T) {
-	f := newFixture(t)
-	follower := f.node(f.node("", answers(nil)), nil)
-	peer := NewPeer(follower, &http.Transport{TLSClientConfig: must(f.admin.ClientTLS(f.admin.CertificatePEM()))}, time.Minute)
-	defer peer.Close()
-	for range 2 {
-		if _, err := Leads.Do(t.Context(), peer, None{}); err == nil || err.Error() != "follower" {
-			t.Errorf("a call to a follower gave %v", err)
+	simulate(t, func(t *testing.T, f fixture) {
+		follower := f.node(f.node("", answers(nil)), nil)
+		peer := NewPeer(follower, &http.Transport{DialContext: f.network.Dial, TLSClientConfig: must(f.admin.ClientTLS(f.admin.CertificatePEM()))}, time.Minute)
+		defer peer.Close()
+		for range 2 {
+			if _, err := Leads.Do(t.Context(), peer, None{}); err == nil || err.Error() != "follower" {
+				t.Errorf("a call to a follower gave %v", err)
+			}
 		}
-	}
+	})
 }
 
 func TestAnOutcomeIsUnknownOnlyIfACopyMayStillLand(t *testing.T) {
@@ -143,39 +153,42 @@ func TestAnOutcomeIsUnknownOnlyIfACopyMayStillLand(t *testing.T) {
 		"locked out":                 {[]error{ErrDenied}, ErrDenied},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			_, err := f.client(3*time.Second, f.node("", answers(c.answers...))).Publish(t.Context(), Request{ID: "1"}, nil)
-			if !errors.Is(err, c.want) || errors.Is(err, fail.ErrUnknownOutcome) != errors.Is(c.want, fail.ErrUnknownOutcome) {
-				t.Errorf("got %v, want %v", err, c.want)
-			}
+			simulate(t, func(t *testing.T, f fixture) {
+				_, err := f.client(3*time.Second, f.node("", answers(c.answers...))).Publish(t.Context(), Request{ID: "1"}, nil)
+				if !errors.Is(err, c.want) || errors.Is(err, fail.ErrUnknownOutcome) != errors.Is(c.want, fail.ErrUnknownOutcome) {
+					t.Errorf("got %v, want %v", err, c.want)
+				}
+			})
 		})
 	}
 }
 
 func TestDoubtOutlastsAnUploadToTheNextLeader(t *testing.T) {
-	f := newFixture(t)
-	client := f.client(time.Minute, f.node("", answers(&RetryError{Proposed: true}, ErrIncomplete, errors.New("disk full"))))
-	for _, want := range []error{ErrIncomplete, fail.ErrUnknownOutcome} {
-		if _, err := client.Publish(t.Context(), Request{ID: "1"}, nil); !errors.Is(err, want) {
-			t.Fatalf("got %v, want %v", err, want)
+	simulate(t, func(t *testing.T, f fixture) {
+		client := f.client(time.Minute, f.node("", answers(&RetryError{Proposed: true}, ErrIncomplete, errors.New("disk full"))))
+		for _, want := range []error{ErrIncomplete, fail.ErrUnknownOutcome} {
+			if _, err := client.Publish(t.Context(), Request{ID: "1"}, nil); !errors.Is(err, want) {
+				t.Fatalf("got %v, want %v", err, want)
+			}
 		}
-	}
+	})
 }
 
 func TestTheTimeoutRunsOnlyWithoutProgress(t *testing.T) {
 	const timeout = 3 * time.Second
 	for step, want := range map[uint64]error{1: nil, 0: fail.ErrUnknownOutcome} {
 		t.Run(strconv.FormatUint(step, 10), func(t *testing.T) {
-			f := newFixture(t)
-			node := f.node("", func(ctx context.Context, from Caller, _ Request, _ io.Reader) (Outcome, error) {
-				for began := time.Now(); ctx.Err() == nil && (step == 0 || time.Since(began) < timeout*3/2); time.Sleep(pulse / 4) {
-					from.Progress.Add(step)
+			simulate(t, func(t *testing.T, f fixture) {
+				node := f.node("", func(ctx context.Context, from Caller, _ Request, _ io.Reader) (Outcome, error) {
+					for began := time.Now(); ctx.Err() == nil && (step == 0 || time.Since(began) < timeout*3/2); time.Sleep(pulse / 4) {
+						from.Progress.Add(step)
+					}
+					return Outcome{}, ctx.Err()
+				})
+				if _, err := f.client(timeout, node).Publish(t.Context(), Request{}, nil); !errors.Is(err, want) {
+					t.Errorf("got %v, want %v", err, want)
 				}
-				return Outcome{}, ctx.Err()
 			})
-			if _, err := f.client(timeout, node).Publish(t.Context(), Request{}, nil); !errors.Is(err, want) {
-				t.Errorf("got %v, want %v", err, want)
-			}
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,8 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
@@ -63,154 +60,139 @@ func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func (d *disk) onWrite(hook func() error) { d.hook.Store(&hook) }
 func (d *disk) mend()                     { d.hook.Store(nil) }
 
-// hang blocks every write until the test ends.
-func (d *disk) hang(t *testing.T) {
-	d.onWrite(func() error { <-t.Context().Done(); return nil })
-}
-
 func diskOf(n *testcluster.Node) *disk { return n.FS.(*disk) }
 
-func startOnDisks(t *testing.T, nodes int) *testcluster.Cluster {
+func withDisks(nodes int) testcluster.Options {
+	return testcluster.Options{Nodes: nodes, FS: func() vfs.FS { return newDisk(vfs.Default) }}
+}
+
+func onDisks(t *testing.T, nodes int, test func(*testing.T, *cluster)) {
 	t.Parallel()
-	return testcluster.Start(t, testcluster.Options{Nodes: nodes, FS: func() vfs.FS { return newDisk(vfs.Default) }})
+	testcluster.Simulate(t, withDisks(nodes), test)
 }
 
 func TestALeaderWithABadDiskGivesWay(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(*disk, *testing.T){
-		"full":    func(d *disk, _ *testing.T) { d.onWrite(func() error { return syscall.ENOSPC }) },
-		"failing": func(d *disk, _ *testing.T) { d.onWrite(func() error { return syscall.EIO }) },
-		"hung":    (*disk).hang,
-	} {
+	for name, fault := range map[string]error{"full": syscall.ENOSPC, "failing": syscall.EIO} {
 		t.Run(name, func(t *testing.T) {
-			c := startOnDisks(t, 3)
-			c.Publish(files{"f": "one"})
-			patient := c.Leader()
-			spoil(diskOf(patient), t)
-			want := files{"g": noise(1, 600_000)}
-			version := c.Publish(want)
-			if diskOf(patient).mend(); name != "hung" {
+			onDisks(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "one"})
+				patient := c.Leader()
+				diskOf(patient).onWrite(func() error { return fault })
+				want := files{"g": noise(1, 600_000)}
+				version := c.Publish(want)
+				diskOf(patient).mend()
 				wantFiles(t, patient, version, want)
-			}
+			})
 		})
 	}
 }
 
 func TestAnUploadThatFitsNowhereDeposesNobody(t *testing.T) {
-	c := startOnDisks(t, 3)
-	leader := c.Leader()
-	for _, n := range c.Nodes {
-		diskOf(n).room.Store(10 << 20)
-	}
-	var writes atomic.Int32
-	diskOf(leader).onWrite(func() error {
-		if writes.Add(1) > 80 { // of some 128 kB each
-			return syscall.ENOSPC
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.Leader()
+		for _, n := range c.Nodes {
+			diskOf(n).room.Store(10 << 20)
 		}
-		return nil
+		var writes atomic.Int32
+		diskOf(leader).onWrite(func() error {
+			if writes.Add(1) > 80 { // of some 128 kB each
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := change{Files: files{"f": noise(1, 20<<20)}}.Send(t.Context(), c.Client(c.AdminKey))
+		if err == nil || !strings.Contains(err.Error(), "no space left") || c.Leader() != leader {
+			t.Fatalf("got %v, and the lead went from %s to %s", err, leader.Address, c.Leader().Address)
+		}
+		diskOf(leader).mend()
+		c.Publish(files{"f": "small"})
 	})
-	_, err := change{Files: files{"f": noise(1, 20<<20)}}.Send(t.Context(), c.Client(c.AdminKey))
-	if err == nil || !strings.Contains(err.Error(), "no space left") || c.Leader() != leader {
-		t.Fatalf("got %v, and the lead went from %s to %s", err, leader.Address, c.Leader().Address)
-	}
-	diskOf(leader).mend()
-	c.Publish(files{"f": "small"})
-}
-
-func TestAHungDiskIsNoProgress(t *testing.T) {
-	c := startOnDisks(t, 1)
-	c.Publish(files{"f": "one", "g": "two"})
-	client, err := control.Open(c.Repo, c.AdminKey, 2*time.Second)
-	check(t, err)
-	defer client.Close()
-	diskOf(c.Nodes[0]).hang(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	_, err = change{Request: request{Overwrite: true}, Delete: []string{"f"}}.Send(ctx, client)
-	if wantError(t, err, fail.ErrUnknownOutcome); ctx.Err() != nil {
-		t.Fatal("the client's timeout never fired")
-	}
 }
 
 func TestANodeThatLostObjectsHasThemBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	for _, lost := range [][]string{{"packs"}, {"packs", "index"}} {
 		t.Run(strings.Join(lost, " and "), func(t *testing.T) {
-			c := startOnDisks(t, 3)
-			want := files{strings.Repeat("d/", 30) + "f": "one"}
-			version := c.Publish(want)
-			patient := follower(c)
-			patient.AwaitVersion(version)
-			patient.Stop()
-			check(t, os.RemoveAll(patient.MarkDir))
-			for _, part := range lost {
-				check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
-			}
-			diskOf(patient).onWrite(func() error { time.Sleep(30 * time.Millisecond); return nil })
-			patient.Start()
-			patient.AwaitVersion(0) // proven
-			if status, err := patient.Reader().Status(t.Context()); err != nil || status.Version != version || status.Damaged > 0 {
-				t.Fatalf("proven at version %d with %d objects to fetch: %v", status.Version, status.Damaged, err)
-			}
-			wantFiles(t, patient, version, want)
+			onDisks(t, 3, func(t *testing.T, c *cluster) {
+				want := files{strings.Repeat("d/", 30) + "f": "one"}
+				version := c.Publish(want)
+				patient := follower(c)
+				patient.AwaitVersion(version)
+				patient.Stop()
+				check(t, os.RemoveAll(patient.MarkDir))
+				for _, part := range lost {
+					check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
+				}
+				patient.Throttle(10_000) // so that each of the 30 levels takes time
+				patient.Start()
+				patient.AwaitVersion(0) // proven
+				if status, err := patient.Reader().Status(t.Context()); err != nil || status.Version != version || status.Damaged > 0 {
+					t.Fatalf("proven at version %d with %d objects to fetch: %v", status.Version, status.Damaged, err)
+				}
+				wantFiles(t, patient, version, want)
+			})
 		})
 	}
 }
 
 func TestANodeThatCannotStoreWhatItLostIsNotProven(t *testing.T) {
-	c := startOnDisks(t, 3)
-	want := files{"f": "one"}
-	version := c.Publish(want)
-	patient := follower(c)
-	patient.AwaitVersion(version)
-	patient.Stop()
-	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
-	diskOf(patient).noNewPacks.Store(true)
-	patient.Start()
-	wantNoOffer(t, patient, 3*time.Second)
-	diskOf(patient).noNewPacks.Store(false)
-	patient.AwaitVersion(version)
-	wantFiles(t, patient, version, want)
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		want := files{"f": "one"}
+		version := c.Publish(want)
+		patient := follower(c)
+		patient.AwaitVersion(version)
+		patient.Stop()
+		check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+		diskOf(patient).noNewPacks.Store(true)
+		patient.Start()
+		wantNoOffer(t, patient, 3*time.Second)
+		diskOf(patient).noNewPacks.Store(false)
+		patient.AwaitVersion(version)
+		wantFiles(t, patient, version, want)
+	})
 }
 
 func TestANodeThatCannotReachWhatItLostIsNotProven(t *testing.T) {
-	c := startOnDisks(t, 3)
-	want := files{"f": "one"}
-	version := c.Publish(want)
-	leader, patient := c.Leader(), follower(c)
-	for _, n := range c.Nodes {
-		if n.AwaitVersion(version); n != leader && n != patient {
-			patient.Cut(n)
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		want := files{"f": "one"}
+		version := c.Publish(want)
+		leader, patient := c.Leader(), follower(c)
+		for _, n := range c.Nodes {
+			if n.AwaitVersion(version); n != leader && n != patient {
+				patient.Cut(n)
+			}
 		}
-	}
-	patient.Stop()
-	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
-	diskOf(leader).unreadable.Store(true)
-	patient.Start()
-	wantNoOffer(t, patient, 9*time.Second) // a fetch gives up on the cut link after 6 s
-	diskOf(leader).unreadable.Store(false)
-	patient.AwaitVersion(version)
-	wantFiles(t, patient, version, want)
+		patient.Stop()
+		check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+		diskOf(leader).unreadable.Store(true)
+		patient.Start()
+		wantNoOffer(t, patient, 9*time.Second) // a fetch gives up on the cut link after 6 s
+		diskOf(leader).unreadable.Store(false)
+		patient.AwaitVersion(version)
+		wantFiles(t, patient, version, want)
+	})
 }
 
 func TestAnObjectThatNoPeerHasHoldsUpNoProof(t *testing.T) {
-	c := startOnDisks(t, 3)
-	version := c.Publish(files{"f": "one"})
-	patient := follower(c)
-	for _, n := range c.Nodes {
-		n.AwaitVersion(version)
-		diskOf(n).unreadable.Store(n != patient)
-	}
-	patient.Stop()
-	check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
-	patient.Start()
-	testcluster.Eventually(t, func() error {
-		status, err := patient.Reader().Status(t.Context())
-		if err == nil && status.Damaged == 0 {
-			t.Fatal("it has nothing to fetch")
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "one"})
+		patient := follower(c)
+		for _, n := range c.Nodes {
+			n.AwaitVersion(version)
+			diskOf(n).unreadable.Store(n != patient)
 		}
-		_, err = patient.Reader().Head(t.Context(), false)
-		return err
+		patient.Stop()
+		check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
+		patient.Start()
+		testcluster.Eventually(t, func() error {
+			status, err := patient.Reader().Status(t.Context())
+			if err == nil && status.Damaged == 0 {
+				t.Fatal("it has nothing to fetch")
+			}
+			_, err = patient.Reader().Head(t.Context(), false)
+			return err
+		})
 	})
 }
 
@@ -252,67 +234,69 @@ func (p powerCut) head(t *testing.T, n *testcluster.Node) (version uint64) {
 func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 	t.Parallel()
 	var disks []*vfs.MemFS
-	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: time.Second, FS: func() vfs.FS {
+	options := testcluster.Options{Nodes: 3, Retention: time.Second, FS: func() vfs.FS {
 		disks = append(disks, vfs.NewCrashableMem())
 		return newDisk(disks[len(disks)-1])
-	}})
-	var mu sync.Mutex
-	random := rand.New(rand.NewPCG(1, 1))
-	cuts := make([][]powerCut, len(c.Nodes))
-	cut := func(i, survives int) powerCut { // mu holds back the store's next write
-		log, _ := os.ReadFile(filepath.Join(c.Nodes[i].Dir, "log", "log"))
-		return powerCut{disks[i].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: random}), log}
-	}
-	for i, n := range c.Nodes {
-		diskOf(n).onWrite(func() error {
+	}}
+	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
+		var mu sync.Mutex
+		random := rand.New(rand.NewPCG(1, 1))
+		cuts := make([][]powerCut, len(c.Nodes))
+		cut := func(i, survives int) powerCut { // mu holds back the store's next write
+			log, _ := os.ReadFile(filepath.Join(c.Nodes[i].Dir, "log", "log"))
+			return powerCut{disks[i].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: random}), log}
+		}
+		for i, n := range c.Nodes {
+			diskOf(n).onWrite(func() error {
+				mu.Lock()
+				defer mu.Unlock()
+				cuts[i] = append(cuts[i], cut(i, 50*(len(cuts[i])%2)))
+				return nil
+			})
+		}
+		const versions = 3
+		client := c.Client(c.AdminKey)
+		var acknowledged [versions + 1][]powerCut
+		for v := 1; v <= versions; v++ {
+			next := change{Request: request{ID: begin(t, client), Overwrite: true}, Files: files{"f": fmt.Sprint(v), fmt.Sprint("d/", v): noise(byte(v), 2000)}}
+			if v == versions { // this one is forwarded, so the followers have it unsynced before the publish
+				next.Files["forwarded"] = noise(0, 70_000)
+				records, _, err := next.Build()
+				check(t, errors.Join(err, client.Upload(t.Context(), next.ID, records)))
+				for _, n := range c.Nodes {
+					awaitObjects(t, n, records)
+				}
+			}
+			_, err := next.Send(t.Context(), client)
+			check(t, err)
 			mu.Lock()
-			defer mu.Unlock()
-			cuts[i] = append(cuts[i], cut(i, 50*(len(cuts[i])%2)))
-			return nil
-		})
-	}
-	const versions = 3
-	client := c.Client(c.AdminKey)
-	var acknowledged [versions + 1][]powerCut
-	for v := 1; v <= versions; v++ {
-		next := change{Request: request{ID: begin(t, client), Overwrite: true}, Files: files{"f": fmt.Sprint(v), fmt.Sprint("d/", v): noise(byte(v), 2000)}}
-		if v == versions { // this one is forwarded, so the followers have it unsynced before the publish
-			next.Files["forwarded"] = noise(0, 70_000)
-			records, _, err := next.Build()
-			check(t, errors.Join(err, client.Upload(t.Context(), next.ID, records)))
-			for _, n := range c.Nodes {
-				awaitObjects(t, n, records)
+			for i := range c.Nodes {
+				acknowledged[v] = append(acknowledged[v], cut(i, 0))
+			}
+			mu.Unlock()
+		}
+		for _, n := range c.Nodes {
+			awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("2")).String(), http.StatusNotFound)
+		}
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		for i, n := range c.Nodes {
+			for _, p := range cuts[i] {
+				p.head(t, n)
+			}
+			t.Logf("checked %d power cuts", len(cuts[i]))
+		}
+		for v := uint64(1); v <= versions; v++ {
+			holders := 0
+			for i, p := range acknowledged[v] {
+				if p.head(t, c.Nodes[i]) >= v {
+					holders++
+				}
+			}
+			if holders < 2 {
+				t.Errorf("version %d was acknowledged when %d nodes had it", v, holders)
 			}
 		}
-		_, err := next.Send(t.Context(), client)
-		check(t, err)
-		mu.Lock()
-		for i := range c.Nodes {
-			acknowledged[v] = append(acknowledged[v], cut(i, 0))
-		}
-		mu.Unlock()
-	}
-	for _, n := range c.Nodes {
-		awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("2")).String(), http.StatusNotFound)
-	}
-	for _, n := range c.Nodes {
-		n.Stop()
-	}
-	for i, n := range c.Nodes {
-		for _, p := range cuts[i] {
-			p.head(t, n)
-		}
-		t.Logf("checked %d power cuts", len(cuts[i]))
-	}
-	for v := uint64(1); v <= versions; v++ {
-		holders := 0
-		for i, p := range acknowledged[v] {
-			if p.head(t, c.Nodes[i]) >= v {
-				holders++
-			}
-		}
-		if holders < 2 {
-			t.Errorf("version %d was acknowledged when %d nodes had it", v, holders)
-		}
-	}
+	})
 }

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,149 +46,106 @@ func backUp(t *testing.T, n *testcluster.Node) (restore func()) {
 	}
 }
 
-func TestPublishesLandOnceThroughRotationsAndTheLossOfLeaders(t *testing.T) {
-	c := start(t, 3)
-	client := c.Client(c.AdminKey)
-	var mu sync.Mutex
-	acknowledged := files{}
-	count := func() int { mu.Lock(); defer mu.Unlock(); return len(acknowledged) }
-	var publishing sync.WaitGroup
-	var stop atomic.Bool
-	for p := range 3 {
-		publishing.Go(func() {
-			for i := 0; !stop.Load(); i++ {
-				path := fmt.Sprintf("%d/%d", p, i)
-				if outcome, err := (change{Files: files{path: path}}).Send(t.Context(), client); err != nil || !outcome.Made {
-					t.Errorf("%s: %+v, %v", path, outcome, err)
-					return
-				}
-				mu.Lock()
-				acknowledged[path] = path
-				mu.Unlock()
-			}
-		})
-	}
-	for range 3 {
-		_, err := c.Admin.Rotate(t.Context(), c.RootKey) // the publishes never let up
-		check(t, err)
-		leader := c.Leader()
-		leader.Stop()
-		target := count() + 6
-		testcluster.Eventually(t, func() error {
-			if count() < target {
-				return errors.New("publishing has not resumed")
-			}
-			return nil
-		})
-		leader.Start()
-	}
-	stop.Store(true)
-	publishing.Wait()
-	if head := c.Publish(nil); head != uint64(count()) {
-		t.Fatalf("%d publishes made %d versions", count(), head)
-	}
-	for _, n := range c.Nodes {
-		wantFiles(t, n, uint64(count()), acknowledged)
-	}
-}
-
 func TestAnOldOrEmptyDiskHealsAndAnswersNothingBefore(t *testing.T) {
-	c := start(t, 3)
-	history := []files{{"f": noise(1, 600_000)}, {"f": "two"}, {"f": noise(3, 600_000)}}
-	c.Publish(history[0])
-	patient := c.Leader()
-	restore := backUp(t, patient)
-	c.Publish(history[1])
-	c.Publish(history[2])
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		history := []files{{"f": noise(1, 600_000)}, {"f": "two"}, {"f": noise(3, 600_000)}}
+		c.Publish(history[0])
+		patient := c.Leader()
+		restore := backUp(t, patient)
+		c.Publish(history[1])
+		c.Publish(history[2])
 
-	for _, spoil := range []func(){restore, patient.Wipe} {
-		for _, n := range c.Nodes {
-			n.Stop()
-		}
-		spoil()
-		patient.Start()
-		testcluster.Eventually(t, func() error {
-			status, err := patient.Reader().Status(t.Context())
-			if err == nil && len(status.Problems) == 0 {
-				err = errors.New("the node doesn't say what it waits for")
+		for _, spoil := range []func(){restore, patient.Wipe} {
+			for _, n := range c.Nodes {
+				n.Stop()
 			}
-			return err
-		})
-		for _, path := range []string{"/latest", "/v/1/f", "/healthz"} {
-			if status, body := get(patient.URL + path); status != http.StatusServiceUnavailable {
-				t.Fatalf("unproven, %s gave %d %.80q", path, status, body)
+			spoil()
+			patient.Start()
+			testcluster.Eventually(t, func() error {
+				status, err := patient.Reader().Status(t.Context())
+				if err == nil && len(status.Problems) == 0 {
+					err = errors.New("the node doesn't say what it waits for")
+				}
+				return err
+			})
+			for _, path := range []string{"/latest", "/v/1/f", "/healthz"} {
+				if status, body := get(patient.URL + path); status != http.StatusServiceUnavailable {
+					t.Fatalf("unproven, %s gave %d %.80q", path, status, body)
+				}
+			}
+			for _, n := range c.Nodes {
+				if n != patient {
+					n.Start()
+				}
+			}
+			patient.AwaitVersion(3)
+			for i, want := range history {
+				wantFiles(t, patient, uint64(i+1), want)
 			}
 		}
-		for _, n := range c.Nodes {
-			if n != patient {
-				n.Start()
-			}
-		}
-		patient.AwaitVersion(3)
-		for i, want := range history {
-			wantFiles(t, patient, uint64(i+1), want)
-		}
-	}
+	})
 }
 
 func TestAPublishWaitsForTheLeadersRepairs(t *testing.T) {
-	c := start(t, 3)
-	deep := strings.Repeat("d/", 30)
-	want := files{deep + "f": "one"}
-	version := c.Publish(want)
-	patient, helper, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	helper.AwaitVersion(version)
-	helper.Stop()
-	c.Grant(credential.Mirror, "m") // the helper lacks this entry, so the patient must lead
-	patient.Stop()
-	absent.Stop()
-	for _, part := range []string{"index", "packs"} {
-		check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
-	}
-	patient.Start()
-	helper.Start()
-	want[deep+"g"] = "two"
-	wantFiles(t, helper, c.Publish(files{deep + "g": "two"}), want)
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		deep := strings.Repeat("d/", 30)
+		want := files{deep + "f": "one"}
+		version := c.Publish(want)
+		patient, helper, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		helper.AwaitVersion(version)
+		helper.Stop()
+		c.Grant(credential.Mirror, "m") // the helper lacks this entry, so the patient must lead
+		patient.Stop()
+		absent.Stop()
+		for _, part := range []string{"index", "packs"} {
+			check(t, os.RemoveAll(filepath.Join(patient.Dir, store.DirName, part)))
+		}
+		patient.Start()
+		helper.Start()
+		want[deep+"g"] = "two"
+		wantFiles(t, helper, c.Publish(files{deep + "g": "two"}), want)
+	})
 }
 
 func TestAnUploadThatRotsIsAskedForAgain(t *testing.T) {
-	c := start(t, 3)
-	client, content := c.Client(c.AdminKey), noise(1, 1000)
-	rotting := change{Request: request{ID: begin(t, client)}, Files: files{"f": content}}
-	records, changes, err := rotting.Build()
-	check(t, errors.Join(err, client.Upload(t.Context(), rotting.ID, records)))
-	packs, _ := filepath.Glob(filepath.Join(c.Leader().Dir, store.DirName, "packs", "*"))
-	for _, pack := range packs {
-		data, err := os.ReadFile(pack)
-		check(t, errors.Join(err, os.WriteFile(pack, bytes.Replace(data, []byte(content), []byte(noise(2, 1000)), 1), 0o644)))
-	}
-	_, err = client.Publish(t.Context(), rotting.Request, testcluster.Sequence(changes))
-	if wantError(t, err, control.ErrIncomplete); !strings.Contains(err.Error(), "damaged") {
-		t.Errorf("the refusal came only from the next leader: %v", err)
-	}
-	outcome, err := rotting.Send(t.Context(), client)
-	if check(t, err); outcome.Version != 1 {
-		t.Fatalf("%+v", outcome)
-	}
-	wantFiles(t, follower(c), 1, rotting.Files)
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, content := c.Client(c.AdminKey), noise(1, 1000)
+		rotting := change{Request: request{ID: begin(t, client)}, Files: files{"f": content}}
+		records, changes, err := rotting.Build()
+		check(t, errors.Join(err, client.Upload(t.Context(), rotting.ID, records)))
+		packs, _ := filepath.Glob(filepath.Join(c.Leader().Dir, store.DirName, "packs", "*"))
+		for _, pack := range packs {
+			data, err := os.ReadFile(pack)
+			check(t, errors.Join(err, os.WriteFile(pack, bytes.Replace(data, []byte(content), []byte(noise(2, 1000)), 1), 0o644)))
+		}
+		_, err = client.Publish(t.Context(), rotting.Request, testcluster.Sequence(changes))
+		if wantError(t, err, control.ErrIncomplete); !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("the refusal came only from the next leader: %v", err)
+		}
+		outcome, err := rotting.Send(t.Context(), client)
+		if check(t, err); outcome.Version != 1 {
+			t.Fatalf("%+v", outcome)
+		}
+		wantFiles(t, follower(c), 1, rotting.Files)
+	})
 }
 
 func TestAFetchForADeposedLeaderIsGivenUp(t *testing.T) {
-	c := start(t, 3)
-	c.Publish(files{"f": "one"})
-	deposed := c.Leader()
-	deposed.Stop()
-	silent, err := net.Listen("tcp", config.ControlAddr(deposed.Address))
-	check(t, err)
-	defer silent.Close()
-	c.Publish(files{"f": "two"})
-	settings, err := origin.LoadConfig(deposed.ConfigFile)
-	check(t, err)
-	order := map[string]any{"tree": object.Sum([]byte("a tree")), "from": []uint64{settings.ID}}
-	_, err = control.Call[any, control.None]("/v1/peer/fetch").Do(t.Context(), nodeClient(t, c, deposed), order)
-	if err == nil || !strings.Contains(err.Error(), context.Canceled.Error()) {
-		t.Errorf("the order ended with %v", err)
-	}
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		deposed := c.Leader()
+		deposed.Stop()
+		silent := testcluster.Network.ListenAt(config.ControlAddr(deposed.Address))
+		defer silent.Close()
+		c.Publish(files{"f": "two"})
+		settings, err := origin.LoadConfig(deposed.ConfigFile)
+		check(t, err)
+		order := map[string]any{"tree": object.Sum([]byte("a tree")), "from": []uint64{settings.ID}}
+		_, err = control.Call[any, control.None]("/v1/peer/fetch").Do(t.Context(), nodeClient(t, c, deposed), order)
+		if err == nil || !strings.Contains(err.Error(), context.Canceled.Error()) {
+			t.Errorf("the order ended with %v", err)
+		}
+	})
 }
 
 func awaitStatus(t *testing.T, url string, want int) {
@@ -206,86 +160,89 @@ func awaitStatus(t *testing.T, url string, want int) {
 
 func TestALaggardCatchesUpAfterWhatItMissedIsCollected(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: time.Second})
-	c.Publish(files{"f": "one"})
-	laggard := follower(c)
-	laggard.Stop()
-	c.Publish(files{"f": "two"})
-	superseded := time.Now()
-	c.Publish(files{"f": "three"})
-	for _, n := range c.Nodes {
-		if n != laggard {
-			awaitStatus(t, n.URL+"/v/2/f", http.StatusGone)
-			if kept := time.Since(superseded); kept < time.Second {
-				t.Errorf("version 2 was kept for %v", kept)
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: time.Second}, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		laggard := follower(c)
+		laggard.Stop()
+		c.Publish(files{"f": "two"})
+		superseded := time.Now()
+		c.Publish(files{"f": "three"})
+		for _, n := range c.Nodes {
+			if n != laggard {
+				awaitStatus(t, n.URL+"/v/2/f", http.StatusGone)
+				if kept := time.Since(superseded); kept < time.Second {
+					t.Errorf("version 2 was kept for %v", kept)
+				}
+				awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("two")).String(), http.StatusNotFound)
 			}
-			awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("two")).String(), http.StatusNotFound)
 		}
-	}
-	laggard.Start()
-	wantFiles(t, laggard, 3, files{"f": "three"})
-	awaitStatus(t, laggard.URL+"/v/1/f", http.StatusGone)
-	awaitStatus(t, laggard.URL+"/v/2/f", http.StatusGone)
-	_, err := change{Request: request{Base: 2}, Files: files{"g": "g"}}.Send(t.Context(), c.Client(c.AdminKey))
-	wantError(t, err, fail.ErrExpired)
+		laggard.Start()
+		wantFiles(t, laggard, 3, files{"f": "three"})
+		awaitStatus(t, laggard.URL+"/v/1/f", http.StatusGone)
+		awaitStatus(t, laggard.URL+"/v/2/f", http.StatusGone)
+		_, err := change{Request: request{Base: 2}, Files: files{"g": "g"}}.Send(t.Context(), c.Client(c.AdminKey))
+		wantError(t, err, fail.ErrExpired)
+	})
 }
 
 func TestReadsOnAFollowerHoldAVersion(t *testing.T) {
 	t.Parallel()
 	const retention = 3 * time.Second
-	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: retention})
-	reader := follower(c)
-	c.Publish(files{"f": "one"})
-	superseded := time.Now()
-	c.Publish(files{"f": "two"})
-	awaitStatus(t, reader.URL+"/v/1/f", http.StatusGone) // which reads it all the while
-	if kept := time.Since(superseded); kept < retention*3/2 {
-		t.Errorf("a version that was being read was kept for only %v", kept)
-	}
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: retention}, func(t *testing.T, c *cluster) {
+		reader := follower(c)
+		c.Publish(files{"f": "one"})
+		superseded := time.Now()
+		c.Publish(files{"f": "two"})
+		awaitStatus(t, reader.URL+"/v/1/f", http.StatusGone) // which reads it all the while
+		if kept := time.Since(superseded); kept < retention*3/2 {
+			t.Errorf("a version that was being read was kept for only %v", kept)
+		}
+	})
 }
 
 func TestMembersCanAllBeReplaced(t *testing.T) {
-	c := start(t, 1)
-	want := files{"f": noise(1, 600_000)}
-	c.Publish(want)
-	founder := c.Nodes[0]
-	for range 2 {
-		wantFiles(t, c.AddMember(), 1, want)
-	}
-	wantError(t, c.Admin.AddMember(t.Context(), founder.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
-	callAsPeer := func() error {
-		_, err := control.Call[[]uint64, control.None]("/v1/peer/relay").Do(t.Context(), nodeClient(t, c, founder), nil)
-		return err
-	}
-	testcluster.Eventually(t, callAsPeer)
-	check(t, c.Admin.RemoveMember(t.Context(), founder.Address))
-	founder.Stop()
-	want["g"] = "g"
-	c.Publish(want)
-	if err := callAsPeer(); err == nil || !strings.Contains(err.Error(), "403") {
-		t.Errorf("a removed member's call gave %v", err)
-	}
-
-	// The rewritten config lets a newcomer heal without the founder.
-	c.Nodes[1].Wipe()
-	c.Nodes[1].Start()
-	wantFiles(t, c.Nodes[1], 2, want)
-	if repo, err := config.LoadRepo(c.RepoFile); err != nil || !slices.Equal(slices.Sorted(slices.Values(repo.Origins)), slices.Sorted(slices.Values(c.Repo.Origins[1:]))) {
-		t.Errorf("repo.toml lists %v: %v", repo.Origins, err)
-	}
-
-	// Nobody with the new repo.toml takes the founder for an origin node.
-	founder.Start()
-	repo, err := config.LoadRepo(c.RepoFile)
-	check(t, err)
-	repo.Origins = []string{founder.Address}
-	misled, err := control.Open(repo, c.AdminKey, time.Second)
-	check(t, err)
-	testcluster.Eventually(t, func() error {
-		if _, err := misled.Begin(t.Context()); !strings.Contains(fmt.Sprint(err), "which has been removed") {
-			return fmt.Errorf("a call to the founder gave %w", err)
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		want := files{"f": noise(1, 600_000)}
+		c.Publish(want)
+		founder := c.Nodes[0]
+		for range 2 {
+			wantFiles(t, c.AddMember(), 1, want)
 		}
-		return nil
+		wantError(t, c.Admin.AddMember(t.Context(), founder.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
+		callAsPeer := func() error {
+			_, err := control.Call[[]uint64, control.None]("/v1/peer/relay").Do(t.Context(), nodeClient(t, c, founder), nil)
+			return err
+		}
+		testcluster.Eventually(t, callAsPeer)
+		check(t, c.Admin.RemoveMember(t.Context(), founder.Address))
+		founder.Stop()
+		want["g"] = "g"
+		c.Publish(want)
+		if err := callAsPeer(); err == nil || !strings.Contains(err.Error(), "403") {
+			t.Errorf("a removed member's call gave %v", err)
+		}
+
+		// The rewritten config lets a newcomer heal without the founder.
+		c.Nodes[1].Wipe()
+		c.Nodes[1].Start()
+		wantFiles(t, c.Nodes[1], 2, want)
+		if repo, err := config.LoadRepo(c.RepoFile); err != nil || !slices.Equal(slices.Sorted(slices.Values(repo.Origins)), slices.Sorted(slices.Values(c.Repo.Origins[1:]))) {
+			t.Errorf("repo.toml lists %v: %v", repo.Origins, err)
+		}
+
+		// Nobody with the new repo.toml takes the founder for an origin node.
+		founder.Start()
+		repo, err := config.LoadRepo(c.RepoFile)
+		check(t, err)
+		repo.Origins = []string{founder.Address}
+		misled, err := control.Open(repo, c.AdminKey, time.Second)
+		check(t, err)
+		testcluster.Eventually(t, func() error {
+			if _, err := misled.Begin(t.Context()); !strings.Contains(fmt.Sprint(err), "which has been removed") {
+				return fmt.Errorf("a call to the founder gave %w", err)
+			}
+			return nil
+		})
 	})
 }
 
@@ -315,134 +272,139 @@ func openHead(t *testing.T, c *testcluster.Cluster, n *testcluster.Node, keySeq 
 }
 
 func TestRotateTwiceWhileANodeSleeps(t *testing.T) {
-	c := start(t, 3)
-	sleeper := follower(c)
-	sleeper.Stop()
-	_, err := c.Admin.Rotate(t.Context(), c.AdminKey)
-	wantError(t, err, nil)
-	for i := range uint64(2) {
-		c.Publish(files{"f": fmt.Sprint(i)})
-		list, err := c.Admin.Rotate(t.Context(), c.RootKey)
-		if err != nil || list.Current().First != i+2 {
-			t.Fatal(list, err)
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		sleeper := follower(c)
+		sleeper.Stop()
+		_, err := c.Admin.Rotate(t.Context(), c.AdminKey)
+		wantError(t, err, nil)
+		for i := range uint64(2) {
+			c.Publish(files{"f": fmt.Sprint(i)})
+			list, err := c.Admin.Rotate(t.Context(), c.RootKey)
+			if err != nil || list.Current().First != i+2 {
+				t.Fatal(list, err)
+			}
 		}
-	}
-	c.Publish(files{"f": "last"})
-	sleeper.Start()
-	for _, n := range c.Nodes {
-		if root := openHead(t, c, n, 3); root.Version != 3 {
-			t.Errorf("%s has version %d", n.Address, root.Version)
+		c.Publish(files{"f": "last"})
+		sleeper.Start()
+		for _, n := range c.Nodes {
+			if root := openHead(t, c, n, 3); root.Version != 3 {
+				t.Errorf("%s has version %d", n.Address, root.Version)
+			}
 		}
-	}
+	})
 }
 
 func TestRecoverFromAnOldDisk(t *testing.T) {
-	c := start(t, 3)
-	ctx, survivor := t.Context(), c.Nodes[0]
-	c.Publish(files{"kept": "k"})
-	survivor.AwaitVersion(1)
-	restore := backUp(t, survivor)
-	_, err := c.Admin.Rotate(ctx, c.RootKey) // the disk misses this too
-	check(t, err)
-	c.Publish(files{"lost": "l"})
-	restore()
-	recovery := admin.Recovery{ConfigFile: survivor.ConfigFile, DataDir: survivor.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
-	c.Publish(nil)
-	_, err = recovery.Run(ctx)
-	wantError(t, err, fail.ErrUsage) // the other two are still a quorum
-
-	c.Nodes[1].Wipe()
-	c.Nodes[2].Wipe()
-	for epoch := range uint64(2) { // the same disk again gets new numbers again
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, survivor := t.Context(), c.Nodes[0]
+		c.Publish(files{"kept": "k"})
+		survivor.AwaitVersion(1)
+		restore := backUp(t, survivor)
+		_, err := c.Admin.Rotate(ctx, c.RootKey) // the disk misses this too
+		check(t, err)
+		c.Publish(files{"lost": "l"})
 		restore()
-		recovered, err := recovery.Run(ctx)
-		if err != nil || recovered.From != 1 || recovered.Version != (epoch+1)*trust.EpochSize+1 {
-			t.Fatalf("%+v, %v", recovered, err)
+		recovery := admin.Recovery{ConfigFile: survivor.ConfigFile, DataDir: survivor.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+		c.Publish(nil)
+		_, err = recovery.Run(ctx)
+		wantError(t, err, fail.ErrUsage) // the other two are still a quorum
+
+		c.Nodes[1].Wipe()
+		c.Nodes[2].Wipe()
+		for epoch := range uint64(2) { // the same disk again gets new numbers again
+			restore()
+			recovered, err := recovery.Run(ctx)
+			if err != nil || recovered.From != 1 || recovered.Version != (epoch+1)*trust.EpochSize+1 {
+				t.Fatalf("%+v, %v", recovered, err)
+			}
 		}
-	}
-	survivor.Start()
-	head := c.Publish(files{"new": "n"})
-	newcomer := c.AddMember()
-	wantFiles(t, newcomer, head, files{"kept": "k", "lost": "", "new": "n"})
-	wantFiles(t, newcomer, 1, files{"kept": "k"})
-	if root := openHead(t, c, newcomer, 4); root.Version != 2*trust.EpochSize+2 {
-		t.Errorf("the head is %d", root.Version)
-	}
+		survivor.Start()
+		head := c.Publish(files{"new": "n"})
+		newcomer := c.AddMember()
+		wantFiles(t, newcomer, head, files{"kept": "k", "lost": "", "new": "n"})
+		wantFiles(t, newcomer, 1, files{"kept": "k"})
+		if root := openHead(t, c, newcomer, 4); root.Version != 2*trust.EpochSize+2 {
+			t.Errorf("the head is %d", root.Version)
+		}
+	})
 }
 
 func TestAnOriginThatLostAVersionStops(t *testing.T) {
-	c := start(t, 1)
-	ctx, node := t.Context(), c.Nodes[0]
-	c.Publish(files{"f": "one"})
-	restore := backUp(t, node)
-	mirror := c.Client(c.Grant(credential.Mirror, "m"))
-	lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
-	check(t, err)
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		mirror := c.Client(c.Grant(credential.Mirror, "m"))
+		lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
+		check(t, err)
 
-	for _, show := range []func(*change){
-		func(next *change) { next.Seen = lost.Root },
-		func(*change) {
-			_, err := mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: lost.Root})
-			wantError(t, err, control.ErrDenied) // its grant was lost too
-		},
-	} {
-		restore()
-		node.Start()
-		next := change{Files: files{"h": "other"}}
-		show(&next)
-		if _, err := next.Send(ctx, c.Client(c.AdminKey)); err == nil || !strings.Contains(err.Error(), "recover") {
-			t.Fatalf("publishing gave %v", err)
+		for _, show := range []func(*change){
+			func(next *change) { next.Seen = lost.Root },
+			func(*change) {
+				_, err := mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: lost.Root})
+				wantError(t, err, control.ErrDenied) // its grant was lost too
+			},
+		} {
+			restore()
+			node.Start()
+			next := change{Files: files{"h": "other"}}
+			show(&next)
+			if _, err := next.Send(ctx, c.Client(c.AdminKey)); err == nil || !strings.Contains(err.Error(), "recover") {
+				t.Fatalf("publishing gave %v", err)
+			}
+			wantFiles(t, node, 1, files{"f": "one"})
 		}
-		wantFiles(t, node, 1, files{"f": "one"})
-	}
+	})
 }
 
 func TestAnOriginThatLostARotationReusesNoNumberForThoseWhoSawIt(t *testing.T) {
-	c := start(t, 1)
-	ctx, node := t.Context(), c.Nodes[0]
-	c.Publish(files{"f": "one"})
-	restore := backUp(t, node)
-	_, err := c.Admin.Rotate(ctx, c.RootKey)
-	check(t, err)
-	lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
-	check(t, err)
-	restore()
-	node.Start()
-	outcome, err := change{Request: request{Seen: lost.Root}, Files: files{"h": "other"}}.Send(ctx, c.Client(c.AdminKey))
-	if err == nil || !strings.Contains(err.Error(), "recover") {
-		t.Fatalf("publishing gave version %d, %v", outcome.Version, err)
-	}
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		_, err := c.Admin.Rotate(ctx, c.RootKey)
+		check(t, err)
+		lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
+		check(t, err)
+		restore()
+		node.Start()
+		outcome, err := change{Request: request{Seen: lost.Root}, Files: files{"h": "other"}}.Send(ctx, c.Client(c.AdminKey))
+		if err == nil || !strings.Contains(err.Error(), "recover") {
+			t.Fatalf("publishing gave version %d, %v", outcome.Version, err)
+		}
+	})
 }
 
 func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
-	c := start(t, 3)
-	ctx := t.Context()
-	version := c.Publish(files{"f": "one"})
-	for _, name := range []string{"good", "gone"} {
-		_, err := c.Client(c.Grant(credential.Mirror, name)).CheckIn(ctx, fleet.Report{URL: "http://127.0.0.1:1/" + name, Version: version})
-		check(t, err)
-	}
-	if status, err := admin.AwaitFleet(ctx, c.Repo, version, testcluster.Timeout); err != nil || len(status.Mirrors) != 2 {
-		t.Fatalf("%+v, %v", status, err)
-	}
-	_, err := admin.AwaitFleet(ctx, c.Repo, version+1, 0)
-	wantError(t, err, fail.ErrUnavailable)
-	check(t, c.Admin.Revoke(ctx, "gone"))
-	wantList := func(n *testcluster.Node, firstOrigin string) {
-		testcluster.Eventually(t, func() error {
-			chain, _ := c.Repo.Chain()
-			note, _ := n.Reader().Mirrors(ctx)
-			list, err := chain.OpenMirrors(note)
-			if err == nil && (len(list.Mirrors) != 1 || list.Mirrors[0].Name != "good" || list.Origins[0] != firstOrigin) {
-				err = fmt.Errorf("%s lists %+v", n.Address, list)
-			}
-			return err
-		})
-	}
-	old := c.Leader()
-	for _, n := range c.Nodes {
-		wantList(n, old.URL)
-	}
-	old.Stop()
-	wantList(c.Leader(), c.Leader().URL)
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx := t.Context()
+		version := c.Publish(files{"f": "one"})
+		for _, name := range []string{"good", "gone"} {
+			_, err := c.Client(c.Grant(credential.Mirror, name)).CheckIn(ctx, fleet.Report{URL: "http://127.0.0.1:1/" + name, Version: version})
+			check(t, err)
+		}
+		if status, err := admin.AwaitFleet(ctx, c.Repo, version, testcluster.Timeout); err != nil || len(status.Mirrors) != 2 {
+			t.Fatalf("%+v, %v", status, err)
+		}
+		_, err := admin.AwaitFleet(ctx, c.Repo, version+1, 0)
+		wantError(t, err, fail.ErrUnavailable)
+		check(t, c.Admin.Revoke(ctx, "gone"))
+		wantList := func(n *testcluster.Node, firstOrigin string) {
+			testcluster.Eventually(t, func() error {
+				chain, _ := c.Repo.Chain()
+				note, _ := n.Reader().Mirrors(ctx)
+				list, err := chain.OpenMirrors(note)
+				if err == nil && (len(list.Mirrors) != 1 || list.Mirrors[0].Name != "good" || list.Origins[0] != firstOrigin) {
+					err = fmt.Errorf("%s lists %+v", n.Address, list)
+				}
+				return err
+			})
+		}
+		old := c.Leader()
+		for _, n := range c.Nodes {
+			wantList(n, old.URL)
+		}
+		old.Stop()
+		wantList(c.Leader(), c.Leader().URL)
+	})
 }

@@ -53,7 +53,7 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 			return state.Permit(p.grant, c)
 		},
 	}
-	storing := newShelver(ctx, n.store)
+	storing := n.newShelver(ctx)
 	p.newNodes, p.newBytes = nil, 0
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/delay"
@@ -31,8 +33,8 @@ type term struct {
 	register *fleet.Register
 	intakes  *intakes
 
-	announcing      sync.Mutex
-	beatAt, listsAt time.Time // when a heartbeat and a mirror list were last signed
+	announcing      *semaphore.Weighted // held while a quorum is asked
+	beatAt, listsAt time.Time           // when a heartbeat and a mirror list were last signed
 }
 
 // observe takes note of the node's standing in the cluster.
@@ -76,7 +78,7 @@ func (n *node) lead(ctx context.Context) {
 	if !n.takeOffice(ctx) {
 		return
 	}
-	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now()), intakes: newIntakes()}
+	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now()), intakes: newIntakes(), announcing: semaphore.NewWeighted(1)}
 	n.term.Store(t)
 	defer n.term.CompareAndSwap(t, nil)
 	var ticking sync.WaitGroup
@@ -121,8 +123,10 @@ func (n *node) originURLs() []string {
 
 // announce signs a new heartbeat and a new mirror list, if they are due.
 func (n *node) announce(ctx context.Context, t *term) error {
-	t.announcing.Lock()
-	defer t.announcing.Unlock()
+	if err := t.announcing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer t.announcing.Release(1)
 	now, posted := time.Now(), n.board.State()
 	t.register.SetOrigins(n.originURLs())
 	list := trust.MirrorList{Repository: n.config.Repo.Name, Time: now, Origins: n.originURLs(), Mirrors: n.offered(t, posted.Mirrors.Mirrors, now)}

@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
@@ -35,6 +36,7 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -88,12 +90,13 @@ type node struct {
 	raft    *consensus.Node
 	running context.Context // ends when the node stops
 
-	toPeers   *serve.Server          // the other nodes' own reader, which the public can't crowd
-	peerReads atomic.Uint64          // counts its answers
-	serial    chan struct{}          // held while a publish is judged against the head and committed
-	resume    atomic.Pointer[func()] // frees serial, if it is held for a rotation
-	holds     holds
-	checker   *checker
+	toPeers     *serve.Server          // the other nodes' own reader, which the public can't crowd
+	peerReads   atomic.Uint64          // counts its answers
+	serial      chan struct{}          // held while a publish is judged against the head and committed
+	resume      atomic.Pointer[func()] // frees serial, if it is held for a rotation
+	holds       holds
+	checker     *checker
+	compressors sync.Pool
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
 	// preparing counts the steps of publishes that are under way on this node.
@@ -142,7 +145,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
-	n.checker = newChecker(objects)
+	n.checker, n.compressors.New = newChecker(objects), func() any { return new(object.Compressor) }
 	defer n.background.Wait()
 	n.observe()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
@@ -184,14 +187,14 @@ func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
 
 // serveControl serves the TLS port, and returns once no call is using the store.
 func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *tls.Config) error {
-	var calls sync.RWMutex
+	calls := semaphore.NewWeighted(maxControlConnections)
 	routes := n.routes()
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !calls.TryRLock() {
+			if !calls.TryAcquire(1) {
 				panic(http.ErrAbortHandler)
 			}
-			defer calls.RUnlock()
+			defer calls.Release(1)
 			routes.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -200,7 +203,7 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug), // strangers' failed handshakes
 	}
-	defer calls.Lock()
+	defer func() { _ = calls.Acquire(context.Background(), maxControlConnections) }() // which can't fail
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(tls.NewListener(netutil.LimitListener(listener, maxControlConnections), secure)); !errors.Is(err, http.ErrServerClosed) {

@@ -3,6 +3,7 @@ package origin
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -15,35 +16,37 @@ import (
 
 func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 	t.Parallel()
-	s := newHashRig(t).objects.Store
-	signer := testrepo.NewSigner()
-	root := trust.Root{Repository: "harborline", Retention: time.Hour, Publisher: "ci", Count: 1}
-	for _, content := range []string{"one", "two", "three"} {
-		file := testrepo.Must(manifest.BuildFile(strings.NewReader(content), s.Put))
-		changes := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: "f", New: file}, nil) }
-		root.Tree = testrepo.Must(manifest.Tree{}.Apply(t.Context(), changes, manifest.ApplyOptions{Put: s.Put})).Root.Tree
-		root.Version++
-		check(t, s.Commit(testrepo.Must(signer.SignRoot(root))))
-	}
-	held := func(content string) bool {
-		check(t, s.Collect(t.Context()))
-		_, err := s.Get(t.Context(), object.Sum([]byte(content)))
-		return err == nil
-	}
-	r := &replica{store: s, peers: new(peers)}
+	synctest.Test(t, func(t *testing.T) {
+		s := newHashRig(t).objects.Store
+		signer := testrepo.NewSigner()
+		root := trust.Root{Repository: "harborline", Retention: time.Hour, Publisher: "ci", Count: 1}
+		for _, content := range []string{"one", "two", "three"} {
+			file := testrepo.Must(manifest.BuildFile(strings.NewReader(content), s.Put))
+			changes := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: "f", New: file}, nil) }
+			root.Tree = testrepo.Must(manifest.Tree{}.Apply(t.Context(), changes, manifest.ApplyOptions{Put: s.Put})).Root.Tree
+			root.Version++
+			check(t, s.Commit(testrepo.Must(signer.SignRoot(root))))
+		}
+		held := func(content string) bool {
+			check(t, s.Collect(t.Context()))
+			_, err := s.Get(t.Context(), object.Sum([]byte(content)))
+			return err == nil
+		}
+		r := &replica{store: s, peers: new(peers)}
 
-	if check(t, r.expire(1)); held("one") {
-		t.Error("a version lingers though no peer is catching up")
-	}
-	r.peers.follow(consensus.Status{Members: []members.MemberStatus{{CatchingUp: true}}})
-	expired := time.Now()
-	if check(t, r.expire(2)); !r.expiredHere(2) {
-		t.Error("a lingering version is still offered")
-	}
-	for held("two") && time.Since(expired) < time.Minute {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if kept := time.Since(expired); kept < lingerFor || held("two") {
-		t.Errorf("its objects were kept for %v", kept)
-	}
+		if check(t, r.expire(1)); held("one") {
+			t.Error("a version lingers though no peer is catching up")
+		}
+		r.peers.follow(consensus.Status{Members: []members.MemberStatus{{CatchingUp: true}}})
+		expired := time.Now()
+		if check(t, r.expire(2)); !r.expiredHere(2) {
+			t.Error("a lingering version is still offered")
+		}
+		for held("two") && time.Since(expired) < time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if kept := time.Since(expired); kept < lingerFor || held("two") {
+			t.Errorf("its objects were kept for %v", kept)
+		}
+	})
 }

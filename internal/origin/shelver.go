@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,16 +18,17 @@ const shelfNodes = 128
 
 // A shelver stores and seals new manifest nodes while the next are built.
 type shelver struct {
-	store   *store.Store
-	ctx     context.Context // ends at the first failure
-	workers *errgroup.Group
-	run     []object.Object
+	store       *store.Store
+	ctx         context.Context // ends at the first failure
+	workers     *errgroup.Group
+	run         []object.Object
+	compressors *sync.Pool
 }
 
-func newShelver(ctx context.Context, s *store.Store) *shelver {
+func (n *node) newShelver(ctx context.Context) *shelver {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), 16))
-	return &shelver{store: s, ctx: ctx, workers: workers}
+	return &shelver{store: n.store, compressors: &n.compressors, ctx: ctx, workers: workers}
 }
 
 func (s *shelver) put(node object.Object) error {
@@ -40,9 +42,10 @@ func (s *shelver) dispatch() {
 	run := s.run
 	s.run = nil
 	s.workers.Go(func() (err error) {
-		w := s.store.NewWriter()
+		w, compressor := s.store.NewWriter(), s.compressors.Get().(*object.Compressor)
+		defer s.compressors.Put(compressor)
 		for _, node := range run {
-			err = cmp.Or(err, w.Put(node.Compress()))
+			err = cmp.Or(err, w.Put(compressor.Compress(node)))
 		}
 		if err := cmp.Or(w.Flush(), err); err != nil {
 			return err

@@ -10,16 +10,17 @@ import (
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
-// startFive returns a cluster at version 1, and its followers in the order of the chain.
-func startFive(t *testing.T) (c *testcluster.Cluster, leader *testcluster.Node, followers []*testcluster.Node) {
-	c = startOnDisks(t, 5)
-	version := c.Publish(files{"f": "one"})
-	for _, n := range c.Nodes {
-		n.AwaitVersion(version)
-		t.Cleanup(diskOf(n).mend) // or it couldn't stop cleanly
-	}
-	leader = c.Leader()
-	return c, leader, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *testcluster.Node) bool { return n == leader })
+// onFive runs a test on a cluster at version 1, with its followers in the order of the chain.
+func onFive(t *testing.T, test func(t *testing.T, c *cluster, leader *testcluster.Node, followers []*testcluster.Node)) {
+	onDisks(t, 5, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "one"})
+		for _, n := range c.Nodes {
+			n.AwaitVersion(version)
+			t.Cleanup(diskOf(n).mend) // or it couldn't stop cleanly
+		}
+		leader := c.Leader()
+		test(t, c, leader, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *testcluster.Node) bool { return n == leader }))
+	})
 }
 
 func (d *disk) fill() {
@@ -35,25 +36,26 @@ func TestALeaderWhoseQuorumNeedsAFullDiskGivesWay(t *testing.T) {
 		"unreached": (*testcluster.Node).Cut,
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startFive(t)
-			diskOf(followers[2]).room.Store(0)
-			cut(leader, followers[0])
-			cut(leader, followers[1])
-			testcluster.Eventually(t, func() error {
-				if c.Leader() == leader {
-					return errors.New("it still leads")
-				}
-				return nil
+			onFive(t, func(t *testing.T, c *cluster, leader *testcluster.Node, followers []*testcluster.Node) {
+				diskOf(followers[2]).room.Store(0)
+				cut(leader, followers[0])
+				cut(leader, followers[1])
+				testcluster.Eventually(t, func() error {
+					if c.Leader() == leader {
+						return errors.New("it still leads")
+					}
+					return nil
+				})
+				diskOf(followers[2]).fill()
+				want := files{"g": noise(1, 600_000)}
+				wantFiles(t, followers[3], c.Publish(want), want)
 			})
-			diskOf(followers[2]).fill()
-			want := files{"g": noise(1, 600_000)}
-			wantFiles(t, followers[3], c.Publish(want), want)
 		})
 	}
 }
 
-// It is held to the promised time, so the other tests don't run beside it.
 func TestAPublishOutlastsAFullDiskAndTwoCutLinks(t *testing.T) {
+	t.Parallel()
 	const limit = 5 * time.Second
 	for name, spoil := range map[string]func(*disk){
 		"full": (*disk).fill,
@@ -65,16 +67,17 @@ func TestAPublishOutlastsAFullDiskAndTwoCutLinks(t *testing.T) {
 		"failing": func(d *disk) { d.onWrite(func() error { return syscall.EIO }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startFive(t)
-			spoil(diskOf(followers[2]))
-			followers[0].Cut(leader)
-			followers[1].Cut(leader)
-			want, began := files{"g": "two"}, time.Now()
-			version := c.Publish(want)
-			if took := time.Since(began); took > limit {
-				t.Errorf("the publish took %v", took)
-			}
-			wantFiles(t, followers[3], version, want)
+			onFive(t, func(t *testing.T, c *cluster, leader *testcluster.Node, followers []*testcluster.Node) {
+				spoil(diskOf(followers[2]))
+				followers[0].Cut(leader)
+				followers[1].Cut(leader)
+				want, began := files{"g": "two"}, time.Now()
+				version := c.Publish(want)
+				if took := time.Since(began); took > limit {
+					t.Errorf("the publish took %v", took)
+				}
+				wantFiles(t, followers[3], version, want)
+			})
 		})
 	}
 }
@@ -94,19 +97,20 @@ func TestTheLeadStaysWhereNobodyWouldDoBetter(t *testing.T) {
 		},
 		"a long transfer": func(followers []*testcluster.Node) {
 			for _, n := range followers {
-				diskOf(n).onWrite(func() error { time.Sleep(100 * time.Millisecond); return nil })
+				n.Throttle(50_000)
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startFive(t)
-			spoil(followers)
-			c.Publish(files{"g": noise(1, 600_000)})
-			for range 20 { // several of the leader's reviews
-				if time.Sleep(100 * time.Millisecond); c.Leader() != leader {
-					t.Fatal("the lead has moved")
+			onFive(t, func(t *testing.T, c *cluster, leader *testcluster.Node, followers []*testcluster.Node) {
+				spoil(followers)
+				c.Publish(files{"g": noise(1, 600_000)})
+				for range 20 { // several of the leader's reviews
+					if time.Sleep(100 * time.Millisecond); c.Leader() != leader {
+						t.Fatal("the lead has moved")
+					}
 				}
-			}
+			})
 		})
 	}
 }

@@ -1,5 +1,5 @@
-// Package testcluster runs a real origin inside a test's process: real sockets,
-// disks and Raft, on free loopback ports.
+// Package testcluster runs a real origin inside a test's process: real disks
+// and Raft, on free loopback ports or on a simulated clock and network.
 package testcluster
 
 import (
@@ -39,15 +39,21 @@ type Cluster struct {
 	Nodes    []*Node
 	Admin    *admin.Admin
 
-	t testing.TB
+	t         testing.TB
+	simulated bool
 }
 
 // Start returns a cluster that is ready for a publish.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	return start(t, o, false)
+}
+
+func start(t testing.TB, o Options, simulated bool) *Cluster {
+	t.Helper()
 	dir := t.TempDir()
 	c := &Cluster{
-		t: t, Dir: dir, RepoFile: filepath.Join(dir, admin.RepoFile),
+		t: t, simulated: simulated, Dir: dir, RepoFile: filepath.Join(dir, admin.RepoFile),
 		AdminKey: filepath.Join(dir, admin.AdminKeyFile), RootKey: filepath.Join(dir, admin.RootKeyFile),
 	}
 	var addresses []string

@@ -3,27 +3,82 @@ package testcluster
 import (
 	"context"
 	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testnet"
 )
+
+// Network carries the traffic of every simulated cluster. Servers that run beside
+// one listen on it too.
+var Network testnet.Network
+
+// The product's clients all dial as the default transport does.
+func init() {
+	transport := http.DefaultTransport.(*http.Transport)
+	socket := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, testnet.Host+":") {
+			return Network.Dial(ctx, network, address)
+		}
+		return socket(ctx, network, address)
+	}
+	unpooled := transport.Clone()
+	unpooled.DisableKeepAlives = true // a connection must not outlive its bubble
+	http.DefaultClient.Transport = unpooled
+}
+
+// Simulate runs a test on a cluster with a simulated clock and network. Time passes
+// only while every goroutine waits, so a slow machine deposes no leader, and a
+// wait costs nothing. Waiting for a mutex doesn't count: a disk that sleeps or
+// hangs under the store's locks would stop the clock, and needs [Start].
+func Simulate(t *testing.T, o Options, test func(*testing.T, *Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for the timers that outlast a node
+		test(t, start(t, o, true))
+	})
+}
+
+func (n *Node) listen() (origin.Listeners, error) {
+	if !n.cluster.simulated {
+		return origin.Listen(n.Address)
+	}
+	return origin.Listeners{Public: Network.ListenAt(n.Address), Control: Network.ListenAt(config.ControlAddr(n.Address))}, nil
+}
 
 // Cut loses, for good, all that this node sends on its own connections to
 // another. Those that the other opens go on working.
 func (n *Node) Cut(to *Node) { n.cuts.Store(config.ControlAddr(to.Address), true) }
 
+// Throttle slows what this node receives on each connection that it opens to another.
+func (n *Node) Throttle(bytesPerSecond int) {
+	n.perByte.Store(int64(time.Second) / int64(bytesPerSecond))
+}
+
 func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := http.DefaultTransport.(*http.Transport).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	return link{conn, n, address}, nil
 }
 
-// A link is a connection that can be cut.
+// A link is a connection that can be cut or throttled.
 type link struct {
 	net.Conn
 	from *Node
 	to   string
+}
+
+func (l link) Read(b []byte) (int, error) {
+	n, err := l.Conn.Read(b)
+	time.Sleep(time.Duration(int64(n) * l.from.perByte.Load()))
+	return n, err
 }
 
 func (l link) Write(b []byte) (int, error) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,12 +30,16 @@ type Node struct {
 
 	cluster *Cluster
 	stop    func()
-	cuts    sync.Map // the addresses that it can't reach
+	cuts    sync.Map     // the addresses that it can't reach
+	perByte atomic.Int64 // the nanoseconds that each takes to arrive
 }
 
 func (c *Cluster) newNode() *Node {
 	c.t.Helper()
-	address, i := testport.Addr(c.t, "127.0.0.1"), len(c.Nodes)
+	address, i := Network.NewAddress(), len(c.Nodes)
+	if !c.simulated {
+		address = testport.Addr(c.t, "127.0.0.1")
+	}
 	n := &Node{
 		Address: address, URL: "http://" + address, ConfigFile: filepath.Join(c.Dir, admin.NodeFile(i)),
 		Dir: filepath.Join(c.Dir, fmt.Sprint("origin-", i)), MarkDir: filepath.Join(c.Dir, fmt.Sprint("mark-", i)),
@@ -52,7 +57,7 @@ func (n *Node) Start() {
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
 	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
-	options.Listeners, err = origin.Listen(n.Address)
+	options.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -47,9 +47,10 @@ func (c Change) Send(ctx context.Context, client *control.Client) (control.Outco
 
 // Build returns the change's objects, and its changes in tree order.
 func (c Change) Build() (records []object.Record, changes []manifest.Change, err error) {
+	var compressor object.Compressor // a pooled one would carry a channel between bubbles
 	for path, content := range c.Files {
 		file, err := manifest.BuildFile(strings.NewReader(content), func(o object.Object) error {
-			records = append(records, o.Compress().Record)
+			records = append(records, compressor.Compress(o).Clone().Record)
 			return nil
 		})
 		if err != nil {

@@ -5,15 +5,17 @@ package testnet
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
 	"syscall"
 )
 
-const backlog = 1024
+// Host is in every address that a network gives out, which tells them from real ones.
+const Host = "127.0.0.77"
 
-var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+const backlog = 1024
 
 // Network joins listeners and dialers. The zero value is ready to use. Bubbles
 // may share one, if each dials only its own listeners.
@@ -23,13 +25,17 @@ type Network struct {
 	lastPort  uint16
 }
 
-// Listen returns a listener at an address of its own. The port after it is free too.
-func (n *Network) Listen() net.Listener {
+// NewAddress returns an address that is free, as is the port after it.
+func (n *Network) NewAddress() string {
 	n.mu.Lock()
-	n.lastPort += 2
-	address := netip.AddrPortFrom(loopback, n.lastPort)
-	n.mu.Unlock()
-	return n.ListenAt(address.String())
+	defer n.mu.Unlock()
+	n.lastPort = n.lastPort%60000 + 2
+	return fmt.Sprint(Host, ":", n.lastPort)
+}
+
+// Listen returns a listener at an address of its own.
+func (n *Network) Listen() net.Listener {
+	return n.ListenAt(n.NewAddress())
 }
 
 // ListenAt returns a listener at IP:PORT, which must be free.
@@ -57,7 +63,7 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 	if l == nil || len(l.arrivals) == backlog {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
 	}
-	up, down, from := newPipe(), newPipe(), net.TCPAddrFromAddrPort(netip.AddrPortFrom(loopback, 1))
+	up, down, from := newPipe(), newPipe(), &net.TCPAddr{IP: net.ParseIP(Host), Port: 1}
 	l.arrivals <- &conn{in: up, out: down, local: l.address, remote: from}
 	return &conn{in: down, out: up, local: from, remote: l.address}, nil
 }
