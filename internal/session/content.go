@@ -52,7 +52,9 @@ func (s *Session) save(o object.Object) {
 }
 
 // pieces lists a span's chunks. After loadLists it needs no server.
-func (s *Session) pieces(ctx context.Context, sp span) (pieces []piece, err error) {
+func (s *Session) pieces(ctx context.Context, sp span) ([]piece, error) {
+	const textChunk = 16 << 10
+	pieces := make([]piece, 0, 1+(min(sp.to, sp.file.Size)-min(sp.from, sp.file.Size))/textChunk)
 	for chunk, err := range manifest.Chunks(ctx, s, sp.file, sp.from) {
 		if err != nil {
 			return nil, err
@@ -148,47 +150,55 @@ func (r *Reader) cachedList(path string) []object.ID {
 	return ids
 }
 
-// plan sorts pieces into those to be fetched and runs of those that the disk
-// cache has. A run fits in an object.Buffer.
-func (s *Session) plan(pieces []piece) (remote []piece, runs [][]piece) {
-	cache, room := s.reader.cache, uint64(0)
+// run is neighbouring pieces that the disk cache has. They fit in an object.Buffer.
+type run []piece
+
+// plan sorts pieces into those to be fetched and runs.
+func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
+	cache, start, room := s.reader.cache, 0, uint64(0)
 	cursor := sync.OnceValue(cache.cursor)
-	for i, p := range pieces {
+	for i := range pieces {
+		p := &pieces[i]
 		if p.index = i; p.cacheable {
 			p.cached = cache.find(p.ID, cursor())
 		}
 		if uint64(p.cached.length) != p.Size {
-			remote = append(remote, p)
+			remote, room = append(remote, *p), 0
 			continue
 		}
 		if p.Size > room {
-			runs, room = append(runs, nil), object.MaxSize
+			runs, start, room = append(runs, nil), i, object.MaxSize
 		}
-		runs[len(runs)-1], room = append(runs[len(runs)-1], p), room-p.Size
+		runs[len(runs)-1], room = pieces[start:i+1], room-p.Size
 	}
 	return remote, runs
 }
 
-// readRun is fetchPieces for a run. Each object lies in buffer, unless the disk
-// cache had lost it.
-func (s *Session) readRun(ctx context.Context, run []piece, buffer *object.Buffer, each func(int, object.Object) error) error {
+// readRun fills buffer with a run's verified bytes, end to end. It fetches what
+// the disk cache has lost.
+func (s *Session) readRun(ctx context.Context, r run, buffer []byte) error {
 	var lost []piece
-	free := buffer[:]
-	for _, p := range run {
-		s.reader.cache.read(p.ID, p.cached, free[:p.Size])
-		if o := object.New(free[:p.Size:p.Size]); o.ID != p.ID {
+	start := 0
+	for _, p := range r {
+		content := buffer[start:][:p.Size]
+		if s.reader.cache.read(p.ID, p.cached, content); object.Sum(content) != p.ID {
+			p.index = start
 			lost = append(lost, p)
-		} else if err := each(p.index, o); err != nil {
-			return err
 		}
-		free = free[p.Size:]
+		start += len(content)
 	}
-	return s.fetchPieces(ctx, lost, each)
+	return s.fetchPieces(ctx, lost, func(start int, o object.Object) error {
+		copy(buffer[start:], o.Plain)
+		return nil
+	})
 }
 
 // fetchPieces calls each for every piece, by its index, with its object from memory
 // or a server. Calls may be concurrent.
 func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int, object.Object) error) error {
+	if len(pieces) == 0 {
+		return nil
+	}
 	uses := make(map[object.ID][]piece, len(pieces))
 	var distinct []piece
 	for _, p := range pieces {

@@ -149,22 +149,31 @@ func (d *download) write(ctx context.Context, b *batch) error {
 		}
 	}
 	var mu sync.Mutex // guards at
-	fill := func(i int, o object.Object) error {
+	fill := func(i int, content []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
-		return d.fill(at, owners[i], o.Plain, pieces[i].Offset)
+		return d.fill(at, owners[i], content, pieces[i].Offset)
 	}
 	remote, runs := d.session.plan(pieces)
-	err := d.session.fetchPieces(ctx, remote, fill)
-	for i := 0; i < len(runs) && err == nil; i++ {
-		buffer := object.BorrowBuffer()
-		err = d.session.readRun(ctx, runs[i], buffer, fill)
-		buffer.Return()
+	if err := d.session.fetchPieces(ctx, remote, func(i int, o object.Object) error { return fill(i, o.Plain) }); err != nil {
+		return err
 	}
-	if err == nil {
-		close(b.finished)
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	for _, r := range runs {
+		content := buffer[:]
+		if err := d.session.readRun(ctx, r, content); err != nil {
+			return err
+		}
+		for _, p := range r {
+			if err := fill(p.index, content[:p.Size]); err != nil {
+				return err
+			}
+			content = content[p.Size:]
+		}
 	}
-	return err
+	close(b.finished)
+	return nil
 }
 
 // report goes through finished batches in order. It calls Done, and dates each

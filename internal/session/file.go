@@ -68,8 +68,8 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 // no other read waits for w.
 func (f *File) CopyTo(w io.Writer, offset int64) (n int64, err error) {
 	err = f.within(offset, f.item.Size, func(from, to uint64) error {
-		st := f.newStream()
-		defer func() { st.abandon() }()
+		st := f.newStream(0)
+		defer st.reset()
 		return st.read(from, to, func(data []byte) error {
 			written, err := w.Write(data)
 			n += int64(written)
@@ -95,7 +95,9 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 	return read(from, to)
 }
 
-func (f *File) newStream() *stream { return &stream{File: f, abandon: func() {}, limit: f.MaxAhead} }
+func (f *File) newStream(behind uint64) *stream {
+	return &stream{File: f, abandon: func() {}, limit: f.MaxAhead, behind: behind}
+}
 
 // join picks the stream for a read: one that is at that place, or else an idle
 // one. Only when all are busy elsewhere does it add another.
@@ -108,7 +110,7 @@ func (f *File) join(offset, end uint64) (st *stream, streams int) {
 	} else {
 		i = slices.IndexFunc(f.streams, func(st *stream) bool { return st.readers == 0 })
 		if i < 0 && len(f.streams) < maxStreams {
-			i, f.streams = len(f.streams), append(f.streams, f.newStream())
+			i, f.streams = len(f.streams), append(f.streams, f.newStream(keptBehind))
 		}
 		i = max(i, 0)
 		st = f.streams[i]
@@ -124,6 +126,6 @@ func (f *File) leave(st *stream) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if st.readers--; len(st.window) > 0 {
-		st.from, st.to = st.window[0].Offset, st.next
+		st.from, st.to = st.window[0].offset, st.next
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -33,31 +32,54 @@ type stream struct {
 	readers  int
 
 	turn     sync.Mutex // held for a read, and guards the rest
-	window   []*arrival // consecutive chunks, fetched or on their way
-	unread   []*run     // those of them that the disk cache has, not yet begun
-	begun    []*run
+	window   []*arrival // consecutive, here or on their way
+	unread   []*arrival // the runs among them that have not been begun
 	fetching context.Context
 	abandon  context.CancelFunc
 	next     uint64 // where the window ends
 	listed   uint64 // the chunk list is at hand up to here
 	ahead    uint64
 	limit    uint64 // of ahead
+	behind   uint64 // how much is kept of what has been read
 }
 
-// arrival is a chunk whose data or err is set once ready is closed.
+// arrival is a chunk from a server, or a run. Its data or err is set once ready is closed.
 type arrival struct {
-	manifest.Chunk
-	ready chan struct{}
-	data  []byte
-	err   error
+	offset, end uint64
+	run         run
+	buffer      *object.Buffer // if data is in one
+	ready       chan struct{}
+	data        []byte
+	err         error
 }
 
-// run is some arrivals that are read from the disk cache into one buffer.
-type run struct {
-	pieces   []piece
-	arrivals arrivals
-	buffer   *object.Buffer
-	finished atomic.Bool
+func newArrival(first, last piece) *arrival {
+	return &arrival{offset: first.Offset, end: last.Offset + last.Size, ready: make(chan struct{})}
+}
+
+// begin reads a run.
+func (a *arrival) begin(ctx context.Context, s *Session) {
+	if size := a.end - a.offset; size < object.MaxSize/4 {
+		a.data = make([]byte, size)
+	} else {
+		a.buffer = object.BorrowBuffer()
+		a.data = a.buffer[:size]
+	}
+	go func() {
+		a.err = s.readRun(ctx, a.run, a.data)
+		close(a.ready)
+	}()
+}
+
+// release gives back the buffer, unless it is still being filled.
+func (a *arrival) release() {
+	select {
+	case <-a.ready:
+		if a.buffer != nil {
+			a.buffer.Return()
+		}
+	default:
+	}
 }
 
 // read passes on the bytes in [offset, end), in order.
@@ -65,10 +87,10 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	for offset < end {
 		a, err := st.await(offset, end-offset)
 		if err != nil {
-			st.window = nil // the next read starts afresh
+			st.reset() // the next read starts afresh
 			return err
 		}
-		data := a.data[offset-a.Offset : min(end-a.Offset, a.Size)]
+		data := a.data[offset-a.offset : min(end, a.end)-a.offset]
 		if err := use(data); err != nil {
 			return err
 		}
@@ -77,13 +99,21 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	return nil
 }
 
-// await returns the chunk that holds offset, for a reader that wants length bytes.
+// reset ends the read-ahead, and empties the window.
+func (st *stream) reset() {
+	st.abandon()
+	for _, a := range st.window {
+		a.release()
+	}
+	st.window, st.unread = nil, nil
+}
+
+// await returns the arrival that holds offset, for a reader that wants length bytes.
 func (st *stream) await(offset, length uint64) (*arrival, error) {
-	if len(st.window) == 0 || offset < st.window[0].Offset || offset > st.next+keptBehind {
-		st.abandon()
+	if len(st.window) == 0 || offset < st.window[0].offset || offset > st.next+keptBehind {
+		st.reset()
 		st.fetching, st.abandon = context.WithCancel(st.ctx)
-		st.window, st.next, st.listed, st.ahead = nil, offset, 0, min(length, st.limit)
-		st.unread, st.begun = nil, nil
+		st.next, st.listed, st.ahead = offset, 0, min(length, st.limit)
 		if offset == 0 {
 			st.ahead = max(st.ahead, minAhead)
 			if cacheable(st.item.Entry) && len(st.session.reader.cachedList(st.item.Path)) > 0 {
@@ -99,32 +129,15 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 			return nil, err
 		}
 	}
-	for st.window[0].Offset+st.window[0].Size+keptBehind < offset {
-		st.window[0] = nil
-		st.window = st.window[1:]
+	for ; st.window[0].end+st.behind <= offset; st.window[0], st.window = nil, st.window[1:] {
+		st.window[0].release()
 	}
-	st.turnRuns(offset)
-	a := st.window[sort.Search(len(st.window), func(i int) bool { return st.window[i].Offset > offset })-1]
+	for ; len(st.unread) > 0 && st.unread[0].offset < offset+cachedAhead; st.unread[0], st.unread = nil, st.unread[1:] {
+		st.unread[0].begin(st.fetching, st.session)
+	}
+	a := st.window[sort.Search(len(st.window), func(i int) bool { return st.window[i].end > offset })]
 	<-a.ready
 	return a, a.err
-}
-
-// turnRuns takes back the buffers that have left the window, and begins the runs
-// that a reader at offset is nearing.
-func (st *stream) turnRuns(offset uint64) {
-	for ; len(st.begun) > 0 && st.begun[0].pieces[len(st.begun[0].pieces)-1].Offset < st.window[0].Offset; st.begun[0], st.begun = nil, st.begun[1:] {
-		if r := st.begun[0]; r.finished.Load() {
-			r.buffer.Return()
-		}
-	}
-	for ; len(st.unread) > 0 && st.unread[0].pieces[0].Offset < offset+cachedAhead; st.unread[0], st.unread = nil, st.unread[1:] {
-		r, ctx := st.unread[0], st.fetching
-		r.buffer, st.begun = object.BorrowBuffer(), append(st.begun, r)
-		go func() {
-			r.arrivals.fail(r.pieces, st.session.readRun(ctx, r.pieces, r.buffer, r.arrivals.fill))
-			r.finished.Store(true)
-		}()
-	}
 }
 
 // extend starts to fetch the chunks from the window's end up to an offset.
@@ -144,21 +157,25 @@ func (st *stream) extend(to uint64) error {
 	if err != nil {
 		return err
 	}
-	due := make(arrivals, len(pieces))
-	for i, p := range pieces {
-		due[i] = &arrival{Chunk: p.Chunk, ready: make(chan struct{})}
-		st.next = p.Offset + p.Size
-	}
-	st.window = append(st.window, due...)
 	remote, runs := s.plan(pieces)
-	for _, pieces := range runs {
-		st.unread = append(st.unread, &run{pieces: pieces, arrivals: due})
+	due := make(arrivals, len(pieces))
+	for i := 0; i < len(pieces); {
+		var a *arrival
+		if len(runs) > 0 && runs[0][0].index == i {
+			r := runs[0]
+			a, runs, i = newArrival(r[0], r[len(r)-1]), runs[1:], i+len(r)
+			a.run, st.unread = r, append(st.unread, a)
+		} else {
+			a = newArrival(pieces[i], pieces[i])
+			due[i], i = a, i+1
+		}
+		st.window, st.next = append(st.window, a), a.end
 	}
-	go func() { due.fail(remote, s.fetchPieces(ctx, remote, due.fill)) }()
+	go func() { due.fail(s.fetchPieces(ctx, remote, due.fill)) }()
 	return nil
 }
 
-// arrivals are those still due, by the index of their pieces.
+// arrivals are the chunks still due from a server, by the index of their pieces.
 type arrivals []*arrival
 
 func (due arrivals) fill(i int, o object.Object) error {
@@ -168,10 +185,10 @@ func (due arrivals) fill(i int, o object.Object) error {
 	return nil
 }
 
-// fail gives err to those of the pieces that haven't come.
-func (due arrivals) fail(pieces []piece, err error) {
-	for _, p := range pieces {
-		if a := due[p.index]; a != nil {
+// fail gives err to those that haven't come.
+func (due arrivals) fail(err error) {
+	for _, a := range due {
+		if a != nil {
 			a.err = err
 			close(a.ready)
 		}
