@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
@@ -20,16 +21,14 @@ import (
 // AddMember admits a new origin node and writes its config to a new file. The
 // node gets a vote once it has been started and has caught up.
 func (a *Admin) AddMember(ctx context.Context, address, file string) error {
-	cluster, err := control.ReadCluster.Do(ctx, a.origin, control.None{})
+	cluster, err := a.readCluster(ctx)
 	if err != nil {
 		return err
 	}
 	// A random id is new even to a cluster that has been recovered from an old disk.
 	member := control.Member{ID: 1 + rand.Uint64N(math.MaxInt64), Address: address}
 	cluster.Members = append(cluster.Members, member)
-	repo := a.repo
-	repo.Origins = addresses(cluster.Members)
-	node, err := nodeConfig(a.key, repo, cluster, member.ID)
+	node, err := nodeConfig(a.key, a.repoOf(cluster), cluster, member.ID)
 	if err = errors.Join(err, vacant(file)); err != nil {
 		return err
 	}
@@ -45,12 +44,15 @@ func (a *Admin) AddMember(ctx context.Context, address, file string) error {
 // RemoveMember takes the node at address out of the origin for good. Whoever has
 // the new repo.toml no longer takes its credential for an origin's.
 func (a *Admin) RemoveMember(ctx context.Context, address string) error {
-	cluster, err := control.ReadCluster.Do(ctx, a.origin, control.None{})
+	before := a.repo
+	cluster, err := a.readCluster(ctx)
 	if err != nil {
 		return err
 	}
 	i := slices.Index(addresses(cluster.Members), address)
 	switch {
+	case i < 0 && slices.Contains(before.Origins, address) && before.Authority != a.repo.Authority:
+		return nil // an earlier run removed it, and got no reply
 	case i < 0:
 		return fail.As(fail.ErrNotFound, "%q is not a member; they are %q", address, addresses(cluster.Members))
 	case len(cluster.Members) == 1:
@@ -59,29 +61,56 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	if _, err := control.RemoveMember.Do(ctx, a.origin, cluster.Members[i]); err != nil {
 		return err
 	}
-	a.repo.Authority = credential.WithoutNode(a.repo.Authority, origin.NodeName(cluster.Members[i].ID))
+	cluster.Removed = append(cluster.Removed, cluster.Members[i].ID)
 	cluster.Members = slices.Delete(cluster.Members, i, i+1)
 	return a.record(cluster)
 }
 
-// record writes a new membership into repo.toml, and into the remaining
-// members' configs that lie beside it.
-func (a *Admin) record(cluster control.Cluster) error {
-	a.repo.Origins = addresses(cluster.Members)
-	err := a.repo.Save(a.repoFile)
+// readCluster returns the membership, having recorded any change that repo.toml
+// has missed, as it does when a command gets no reply.
+func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
+	cluster, err := control.ReadCluster.Do(ctx, a.origin, control.None{})
+	if err != nil {
+		return cluster, err
+	}
+	now := a.repoOf(cluster)
+	if now.Authority != a.repo.Authority || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) }) {
+		err = a.record(cluster)
+	}
+	return cluster, err
+}
+
+// repoOf returns repo.toml as it should be for a membership.
+func (a *Admin) repoOf(cluster control.Cluster) config.Repo {
+	repo := a.repo
+	repo.Origins = addresses(cluster.Members)
+	for _, id := range cluster.Removed {
+		repo.Authority = credential.WithoutNode(repo.Authority, origin.NodeName(id))
+	}
+	return repo
+}
+
+// record writes a membership into the members' configs that lie beside repo.toml,
+// and last into that, so that the next run mends any failure.
+func (a *Admin) record(cluster control.Cluster) (err error) {
+	repo := a.repoOf(cluster)
 	dir := filepath.Dir(a.repoFile)
 	files, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
 	for _, name := range files {
 		file := filepath.Join(dir, name)
 		node, unreadable := origin.LoadConfig(file)
 		if node.Members = cluster.Members; unreadable == nil && node.Cluster == cluster.Name && node.Address() != "" {
-			node.Repo, node.OnlineKey = a.repo, "" // the cluster is founded
+			node.Repo, node.OnlineKey = repo, "" // the cluster is founded
 			err = errors.Join(err, node.Save(file))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("the members have changed, but the files could not be updated: %w", err)
+	if err == nil {
+		err = repo.Save(a.repoFile)
 	}
+	if err != nil {
+		return fmt.Errorf("the members have changed, but the files could not be updated: %w; mend that and run this again", err)
+	}
+	a.repo = repo
 	return nil
 }
 

@@ -119,6 +119,7 @@ type Member struct {
 type Cluster struct {
 	Name      string        `json:"name"`
 	Members   []Member      `json:"members"`
+	Removed   []uint64      `json:"removed,omitempty"` // the IDs of former members
 	Retention time.Duration `json:"retention"`
 }
 

@@ -27,6 +27,9 @@ const removedNode = "SLIPWAY REMOVED NODE V1"
 
 // WithoutNode returns an authority under which the named origin node is a stranger.
 func WithoutNode(authority, name string) string {
+	if isRemoved(authority, name) {
+		return authority
+	}
 	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: removedNode, Bytes: []byte(name)}))
 }
 

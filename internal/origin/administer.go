@@ -65,7 +65,7 @@ func (n *node) readCluster(ctx context.Context, from control.Caller, _ control.N
 	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
 		return control.Cluster{}, err
 	}
-	return control.Cluster{Name: n.config.Cluster, Members: n.members(), Retention: time.Duration(n.config.Retention)}, nil
+	return control.Cluster{Name: n.config.Cluster, Members: n.members(), Removed: n.raft.Status().Former, Retention: time.Duration(n.config.Retention)}, nil
 }
 
 func (n *node) addMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
@@ -81,12 +81,7 @@ func (n *node) addMember(ctx context.Context, from control.Caller, m control.Mem
 }
 
 func (n *node) removeMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
-	return n.changeMembers(ctx, from, func(members []control.Member) error {
-		if !slices.Contains(members, m) {
-			return nil
-		}
-		return n.raft.RemoveMember(ctx, m.ID)
-	})
+	return n.changeMembers(ctx, from, func([]control.Member) error { return n.raft.RemoveMember(ctx, m.ID) })
 }
 
 func (n *node) changeMembers(ctx context.Context, from control.Caller, change func([]control.Member) error) (control.None, error) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -246,6 +247,44 @@ func TestMembersCanAllBeReplaced(t *testing.T) {
 	})
 }
 
+func TestARemovalWhoseReplyWasLostIsFinishedByTheNextRun(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, removed, client := t.Context(), follower(c), c.Client(c.AdminKey)
+		settings, err := origin.LoadConfig(removed.ConfigFile)
+		check(t, err)
+		for range 2 { // as the client repeats a call
+			_, err = control.RemoveMember.Do(ctx, client, control.Member{ID: settings.ID, Address: removed.Address})
+			check(t, err)
+		}
+		check(t, c.Admin.RemoveMember(ctx, removed.Address))
+
+		repo, err := config.LoadRepo(c.RepoFile)
+		check(t, err)
+		if survivor, err := origin.LoadConfig(c.Leader().ConfigFile); err != nil || len(repo.Origins) != 2 || survivor.Repo.Authority != repo.Authority {
+			t.Errorf("repo.toml lists %v, and a node's config %v: %v", repo.Origins, survivor.Members, err)
+		}
+		repo.Origins = []string{removed.Address}
+		misled, err := control.Open(repo, c.AdminKey, time.Second)
+		check(t, err)
+		if _, err := misled.Begin(ctx); !strings.Contains(fmt.Sprint(err), "which has been removed") {
+			t.Errorf("a call to the removed node gave %v", err)
+		}
+		wantError(t, c.Admin.RemoveMember(ctx, removed.Address), fail.ErrNotFound)
+	})
+}
+
+func TestAnAdditionWhoseReplyWasLostReachesTheFilesAtTheNextRun(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		added := control.Member{ID: 7, Address: testcluster.Network.NewAddress()}
+		_, err := control.AddMember.Do(t.Context(), c.Client(c.AdminKey), added)
+		check(t, err)
+		wantError(t, c.Admin.AddMember(t.Context(), added.Address, filepath.Join(c.Dir, "again.toml")), fail.ErrUsage)
+		if repo, err := config.LoadRepo(c.RepoFile); err != nil || !slices.Contains(repo.Origins, added.Address) {
+			t.Errorf("repo.toml lists %v: %v", repo.Origins, err)
+		}
+	})
+}
+
 // openHead verifies a node's head, heartbeat and mirror list as a client that
 // has only repo.toml would.
 func openHead(t *testing.T, c *testcluster.Cluster, n *testcluster.Node, keySeq uint64) (root trust.SignedRoot) {
@@ -269,6 +308,27 @@ func openHead(t *testing.T, c *testcluster.Cluster, n *testcluster.Node, keySeq 
 		return errors.Join(err, headErr, listErr, beatErr, mirrorsErr)
 	})
 	return root
+}
+
+func TestARotationThatCommittedSucceedsThoughItCannotBeAnnounced(t *testing.T) {
+	onDisks(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		// A new mirror makes a list due. The log isn't on the failing disk, but the key lists are.
+		report := fleet.Report{URL: "http://" + testcluster.Network.NewAddress(), Version: c.Publish(files{"f": "one"})}
+		_, err := c.Client(c.Grant(credential.Mirror, "m")).CheckIn(t.Context(), report)
+		check(t, err)
+		diskOf(node).onWrite(func() error { return syscall.EIO })
+		defer diskOf(node).mend()
+		list, err := c.Admin.Rotate(t.Context(), c.RootKey)
+		if err != nil || list.Seq != 2 {
+			t.Fatalf("got key list %d, %v", list.Seq, err)
+		}
+		if _, err := node.Reader().KeyList(t.Context(), 2); err == nil {
+			t.Fatal("the failing disk didn't hold up the announcement")
+		}
+		diskOf(node).mend()
+		openHead(t, c, node, 2)
+	})
 }
 
 func TestRotateTwiceWhileANodeSleeps(t *testing.T) {

@@ -18,7 +18,8 @@ type Status struct {
 	Removed bool           `json:"removed,omitempty"` // from the membership
 	Commit  uint64         `json:"commit"`
 	Applied uint64         `json:"applied"`
-	Members []MemberStatus `json:"members"` // by ID
+	Members []MemberStatus `json:"members"`          // by ID
+	Former  []uint64       `json:"former,omitempty"` // the IDs that have been removed
 	// Waiting says in words what keeps this node from being proven or the cluster
 	// from committing. It is empty when all is well.
 	Waiting string `json:"waiting,omitempty"`
@@ -41,7 +42,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		ID: r.id, Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
 		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
-		LastLoss: r.election.lastLoss,
+		LastLoss: r.election.lastLoss, Former: r.roll.Removed,
 	}
 	s.Proven = s.Proven && !s.Removed
 	if r.leader != 0 {
