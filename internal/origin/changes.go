@@ -29,7 +29,10 @@ func (p *publication) open(ctx context.Context, body io.Reader) error {
 		}
 		p.base = &base.Tree
 	}
-	spool, err := openSpool(p.node.dir, body)
+	spool, err := openSpool(p.node.dir, body, func(bytes int) error {
+		p.node.leases.receive(p.intake.upload, bytes)
+		return p.node.checkShare(p.intake.upload)
+	})
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
 	}

@@ -96,7 +96,7 @@ func (n *node) escalate(ctx context.Context, upload string, err error) error {
 	}
 	n.disk.failedAt.Store(new(time.Now()))
 	received := n.leases.receive(upload, 0)
-	n.leases.drop(upload) // don't let what can't land keep smaller publishes out
+	n.leases.makeRoom(upload)
 	if n.giveWay(ctx, err, received) {
 		return n.elsewhere(err)
 	}

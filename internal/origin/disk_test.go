@@ -28,8 +28,9 @@ import (
 // A disk lies under a node's store, and runs a hook before each write.
 type disk struct {
 	vfs.FS
-	hook atomic.Pointer[func() error]
-	room atomic.Uint64
+	hook    atomic.Pointer[func() error]
+	room    atomic.Uint64
+	measure atomic.Pointer[func() uint64] // overrides room
 	// noNewPacks refuses objects, and lets the store open.
 	noNewPacks atomic.Bool
 	unreadable atomic.Bool // its packs
@@ -54,6 +55,9 @@ func newDisk(fs vfs.FS) *disk {
 }
 
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if measure := d.measure.Load(); measure != nil {
+		return vfs.DiskUsage{AvailBytes: (*measure)()}, nil
+	}
 	return vfs.DiskUsage{AvailBytes: d.room.Load()}, nil
 }
 

@@ -3,7 +3,7 @@ package origin
 import (
 	"crypto/rand"
 	"errors"
-	"slices"
+	"maps"
 	"sync"
 	"time"
 
@@ -15,7 +15,8 @@ import (
 //
 // Opening a store lease costs an fsync, so work shares the one that is open
 // when it starts. Housekeeping opens the next, and releases those whose work has
-// finished or lain idle too long.
+// finished or lain idle too long. A lease shields all that anyone puts after it
+// opens, so an upload's bytes stay for as long as any older work does.
 type leases struct {
 	store *store.Store
 	idle  time.Duration // after which work counts as abandoned
@@ -23,25 +24,31 @@ type leases struct {
 	mu      sync.Mutex
 	current string
 	uses    map[string]*use
+	// shielded has, for each open lease, the bytes that each publisher has sent since it opened.
+	shielded map[string]map[string]uint64
 }
+
+// crowded is how many uses may be remembered for longer than borrowedFor.
+const crowded = 10_000
 
 // borrowedFor is how long a follower keeps an upload that the leader no longer
 // speaks of. It is time for the publisher to find a new leader.
 const borrowedFor = 30 * time.Second
 
 type use struct {
-	own    bool // and not only on a leader's behalf
-	lease  string
-	active int
-	last   time.Time
-	done   bool
-	bytes  uint64 // received
+	own         bool // and not only on a leader's behalf
+	lease       string
+	active      int
+	began, last time.Time
+	done        bool
+	shed        bool // it is to move to the next lease, and lose what it has so far
 }
 
 func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
-	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}}
+	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}, shielded: map[string]map[string]uint64{}}
 	for _, name := range s.Leases() { // work cut off by a restart may be taken up again
-		l.uses[name], l.current = &use{own: true, lease: name, last: time.Now()}, name
+		l.uses[name], l.current = &use{own: true, lease: name, began: time.Now(), last: time.Now()}, name
+		l.shielded[name] = map[string]uint64{}
 	}
 	if l.current == "" {
 		return l, l.rotate(time.Now())
@@ -61,7 +68,7 @@ func (l *leases) begin(name string, own bool) (pause func()) {
 	defer l.mu.Unlock()
 	u := l.uses[name]
 	if u == nil {
-		u = &use{lease: l.current}
+		u = &use{lease: l.current, began: time.Now()}
 		l.uses[name] = u
 	}
 	u.active++
@@ -105,12 +112,30 @@ func (l *leases) inUse() bool {
 	return false
 }
 
-// receive adds to the bytes that have come for work under way, and returns their total.
-func (l *leases) receive(name string, bytes int) uint64 {
+// receive counts bytes that have come for an upload. It returns how many of its
+// publisher's can't yet be freed, whether or not they have been published.
+func (l *leases) receive(upload string, bytes int) (held uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.uses[name].bytes += uint64(bytes)
-	return l.uses[name].bytes
+	publisher := publisherOf(upload)
+	for _, by := range l.shielded {
+		by[publisher] += uint64(bytes)
+		held = max(held, by[publisher])
+	}
+	return held
+}
+
+// makeRoom drops an upload that didn't fit. So that its bytes can be freed, its
+// publisher's other uploads lose what they have, as does work that is paused or
+// very old. That costs only time: a tree that lacks an object can't be pinned.
+func (l *leases) makeRoom(upload string) {
+	l.drop(upload)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, u := range l.uses {
+		paused := u.active == 0 && time.Since(u.last) > borrowedFor
+		u.shed = u.shed || paused || time.Since(u.began) > l.idle || publisherOf(name) == publisherOf(upload)
+	}
 }
 
 // drop says that the named work is over, once its parts under way have ended.
@@ -129,20 +154,25 @@ func (l *leases) rotate(now time.Time) error {
 	err := l.store.Lease(next)
 	l.mu.Lock()
 	if err == nil {
-		l.current = next
+		l.current, l.shielded[next] = next, map[string]uint64{}
 	}
-	needed := []string{l.current}
+	needed := map[string]bool{l.current: true}
 	for name, u := range l.uses {
-		if idle := now.Sub(u.last); u.active == 0 && (u.done || idle > l.idle || !u.own && idle > borrowedFor) {
+		if u.shed {
+			u.lease, u.began, u.shed = l.current, now, false
+		}
+		idle, shortLived := now.Sub(u.last), !u.own || len(l.uses) > crowded
+		if u.active == 0 && (u.done || idle > l.idle || shortLived && idle > borrowedFor) {
 			delete(l.uses, name)
 		} else {
-			needed = append(needed, u.lease)
+			needed[u.lease] = true
 		}
 	}
+	maps.DeleteFunc(l.shielded, func(lease string, _ map[string]uint64) bool { return !needed[lease] })
 	l.mu.Unlock()
 
 	for _, name := range l.store.Leases() {
-		if !slices.Contains(needed, name) {
+		if !needed[name] {
 			err = errors.Join(err, l.store.Release(name))
 		}
 	}

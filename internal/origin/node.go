@@ -90,13 +90,14 @@ type node struct {
 	raft    *consensus.Node
 	running context.Context // ends when the node stops
 
-	toPeers     *serve.Server          // the other nodes' own reader, which the public can't crowd
-	peerReads   atomic.Uint64          // counts its answers
-	serial      chan struct{}          // held while a publish is judged against the head and committed
-	resume      atomic.Pointer[func()] // frees serial, if it is held for a rotation
-	holds       holds
-	checker     *checker
-	compressors sync.Pool
+	toPeers               *serve.Server          // the other nodes' own reader, which the public can't crowd
+	peerReads             atomic.Uint64          // counts its answers
+	serial                chan struct{}          // held while a publish is judged against the head and committed
+	resume                atomic.Pointer[func()] // frees serial, if it is held for a rotation
+	uploading, publishing slots
+	holds                 holds
+	checker               *checker
+	compressors           sync.Pool
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
 	// preparing counts the steps of publishes that are under way on this node.
@@ -146,6 +147,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
 	n.checker, n.compressors.New = newChecker(objects), func() any { return new(object.Compressor) }
+	n.uploading.each, n.publishing.each = uploadsAtOnce, publishesAtOnce
 	defer n.background.Wait()
 	n.observe()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})

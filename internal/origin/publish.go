@@ -36,10 +36,15 @@ func (n *node) publish(ctx context.Context, from control.Caller, request control
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
+	defer reportProgress(from, n.work)()
+	free, err := n.publishing.take(ctx, from.Identity)
+	if err != nil {
+		return control.Outcome{}, n.elsewhere(errNotLeader) // or the caller has gone
+	}
+	defer free()
 	upload := uploadName(from.Identity, request.ID)
 	defer n.leases.use(upload)()
 	defer t.intakes.Remove(upload)
-	defer reportProgress(from, n.work)()
 
 	p := &publication{node: n, by: from.Identity, grant: grant, intake: n.intake(t, upload), Request: request}
 	defer p.close()

@@ -21,8 +21,9 @@ const (
 
 // A spool keeps a publish's changes, to be read while they arrive and again later.
 type spool struct {
-	kept io.ReaderAt
-	file *os.File // nil if they are in memory
+	kept   io.ReaderAt
+	file   *os.File              // nil if they are in memory
+	charge func(bytes int) error // asks for room in the file
 
 	mu      sync.Mutex
 	size    int64
@@ -31,7 +32,7 @@ type spool struct {
 	filling sync.WaitGroup
 }
 
-func openSpool(dir string, body io.Reader) (*spool, error) {
+func openSpool(dir string, body io.Reader, charge func(bytes int) error) (*spool, error) {
 	start, err := io.ReadAll(io.LimitReader(body, spoolAbove))
 	if err != nil || len(start) < spoolAbove {
 		return &spool{kept: bytes.NewReader(start), size: int64(len(start)), end: io.EOF}, err
@@ -44,7 +45,7 @@ func openSpool(dir string, body io.Reader) (*spool, error) {
 		file.Close()
 		return nil, err
 	}
-	s := &spool{kept: file, file: file, changed: make(chan struct{})}
+	s := &spool{kept: file, file: file, charge: charge, changed: make(chan struct{})}
 	s.filling.Go(func() {
 		all := http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), body)), maxChangeBytes)
 		if _, err := io.Copy(s, all); err != nil {
@@ -57,6 +58,9 @@ func openSpool(dir string, body io.Reader) (*spool, error) {
 }
 
 func (s *spool) Write(p []byte) (int, error) {
+	if err := s.charge(len(p)); err != nil {
+		return 0, err
+	}
 	n, err := s.file.Write(p)
 	s.advance(n, nil)
 	return n, err

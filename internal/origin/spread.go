@@ -96,12 +96,18 @@ func (n *node) fetchAhead(ctx context.Context, from control.Caller, order fetchO
 	defer func() { n.peers.chained.Add(pool.Received()) }()
 	err := n.obey(ctx, order, pool)
 	if isDiskFault(err) {
-		n.leases.drop(order.Upload) // don't let what can't land keep smaller publishes out
+		n.leases.makeRoom(order.Upload)
 	}
 	return control.None{}, err
 }
 
 func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) error {
+	if order.Tree.IsZero() { // it may never be published
+		if err := n.checkShare(order.Upload); err != nil {
+			return err
+		}
+		defer func() { n.leases.receive(order.Upload, int(pool.Received())) }()
+	}
 	lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
 		held, _ := n.store.Has(id) // Put meets the same error
 		return held

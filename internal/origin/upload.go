@@ -26,26 +26,28 @@ func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (
 	}, n.state.MayPublish(from.Identity)
 }
 
-// uploadName names a request's use of the store.
-func uploadName(by credential.Identity, request string) string { return by.Name + "/" + request }
-
 // receive admits one call of an upload, and shields the objects that it touches.
-func (n *node) receive(ctx context.Context, from control.Caller, request string) (t *term, pause func(), err error) {
+func (n *node) receive(ctx context.Context, from control.Caller, request string) (t *term, end func(), err error) {
 	if t, _, err = n.admit(ctx, from, credential.Publisher); err == nil {
 		err = state.CheckRequestID(request)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return t, n.leases.use(uploadName(from.Identity, request)), nil
+	free, err := n.uploading.take(ctx, from.Identity)
+	if err != nil {
+		return nil, nil, err
+	}
+	pause := n.leases.use(uploadName(from.Identity, request))
+	return t, func() { pause(); free() }, nil
 }
 
 func (n *node) held(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
-	_, pause, err := n.receive(ctx, from, request)
+	_, end, err := n.receive(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
-	defer pause()
+	defer end()
 	held := make([]bool, len(ids))
 	for i, id := range ids {
 		if held[i], err = n.store.Has(id); err != nil {
@@ -57,11 +59,11 @@ func (n *node) held(ctx context.Context, from control.Caller, request string, id
 }
 
 func (n *node) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
-	t, pause, err := n.receive(ctx, from, request)
+	t, end, err := n.receive(ctx, from, request)
 	if err != nil {
 		return err
 	}
-	defer pause()
+	defer end()
 	name := uploadName(from.Identity, request)
 	return n.escalate(ctx, name, n.takeIn(name, records, n.intake(t, name).forward))
 }
@@ -83,6 +85,9 @@ func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pa
 	}
 	defer func() { err = cmp.Or(flush(), err) }()
 	for record, err := range records {
+		if err == nil && taken.bytes == 0 {
+			err = n.checkShare(upload)
+		}
 		var o object.Object
 		if err == nil {
 			o, err = record.VerifyInto(plain[:])
@@ -112,11 +117,11 @@ func (n *node) foretell(ctx context.Context, from control.Caller, request string
 }
 
 func (n *node) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
-	_, pause, err := n.receive(ctx, from, request)
+	_, end, err := n.receive(ctx, from, request)
 	if err != nil {
 		return control.Settlement{}, err
 	}
-	defer pause()
+	defer end()
 	result := n.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
 		n.leases.drop(uploadName(from.Identity, request))
