@@ -4,10 +4,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
@@ -81,6 +85,31 @@ func TestManyReadersOfACachedFile(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+func TestAMirrorThatSlowsDownInsideAFileIsLeft(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		slowing, spare, content := repo.NewMirror(), repo.NewMirror(), testrepo.Binary(1, 4<<20)
+		repo.Publish(files{"f": content}, slowing, spare)
+		const burst = 4 << 10
+		uplink := rate.NewLimiter(0.5e6/8, burst) // a minute for the file
+		slowing.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			honest.ServeHTTP(testrepo.Tap(w, func(p []byte) []byte {
+				for piece := range slices.Chunk(p, burst) {
+					if slowing.Sent.Load() > 512<<10 && uplink.WaitN(r.Context(), len(piece)) != nil {
+						break
+					}
+					_, _ = w.Write(piece)
+				}
+				return nil
+			}), r)
+		})
+		start := time.Now()
+		wantFile(t, pin(t, open(t, repo, slowing, spare), 1), "f", content)
+		if took := time.Since(start); took == 0 || took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
 	})
 }
 
