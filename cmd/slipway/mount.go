@@ -1,14 +1,21 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"os"
+	"os/exec"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/mount"
 )
 
-func init() { register(newMountCommand) }
+func init() {
+	register(newMountCommand)
+	register(newListAheadCommand)
+}
 
 func newMountCommand() *cobra.Command {
 	var o mount.Options
@@ -31,8 +38,44 @@ is DIR/latest gives each connection one whole version.`,
 			return err
 		}
 		o.Session.Logger = newLogger()
+		if runtime.GOMAXPROCS(0) > 1 { // with one core it only adds work
+			var stop func()
+			if o.Lister, stop, err = startLister(); err != nil {
+				return fmt.Errorf("start the process that lists ahead: %w", err)
+			}
+			defer stop()
+		}
 		relaxTimers()
 		return mount.Run(cmd.Context(), args[0], o)
 	}
 	return cmd
+}
+
+// startLister starts a mount's second process, which ends when its input does.
+func startLister() (_ io.Writer, stop func(), err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, nil, err
+	}
+	lister := exec.Command(self, "list-ahead")
+	input, err := lister.StdinPipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	return input, func() {
+		_ = input.Close()
+		_ = lister.Wait()
+	}, lister.Start()
+}
+
+func newListAheadCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "list-ahead",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			relaxTimers()
+			mount.ListAhead(cmd.InOrStdin())
+		},
+	}
 }

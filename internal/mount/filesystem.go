@@ -46,12 +46,13 @@ type fileSystem struct {
 	versions *versions
 	contents *contents
 	warmer   *warmer
+	lister   *lister
 	log      *slog.Logger
 	owner    fuse.Owner
 }
 
-func newFileSystem(ctx context.Context, v *versions, log *slog.Logger) *fileSystem {
-	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), newWarmer(), log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
+func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger) *fileSystem {
+	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), newWarmer(), l, log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
 }
 
 func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
@@ -288,7 +289,9 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	if err != nil {
 		return err
 	}
-	if offset >= dots+dir.Count {
+	if offset == 0 {
+		f.lister.noteList(dir)
+	} else if offset >= dots+dir.Count {
 		f.warmer.noteListed(f.ctx, dir)
 	}
 	var below []object.ID

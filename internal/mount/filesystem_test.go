@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"bytes"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,12 +23,14 @@ import (
 // kernel stands in for the real one, whose waits a simulated clock can't see.
 type kernel struct {
 	*fileSystem
-	pages sync.Map // inode number to content
+	pages sync.Map     // inode number to content
+	ahead bytes.Buffer // what the lister wrote
 }
 
 func newKernel(t *testing.T, repo *testrepo.Repo) *kernel {
 	reader := must(session.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, ShareMemory: true}))
-	k := &kernel{fileSystem: newFileSystem(t.Context(), newVersions(reader, 0), slog.New(slog.DiscardHandler))}
+	k := new(kernel)
+	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
 	k.warmer.kernel = k
 	t.Cleanup(func() {
 		synctest.Wait()
@@ -63,10 +68,12 @@ func (k *kernel) read(node, size uint64) (string, fuse.Status) {
 func (k *kernel) walk(t *testing.T, node uint64, dir string, each func(node uint64, path string, e manifest.Entry)) {
 	var names []fuse.DirEntry
 	var entries []manifest.Entry
-	for offset, had := uint64(dots), -1; len(names) > had; {
+	for offset, had := uint64(0), -1; len(names) > had; {
 		had = len(names)
 		if err := k.list(node, offset, func(d fuse.DirEntry, e manifest.Entry) bool {
-			names, entries, offset = append(names, d), append(entries, e), d.Off
+			if offset = d.Off; offset > dots {
+				names, entries = append(names, d), append(entries, e)
+			}
 			return true
 		}); err != nil {
 			t.Fatal(err)
@@ -100,6 +107,44 @@ func TestACopyFetchesSmallFilesTogether(t *testing.T) {
 		})
 		if n := repo.Origin.Requests("/objects"); seen != root.Count || n > 100 {
 			t.Errorf("%d of %d entries took %d requests", seen, root.Count, n)
+		}
+	})
+}
+
+func TestAWalkIsListedAhead(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		tree := testrepo.Files{}
+		for i := range 2 * fewBlocks * blockRanks / 4 {
+			dir := fmt.Sprintf("%d/odd\xff\n%d/", i%7, i)
+			tree[dir+"file"], tree[dir+"link"], tree[dir+"void"] = "x", "-> file", testrepo.Folder
+		}
+		repo.Publish(tree)
+		k := newKernel(t, repo)
+		top, _ := k.lookup(versionsInode, "1")
+		named := map[string]bool{}
+		k.walk(t, top, "", func(node uint64, path string, e manifest.Entry) {
+			synctest.Wait()
+			for name := range strings.SplitSeq(string(k.ahead.Next(k.ahead.Len())), "\x00") {
+				if name != "" {
+					named[name] = true
+				}
+			}
+			rank := node & rankMask
+			if rank < walkingLists && len(named) > 0 {
+				t.Fatalf("a look at %d entries had %d listed ahead", rank, len(named))
+			}
+			if path = "/mnt/v/1/" + path; e.Kind == manifest.Dir {
+				path += "/"
+			}
+			// The walker goes through a block alone at the start, and after the first few.
+			if want := e.Kind != manifest.File && rank/blockRanks%(fewBlocks+1) != 0; named[path] != want {
+				t.Fatalf("%q, of rank %d, was listed ahead: %v", path, rank, named[path])
+			}
+			delete(named, path)
+		})
+		if len(named) > 0 {
+			t.Errorf("%d paths that aren't there were listed ahead", len(named))
 		}
 	})
 }

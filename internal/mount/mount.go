@@ -15,8 +15,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -31,6 +33,8 @@ type Options struct {
 	Latest uint64
 	// AllowOther lets other users read the mount.
 	AllowOther bool
+	// Lister, if set, leads to another process, which runs [ListAhead].
+	Lister io.Writer
 	// Ready, if set, is called once the mount can be read.
 	Ready func()
 }
@@ -39,6 +43,10 @@ type Options struct {
 func Run(ctx context.Context, dir string, o Options) error {
 	if _, err := os.Stat(dir + "/."); err != nil { // before any wait for a server
 		return fmt.Errorf("mount %s: %w", dir, errors.Unwrap(err))
+	}
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return err
 	}
 	o.Session.ShareMemory = true // versions share most of their manifests
 	if o.Session.Logger == nil {
@@ -55,7 +63,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 
-	server, err := fuse.NewServer(newFileSystem(ctx, versions, o.Session.Logger), dir, &fuse.MountOptions{
+	server, err := fuse.NewServer(newFileSystem(ctx, versions, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
 		Name:                 "slipway",
 		FsName:               o.Session.Repo.Name,
 		Options:              []string{"ro"},

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -56,9 +58,15 @@ func mounted(t *testing.T, repo *testrepo.Repo) string {
 		t.Skip(err)
 	}
 	device.Close()
-	dir, ready, ended := t.TempDir(), make(chan struct{}), make(chan error)
+	dir, ready, listed, ended := t.TempDir(), make(chan struct{}), make(chan struct{}), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
 	o := Options{Session: session.Options{Repo: repo.Config, StateDir: t.TempDir(), Timeout: time.Hour}, Ready: func() { close(ready) }}
+	paths, lister := io.Pipe()
+	o.Lister = lister
+	go func() {
+		ListAhead(paths)
+		close(listed)
+	}()
 	go func() { ended <- Run(ctx, dir, o) }()
 	select {
 	case <-ready:
@@ -66,6 +74,8 @@ func mounted(t *testing.T, repo *testrepo.Repo) string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		lister.Close()
+		<-listed
 		if stop(); <-ended != nil || len(must(os.ReadDir(dir))) != 0 {
 			t.Error("it is still mounted")
 		}
@@ -132,4 +142,18 @@ func TestOnlyAbsenceIsENOENT(t *testing.T) {
 	want("/v/3/d/f", syscall.ENOENT)
 	want("/v/02/d/f", syscall.ENOENT)
 	want("/v/1/d/f", syscall.ESTALE)
+}
+
+func TestListAheadReadsWhatItIsGiven(t *testing.T) {
+	repo := testrepo.New(t)
+	repo.Publish(testrepo.Files{"odd\xff\n/f": "1", "other/f": "2"})
+	dir := mounted(t, repo) + "/v/1/"
+	must(os.Lstat(dir + "other"))
+	before := repo.Origin.Requests("/objects")
+	ListAhead(strings.NewReader(dir + "none/\x00" + dir + "other\x00\x00" + dir + "odd\xff\n/\x00\x00" + dir + "other/"))
+	listed := repo.Origin.Requests("/objects")
+	must(os.ReadDir(dir + "odd\xff\n"))
+	if after := repo.Origin.Requests("/objects"); listed == before || after != listed {
+		t.Errorf("requests: %d, then %d after listing ahead, and %d after listing", before, listed, after)
+	}
 }

@@ -25,7 +25,7 @@ type ranks struct {
 }
 
 // visit calls each for dir's children, or all its descendants if deep, that
-// have ranks in [from, to). each may return errEnough.
+// have or hold ranks in [from, to). each may return errEnough.
 func (r ranks) visit(dir ranked, from, to uint64, deep bool, each func(ranked) error) error {
 	var descend func(id object.ID, rank uint64) error
 	descend = func(id object.ID, rank uint64) error {
@@ -45,7 +45,7 @@ func (r ranks) visit(dir ranked, from, to uint64, deep bool, each func(ranked) e
 		}
 		for i := 0; i < len(node.Entries) && rank < to && err == nil; i++ {
 			e := &node.Entries[i]
-			if rank >= from {
+			if rank+e.Count >= from {
 				err = each(ranked{*e, rank})
 			}
 			if rank++; err == nil && deep && e.Kind == manifest.Dir && rank < to && rank+e.Count > from {

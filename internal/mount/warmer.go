@@ -58,10 +58,7 @@ func (w *warmer) noteRead(ctx context.Context, file inode) {
 		return
 	}
 	for block := here; block <= here+blocksAhead; block++ {
-		warm := func() error {
-			_, err := w.fetch(ctx, file.with(file.root), block*blockRanks&rankMask, true)
-			return err
-		}
+		warm := func() error { return w.store(ctx, file.with(file.root), block*blockRanks&rankMask, true) }
 		if reads, _ := w.reads.Get(block); reads < copyingReads && w.warming.TryGo(warm) {
 			w.reads.Add(block, copyingReads)
 		}
@@ -74,26 +71,24 @@ func (w *warmer) noteListed(ctx context.Context, dir inode) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if reads, _ := w.reads.Peek(dir.number() / blockRanks); reads == copyingReads {
-		w.warming.TryGo(func() error { return w.store(ctx, dir) })
+		w.warming.TryGo(func() error { return w.store(ctx, dir, dir.rank, false) })
 	}
 }
 
-// fetch brings into memory dir's small files among a block of ranks. Warming is
-// only a guess, so its errors are left for the read that needs the file.
-func (w *warmer) fetch(ctx context.Context, dir inode, from uint64, deep bool) (files []ranked, err error) {
+// store fetches dir's small files among a block of ranks, and offers them to the
+// kernel, which takes those that it has met. Warming is only a guess, so its errors
+// are left for the read that needs the file.
+func (w *warmer) store(ctx context.Context, dir inode, from uint64, deep bool) error {
+	var files []ranked
 	var entries []manifest.Entry
 	var size uint64
-	err = dir.ranks.visit(dir.ranked, from, from+blockRanks, deep, func(e ranked) error {
+	err := dir.ranks.visit(dir.ranked, from, from+blockRanks, deep, func(e ranked) error {
 		if e.Kind == manifest.File && e.Size > 0 && e.Tree.IsZero() && size+e.Size <= blockBytes {
 			files, entries, size = append(files, e), append(entries, e.Entry), size+e.Size
 		}
 		return nil
 	})
-	return files, cmp.Or(err, dir.session.PrefetchEntries(ctx, entries))
-}
-
-func (w *warmer) store(ctx context.Context, dir inode) error {
-	files, err := w.fetch(ctx, dir, dir.rank, false)
+	err = cmp.Or(err, dir.session.PrefetchEntries(ctx, entries))
 	for i := 0; i < len(files) && err == nil; i++ {
 		var content []byte
 		if content, err = manifest.ReadChunk(ctx, dir.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size}); err == nil {
