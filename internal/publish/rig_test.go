@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
@@ -54,7 +53,7 @@ type user struct {
 func (r *rig) user(t *testing.T) *user {
 	u := &user{rig: r, t: t, dir: t.TempDir(), state: t.TempDir()}
 	var err error
-	u.reader, err = session.Open(session.Options{Repo: r.repo, StateDir: u.state})
+	u.reader, err = session.Open(session.Options{Repo: r.repo, StateDir: u.state, Timeout: testcluster.Timeout})
 	check(t, err)
 	t.Cleanup(func() { u.reader.Close() })
 	return u
@@ -71,7 +70,7 @@ type option func(*Publisher)
 func (u *user) run(options []option, work func(*Publisher) error) (outcome control.Outcome, _ error) {
 	p := &Publisher{
 		Origin: u.origin, Reader: u.reader, Repo: u.repo, StateDir: u.state, Prefix: u.prefix,
-		Patience: time.Minute, Logger: slog.New(slog.DiscardHandler),
+		Patience: testcluster.Timeout, Logger: slog.New(slog.DiscardHandler),
 		Report: func(o control.Outcome) error { outcome = o; return nil },
 	}
 	for _, set := range options {
