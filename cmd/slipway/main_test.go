@@ -12,6 +12,9 @@ import (
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
+// promptExit spares each command the second that the race detector waits at its end.
+const promptExit = "atexit_sleep_ms=0"
+
 // TestMain lets scripts run this program as "slipway".
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"slipway": main}) }
 
@@ -25,7 +28,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("SLIPWAY_KEY", cluster.AdminKey)
 			env.Setenv("SLIPWAY_STATE", filepath.Join(env.WorkDir, "state"))
 			env.Setenv("ORIGIN", cluster.Repo.OriginURLs()[0])
-			env.Setenv("GORACE", "atexit_sleep_ms=0") // or each command takes a second under -race
+			env.Setenv("GORACE", promptExit)
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits},

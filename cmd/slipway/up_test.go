@@ -31,7 +31,7 @@ func TestUpResumesAndLeavesNoOrphans(t *testing.T) {
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.Command("slipway", args...)
 		cmd.Dir, cmd.Stderr = dir, t.Output()
-		cmd.Env = append(os.Environ(), "SLIPWAY_MARK_DIR="+dir, "SLIPWAY_REPO=repo.toml", "SLIPWAY_KEY=admin.key", "SLIPWAY_STATE=state")
+		cmd.Env = append(os.Environ(), "SLIPWAY_MARK_DIR="+dir, "SLIPWAY_REPO=repo.toml", "SLIPWAY_KEY=admin.key", "SLIPWAY_STATE=state", "GORACE="+promptExit)
 		return cmd
 	}
 	want := func(code int, text string, args ...string) {
@@ -44,7 +44,7 @@ func TestUpResumesAndLeavesNoOrphans(t *testing.T) {
 	}
 	up := func(version uint64, args ...string) *exec.Cmd {
 		t.Helper()
-		cmd := command(append([]string{"up", "--json", "--data", ".", "--mirrors", "1", "--timeout", "1m"}, args...)...)
+		cmd := command(append([]string{"up", "--json", "--data", ".", "--mirrors", "1", "--timeout", testcluster.Timeout.String()}, args...)...)
 		printed, err := cmd.StdoutPipe()
 		if err = errors.Join(err, cmd.Start()); err != nil {
 			t.Fatal(err)
