@@ -1,17 +1,21 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fetch"
 )
 
 const (
 	minLanes = 4
-	// maxLanes fill 1 Gbit/s at a round trip of 300 ms.
-	maxLanes = 64
+	// Half of maxLanes fill 1 Gbit/s at a round trip of 300 ms. The rest take up the
+	// slack while connections are new, or batches run late.
+	maxLanes = 128
 	// growth is the lanes added for each batch that shows a need for more. A new
 	// connection takes ten round trips to get going, so they are added in bunches.
 	growth = 3
@@ -26,41 +30,46 @@ const (
 	// A few lanes take large batches, to idle seldom. Many take smaller ones, to
 	// stay near each other in the tree and end together.
 	largeBatch = 4 << 20
-	smallBatch = 2 << 20
+	smallBatch = 1 << 20
+
+	// A request for more than shortRequest blobs takes a while to send, so the time
+	// to its answer says little of the link's queue. One in shortEvery is kept within it.
+	shortRequest, shortEvery = 128, 8
 
 	// leadPerLane bounds the objects by which the walker runs ahead of the sealer,
 	// at about 100 bytes each. A few lanes keep it short, since sealing costs far
 	// less while what it counts is still in the store's table. Many need it long,
 	// or one that has lost packets would stop the rest.
 	leadPerLane = 2048
+	maxLead     = 64 * leadPerLane
 	// leastLead is what the smallest step counts for.
 	leastLead = 128
-	maxSteps  = maxLanes * leadPerLane / leastLead
+	maxSteps  = maxLead / leastLead
 
-	// Starts are spaced so that this share of the lanes is in use, and the rest
-	// can take up the slack when batches run late.
-	pacedShare = 0.87
-	// A batch that lasts longer than this many round trips is waiting for a full
-	// link, which is no reason to ask later.
-	pacedRoundTrips = 5
+	// launchBytes arriving in a round trip open a lane at the start of a copy. It is
+	// twice what a new connection sends at once.
+	launchBytes = 32 << 10
 )
 
 // lanes bounds the batches in flight: many on a long, fast link, and few on a
 // slow link or a busy processor, where more would only starve each other and lose
 // the tree's order.
 //
-// Many lanes also start their batches at even gaps. Left alone they fall into
-// step, and then overrun the link's queue and leave it empty by turns.
+// On a long link, batches also start at a [pace].
 type lanes struct {
 	roundTrip func() time.Duration
 	crowded   func() bool
 	changed   chan struct{} // wakes the walker
 
-	mu                    sync.Mutex
-	count, fetching, lead int
-	usual                 time.Duration // that a batch takes, over the last few in each lane
-	due                   time.Time     // when the next may start
-	closed                time.Time     // when a lane last was
+	mu              sync.Mutex
+	count, fetching int
+	booked          int           // steps so far
+	lead, arrived   int           // objects in the steps that are not yet sealed, and in those of them that have arrived
+	awaited         func()        // retries the step that the sealer is waiting for
+	quickest        time.Duration // the soonest answer since the pace was last adjusted, or zero
+	pace            pace
+	due             time.Time // when the next step may start
+	closed          time.Time // when a lane last was
 }
 
 func newLanes(roundTrip func() time.Duration) *lanes {
@@ -74,25 +83,39 @@ func (l *lanes) opened() bool {
 	return l.count > minLanes
 }
 
-// batchBytes returns the size at which a batch is full.
-func batchBytes(opened bool) uint64 {
-	if opened {
-		return smallBatch
+// batchLimit is the size at which a batch is full.
+type batchLimit struct {
+	blobs int
+	bytes uint64
+}
+
+// limit returns the size of the next batch.
+func (l *lanes) limit() batchLimit {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.count == minLanes:
+		return batchLimit{fetch.MaxBatch, largeBatch}
+	case l.booked%shortEvery == 0:
+		return batchLimit{shortRequest, smallBatch}
 	}
-	return largeBatch
+	return batchLimit{fetch.MaxBatch, smallBatch}
 }
 
 // enter waits until a step may begin. Then leave and sealed follow.
 func (l *lanes) enter(ctx context.Context, s step) error {
 	l.roundTrip() // the first reading is the truest, with nothing yet in the queues
 	for {
-		if wait, ok := l.book(s); ok {
-			if wait > 0 {
-				delay.For(ctx, wait)
-			}
+		wait, ok := l.book(s)
+		if ok {
 			return ctx.Err()
 		}
+		var due <-chan time.Time
+		if wait > 0 {
+			due = time.After(wait)
+		}
 		select {
+		case <-due:
 		case <-l.changed:
 		case <-ctx.Done():
 			return ctx.Err()
@@ -100,22 +123,65 @@ func (l *lanes) enter(ctx context.Context, s step) error {
 	}
 }
 
-// book takes a lane if one is free, and says how soon it may be used.
+// book takes a lane if it may. If only the pace forbids that, it says for how long.
 func (l *lanes) book(s step) (wait time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.fetching >= l.count || l.lead >= l.count*leadPerLane {
+	if l.fetching >= l.count || l.lead >= min(l.count*leadPerLane, maxLead) {
 		return 0, false
 	}
-	l.fetching++
-	l.lead += lead(s)
-	if l.count == minLanes || l.usual < briefBatch || !s.full {
-		return 0, true
+	// A third of the lanes ignore the pace, or another's download that keeps the
+	// queue long would starve this one.
+	if wait = time.Until(l.due); wait > 0 && l.fetching >= max(l.count/3, minLanes) {
+		return wait, false
 	}
-	wait = max(time.Until(l.due), 0)
-	l.due = time.Now().Add(wait + time.Duration(float64(l.usual)/(pacedShare*float64(l.count))))
-	return wait, true
+	l.fetching++
+	l.booked++
+	l.lead += lead(s)
+	gap := l.pace.gap(s.bytes)
+	l.due = time.Now().Add(gap + min(max(wait, -gap), 0)) // a late start is made up for
+	return 0, true
 }
+
+// steer adjusts the pace each round trip, until ctx ends. Until the link has been
+// full it also opens lanes, since waiting for batches to prove it takes seconds.
+func (l *lanes) steer(ctx context.Context, fetched, received func() uint64) {
+	for {
+		fetchedBefore, receivedBefore, start := fetched(), received(), time.Now()
+		if !delay.For(ctx, max(l.roundTrip(), pacedFrom)) {
+			return
+		}
+		roundTrip, crowded, took := l.roundTrip(), l.crowded(), time.Since(start).Seconds()
+		if roundTrip < pacedFrom {
+			continue
+		}
+		arriving := float64(fetched()-fetchedBefore) / took
+		inFlight := float64(received()-receivedBefore) / took * roundTrip.Seconds()
+		l.change(func() {
+			l.pace.observe(arriving, max(l.quickest-roundTrip, 0), roundTrip)
+			if l.quickest = 0; l.pace.rate == 0 && !crowded {
+				l.count = max(l.count, min(int(inFlight/launchBytes), maxLanes))
+			}
+		})
+	}
+}
+
+// timing returns a context in which a step's request reports how soon it is answered.
+func (l *lanes) timing(ctx context.Context, s step) context.Context {
+	if len(s.blobs) > shortRequest {
+		return ctx
+	}
+	var asked time.Time // under mu, since a rival request may share the context
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { l.change(func() { asked = time.Now() }) },
+		GotFirstResponseByte: func() {
+			l.change(func() { l.quickest = min(cmp.Or(l.quickest, time.Hour), time.Since(asked)) })
+		},
+	})
+}
+
+// await says which step the sealer is waiting for.
+func (l *lanes) await(s step) { l.change(func() { l.awaited = s.retry }) }
 
 func lead(s step) int { return max(len(s.blobs)+len(s.seals), leastLead) }
 
@@ -124,10 +190,14 @@ func (l *lanes) leave(s step, took time.Duration) {
 	roundTrip, crowded := l.roundTrip(), l.crowded()
 	busy := busyRoundTrips * roundTrip
 	l.change(func() {
+		// A connection that has lost packets can crawl for 20 s. Before it stops the
+		// walker, and so all the others, what it owes is asked of another.
+		if l.arrived += lead(s); l.arrived >= maxLead/2 && l.awaited != nil {
+			l.awaited()
+		}
 		if l.fetching--; len(s.blobs) == 0 {
 			return
 		}
-		l.usual += (min(took, pacedRoundTrips*roundTrip) - l.usual) / time.Duration(3*l.count)
 		switch {
 		case crowded:
 			l.count = max(l.count-1, minLanes)
@@ -141,7 +211,9 @@ func (l *lanes) leave(s step, took time.Duration) {
 	})
 }
 
-func (l *lanes) sealed(s step) { l.change(func() { l.lead -= lead(s) }) }
+func (l *lanes) sealed(s step) {
+	l.change(func() { l.lead, l.arrived = l.lead-lead(s), l.arrived-lead(s) })
+}
 
 func (l *lanes) change(do func()) {
 	l.mu.Lock()

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,32 +60,43 @@ func TestLanesOpenOnlyForIdleCoresAndAFastOrLongLink(t *testing.T) {
 	}
 }
 
-func TestManyLanesStartAtEvenGapsAndFewAtOnce(t *testing.T) {
+func TestAThirdOfTheLanesStartAtOnceAndTheRestAtThePace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
-		l.crowded = func() bool { return false }
-		full := step{blobs: make([]object.ID, 1), full: true}
-		starting := func(batches int) time.Duration {
-			start := time.Now()
-			for range batches {
-				check(t, l.enter(t.Context(), full))
+		l.count, l.pace.rate = maxLanes, 100*smallBatch
+		start := time.Now()
+		for lane := range maxLanes {
+			check(t, l.enter(t.Context(), step{bytes: smallBatch}))
+			if got, want := time.Since(start), time.Duration(max(lane+1-maxLanes/3, 0))*10*time.Millisecond; got != want {
+				t.Fatalf("lane %d started after %v, want %v", lane, got, want)
 			}
-			for range batches {
-				l.leave(full, time.Second)
-				l.sealed(full)
-			}
-			return time.Since(start)
-		}
-		if took := starting(minLanes); took != 0 {
-			t.Errorf("the first batches took %v to start", took)
-		}
-		for range 100 {
-			starting(minLanes)
-		}
-		if took := starting(maxLanes); took < time.Second*9/10 || took > time.Second*5/4 {
-			t.Errorf("batches that each last a second took %v to start", took)
 		}
 	})
+}
+
+func TestACopyStartsWithTheLanesThatTheLinkIsSeenToCarry(t *testing.T) {
+	for name, test := range map[string]struct {
+		rate      float64
+		roundTrip time.Duration
+		crowded   bool
+		want      int
+	}{
+		"long and fast": {20e6, 300 * time.Millisecond, false, maxLanes},
+		"long and slow": {125e3, 300 * time.Millisecond, false, minLanes},
+		"long but busy": {20e6, 300 * time.Millisecond, true, minLanes},
+		"short":         {1e9, 10 * time.Millisecond, false, minLanes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, start := newLanes(func() time.Duration { return test.roundTrip }), time.Now()
+			l.crowded = func() bool { return test.crowded }
+			ctx, stop := context.WithTimeout(t.Context(), time.Second)
+			defer stop()
+			moved := func() uint64 { return uint64(time.Since(start).Seconds() * test.rate) }
+			if l.steer(ctx, moved, moved); l.count != test.want {
+				t.Errorf("%s: %d lanes, want %d", name, l.count, test.want)
+			}
+		})
+	}
 }
 
 func TestWalkerWaitsForTheSealer(t *testing.T) {
@@ -99,5 +111,22 @@ func TestWalkerWaitsForTheSealer(t *testing.T) {
 	l.sealed(s)
 	if _, ok := l.book(s); !ok {
 		t.Fatal("sealing made no room")
+	}
+}
+
+func TestAStragglerIsRetriedOnlyOnceHalfOfTheLeadWaitsForIt(t *testing.T) {
+	l, retried := newLanes(func() time.Duration { return time.Hour }), false
+	l.count, l.crowded = maxLanes, func() bool { return false }
+	straggler, later := step{retry: func() { retried = true }}, step{blobs: make([]object.ID, fetch.MaxBatch)}
+	l.book(straggler)
+	l.await(straggler)
+	for waiting := 0; waiting < maxLead/2; waiting += lead(later) {
+		if _, ok := l.book(later); !ok || retried {
+			t.Fatalf("with %d objects waiting, booked is %v and retried %v", waiting, ok, retried)
+		}
+		l.leave(later, time.Second)
+	}
+	if !retried {
+		t.Error("the straggler was left to stop the walker")
 	}
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // The scout's requests are many and small, since a copy starts on connections
-// that can carry little in a round trip.
+// that can carry little in a round trip. They grow with what has been fetched.
 const (
-	scoutBatches = 16
-	scoutBatch   = 256
+	scoutBatches                = 16
+	firstScoutBatch, scoutBatch = 32, 256
 )
 
 // scouted loads the nodes of a tree while a scout fetches them. The scout only
@@ -136,14 +136,15 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 	if err := s.consider(place{id: tree}); err != nil {
 		return err
 	}
-	for {
-		for len(s.frontier) > 0 && len(s.batch) < scoutBatch {
+	for fetched := 0; ; {
+		size := min(max(fetched/4, firstScoutBatch), scoutBatch)
+		for len(s.frontier) > 0 && len(s.batch) < size {
 			if err := s.expand(ctx, heap.Pop(&s.frontier).(place)); err != nil {
 				return err
 			}
 		}
 		if len(s.batch) > 0 && inFlight < scoutBatches {
-			batch := s.batch[:min(len(s.batch), scoutBatch)]
+			batch := s.batch[:min(len(s.batch), size)]
 			s.batch = s.batch[len(batch):]
 			inFlight++
 			go func() { results <- scoutResult{batch, s.fetchPlaces(ctx, batch)} }()
@@ -156,6 +157,7 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 		if inFlight--; result.err != nil {
 			return result.err
 		}
+		fetched += len(result.batch)
 		for _, p := range result.batch {
 			delete(s.requested, p.id)
 			heap.Push(&s.frontier, p)

@@ -63,6 +63,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			defer context.AfterFunc(nodes.running, o.Scouted)()
 		}
 		lanes := newLanes(distance(p))
+		go lanes.steer(ctx, o.Fetched.Load, p.Received)
 		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
 			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, stop: o.Stop, cutoff: cutoff}
 			if err := w.run(ctx, tree); err != nil {

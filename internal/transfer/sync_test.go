@@ -170,15 +170,36 @@ func TestColdCopyAsksForEachObjectOnceInFewRequests(t *testing.T) {
 
 func TestCopyWithEveryLaneOpenAsksForEachObjectOnce(t *testing.T) {
 	l, s := newLibrary(t), openStore(t, t.TempDir())
-	tree, from := l.publish(1, sample()), supply{store: s, pool: l.pool()}
-	lanes := newLanes(func() time.Duration { return time.Hour })
-	lanes.count, lanes.crowded = maxLanes, func() bool { return false }
-	check(t, from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
-		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), stop: new(atomic.Bool), cutoff: 1, opened: true}
-		return w.run(ctx, tree)
-	}))
+	check(t, walkWithEveryLane(t, s, l, l.publish(1, sample())))
 	if l.checkCopy(s); len(l.asked()) != len(l.objects) {
 		t.Error("some object was asked for twice")
+	}
+}
+
+func walkWithEveryLane(t *testing.T, s *store.Store, source fetch.Source, tree object.ID) error {
+	from, lanes := supply{store: s, pool: poolOf(source)}, newLanes(func() time.Duration { return time.Hour })
+	lanes.count, lanes.crowded = maxLanes, func() bool { return false }
+	return from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
+		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), stop: new(atomic.Bool), cutoff: 1, opened: true}
+		return w.run(ctx, tree)
+	})
+}
+
+func TestARetriedStepAsksOnlyForWhatItLacks(t *testing.T) {
+	l, s := newLibrary(t), openStore(t, t.TempDir())
+	early, late := object.New([]byte("early")), object.New([]byte("late"))
+	check(t, errors.Join(l.put(early), l.put(late)))
+	source := withholder{l, late.ID, make(chan struct{}, 1)}
+	w := &walker{supply: supply{store: s, pool: poolOf(source)}, lanes: newLanes(func() time.Duration { return 0 }), fetched: new(atomic.Uint64), stop: new(atomic.Bool)}
+	first, retry := context.WithCancel(t.Context())
+	go func() {
+		<-source.asked
+		w.pool.SetSources([]fetch.Source{l})
+		retry()
+	}()
+	check(t, w.fetchStep(t.Context(), first, step{blobs: []object.ID{early.ID, late.ID}, arrived: make(chan struct{}), retry: retry}))
+	if held, _ := s.Has(late.ID); !held || !slices.Equal(l.asked(), []object.ID{early.ID, late.ID}) {
+		t.Errorf("the late blob is held: %v; or the early one came twice", held)
 	}
 }
 

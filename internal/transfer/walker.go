@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type step struct {
 	full    bool        // the batch is as large as it may be
 	seals   []object.ID // children first
 	arrived chan struct{}
+	retry   context.CancelFunc // ends the first request, if it still runs, for a second
 }
 
 // walker makes one pass over a tree.
@@ -42,7 +44,8 @@ type walker struct {
 
 	group   *errgroup.Group
 	next    step
-	opened  bool // more than the least lanes are, so the link is fast or long and cores are idle
+	limit   batchLimit // of next
+	opened  bool       // more than the least lanes are, so the link is fast or long and cores are idle
 	readers errgroup.Group
 	steps   chan step
 	open    atomic.Int32 // steps that are being fetched
@@ -62,6 +65,7 @@ func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
 	w.readers.SetLimit(maxReaders)
 	defer w.readers.Wait() //nolint:errcheck // they never fail
+	w.limit = w.lanes.limit()
 	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
@@ -102,7 +106,7 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	w.mu.Lock()
 	w.promised[promise{ref.ID, ref.Node}] = true
 	w.mu.Unlock()
-	w.next.full = w.next.bytes >= batchBytes(w.opened) || len(w.next.blobs) >= fetch.MaxBatch
+	w.next.full = w.next.bytes >= w.limit.bytes || len(w.next.blobs) >= w.limit.blobs
 	if w.next.full || len(w.next.seals) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
@@ -157,21 +161,26 @@ func (w *walker) flush(ctx context.Context) error {
 	if err := w.lanes.enter(ctx, s); err != nil {
 		return err
 	}
-	w.opened = w.lanes.opened()
+	w.opened, w.limit = w.lanes.opened(), w.lanes.limit()
+	var first context.Context
+	first, s.retry = context.WithCancel(ctx)
 	w.steps <- s // the lanes leave room for it
 	w.open.Add(1)
-	w.group.Go(func() error { return w.fetchStep(ctx, s) })
+	w.group.Go(func() error { return w.fetchStep(ctx, first, s) })
 	return nil
 }
 
-func (w *walker) fetchStep(ctx context.Context, s step) error {
+// fetchStep fetches a step's blobs. If first ends before ctx, it asks again for the rest.
+func (w *walker) fetchStep(ctx, first context.Context, s step) error {
+	defer s.retry()
 	start := time.Now()
-	err := w.fetchEach(ctx, s.blobs, func(o object.Object) error {
-		if w.fetched.Add(uint64(o.Size)); w.stop.Load() {
-			return ErrStopped
-		}
-		return nil
-	})
+	err := w.fetchEach(w.lanes.timing(first, s), s.blobs, w.count)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = w.fetchEach(ctx, slices.DeleteFunc(slices.Clone(s.blobs), func(id object.ID) bool {
+			held, _ := w.store.Has(id) // storing it would fail in the same way
+			return held
+		}), w.count)
+	}
 	switch last := w.open.Add(-1) == 0; {
 	case err != nil && !errors.Is(err, ErrStopped):
 		return err
@@ -185,11 +194,19 @@ func (w *walker) fetchStep(ctx context.Context, s step) error {
 	return nil
 }
 
+func (w *walker) count(blob object.Object) error {
+	if w.fetched.Add(uint64(blob.Size)); w.stop.Load() {
+		return ErrStopped
+	}
+	return nil
+}
+
 // sealSteps starts on each step once it and all before it have arrived. Steps
 // may then overlap, since a seal takes in whatever beneath it is not yet sealed.
 func (w *walker) sealSteps(ctx context.Context) error {
 	sealers := make(chan struct{}, min(runtime.GOMAXPROCS(0), maxSealers))
 	for s := range w.steps {
+		w.lanes.await(s)
 		select {
 		case <-s.arrived:
 		case <-ctx.Done():
