@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -28,7 +27,8 @@ func newLoadCommand() *cobra.Command {
 	addRepoFlags(cmd, &o.Repo, &mirrorsFile)
 	addLoadFlags(cmd, &o)
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "what the sessions follow from (default: random)")
-	length, out := cmd.Flags().Duration("for", 10*time.Minute, "how long to start sessions"), addOutFlag(cmd)
+	cmd.Flags().DurationVar(&o.For, "for", 10*time.Minute, "how long to start sessions; 0 is until interrupted")
+	out := addOutFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Mirrors, err = roster.Read(mirrorsFile); err != nil {
 			return err
@@ -38,12 +38,10 @@ func newLoadCommand() *cobra.Command {
 		}
 		defer os.RemoveAll(o.Dir)
 		o.Seed = cmp.Or(o.Seed, rand.Uint64N(1e9))
-		starting, cancel := context.WithTimeout(cmd.Context(), *length)
-		defer cancel()
 		return reporting(cmd, *out, func(out string, report *fleet.Report) error {
 			o.Out = out
 			fmt.Fprintln(cmd.ErrOrStderr(), "recording sessions in", out)
-			sessions, err := load.Run(starting, cmd.Context(), o)
+			sessions, err := load.Run(cmd.Context(), cmd.Context(), o)
 			report.Seed, report.Load = o.Seed, &sessions
 			return err
 		})

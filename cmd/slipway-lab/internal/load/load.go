@@ -37,6 +37,7 @@ type Options struct {
 	Repo    string // repo.toml
 	Mirrors []roster.Mirror
 	PerHour int
+	For     time.Duration // the schedule's length, unless it is zero
 	Seed    uint64
 	Dir     string // for the clients' memories
 	Out     string // the folder for sessions.csv
@@ -60,8 +61,8 @@ type runner struct {
 	users   users
 }
 
-// Run starts sessions until ctx ends. It then waits for those under way, unless
-// abort ends too. The schedule begins after a first client, so that there is one to return.
+// Run starts sessions until the schedule or ctx ends. It then waits for those under way,
+// unless abort ends too. The schedule begins after a first client, so that there is one to return.
 func Run(ctx, abort context.Context, o Options) (Report, error) {
 	repo, err := config.LoadRepo(o.Repo)
 	if err != nil || o.PerHour <= 0 {
@@ -83,7 +84,8 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	}
 	play(newPlan(random, choose), start)
 	var running sync.WaitGroup
-	for due := time.Now(); delay.For(ctx, time.Until(due)); {
+	opening := time.Now()
+	for due := opening; (o.For == 0 || due.Sub(opening) < o.For) && delay.For(ctx, time.Until(due)); {
 		p, began := newPlan(random, choose), due
 		running.Go(func() { play(p, began) })
 		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Hour) / float64(o.PerHour)))
