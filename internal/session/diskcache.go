@@ -32,8 +32,9 @@ type diskCache struct {
 	path     string
 	capacity int64
 
-	mu   sync.Mutex
-	file *os.File // nil until first used
+	mu     sync.Mutex
+	file   *os.File // nil until first used
+	closed bool     // read-ahead that outlives its reader must not make the file anew
 }
 
 // slot says where a value was written.
@@ -50,7 +51,7 @@ func newDiskCache(path string, capacity int64) *diskCache {
 func (c *diskCache) open() *os.File {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.file == nil {
+	if c.file == nil && !c.closed {
 		c.file, _ = os.OpenFile(c.path, os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	return c.file
@@ -59,7 +60,7 @@ func (c *diskCache) open() *os.File {
 func (c *diskCache) close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.file == nil {
+	if c.closed = true; c.file == nil {
 		return nil
 	}
 	return c.file.Close()
@@ -156,7 +157,7 @@ func (c *diskCache) put(key object.ID, value []byte) {
 
 // reserve moves the cursor past a stretch that doesn't wrap around the ring's end.
 func (c *diskCache) reserve(length int64) (position int64, err error) {
-	lock := flock.New(c.path)
+	file, lock := c.open(), flock.New(c.path, flock.SetFlag(os.O_RDWR))
 	if err := lock.Lock(); err != nil {
 		return 0, err
 	}
@@ -164,6 +165,6 @@ func (c *diskCache) reserve(length int64) (position int64, err error) {
 	if room := c.capacity - position%c.capacity; room < length {
 		position += room
 	}
-	_, err = c.open().WriteAt(binary.BigEndian.AppendUint64(nil, uint64(position+length)), 0)
+	_, err = file.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(position+length)), 0)
 	return position, errors.Join(err, lock.Close())
 }

@@ -202,6 +202,15 @@ func TestDiskCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 	}
 }
 
+func TestAClosedDiskCacheMakesNoFile(t *testing.T) {
+	c := newDiskCache(filepath.Join(t.TempDir(), "cache"), bytesPerBucket)
+	_ = c.close()
+	c.put(object.ID{}, []byte("late"))
+	if _, err := os.Stat(c.path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the file: %v", err)
+	}
+}
+
 func FuzzDiskCache(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, []byte("value"))
 	f.Fuzz(func(t *testing.T, file, value []byte) {
