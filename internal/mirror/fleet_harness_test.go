@@ -5,7 +5,6 @@ import (
 	"io"
 	"log"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
@@ -33,6 +32,7 @@ type flotilla struct {
 	repo           string // as the volunteers got it
 	relays, leaves []*volunteer
 	version        uint64
+	content        []byte // of that version's one file
 }
 
 // volunteer is a mirror that keeps its address across restarts, behind a proxy
@@ -46,9 +46,14 @@ type volunteer struct {
 	silent   atomic.Bool  // it passes on objects, but no news
 }
 
-func newFlotilla(t *testing.T, leaves int) *flotilla {
+// simulateFleet is [simulate] with a flotilla that serves its first version.
+func simulateFleet(t *testing.T, leaves int, test func(*testing.T, *flotilla)) {
 	t.Parallel()
-	f := &flotilla{Cluster: testcluster.Start(t, testcluster.Options{}), t: t, repo: filepath.Join(t.TempDir(), "repo.toml")}
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) { test(t, newFlotilla(t, origin, leaves)) })
+}
+
+func newFlotilla(t *testing.T, origin *testcluster.Cluster, leaves int) *flotilla {
+	f := &flotilla{Cluster: origin, t: t, repo: filepath.Join(t.TempDir(), "repo.toml")}
 	check(t, f.Repo.Save(f.repo))
 	f.publish()
 	for range topRelays {
@@ -76,11 +81,10 @@ func (f *flotilla) keyed(name string) *volunteer {
 
 func (f *flotilla) all() []*volunteer { return slices.Concat(f.relays, f.leaves) }
 
-func (f *flotilla) content() []byte { return noise(byte(f.version), payload) }
-
 func (f *flotilla) publish() {
 	f.version++
-	f.Publish(map[string]string{"file": string(f.content())})
+	f.content = noise(byte(f.version), payload)
+	f.Publish(map[string]string{"file": string(f.content)})
 }
 
 // await waits until every mirror serves the last publish.
@@ -88,7 +92,7 @@ func (f *flotilla) await() {
 	f.t.Helper()
 	for _, v := range f.all() {
 		v.await(f.version)
-		v.expect(fmt.Sprintf("/v/%d/file", f.version), 200, f.content())
+		v.expect(fmt.Sprintf("/v/%d/file", f.version), 200, f.content)
 	}
 }
 
@@ -140,8 +144,9 @@ func (v *volunteer) start(t *testing.T) *volunteer {
 }
 
 func (v *volunteer) proxy(t *testing.T) string {
-	front := httptest.NewServer(&httputil.ReverseProxy{
+	front := newServer(t, &httputil.ReverseProxy{
 		Rewrite:       func(r *httputil.ProxyRequest) { r.SetURL(v.address.Load()) },
+		Transport:     http.DefaultClient.Transport,
 		FlushInterval: -1,
 		ErrorLog:      log.New(io.Discard, "", 0),
 		ModifyResponse: func(r *http.Response) error {
@@ -154,7 +159,6 @@ func (v *volunteer) proxy(t *testing.T) string {
 		},
 	})
 	v.address.Store(new(url.URL))
-	t.Cleanup(front.Close)
 	return front.URL
 }
 

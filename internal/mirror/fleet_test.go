@@ -10,16 +10,17 @@ import (
 )
 
 func TestMirrorsWithNoKeyOrNoAddressFetchFromRelays(t *testing.T) {
-	f := newFlotilla(t, 0)
-	f.originSends(0, func() {
-		keyless := &volunteer{settings: Config{Repo: f.repo, Data: t.TempDir()}}
-		f.leaves = []*volunteer{keyless.start(t), f.keyed("behind-nat").start(t)}
-		f.await()
+	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
+		f.originSends(0, func() {
+			keyless := &volunteer{settings: Config{Repo: f.repo, Data: t.TempDir()}}
+			f.leaves = []*volunteer{keyless.start(t), f.keyed("behind-nat").start(t)}
+			f.await()
+		})
+		for _, v := range f.leaves {
+			v.sources.setStarting(false)
+		}
+		f.originSends(topRelays, func() { f.publish(); f.await() })
 	})
-	for _, v := range f.leaves {
-		v.sources.setStarting(false)
-	}
-	f.originSends(topRelays, func() { f.publish(); f.await() })
 }
 
 func TestABadRelayIsRoutedAroundAndThenReplaced(t *testing.T) {
@@ -33,45 +34,47 @@ func TestABadRelayIsRoutedAroundAndThenReplaced(t *testing.T) {
 		"trickles": func(p []byte) { time.Sleep(time.Duration(len(p)) * time.Second / 50e3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFlotilla(t, 1)
-			leaf := f.leaves[0]
-			bad := f.parent(leaf)
-			bad.spoil.Store(&spoil)
-			for f.parent(leaf) == bad {
-				if f.version > 30 {
-					t.Fatal("the leaf keeps its parent")
+			simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
+				leaf := f.leaves[0]
+				bad := f.parent(leaf)
+				bad.spoil.Store(&spoil)
+				for f.parent(leaf) == bad {
+					if f.version > 30 {
+						t.Fatal("the leaf keeps its parent")
+					}
+					before := leaf.sources.pool.Received()
+					f.originSends(topRelays, func() { f.publish(); f.await() })
+					offered, wasted := bad.spoiled.Swap(0), int64(leaf.sources.pool.Received()-before)-payload
+					// A liar can fill the socket's buffers unread, so only a trickle is counted where it is sent.
+					if wasted > payload/2 || name == "trickles" && offered > payload/2 || offered == 0 && f.version == 2 {
+						t.Fatalf("the bad relay offered %d bytes of version %d, and the leaf read %d too many", offered, f.version, wasted)
+					}
+					time.Sleep(time.Second) // a bench must end before it can be repeated
 				}
-				before := leaf.sources.pool.Received()
-				f.originSends(topRelays, func() { f.publish(); f.await() })
-				offered, wasted := bad.spoiled.Swap(0), int64(leaf.sources.pool.Received()-before)-payload
-				// A liar can fill the socket's buffers unread, so only a trickle is counted where it is sent.
-				if wasted > payload/2 || name == "trickles" && offered > payload/2 || offered == 0 && f.version == 2 {
-					t.Fatalf("the bad relay offered %d bytes of version %d, and the leaf read %d too many", offered, f.version, wasted)
-				}
-				time.Sleep(time.Second) // a bench must end before it can be repeated
-			}
+			})
 		})
 	}
 }
 
 func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
-	f := newFlotilla(t, 4)
-	for _, v := range f.all() {
-		v.stop()
-	}
-	f.publish()
-	f.originSends(topRelays, func() {
-		for _, leaf := range f.leaves {
-			leaf.start(t)
+	simulateFleet(t, 4, func(t *testing.T, f *flotilla) {
+		for _, v := range f.all() {
+			v.stop()
 		}
-		for _, leaf := range f.leaves {
-			eventually(t, "a leaf to find no relay", func() bool { return leaf.health.failing(listening) })
-		}
-		time.Sleep(2 * firstAdviceWait)
-		for _, relay := range f.relays {
-			relay.start(t)
-		}
-		f.await()
+		f.publish()
+		f.originSends(topRelays, func() {
+			for _, leaf := range f.leaves {
+				leaf.start(t)
+			}
+			for _, leaf := range f.leaves {
+				eventually(t, "a leaf to find no relay", func() bool { return leaf.health.failing(listening) })
+			}
+			time.Sleep(2 * firstAdviceWait)
+			for _, relay := range f.relays {
+				relay.start(t)
+			}
+			f.await()
+		})
 	})
 }
 
@@ -90,87 +93,91 @@ func TestAStartingMirrorSparesTheOriginOnlyWithAFullSetOfRelays(t *testing.T) {
 }
 
 func TestARestartedOriginIsHeardAgainAndFeedsOnlyItsTopRelays(t *testing.T) {
-	f := newFlotilla(t, 4)
-	origin := f.Nodes[0]
-	for _, relay := range f.relays { // each then has backups to listen to in the origin's place
-		relay.sources.advise(append([]string{origin.URL}, string(f.relays[0].settings.Advertise), string(f.relays[1].settings.Advertise)))
-	}
-	origin.Stop()
-	for _, relay := range f.relays {
-		eventually(t, "a relay to give up on the origin", func() bool { return relay.watching() != origin.URL })
-	}
-	time.Sleep(3 * time.Second) // long enough for a second try to fail
-	origin.Start()
-	origin.AwaitVersion(f.version)
-	back := time.Now()
-	eventually(t, "a relay to listen to the origin", func() bool { return f.relays[3].watching() == origin.URL })
-	if time.Since(back) > wire.MaxWait/2 {
-		t.Error("it didn't until its watch on another relay had run out")
-	}
-	f.originSends(topRelays, func() { f.publish(); f.await() })
+	simulateFleet(t, 4, func(t *testing.T, f *flotilla) {
+		origin := f.Nodes[0]
+		for _, relay := range f.relays { // each then has backups to listen to in the origin's place
+			relay.sources.advise(append([]string{origin.URL}, string(f.relays[0].settings.Advertise), string(f.relays[1].settings.Advertise)))
+		}
+		origin.Stop()
+		for _, relay := range f.relays {
+			eventually(t, "a relay to give up on the origin", func() bool { return relay.watching() != origin.URL })
+		}
+		time.Sleep(3 * time.Second) // long enough for a second try to fail
+		origin.Start()
+		origin.AwaitVersion(f.version)
+		back := time.Now()
+		eventually(t, "a relay to listen to the origin", func() bool { return f.relays[3].watching() == origin.URL })
+		if time.Since(back) > wire.MaxWait/2 {
+			t.Error("it didn't until its watch on another relay had run out")
+		}
+		f.originSends(topRelays, func() { f.publish(); f.await() })
+	})
 }
 
 func TestMirrorsCatchUpFromOneRelayWhileTheOriginIsDown(t *testing.T) {
-	f := newFlotilla(t, 2)
-	others := f.all()[1:]
-	for _, v := range others {
-		eventually(t, "the mirror list", func() bool { return len(v.board.State().Mirrors.Mirrors) > 0 })
-		v.stop()
-	}
-	f.publish()
-	f.relays[0].await(f.version)
-	f.Nodes[0].Stop()
-	for _, v := range others {
-		v.start(t)
-	}
-	f.await()
+	simulateFleet(t, 2, func(t *testing.T, f *flotilla) {
+		others := f.all()[1:]
+		for _, v := range others {
+			eventually(t, "the mirror list", func() bool { return len(v.board.State().Mirrors.Mirrors) > 0 })
+			v.stop()
+		}
+		f.publish()
+		f.relays[0].await(f.version)
+		f.Nodes[0].Stop()
+		for _, v := range others {
+			v.start(t)
+		}
+		f.await()
+	})
 }
 
 func TestWithoutTheOriginAVersionCrossesToAnotherBranch(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	holder := start(t, u.config())
-	holder.await(u.publish(files{"file": []byte("one")}))
-	u.refuse()
-	u.CloseClientConnections()
-	first, second := start(t, u.config()), start(t, u.config())
-	m := start(t, u.config(), u.URL, first.url, second.url)
-	list := trust.MirrorList{Repository: "test", Time: time.Now(), Mirrors: []trust.Mirror{{Name: "holder", URL: holder.url, Relay: true}}}
-	check(t, m.board.PostMirrors(must(u.online.SignMirrors(list))))
-	eventually(t, "the mirror to serve", m.sources.starting)
-	m.sources.setStarting(false)
-	m.await(1)
+	simulate(t, func(t *testing.T, u *upstream) {
+		holder := start(t, u.config())
+		holder.await(u.publish(files{"file": []byte("one")}))
+		u.refuse()
+		u.CloseClientConnections()
+		first, second := start(t, u.config()), start(t, u.config())
+		m := start(t, u.config(), u.URL, first.url, second.url)
+		list := trust.MirrorList{Repository: "test", Time: time.Now(), Mirrors: []trust.Mirror{{Name: "holder", URL: holder.url, Relay: true}}}
+		check(t, m.board.PostMirrors(must(u.online.SignMirrors(list))))
+		eventually(t, "the mirror to serve", m.sources.starting)
+		m.sources.setStarting(false)
+		m.await(1)
+	})
 }
 
 func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
-	f := newFlotilla(t, 0)
-	old, added := f.Nodes[0], f.AddMember()
-	for _, v := range f.relays {
-		eventually(t, "the new list", func() bool {
-			v.takeMirrorList(t.Context(), old.Reader()) // sooner than its watch would end
-			return slices.Contains(v.board.State().Mirrors.Origins, added.URL)
-		})
-		v.stop()
-	}
-	check(t, f.Admin.RemoveMember(t.Context(), old.Address))
-	old.Stop()
-	f.publish()
-	for _, v := range f.relays {
-		v.start(t)
-	}
-	f.await()
-	eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.told.Load() == f.version })
+	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
+		old, added := f.Nodes[0], f.AddMember()
+		for _, v := range f.relays {
+			eventually(t, "the new list", func() bool {
+				v.takeMirrorList(t.Context(), old.Reader()) // sooner than its watch would end
+				return slices.Contains(v.board.State().Mirrors.Origins, added.URL)
+			})
+			v.stop()
+		}
+		check(t, f.Admin.RemoveMember(t.Context(), old.Address))
+		old.Stop()
+		f.publish()
+		for _, v := range f.relays {
+			v.start(t)
+		}
+		f.await()
+		eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.told.Load() == f.version })
+	})
 }
 
 func TestACheckInTellsOfAVersionThatNoSourceAnnounces(t *testing.T) {
-	f := newFlotilla(t, 1)
-	for _, relay := range f.relays {
-		relay.silent.Store(true)
-	}
-	f.publish()
-	published := time.Now()
-	f.leaves[0].fleet.prompt()
-	if f.await(); time.Since(published) > wire.MaxWait/2 {
-		t.Error("the leaf didn't hear of it until its watches had run out")
-	}
+	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
+		for _, relay := range f.relays {
+			relay.silent.Store(true)
+		}
+		f.publish()
+		published := time.Now()
+		f.leaves[0].fleet.prompt()
+		if f.await(); time.Since(published) > wire.MaxWait/2 {
+			t.Error("the leaf didn't hear of it until its watches had run out")
+		}
+	})
 }

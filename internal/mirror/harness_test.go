@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -64,6 +65,23 @@ func newSigner(t *testing.T, name string) trust.Signer {
 	return must(trust.NewSigner(secret))
 }
 
+// simulate runs a test on a simulated clock and network. Time passes only while
+// every goroutine waits, so a slow machine sets off none of a mirror's timers.
+func simulate(t *testing.T, test func(*testing.T, *upstream)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for the timers that outlast a mirror
+		test(t, newUpstream(t))
+	})
+}
+
+func newServer(t *testing.T, handler http.Handler) *httptest.Server {
+	server := &httptest.Server{Listener: testcluster.Network.Listen(), Config: &http.Server{Handler: handler}}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
+}
+
 func newUpstream(t *testing.T) *upstream {
 	u := &upstream{T: t, retention: 48 * time.Hour, offline: newSigner(t, "root"), online: newSigner(t, "online")}
 	u.store = must(store.Open(t.TempDir(), store.Options{}))
@@ -72,12 +90,11 @@ func newUpstream(t *testing.T) *upstream {
 	repo := config.Repo{Name: "test", RootKey: u.offline.Public(), KeyList: string(keys)}
 	u.board = must(bulletin.Open(u.store, must(repo.Chain())))
 	reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
-	u.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	u.Server = newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if intercept := u.intercept.Load(); intercept == nil || !(*intercept)(w, r) {
 			reader.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(u.Close)
 	repo.Origins, u.repo = []string{u.Listener.Addr().String()}, filepath.Join(t.TempDir(), "repo.toml")
 	check(t, repo.Save(u.repo))
 	return u
@@ -154,7 +171,7 @@ func start(t *testing.T, c Config, sources ...string) *running {
 }
 
 func run(t *testing.T, m *Mirror) *running {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testcluster.Network.Listen()
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- m.Serve(ctx, listener) }()
@@ -171,10 +188,17 @@ func (r *running) get(path string) (int, []byte) {
 	response, err := http.Get(r.url + path)
 	check(r.t, err)
 	defer response.Body.Close()
-	return response.StatusCode, must(io.ReadAll(response.Body))
+	if response.ContentLength < 0 {
+		return response.StatusCode, must(io.ReadAll(response.Body))
+	}
+	body := make([]byte, response.ContentLength) // growing one is most of a test's time under the race detector
+	must(io.ReadFull(response.Body, body))
+	return response.StatusCode, body
 }
 
-func (r *running) status() wire.Status { return must(wire.NewClient(r.url, nil).Status(r.t.Context())) }
+func (r *running) status() wire.Status {
+	return must(wire.NewClient(r.url, http.DefaultClient).Status(r.t.Context()))
+}
 
 func (r *running) await(version uint64) {
 	r.t.Helper()
@@ -190,7 +214,7 @@ func (r *running) expect(path string, status int, body []byte) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("still waiting for %s", what)
 		}

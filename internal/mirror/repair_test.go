@@ -19,36 +19,36 @@ func loseContent(t *testing.T, c Config) {
 }
 
 func TestVersionThatLostObjectsIsNotOfferedUntilRepaired(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	c := u.config()
-	m := start(t, c)
-	m.await(u.publish(files{"a/b/file": noise(1, 1<<20)}))
-	m.stop()
-	loseContent(t, c)
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"a/b/file": noise(1, 1<<20)}))
+		m.stop()
+		loseContent(t, c)
 
-	u.refuse(wire.PathObjects)
-	m = start(t, c)
-	m.expect("/latest", 503, nil)
-	m.expect("/v/1/a/b/file", 503, nil)
-	if s := m.status(); s.Version != 0 || !strings.Contains(strings.Join(s.Problems, ""), "lost part") {
-		t.Errorf("status: version %d, problems %q", s.Version, s.Problems)
-	}
-	u.intercept.Store(nil)
-	eventually(t, "the repair", func() bool { return m.status().Version == 1 })
-	m.expect("/v/1/a/b/file", 200, noise(1, 1<<20))
+		u.refuse(wire.PathObjects)
+		m = start(t, c)
+		m.expect("/latest", 503, nil)
+		m.expect("/v/1/a/b/file", 503, nil)
+		if s := m.status(); s.Version != 0 || !strings.Contains(strings.Join(s.Problems, ""), "lost part") {
+			t.Errorf("status: version %d, problems %q", s.Version, s.Problems)
+		}
+		u.intercept.Store(nil)
+		eventually(t, "the repair", func() bool { return m.status().Version == 1 })
+		m.expect("/v/1/a/b/file", 200, noise(1, 1<<20))
+	})
 }
 
 func TestOnceRepairsEveryLevelOfATree(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	u.publish(files{"a/b/file": noise(1, 1<<20)})
-	c := u.config()
-	for range 2 {
-		loseContent(t, c)
-		m := must(Open(c, logTo(t)))
-		must(m.SyncOnce(t.Context(), time.Minute))
-		check(t, m.store.Verify(t.Context(), func(store.Problem) {}))
-		check(t, m.Close())
-	}
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.publish(files{"a/b/file": noise(1, 1<<20)})
+		c := u.config()
+		for range 2 {
+			loseContent(t, c)
+			m := must(Open(c, logTo(t)))
+			must(m.SyncOnce(t.Context(), time.Minute))
+			check(t, m.store.Verify(t.Context(), func(store.Problem) {}))
+			check(t, m.Close())
+		}
+	})
 }

@@ -8,40 +8,40 @@ import (
 )
 
 func TestRevertIsNoticedThoughTheTreeHasGrown(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	c := u.config()
-	c.DownloadLimit = 50e3
-	m := start(t, c)
-	right := make([]byte, 4<<20) // it compresses to nothing
-	m.await(u.publish(files{"a": right}))
-	mistake := u.publish(files{"a": noise(1, len(right))})
-	eventually(t, "the target", func() bool { p := m.status().Progress; return p != nil && p.Target == mistake })
-	m.await(u.publish(files{"a": right, "b": {1}}))
-	if _, _, err := m.store.Acquire(mistake); err == nil {
-		t.Error("the mistake was fetched to its end")
-	}
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.DownloadLimit = 50e3
+		m := start(t, c)
+		right := make([]byte, 4<<20) // it compresses to nothing
+		m.await(u.publish(files{"a": right}))
+		mistake := u.publish(files{"a": noise(1, len(right))})
+		eventually(t, "the target", func() bool { p := m.status().Progress; return p != nil && p.Target == mistake })
+		m.await(u.publish(files{"a": right, "b": {1}}))
+		if _, _, err := m.store.Acquire(mistake); err == nil {
+			t.Error("the mistake was fetched to its end")
+		}
+	})
 }
 
 func TestMassDeleteThatIsRevertedCostsAFirstCopyNothing(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	u.retention = time.Minute
-	c, big := u.config(), noise(1, 40<<20)
-	c.DownloadLimit = 1e6
-	m := start(t, c)
-	u.publish(files{"big": big, "small": {1}})
-	eventually(t, "progress", func() bool { p := m.status().Progress; return p != nil && p.BytesDone > 3<<20 })
-	m.await(u.publish(files{"big": nil}))
-	m.stop()
-	fetched := m.sources.pool.Received()
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.retention = time.Minute
+		c, big := u.config(), noise(1, 40<<20)
+		c.DownloadLimit = 1e6
+		m := start(t, c)
+		u.publish(files{"big": big, "small": {1}})
+		eventually(t, "progress", func() bool { p := m.status().Progress; return p != nil && p.BytesDone > 3<<20 })
+		m.await(u.publish(files{"big": nil}))
+		m.stop()
+		fetched := m.sources.pool.Received()
 
-	c.DownloadLimit = 0
-	m = start(t, c)
-	m.await(u.publish(files{"small": {2}}))
-	check(t, m.store.Collect(t.Context()))
-	m.await(u.publish(files{"big": big}))
-	if fetched += m.sources.pool.Received(); fetched > 40<<20+4*object.MaxSize+200<<10 {
-		t.Errorf("fetched %d bytes", fetched)
-	}
+		c.DownloadLimit = 0
+		m = start(t, c)
+		m.await(u.publish(files{"small": {2}}))
+		check(t, m.store.Collect(t.Context()))
+		m.await(u.publish(files{"big": big}))
+		if fetched += m.sources.pool.Received(); fetched > 40<<20+4*object.MaxSize+200<<10 {
+			t.Errorf("fetched %d bytes", fetched)
+		}
+	})
 }
