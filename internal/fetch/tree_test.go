@@ -22,6 +22,8 @@ const (
 	batchLength = 16
 	arrivalWait = 3 * time.Second
 	topRelays   = 4
+	// surveyedAfter is a mirror's settling time.
+	surveyedAfter = 2 * time.Second
 )
 
 var errDead = errors.New("connection refused")
@@ -205,7 +207,8 @@ func (t *tree) run() (took time.Duration, copies float64) {
 }
 
 func (t *tree) copyTo(m *relay) error {
-	m.pool.Expect(uint64(len(t.ids) * weight))
+	// A change that replaces bytes and adds none looks small until the mirror has surveyed it.
+	defer time.AfterFunc(surveyedAfter, func() { m.pool.Expect(uint64(len(t.ids) * weight)) }).Stop()
 	lanes, ctx := errgroup.WithContext(t.Context())
 	lanes.SetLimit(m.lanes)
 	for batch := range slices.Chunk(t.ids, batchLength) {

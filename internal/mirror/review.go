@@ -94,6 +94,7 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 		if err == nil {
 			// The survey overtakes the sync at once, so it saw little of what came meanwhile.
 			t.backlog, t.total, f.expiries = found, before+found.Bytes, expiries
+			f.sources.pool.Expect(t.total) // the guess missed whatever replaces other bytes
 		}
 		return err
 	})
