@@ -67,7 +67,7 @@ func (m *Mirror) newFollower() *follower {
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
 			f.aim(root)
-			f.trip.cutoffs, f.trip.superseded = saved.Cutoffs, saved.Superseded
+			f.trip.cutoffs, f.trip.superseded, f.trip.replaced.by = saved.Cutoffs, saved.Superseded, saved.ReplacedBy
 		}
 	}
 	if f.trip == nil && m.board.State().Newest.Version <= m.version() {

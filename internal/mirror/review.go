@@ -23,7 +23,7 @@ const (
 // review returns errNewPlan if the transfer should start over in another way.
 func (f *follower) review(ctx context.Context, t *trip) error {
 	period := t.target.Retention
-	if time.Since(t.savedAt) > retention.Extension(period) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded}) == nil {
+	if time.Since(t.savedAt) > retention.Extension(period) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by}) == nil {
 		t.savedAt = time.Now()
 	}
 	f.measure(ctx, t)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
@@ -56,6 +57,7 @@ type trip struct {
 	superseded time.Duration // running time since a newer version was heard of
 	expired    atomic.Bool   // at the origin
 	compared   uint64        // the newest version that has been measured against the target
+	replaced   replaced
 }
 
 // savedTarget lets a restarted mirror finish what it began, where always
@@ -64,6 +66,7 @@ type savedTarget struct {
 	Root       wire.Note     `json:"root"`
 	Cutoffs    []int64       `json:"cutoffs,omitempty"`
 	Superseded time.Duration `json:"superseded,omitempty"`
+	ReplacedBy object.ID     `json:"replaced_by,omitzero"`
 }
 
 // aim starts a trip to target, with what was learnt on the one that it replaces.
@@ -95,6 +98,10 @@ func (t *trip) progress() *wire.Progress {
 func (f *follower) travel(ctx context.Context, t *trip) error {
 	ctx, stop := context.WithCancel(ctx)
 	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }, Stop: new(atomic.Bool)}
+	if f.version() == 0 {
+		f.noteReplaced(ctx, t, t.replaced.by) // or a restart would begin with what was put off
+		options.Later = t.replaced.has
+	}
 	f.sources.pool.Expect(t.left())
 	var beside sync.WaitGroup
 	var cause error
@@ -162,6 +169,7 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		}
 		last, lastMoved = now, moved
 
+		f.noteReplaced(ctx, t, f.board.State().Newest.Tree)
 		var err error
 		if now.Sub(begun) >= settlingTime {
 			err = f.review(ctx, t)

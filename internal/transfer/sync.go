@@ -36,6 +36,9 @@ type SyncOptions struct {
 	// Cutoffs are rising stamps. Each makes a pass that fetches only the files
 	// stamped no later, so that those least likely to change are fetched first.
 	Cutoffs []int64
+	// Later, unless nil, names files to leave until all else has arrived, by the ID
+	// in their entry. It may change its mind.
+	Later func(object.ID) bool
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
 	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
@@ -64,8 +67,15 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 		}
 		lanes := newLanes(distance(p))
 		go lanes.steer(ctx, o.Fetched.Load, p.Received)
-		for _, cutoff := range slices.Concat(o.Cutoffs, []int64{math.MaxInt64}) {
+		cutoffs := slices.Concat(o.Cutoffs, []int64{math.MaxInt64})
+		if o.Later != nil {
+			cutoffs = append(cutoffs, math.MaxInt64)
+		}
+		for i, cutoff := range cutoffs {
 			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, stop: o.Stop, cutoff: cutoff}
+			if i < len(cutoffs)-1 {
+				w.later = o.Later
+			}
 			if err := w.run(ctx, tree); err != nil {
 				return err
 			}

@@ -41,6 +41,7 @@ type walker struct {
 	fetched *atomic.Uint64
 	stop    *atomic.Bool
 	cutoff  int64
+	later   func(object.ID) bool // nil in the last pass
 
 	group   *errgroup.Group
 	next    step
@@ -87,7 +88,7 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	if promised {
 		return true, nil
 	}
-	if !ref.Node && ref.Stamp > w.cutoff {
+	if !ref.Node && ref.Stamp > w.cutoff || w.later != nil && w.later(ref.ID) {
 		return false, nil
 	}
 	if held, err := holds(w.store, ref); held || err != nil {

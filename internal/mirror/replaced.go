@@ -1,0 +1,63 @@
+package mirror
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// mostReplaced bounds the files that are put off, at about 60 bytes each.
+	mostReplaced = 1 << 16
+	// A mirror feeds others if it has sent leastFed, and one part in feedingShare of what it received.
+	leastFed, feedingShare = 1 << 20, 10
+)
+
+// replaced is the files of a first copy's target that newer versions have dropped.
+// It leaves them until last. All else counts towards the newest version too, so it
+// can then finish whichever of the two is nearer, having spent nothing on the other.
+type replaced struct {
+	files atomic.Pointer[map[object.ID]bool]
+	by    object.ID // the newer tree, whose nodes are held
+	next  time.Time // when to look again, at the soonest
+}
+
+func (r *replaced) has(id object.ID) bool {
+	files := r.files.Load()
+	return files != nil && (*files)[id]
+}
+
+// noteReplaced compares a first copy's target with a newer tree.
+func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
+	r, start := &t.replaced, time.Now()
+	if f.version() > 0 || f.feedsOthers() {
+		r.files.Store(nil)
+		return
+	}
+	if newer.IsZero() || newer == r.by && r.files.Load() != nil || start.Before(r.next) {
+		return
+	}
+	defer func() { r.next = time.Now().Add(surveyShare * time.Since(start)) }()
+	files := map[object.ID]bool{}
+	for change, err := range manifest.Diff(ctx, f.store.Nodes(), t.target.Tree, newer) {
+		if err != nil {
+			return // the next announcement or survey brings the missing node
+		}
+		if old, _ := change.Old.Ref(); change.Old.Kind == manifest.File && change.Old.Sum != change.New.Sum {
+			if files[old.ID] = true; len(files) == mostReplaced {
+				break
+			}
+		}
+	}
+	r.files.Store(&files)
+	r.by = newer
+}
+
+// feedsOthers reports whether mirrors are following this one's transfer. They ask
+// in the tree's order, and would be kept waiting by any other.
+func (m *Mirror) feedsOthers() bool {
+	return m.server != nil && m.server.Sent() > max(leastFed, m.sources.pool.Received()/feedingShare)
+}
