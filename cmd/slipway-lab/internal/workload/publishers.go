@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const (
@@ -127,6 +128,10 @@ func (a *actor) build(ctx context.Context, stateless bool) {
 
 // edit keeps a working copy of the shared folder, as someone else does too.
 func (a *actor) edit(ctx context.Context) {
+	// A new client may be offered a version from before the folder was made. After this, none may.
+	for a.pin(ctx, history.Head, "--origin") == 0 && delay.For(ctx, 20*time.Millisecond) {
+		continue
+	}
 	dir := a.scratch("copy")
 	var base history.Files // nil while the copy needs a checkout
 	for a.carryOn(ctx, publishEvery) {
