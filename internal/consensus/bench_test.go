@@ -8,7 +8,7 @@ import (
 )
 
 func startOnLoopback(b *testing.B) *cluster {
-	c := &cluster{TB: b, name: "test", http2: true}
+	c := &cluster{TB: b, name: "test"}
 	c.listen = func() net.Listener {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		c.must(err)

@@ -79,7 +79,6 @@ type machine struct {
 type cluster struct {
 	testing.TB
 	name     string
-	http2    bool
 	machines []*machine
 	listed   []Member
 	tls      *tls.Config
@@ -91,11 +90,11 @@ const nodeHeader = "Test-Node"
 
 // simulate runs a test on stopped nodes, with a simulated clock and network. Time
 // passes only while every goroutine waits, so a slow machine deposes no leader.
-func simulate(t *testing.T, size int, http2 bool, test func(*testing.T, *cluster)) {
+func simulate(t *testing.T, size int, test func(*testing.T, *cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := new(testnet.Network)
-		c := &cluster{TB: t, name: "test", http2: http2, listen: network.Listen, dial: network.Dial}
+		c := &cluster{TB: t, name: "test", listen: network.Listen, dial: network.Dial}
 		for range size {
 			c.addMachine()
 		}
@@ -105,7 +104,7 @@ func simulate(t *testing.T, size int, http2 bool, test func(*testing.T, *cluster
 
 // onCluster is simulate with every node started and proven.
 func onCluster(t *testing.T, size int, test func(*testing.T, *cluster)) {
-	simulate(t, size, true, func(t *testing.T, c *cluster) {
+	simulate(t, size, func(t *testing.T, c *cluster) {
 		c.start(c.machines...)
 		c.awaitProven(c.machines...)
 		test(t, c)
@@ -126,10 +125,11 @@ func (c *cluster) addMachine() *machine {
 		}).ServeHTTP(w, r)
 	})
 	m.wire = &wire{Listener: c.listen()}
-	server := &httptest.Server{Listener: m.wire, EnableHTTP2: c.http2, Config: &http.Server{Handler: handler}}
+	server := &httptest.Server{Listener: m.wire, Config: &http.Server{Handler: handler}}
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()
 	c.tls = server.Client().Transport.(*http.Transport).TLSClientConfig
+	c.tls.ServerName = "example.com" // which the certificate of every test server has
 	m.Member = Member{ID: uint64(len(c.machines) + 1), Addr: server.Listener.Addr().String()}
 	c.machines, c.listed = append(c.machines, m), append(c.listed, m.Member)
 	c.Cleanup(func() {
@@ -152,7 +152,7 @@ func (s signingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 func (c *cluster) config(m *machine) Config {
 	return Config{
 		ID: m.ID, Members: c.listed, Cluster: c.name, Dir: m.dir, MarkDir: m.markDir, Logger: slog.New(slog.DiscardHandler),
-		Client: &http.Client{Transport: signingTransport{&http.Transport{DialContext: c.dial, TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: c.http2}, m.ID}},
+		Client: &http.Client{Transport: signingTransport{&http.Transport{DialContext: c.dial, TLSClientConfig: c.tls.Clone()}, m.ID}},
 	}
 }
 

@@ -253,7 +253,7 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 
 // Unapplied returns the data of the entries in this node's log that are not yet
 // applied. Their objects must be kept.
-func (n *Node) Unapplied(context.Context) (entries [][]byte, err error) {
+func (n *Node) Unapplied() (entries [][]byte, err error) {
 	if !n.do(func(r *replica.Replica) { entries = r.Unapplied() }) {
 		return nil, ErrStopped
 	}

@@ -17,20 +17,18 @@ import (
 func TestCommitsAndRestarts(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1, 3, 5} {
-		for _, http2 := range []bool{false, true} {
-			t.Run(fmt.Sprintf("nodes=%d,http2=%t", size, http2), func(t *testing.T) {
-				simulate(t, size, http2, func(_ *testing.T, c *cluster) {
-					c.start(c.machines...)
-					large := strings.Repeat("x", 300<<10)
-					c.commit("a", "", large)
-					c.expect("a", "", large)
-					c.reboot(c.machines...)
-					c.start(c.machines...)
-					c.commit("b")
-					c.expect("a", "", large, "b")
-				})
+		t.Run(fmt.Sprint("nodes=", size), func(t *testing.T) {
+			simulate(t, size, func(_ *testing.T, c *cluster) {
+				c.start(c.machines...)
+				large := strings.Repeat("x", 300<<10)
+				c.commit("a", "", large)
+				c.expect("a", "", large)
+				c.reboot(c.machines...)
+				c.start(c.machines...)
+				c.commit("b")
+				c.expect("a", "", large, "b")
 			})
-		}
+		})
 	}
 }
 
@@ -140,7 +138,7 @@ func TestFailedWriteIsNotAcknowledged(t *testing.T) {
 }
 
 func TestLogStaysWritableOnAFullDisk(t *testing.T) {
-	simulate(t, 1, true, func(t *testing.T, c *cluster) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
 		small := t.TempDir()
 		if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=12m"); err != nil {
 			t.Skipf("can't mount a small file system: %v", err)
@@ -166,7 +164,7 @@ func TestLogStaysWritableOnAFullDisk(t *testing.T) {
 }
 
 func TestEntryWaitsForItsObjects(t *testing.T) {
-	simulate(t, 3, true, func(t *testing.T, c *cluster) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
 		began, release := make(chan string, 8), make(chan struct{})
 		for _, m := range c.machines {
 			m.fetch = func(ctx context.Context, data string) error {
@@ -189,7 +187,7 @@ func TestEntryWaitsForItsObjects(t *testing.T) {
 			t.Fatalf("got %v before any follower had the objects", err)
 		}
 		c.expect() // reads go on meanwhile
-		if pending, _ := node.Unapplied(t.Context()); len(pending) != 1 || string(pending[0]) != "big" {
+		if pending, _ := node.Unapplied(); len(pending) != 1 || string(pending[0]) != "big" {
 			t.Errorf("unapplied entries are %q", pending)
 		}
 		close(release)
@@ -253,7 +251,7 @@ func TestRecoverFencesTheOldCluster(t *testing.T) {
 }
 
 func TestStartRefusesBadSetUps(t *testing.T) {
-	simulate(t, 2, true, func(t *testing.T, c *cluster) {
+	simulate(t, 2, func(t *testing.T, c *cluster) {
 		shared := t.TempDir()
 		c.must(os.Chmod(shared, 0o777))
 		for want, spoil := range map[string]func(*Config){

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -45,20 +44,14 @@ func (c wireConn) Read(b []byte) (int, error) {
 }
 
 func TestDeadConnectionsAreReplaced(t *testing.T) {
-	t.Parallel()
-	for _, http2 := range []bool{false, true} {
-		t.Run(fmt.Sprint("http2=", http2), func(t *testing.T) {
-			simulate(t, 3, http2, func(_ *testing.T, c *cluster) {
-				c.start(c.machines...)
-				c.commit("a")
-				c.expect("a")
-				for _, m := range c.machines {
-					m.wire.era.Add(1)
-				}
-				c.expect("a")
-			})
-		})
-	}
+	onCluster(t, 3, func(_ *testing.T, c *cluster) {
+		c.commit("a")
+		c.expect("a")
+		for _, m := range c.machines {
+			m.wire.era.Add(1)
+		}
+		c.expect("a")
+	})
 }
 
 func TestHandlerRefusesStrangers(t *testing.T) {
@@ -88,7 +81,7 @@ func TestHandlerRefusesStrangers(t *testing.T) {
 }
 
 func TestNothingIsSentToAnotherNodeAtAMembersAddress(t *testing.T) {
-	simulate(t, 1, false, func(t *testing.T, c *cluster) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
 		sent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") })
 		server := &httptest.Server{Listener: c.listen(), Config: &http.Server{Handler: sent}}
 		server.StartTLS()

@@ -21,7 +21,7 @@ func (n *node) keepHouse(ctx context.Context) {
 			if n.behind() != nil {
 				err = errors.Join(err, n.FetchRetained(ctx, nil))
 			}
-			err = errors.Join(err, n.pins.sweep(status.Applied, func() (map[object.ID]bool, error) { return n.treesInTransit(ctx) }))
+			err = errors.Join(err, n.pins.sweep(status.Applied, n.treesInTransit))
 		}
 		complain(ctx, err)
 	})
@@ -41,8 +41,8 @@ func (n *node) compactLog(ctx context.Context) {
 
 // treesInTransit returns the trees of log entries and versions that are not yet
 // in the store. It looks in the order in which they move, so it misses none.
-func (n *node) treesInTransit(ctx context.Context) (map[object.ID]bool, error) {
-	entries, err := n.raft.Unapplied(ctx)
+func (n *node) treesInTransit() (map[object.ID]bool, error) {
+	entries, err := n.raft.Unapplied()
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 // A Fetch asks the host to make objects durable here.
 type Fetch struct {
 	Kind  FetchKind
-	From  []Member // the leader, or for FetchRetained every other member
+	From  []Member // the leader, or for FetchRetained every other voter
 	Index uint64
 	Data  []byte // the entry, or the state machine's snapshot
 }

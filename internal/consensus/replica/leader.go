@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -100,7 +99,6 @@ func (r *Replica) releaseClaims() {
 // removing the member, so it is removed and added back, here alone. A stand-in
 // that has nothing holds its place meanwhile, so the quorum never shrinks.
 func (r *Replica) forgetProgress(id uint64) {
-	const standIn = math.MaxUint64 - 2 // just below the IDs that raft reserves
 	r.reign.followers[id] = &follower{replied: r.now}
 	s, ok := r.seat(id)
 	if !ok {

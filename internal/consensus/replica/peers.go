@@ -68,11 +68,11 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p := r.addPeer(e.From)
 	p.addr = e.Addr
+	removed := r.roll.isRemoved(e.From)
 	if e.Dismissal {
-		r.dismissed = true
+		r.dismissed = r.dismissed || !removed // a removed node has no say
 		return nil
 	}
-	removed := r.roll.isRemoved(e.From)
 	if removed || e.ToBoot != r.boot || e.FromBoot != p.boot {
 		accept := !removed && e.ToBoot == r.boot && e.Echo == p.challenge
 		if accept {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -15,8 +16,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
-// MaxID is the highest ID that a member may have.
-const MaxID = 1<<64 - 4
+// standIn is just below the IDs that raft reserves, and above every member's.
+const standIn = math.MaxUint64 - 2
 
 // A Member is one node of a cluster.
 type Member struct {
@@ -26,7 +27,7 @@ type Member struct {
 
 // Check reports whether m could be a member.
 func (m Member) Check() error {
-	if m.ID == 0 || m.ID > MaxID || m.Addr == "" {
+	if m.ID == 0 || m.ID >= standIn || m.Addr == "" {
 		return fail.As(fail.ErrUsage, "node %d at %q: a member needs an address and an ID from 1 up", m.ID, m.Addr)
 	}
 	return nil

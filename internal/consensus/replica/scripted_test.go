@@ -382,5 +382,9 @@ func TestRemovalMustLeaveAQuorum(t *testing.T) {
 		w.commit(5 * second)
 		n[1].start()
 		w.await(second, "it to be told", func() bool { return n[1].replica.Status().Removed })
+		n[0].replica.Receive(Envelope{Header: Header{From: n[1].ID, FromBoot: 1, Dismissal: true}})
+		if n[0].replica.Status().Removed {
+			violated("a removed node dismissed a member")
+		}
 	})
 }

@@ -7,40 +7,39 @@ import (
 
 // Status is what one node knows of its cluster.
 type Status struct {
-	ID     uint64 `json:"id"`
-	Term   uint64 `json:"term"`
-	Leader Member `json:"leader"` // zero when none is known
+	Term   uint64
+	Leader Member // zero when none is known
 	// Leading says that this node is the leader, is proven, and has applied all
 	// that earlier leaders committed. Only then does it take proposals.
-	Leading bool `json:"leading"`
+	Leading bool
 	// Proven says that this node may answer.
-	Proven  bool           `json:"proven"`
-	Removed bool           `json:"removed,omitempty"` // from the membership
-	Commit  uint64         `json:"commit"`
-	Applied uint64         `json:"applied"`
-	Members []MemberStatus `json:"members"`          // by ID
-	Former  []uint64       `json:"former,omitempty"` // the IDs that have been removed
+	Proven  bool
+	Removed bool // from the membership
+	Commit  uint64
+	Applied uint64
+	Members []MemberStatus // by ID
+	Former  []uint64       // the IDs that have been removed
 	// Waiting says in words what keeps this node from being proven or the cluster
 	// from committing. It is empty when all is well.
-	Waiting string `json:"waiting,omitempty"`
+	Waiting string
 	// LastLoss says in words why the last leader stopped being this node's.
-	LastLoss string `json:"last_loss,omitempty"`
+	LastLoss string
 }
 
 // MemberStatus is what a node has lately heard from a member.
 type MemberStatus struct {
 	Member
-	Voter     bool `json:"voter"` // false while a new member catches up
-	Reachable bool `json:"reachable"`
-	Proven    bool `json:"proven"`
+	Voter     bool // false while a new member catches up
+	Reachable bool
+	Proven    bool
 	// CatchingUp says that this peer is, or may soon be, fetching the objects of old versions.
-	CatchingUp bool `json:"catching_up,omitempty"`
+	CatchingUp bool
 }
 
 // Status reports what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{
-		ID: r.id, Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
+		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
 		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.roll.Removed,
 	}
