@@ -54,7 +54,7 @@ func TestAnOldOrEmptyDiskHealsAndAnswersNothingBefore(t *testing.T) {
 		patient := c.Leader()
 		restore := backUp(t, patient)
 		c.Publish(history[1])
-		c.Publish(history[2])
+		patient.AwaitVersion(c.Publish(history[2])) // or the copy would be no older than its disk
 
 		for _, spoil := range []func(){restore, patient.Wipe} {
 			for _, n := range c.Nodes {
