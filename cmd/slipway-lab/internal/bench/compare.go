@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 )
@@ -66,7 +67,15 @@ func (b *bench) compare(ctx context.Context, r replicator) error {
 	if err != nil {
 		return err
 	}
-	b.reportWanted("copy", []cost{copied})
+	var notes []string
+	if b.Data != b.Scratch { // some tools leave their writes to the kernel
+		synced, err := measure(ctx, command("sync", "--file-system", b.Data), io.Discard)
+		if err != nil {
+			return err
+		}
+		notes = append(notes, "on the disk after "+formatTime(copied.took+synced.took))
+	}
+	b.reportWanted("copy", []cost{copied}, notes...)
 	if b.wants("free") {
 		if err := b.timeFrees(ctx, r); err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 )
 
@@ -21,10 +23,29 @@ func command(path string, args ...string) process.Command {
 	return process.Command{Path: path, Args: args}
 }
 
-// onTwoCores confines a command to the first two cores.
-func onTwoCores(c process.Command) process.Command {
-	c.Path, c.Args = "taskset", append([]string{"--cpu-list", "0,1", c.Path}, c.Args...)
+// cores lists those that the lab may use: the first two, and the others if there are any.
+func cores() (two, others []string) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // fails only past 1,024 cores, and taskset then refuses the empty list
+	for core := 0; len(others) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			others = append(others, fmt.Sprint(core))
+		}
+	}
+	if len(others) <= 2 {
+		return others, others
+	}
+	return others[:2], others[2:]
+}
+
+func onCores(list []string, c process.Command) process.Command {
+	c.Path, c.Args = "taskset", append([]string{"--cpu-list", strings.Join(list, ","), c.Path}, c.Args...)
 	return c
+}
+
+func onTwoCores(c process.Command) process.Command {
+	two, _ := cores()
+	return onCores(two, c)
 }
 
 func measure(ctx context.Context, c process.Command, stdout io.Writer) (cost, error) {
@@ -76,7 +97,7 @@ func (b *bench) report(name string, costs []cost, notes ...string) {
 }
 
 func formatTime(d time.Duration) string {
-	if d < time.Second {
+	if d.Round(time.Millisecond) < time.Second {
 		return fmt.Sprintf("%.3g ms", d.Seconds()*1000)
 	}
 	return fmt.Sprintf("%.3g s", d.Seconds())

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
@@ -91,8 +90,8 @@ func (b *bench) hammer(ctx context.Context, prefix string) error {
 		})
 		checked <- err
 	}()
-	out, err := command("taskset", "--cpu-list", fmt.Sprint("2-", runtime.NumCPU()-1),
-		"wrk", "--threads=4", "--connections=64", "--duration=8s", "--script", script, "http://"+mirrorAddr, "--", list).Output(ctx)
+	_, others := cores()
+	out, err := onCores(others, command("wrk", "--threads=4", "--connections=64", "--duration=8s", "--script", script, "http://"+mirrorAddr, "--", list)).Output(ctx)
 	if err := errors.Join(err, <-checked); err != nil {
 		return err
 	}

@@ -2,17 +2,13 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
-	"github.com/harborline/slipway/internal/delay"
 )
 
 const peerPort = 8000
@@ -25,17 +21,14 @@ func (b *bench) withServer(ctx context.Context, c process.Command, settings, add
 	config := filepath.Join(b.dir, "server.conf")
 	c.Args = append(c.Args, config)
 	server := &process.Process{Command: c, Log: filepath.Join(b.dir, "server.log")}
-	if err := errors.Join(os.WriteFile(config, []byte(settings), 0o644), server.Start()); err != nil {
+	if err := os.WriteFile(config, []byte(settings), 0o644); err != nil {
 		return err
 	}
 	defer server.Stop(stopGrace)
-	for server.Running() && delay.For(ctx, 10*time.Millisecond) {
-		if conn, err := net.Dial("tcp", addr); err == nil {
-			return errors.Join(conn.Close(), work())
-		}
+	if err := server.Serve(ctx, addr); err != nil {
+		return err
 	}
-	log, _ := os.ReadFile(server.Log) // only a help with the error
-	return fmt.Errorf("the server didn't start: %s", log)
+	return work()
 }
 
 // rsync pulls from a daemon that serves the source tree itself.
