@@ -7,7 +7,10 @@ const (
 	// queue holds all that is in flight, and TCP alone keeps it full.
 	pacedFrom = 50 * time.Millisecond
 	// queueTarget is a delay that shows a full link, and is well short of loss.
-	queueTarget = 15 * time.Millisecond
+	queueTarget = 10 * time.Millisecond
+	// Answers later than by fullQueue show a full link, and no more than that: much
+	// of such a delay is lost packets and new connections.
+	fullQueue = 4 * queueTarget
 	// The pace falls by damping times the queue's growth, and by pull times its
 	// excess over the target, each taken as a share of the round trip.
 	damping, pull = 0.4, 0.1
@@ -16,7 +19,7 @@ const (
 	probeAfter, probeStep = 3, 0.005
 	// The pace rises no further than reach times the rate of arrival, since a queue
 	// shows only two round trips later. With a short queue it is at least keep times that.
-	reach, keep = 1.06, 0.97
+	reach, keep = 1.08, 0.97
 )
 
 // pace finds the rate at which to ask for bytes over a long link.
@@ -34,19 +37,20 @@ type pace struct {
 // observe takes one round trip's rate of arrival, and the shortest queue in it.
 func (p *pace) observe(arriving float64, queue, roundTrip time.Duration) {
 	p.arriving += (arriving - p.arriving) / 4
+	queue = min(queue, fullQueue)
 	growth := queue - p.queue
 	if p.queue, p.empties = queue, p.empties+1; queue > queueTarget/2 {
 		p.empties = 0
 	}
 	if p.rate == 0 {
-		if queue > 2*queueTarget {
+		if queue == fullQueue {
 			p.rate = max(arriving, p.arriving)
 		}
 		return
 	}
 	fall := (damping*growth.Seconds() + pull*(queue-queueTarget).Seconds()) / roundTrip.Seconds()
 	probe := probeStep * float64(max(p.empties-probeAfter, 0))
-	p.rate = min(p.rate*(1-min(fall, 0.5)+probe), max(p.rate, p.arriving*reach))
+	p.rate = min(p.rate*(1-fall+probe), max(p.rate, p.arriving*reach))
 	if queue <= queueTarget {
 		p.rate = max(p.rate, p.arriving*keep)
 	}
