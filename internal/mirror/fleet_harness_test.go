@@ -135,8 +135,9 @@ func (v *volunteer) watching() string {
 func (v *volunteer) start(t *testing.T) *volunteer {
 	m, err := Open(v.settings, logTo(t))
 	check(t, err)
-	if m.fleet != nil { // measuring loopback would only cost time
+	if m.fleet != nil { // on a network that takes no time, a probe would never end
 		m.fleet.place.Link, m.fleet.place.Measured = fleet.Link{Down: 12.5e6, Up: 62.5e6}, time.Now()
+		m.fleet.place.nextProbe = time.Now().Add(time.Hour)
 	}
 	v.running = run(t, m)
 	v.address.Store(must(url.Parse(v.url)))
