@@ -42,10 +42,12 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 		}
 	}
 	if !race.KeepTarget() {
-		if f.jump(newest, other); race.Overtaken() {
-			return errOvertaken
+		if f.jump(newest, other); race.Moot() {
+			return errMoot
 		}
-		f.health.report(keepingUp, outOfReach(t))
+		if !race.InReach() {
+			f.health.report(keepingUp, outOfReach(t))
+		}
 		return errNewPlan
 	}
 	if t.cutoffs == nil && t.backlog != nil {

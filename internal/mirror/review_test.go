@@ -76,3 +76,30 @@ func TestLargeChangeThatAddsNoBytesWaitsForALateRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestJumpsToSlightlyNearerVersionsWasteNothingAndHideNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		const parts, size = 12, 200 << 10
+		u.retention = 8 * time.Second
+		c, tree := u.config(), files{}
+		for i := range byte(parts) {
+			tree[string('a'+i)] = noise(i, size)
+		}
+		c.DownloadLimit = 80e3
+		m := start(t, c)
+		u.publish(tree)
+		eventually(t, "the target", func() bool { return m.status().Progress != nil })
+		const deleted = 3
+		for i := range byte(deleted) {
+			version := u.publish(files{string('a' + parts - 1 - i): nil})
+			eventually(t, "the jump", func() bool { return m.status().Progress.Target == version })
+		}
+		if !m.status().Progress.CannotKeepUp {
+			t.Error("it doesn't say that its targets were out of reach")
+		}
+		m.await(1 + deleted)
+		if wasted := int(m.sources.pool.Received()) - (parts-deleted)*size; wasted > size/10 {
+			t.Errorf("it fetched %d bytes too many", wasted)
+		}
+	})
+}

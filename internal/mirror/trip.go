@@ -33,8 +33,8 @@ const (
 
 var (
 	errNewPlan = errors.New("the plan changed")
-	// errOvertaken is a change of plan that has no use for the blobs under way.
-	errOvertaken = fmt.Errorf("%w: a newer version is nearer", errNewPlan)
+	// errMoot is a change of plan that has no use for the blobs under way.
+	errMoot = fmt.Errorf("%w: a newer version is far nearer", errNewPlan)
 )
 
 // trip is the way to one target. Its fields belong to the follower, or to its
@@ -107,7 +107,7 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 	var cause error
 	beside.Go(func() { f.keepHeld(ctx, t) })
 	beside.Go(func() {
-		if cause = f.reviews(ctx, t); !errors.Is(cause, errOvertaken) {
+		if cause = f.reviews(ctx, t); !errors.Is(cause, errMoot) {
 			options.Stop.Store(true)
 			f.awaitLull(ctx)
 		}

@@ -43,6 +43,10 @@ func (r Race) KeepTarget() bool {
 // target, as after a revert, by more than the two measurements could differ.
 func (r Race) Overtaken() bool { return r.NewestLeft < r.Left-r.Left/20 }
 
+// Moot reports whether most of what the target lacks is of no use to the newest
+// version. Otherwise a jump should first finish the objects under way.
+func (r Race) Moot() bool { return r.NewestLeft < r.Left/2 }
+
 // InReach reports whether the target can arrive while holds still keep it.
 func (r Race) InReach() bool {
 	rate := r.Pace.hoped()
