@@ -82,7 +82,7 @@ func (a *applier) advance(ctx context.Context) error {
 		return fmt.Errorf("%q: %w", c.Path, err)
 	}
 	if a.Base != nil {
-		c.Old, err = Tree{a.nodes, *a.Base}.find(ctx, c.Path)
+		c.Old, err = Tree{a.nodes, *a.Base}.Find(ctx, c.Path)
 	}
 	a.pending = c
 	return err

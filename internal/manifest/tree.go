@@ -28,20 +28,21 @@ type NoPathError struct{ Path, Reason string }
 func (e *NoPathError) Error() string { return strconv.Quote(e.Path) + ": " + e.Reason }
 func (e *NoPathError) Unwrap() error { return fail.ErrNotFound }
 
-const noSuchPath = "no such file or directory"
+// NoSuchPath is the error for a path that names something which its directory lacks.
+func NoSuchPath(path string) error { return &NoPathError{path, "no such file or directory"} }
 
 // Lookup returns the entry at path, following no symlink. The root's entry has
 // only its Kind and Tree.
 func (t Tree) Lookup(ctx context.Context, path string) (Entry, error) {
-	e, err := t.find(ctx, path)
+	e, err := t.Find(ctx, path)
 	if err == nil && e.Kind == Absent {
-		err = &NoPathError{path, noSuchPath}
+		err = NoSuchPath(path)
 	}
 	return e, err
 }
 
-// find is Lookup with an Absent entry in place of the error.
-func (t Tree) find(ctx context.Context, path string) (e Entry, err error) {
+// Find is Lookup with an Absent entry in place of the error.
+func (t Tree) Find(ctx context.Context, path string) (e Entry, err error) {
 	e = Entry{Kind: Dir, Tree: t.Root}
 	if path == "" {
 		return e, nil
@@ -137,7 +138,7 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 		case err != nil:
 			return "", Entry{}, err
 		case e.Kind == Absent:
-			return "", Entry{}, &NoPathError{path, noSuchPath}
+			return "", Entry{}, NoSuchPath(path)
 		case e.Kind != Symlink:
 			trail = append(trail, e)
 		case e.Target[0] == '/':

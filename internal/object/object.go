@@ -44,7 +44,8 @@ func (o Object) Clone() Object {
 // the result against its ID.
 func (r Record) Verify() (Object, error) { return r.VerifyInto(nil) }
 
-// VerifyInto is [Record.Verify] with any decoded bytes in buf, if they fit.
+// VerifyInto is [Record.Verify] with any decoded bytes in buf, if they fit. It may
+// overwrite any of buf's capacity.
 func (r Record) VerifyInto(buf []byte) (Object, error) {
 	if err := r.checkHeader(len(r.Data)); err != nil {
 		return Object{}, err
@@ -54,15 +55,17 @@ func (r Record) VerifyInto(buf []byte) (Object, error) {
 	case Missing:
 		return Object{}, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
 	case Zstd:
+		const slack = 32 // with this much to spare, the decoder copies in whole words
+		buf = slices.Grow(buf[:0], r.Size)
 		var err error
-		if plain, err = decoder.DecodeAll(r.Data, slices.Grow(buf[:0], r.Size)[:0:r.Size]); err != nil {
+		if plain, err = decoder.DecodeAll(r.Data, buf[:0:min(cap(buf), r.Size+slack)]); err != nil {
 			return Object{}, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
 		}
 	}
 	if len(plain) != r.Size || Sum(plain) != r.ID {
 		return Object{}, fail.As(fail.ErrCorrupt, "object %s does not match its hash", r.ID)
 	}
-	return Object{r, plain}, nil
+	return Object{r, slices.Clip(plain)}, nil
 }
 
 // decoder is made at the start, since a channel made lazily would belong to one test's synctest bubble.

@@ -2,9 +2,11 @@ package serve
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,10 +16,12 @@ import (
 )
 
 const (
-	cacheBytes  = 96 << 20
+	cacheBytes  = 128 << 20
 	cacheShards = 8
 	segmentBits = 18
 	segmentSize = 1 << segmentBits
+	// shardBuckets have room for a value in every 256 bytes of the cache, and take 2 MiB in all.
+	shardBuckets = 1 << 12
 	// maxHits is how many rounds of the hand a value can outlast unused.
 	maxHits = 3
 	// connectionBytes is about what a download holds, in stacks and buffers.
@@ -32,8 +36,6 @@ func keyOf(id object.ID, kind byte) (key cacheKey) {
 	key[len(id)] = kind
 	return key
 }
-
-func (k *cacheKey) short() uint64 { return binary.LittleEndian.Uint64(k[1:]) ^ uint64(k[len(k)-1]) }
 
 // A slot in a segment is a key, a count of hits, a length and the value.
 const (
@@ -62,12 +64,44 @@ type cache struct {
 
 type cacheShard struct {
 	mu       sync.Mutex
-	places   map[uint64]uint32 // by short key: a segment's number, then segmentBits of offset
-	memory   []byte            // room for all its segments
+	buckets  *[shardBuckets]bucket
+	memory   []byte // room for all its segments
 	segments [][]byte
 	hand     int      // the segment being filled
 	room     int      // the most segments there may be
 	_        [48]byte // two cache lines each
+}
+
+// A bucket says where up to 16 slots are. It is one line of the processor's cache,
+// where a map would wait for memory several times over.
+type bucket [16]place
+
+// place is a tag from a slot's key, a segment's number and segmentBits of offset.
+// Zero is no place.
+type place uint32
+
+const tagShift = 24
+
+func (sh *cacheShard) bucket(key *cacheKey) (b *bucket, tag place) {
+	id, kind := binary.LittleEndian.Uint32(key[1:]), uint32(key[len(key)-1])
+	return &sh.buckets[(id+kind)%shardBuckets], max(place(id>>tagShift), 1)
+}
+
+func placeOf(tag place, segment, offset int) place {
+	return tag<<tagShift | place(segment<<segmentBits|offset)
+}
+
+// find returns a key's slot, or nil.
+func (sh *cacheShard) find(key *cacheKey) []byte {
+	b, tag := sh.bucket(key)
+	for _, p := range b {
+		if p>>tagShift == tag {
+			if slot := slotAt(sh.segments[p%(1<<tagShift)>>segmentBits], int(p%segmentSize)); *(*cacheKey)(slot) == *key {
+				return slot
+			}
+		}
+	}
+	return nil
 }
 
 func newCache() *cache {
@@ -78,7 +112,7 @@ func newCache() *cache {
 	}
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	for i := range c.shards {
-		c.shards[i].places, c.shards[i].memory = map[uint64]uint32{}, memory[i*cacheBytes/cacheShards:]
+		c.shards[i].buckets, c.shards[i].memory = new([shardBuckets]bucket), memory[i*cacheBytes/cacheShards:]
 	}
 	c.resize(cacheBytes)
 	return c
@@ -90,12 +124,8 @@ func (c *cache) view(key cacheKey, look func(value []byte)) bool {
 	sh := &c.shards[key[0]%cacheShards]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	place, ok := sh.places[key.short()]
-	if !ok {
-		return false
-	}
-	slot := slotAt(sh.segments[place>>segmentBits], int(place%segmentSize))
-	if cacheKey(slot) != key {
+	slot := sh.find(&key)
+	if slot == nil {
 		return false
 	}
 	if slot[slotHits] < maxHits {
@@ -105,12 +135,12 @@ func (c *cache) view(key cacheKey, look func(value []byte)) bool {
 	return true
 }
 
-// put keeps a copy of value, unless the key or one that starts like it has one.
+// put keeps a copy of value, unless the key has one.
 func (c *cache) put(key cacheKey, value []byte) {
 	sh := &c.shards[key[0]%cacheShards]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if _, taken := sh.places[key.short()]; taken {
+	if sh.find(&key) != nil {
 		return
 	}
 	for len(sh.segments) == 0 || len(sh.segments[sh.hand])+slotValue+len(value) > segmentSize {
@@ -123,7 +153,12 @@ func (c *cache) put(key cacheKey, value []byte) {
 		}
 	}
 	segment := sh.segments[sh.hand]
-	sh.places[key.short()] = uint32(sh.hand<<segmentBits | len(segment))
+	b, tag := sh.bucket(&key)
+	free := slices.Index(b[:], 0)
+	if free < 0 {
+		free = rand.IntN(len(b)) // that slot is lost, and its space is freed by the hand
+	}
+	b[free] = placeOf(tag, sh.hand, len(segment))
 	segment = binary.LittleEndian.AppendUint32(append(append(segment, key[:]...), 0), uint32(len(value)))
 	sh.segments[sh.hand] = append(segment, value...)
 }
@@ -134,13 +169,16 @@ func (sh *cacheShard) sweep(number int, spare bool) {
 	kept := segment[:0]
 	for at := 0; at < len(segment); {
 		slot := slotAt(segment, at)
-		at += len(slot)
-		if short := (*cacheKey)(slot).short(); spare && slot[slotHits] > 0 {
+		b, tag := sh.bucket((*cacheKey)(slot))
+		i := slices.Index(b[:], placeOf(tag, number, at))
+		switch at += len(slot); {
+		case i < 0:
+		case spare && slot[slotHits] > 0:
 			slot[slotHits]--
-			sh.places[short] = uint32(number<<segmentBits | len(kept))
+			b[i] = placeOf(tag, number, len(kept))
 			kept = append(kept, slot...)
-		} else {
-			delete(sh.places, short)
+		default:
+			b[i] = 0
 		}
 	}
 	sh.segments[number] = kept

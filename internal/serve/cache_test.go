@@ -71,7 +71,28 @@ func TestKeysThatStartAlikeShareNoValue(t *testing.T) {
 	first, second := keyOf(object.ID{31: 1}, keptFile), keyOf(object.ID{31: 2}, keptFile)
 	c.put(first, []byte("first"))
 	c.put(second, []byte("second"))
-	c.view(second, func(got []byte) { t.Errorf("got %q", got) })
+	for key, want := range map[cacheKey]string{first: "first", second: "second", keyOf(object.ID{31: 3}, keptFile): ""} {
+		var got string
+		if c.view(key, func(value []byte) { got = string(value) }); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFullBucketLosesValuesButMixesNone(t *testing.T) {
+	c := newCache()
+	c.resize(cacheShards * segmentSize)
+	key := func(n int) cacheKey { return keyOf(object.ID{30: byte(n >> 8), 31: byte(n)}, keptFile) }
+	value := func(n int) []byte { return fmt.Appendf(nil, "%1000d", n) }
+	for n := range 1000 { // which sends the hand round several times
+		c.put(key(n), value(n))
+		for earlier := max(0, n-40); earlier <= n; earlier++ {
+			var got []byte
+			if c.view(key(earlier), func(kept []byte) { got = bytes.Clone(kept) }); (got != nil || earlier == n) && !bytes.Equal(got, value(earlier)) {
+				t.Fatalf("after %d, value %d is %q", n, earlier, bytes.TrimSpace(got))
+			}
+		}
+	}
 }
 
 func TestAPopularValueOutlastsAScan(t *testing.T) {
@@ -114,9 +135,12 @@ func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
 		s.wantBody(s.do("/v/3/d/e/f"), 200, "3")
 		s.wantBody(s.do("/v/2/alias/f"), 200, "1", "Last-Modified: "+date(2))
 		s.wantBody(s.do("/v/2/d/e/link"), 200, "g")
+		s.wantBody(s.do("/v/2/d//e/./f"), 200, "1")
+		s.wantBody(s.do("/v/2/alias/../g"), 200, "g")
+		s.want(s.do("/v/2/d/e/.."), 301)
 		s.want(s.do("/v/2/d/e/"), 200)
 		s.want(s.do("/v/2/d/e"), 301)
-		for _, path := range []string{"/v/1/alias/f", "/v/2/d/e/g", "/v/2/d/g/f", "/v/2/d/empty/f", "/v/2/d/e/f/"} {
+		for _, path := range []string{"/v/1/alias/f", "/v/2/d/e/g", "/v/2/d/g/f", "/v/2/d/empty/f", "/v/2/d/e/f/", "/v/2/alias/g", "/v/2/d/x/y/z/f"} {
 			s.want(s.do(path), 404)
 		}
 	}

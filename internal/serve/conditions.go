@@ -11,11 +11,10 @@ func conditional(h http.Header) bool {
 	return h["If-Modified-Since"] != nil || h["If-None-Match"] != nil || h["If-Match"] != nil || h["If-Unmodified-Since"] != nil
 }
 
-// weighConditions returns 412, 304 or 200 for a GET or HEAD, given the headers
-// of the response that it would otherwise get (RFC 9110 §13.2.2).
-func weighConditions(request, response http.Header) int {
-	etag := response.Get("Etag")
-	modified, dated := oneDate(response["Last-Modified"])
+// weighConditions returns 412, 304 or 200 for a GET or HEAD, given the validators
+// of the response that it would otherwise get (RFC 9110 §13.2.2). Either may be zero.
+func weighConditions(request http.Header, etag string, modified time.Time) int {
+	dated := !modified.IsZero()
 	if tags := request["If-Match"]; tags != nil {
 		if !anyTag(tags, func(tag string) bool { return tag == etag && !isWeak(tag) }) {
 			return http.StatusPreconditionFailed

@@ -25,8 +25,10 @@ type conn struct {
 	// finish is called by the lane that has the connection at its end.
 	finish func()
 	// pending was read by one lane, and is for the other.
-	pending  []byte
-	smallRun int // small files sent in a row
+	pending []byte
+	// run counts the reads in a row that net/http has answered, and setbacks the
+	// visits in a row to the express lane that were too short to pay.
+	run, setbacks int
 }
 
 func (c *conn) Read(p []byte) (int, error) {

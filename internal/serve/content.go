@@ -104,22 +104,43 @@ func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
 // been to before.
 func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
 	tree := s.tree(root)
-	slash := strings.LastIndexByte(path, '/')
-	if slash > 0 {
-		dir := manifest.Entry{Kind: manifest.Dir}
-		key := keyOf(object.Sum(append(append(make([]byte, 0, 256), root.Tree[:]...), path[:slash]...)), keptFolder)
-		if !s.cache.view(key, func(id []byte) { dir.Tree = object.ID(id) }) {
-			// A way through a symlink gives nothing, and is left to Resolve.
-			if dir, _ = tree.Lookup(ctx, path[:slash]); dir.Kind == manifest.Dir {
-				s.cache.put(key, dir.Tree[:])
-			}
+	if parent, name := splitPath(path); parent != "" {
+		dir, err := s.folder(ctx, tree, parent, 2)
+		if err != nil {
+			return manifest.Entry{}, err
 		}
-		if entry, err := tree.Child(ctx, dir, path[slash+1:]); err != nil || entry.Kind == manifest.File {
+		switch entry, err := tree.Child(ctx, dir, name); {
+		case err != nil, entry.Kind == manifest.File:
 			return entry, err
+		case entry.Kind == manifest.Absent && dir.Kind == manifest.Dir && manifest.CheckPath(name) == nil:
+			return entry, manifest.NoSuchPath(path)
 		}
 	}
 	_, entry, err := tree.Resolve(ctx, path)
 	return entry, err
+}
+
+// folder finds a folder by its real path: a way through a symlink gives none. It
+// starts from the nearest remembered one that is up to so many levels above.
+func (s *Server) folder(ctx context.Context, tree manifest.Tree, path string, levels int) (dir manifest.Entry, err error) {
+	key := keyOf(object.Sum(append(append(make([]byte, 0, 256), tree.Root[:]...), path...)), keptFolder)
+	if s.cache.view(key, func(id []byte) { dir.Kind, dir.Tree = manifest.Dir, object.ID(id) }) {
+		return dir, nil
+	}
+	if parent, name := splitPath(path); parent == "" || levels == 0 {
+		dir, err = tree.Find(ctx, path)
+	} else if dir, err = s.folder(ctx, tree, parent, levels-1); err == nil {
+		dir, err = tree.Child(ctx, dir, name)
+	}
+	if dir.Kind == manifest.Dir {
+		s.cache.put(key, dir.Tree[:])
+	}
+	return dir, err
+}
+
+func splitPath(path string) (parent, name string) {
+	slash := strings.LastIndexByte(path, '/')
+	return path[:max(slash, 0)], path[slash+1:]
 }
 
 // open resolves a path, and reads the content too if it leads to a file. A small

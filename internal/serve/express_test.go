@@ -5,11 +5,15 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -36,19 +40,26 @@ func (s *site) pipeline(requests []string, random *rand.Rand) (responses []respo
 		if string(must(in.Peek(len(expressStart)))) == expressStart {
 			express++
 		}
-		resp, err := http.ReadResponse(in, &http.Request{Method: strings.Fields(request)[0]})
-		check(err)
-		resp.Header.Del("Date")
-		responses = append(responses, response{code: resp.StatusCode, header: resp.Header, body: string(must(io.ReadAll(resp.Body)))})
-		check(resp.Body.Close())
+		responses = append(responses, readResponse(in, request))
 	}
 	return responses, express
+}
+
+// readResponse leaves out the value of Date.
+func readResponse(in *bufio.Reader, request string) response {
+	resp, err := http.ReadResponse(in, &http.Request{Method: strings.Fields(request)[0]})
+	check(err)
+	defer resp.Body.Close()
+	if _, dated := oneDate(resp.Header["Date"]); dated {
+		resp.Header.Set("Date", "valid")
+	}
+	return response{code: resp.StatusCode, header: resp.Header, body: string(must(io.ReadAll(resp.Body)))}
 }
 
 func TestTheExpressLaneChangesNoAnswer(t *testing.T) {
 	s := newSite(t)
 	s.publish(files{"text": "old"})
-	s.publish(files{"text": indexText(10), "a b": noise(40_000), "empty": "", "link": "-> text", "dir/large": noise(100_000), "damaged": "damaged"})
+	s.publish(files{"text": indexText(10), "a b": noise(40_000), "empty": "", "link": "-> text", "dir/large": noise(100_000), "damaged": "damaged", "index": indexText(2000)})
 	s.broken.Store(object.Sum([]byte("damaged")), true)
 	request := func(line string, more ...string) string {
 		return line + " HTTP/1.1\r\nHost: test\r\n" + strings.Join(more, "\r\n") + strings.Repeat("\r\n", min(len(more), 1)+1)
@@ -56,19 +67,35 @@ func TestTheExpressLaneChangesNoAnswer(t *testing.T) {
 	plain := []string{
 		request("GET /v/1/text"), request("GET /v/2/text", "Accept-Encoding: gzip"), request("HEAD /v/2/text"),
 		request("GET /v/2/a%20b", "Connection: Keep-Alive"), request("GET /v/2/empty"), request("GET /v/2/link"),
+		request("GET /v/2/absent"), request("HEAD /v/2/dir/%22%FF"), request("GET /v/2/text/x"), request("HEAD /v/2/dir/large"),
+		request("GET /v/2/text", "accept-encoding:zStd "), request("HEAD /v/2/text", "Accept-Encoding: br", "Accept-Encoding: zstd"),
+		request("GET /v/2/text", "Cache-Control: max-age=0", "If-Range: x"), request("GET /v/2/text", "If-Match: *", "Accept-Encoding: zstd"),
+		request("GET /v/2/text", "If-Modified-Since: "+date(1)), request("GET /v/2/dir/large", "if-modified-since: "+date(2)),
+		request("GET /v/2/index", "If-None-Match: "+etag(indexText(2000)), "Accept-Encoding: gzip"), request("GET /v/2/absent", "If-None-Match: *"),
 	}
 	smuggled := request("GET /v/1/text")
 	unusual := []string{
-		request("GET /v/2/absent"), request("GET /v/3/text"), request("GET /v/2/dir"), request("GET /v/2/dir/"), request("GET /v/2/dir/large"),
+		request("GET /v/3/text"), request("GET /v/2/dir"), request("GET /v/2/dir/"), request("GET /v/2/dir/large"),
 		request("GET /v/2/damaged"), request("GET /v/2/text?x"), request("GET /latest"), request("GET /v/2/text", "range: bytes=1-2"),
-		request("GET /v/2/text", "Accept-Encoding: zStd"), request("GET /v/2/text", "If-Modified-Since: "+date(2)),
-		request("GET /v/2/text", fmt.Sprint("Content-Length: ", len(smuggled))) + smuggled,
+		request("HEAD /v/2/index", "Accept-Encoding: gzip"), request("GET /v/2/text", "If-Unmodified-Since: "+date(1)),
+		request("GET /v/2/text", "slipway-protocol: 9"), request("GET /v/2/text", fmt.Sprint("content-LENGTH: ", len(smuggled))) + smuggled,
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	alone := map[string]response{}
 	for _, r := range append(plain, unusual...) {
 		responses, _ := s.pipeline([]string{r}, rand.New(rand.NewPCG(3, 4)))
 		alone[r] = responses[0]
+	}
+	for _, r := range plain {
+		var out bytes.Buffer
+		req, _ := parseExpress([]byte(r))
+		if !must(s.server.answerExpress(&out, req, time.Now())) {
+			t.Fatalf("the lane did not take %q", r)
+		}
+		in := bufio.NewReader(&out)
+		if diff := cmp.Diff(alone[r], readResponse(in, r), cmp.AllowUnexported(response{})); diff != "" || in.Buffered()+out.Len() > 0 {
+			t.Errorf("%q, with %d bytes over:\n%s", r, in.Buffered()+out.Len(), diff)
+		}
 	}
 	var requests []string
 	for range 1000 {
@@ -105,16 +132,25 @@ func TestTheExpressLaneHonoursExpiry(t *testing.T) {
 	s.want(s.do("/v/1/a"), 410)
 }
 
-type panickingNode struct{ Node }
-
-func (n panickingNode) Hold(version uint64) {
-	if version == 2 {
-		panic("planted")
+func TestAConnectionThatTheLaneCannotHelpSeldomTriesIt(t *testing.T) {
+	var opened atomic.Int64 // by either lane
+	s := newSite(t, onHold(func(uint64) { opened.Add(1) }))
+	s.publish(files{"large": noise(smallFile + 1)})
+	const requests = expressAfter << 5
+	for range requests {
+		s.want(s.do("/v/1/large"), 200)
+	}
+	if tries := opened.Load() - requests; tries > 5 {
+		t.Errorf("it tried %d times", tries)
 	}
 }
 
 func TestAPanicInTheExpressLaneCostsOneConnection(t *testing.T) {
-	s := newSite(t, func(c *Config) { c.Node = panickingNode{c.Node} })
+	s := newSite(t, onHold(func(version uint64) {
+		if version == 2 {
+			panic("planted")
+		}
+	}))
 	s.publish(files{"a": "1"})
 	s.publish(files{"a": "2"})
 	for range 2 * expressAfter {
@@ -131,6 +167,7 @@ func TestAPanicInTheExpressLaneCostsOneConnection(t *testing.T) {
 func FuzzExpress(f *testing.F) {
 	f.Add([]byte("GET /v/1/a%20b HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\nConnection: keep-alive\r\n\r\nGET"))
 	f.Add([]byte("HEAD /v/1/a HTTP/1.1\r\nUser-Agent: a\r\nHost: [::1]:80\r\n\r\n"))
+	f.Add([]byte("GET /v/1/a HTTP/1.1\r\nhost:x\r\nif-none-match: * \r\nIF-NONE-MATCH:\r\nContent-Lengt: 1\r\nrang: x\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		req, length := parseExpress(data)
 		if length == 0 {
@@ -141,8 +178,12 @@ func FuzzExpress(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		heeded := maps.Clone(r.Header)
+		maps.DeleteFunc(heeded, func(name string, _ []string) bool {
+			return name != "Accept-Encoding" && !conditional(http.Header{name: {""}})
+		})
 		if r.URL.Path != "/v/"+req.rest || (r.Method == http.MethodHead) != req.headOnly || r.ContentLength != 0 || r.Close ||
-			conditional(r.Header) || r.Header["Range"] != nil || preferred(r, "zstd") != "" || !bytes.Equal(must(io.ReadAll(in)), data[length:]) {
+			!maps.EqualFunc(heeded, req.header, slices.Equal) || r.Header["Range"] != nil || !bytes.Equal(must(io.ReadAll(in)), data[length:]) {
 			t.Errorf("took %q for %+v", data, req)
 		}
 	})

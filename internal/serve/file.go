@@ -29,7 +29,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		h["Content-Type"], h["Vary"] = plainText, varyOnEncoding
 	}
 	body := &fileBody{server: s, ctx: r.Context(), content: c}
-	coding := body.coding(r)
+	coding := c.coding(r)
 	parts, partial := body.ranges(r, coding != "")
 	if coding != "" && !partial {
 		h.Set("Etag", weak(c.etag()))
@@ -51,7 +51,6 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		return err
 	}
 	h.Set("Content-Length", strconv.FormatUint(c.file.Size, 10))
-	w.small = c.small && !conditional(r.Header)
 	if r.Method == http.MethodHead {
 		return nil
 	}
@@ -74,15 +73,15 @@ func (b *fileBody) writeSpan(w io.Writer, part extent) error {
 }
 
 // coding chooses how to compress the file, if at all.
-func (b *fileBody) coding(r *http.Request) string {
+func (c *content) coding(r *http.Request) string {
 	switch {
-	case !b.text || !b.compressible || r.Header["If-Match"] != nil:
+	case !c.text || !c.compressible || r.Header["Accept-Encoding"] == nil || r.Header["If-Match"] != nil:
 		return ""
-	case b.small:
+	case c.small:
 		return preferred(r, "zstd")
 	case !r.ProtoAtLeast(1, 1):
 		return "" // with neither a length nor chunks, a cut-off response looks complete
-	case b.file.Size < minGzip:
+	case c.file.Size < minGzip:
 		return preferred(r, "zstd")
 	}
 	return preferred(r, "zstd", "gzip")

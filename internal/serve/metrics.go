@@ -19,7 +19,7 @@ import (
 type metrics struct {
 	requests   *prometheus.CounterVec
 	delay      *prometheus.HistogramVec
-	reads      prometheus.Counter // requests and delay for the express lane
+	reads      map[int]prometheus.Counter // requests by status, and delay, for the express lane
 	readDelay  prometheus.Observer
 	cutOff     prometheus.Counter
 	turnedAway prometheus.Counter
@@ -47,12 +47,15 @@ func newMetrics(s *Server) *metrics {
 		handler:  promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
 		logFault: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	m.reads, m.readDelay = m.requests.WithLabelValues("read", "200"), m.delay.WithLabelValues("read")
+	m.reads, m.readDelay = map[int]prometheus.Counter{}, m.delay.WithLabelValues("read")
+	for _, status := range []int{http.StatusOK, http.StatusNotModified, http.StatusNotFound} {
+		m.reads[status] = m.requests.WithLabelValues("read", strconv.Itoa(status))
+	}
 	return m
 }
 
-func (m *metrics) observeRead(delay time.Duration) {
-	m.reads.Inc()
+func (m *metrics) observeRead(status int, delay time.Duration) {
+	m.reads[status].Inc()
 	m.readDelay.Observe(delay.Seconds())
 }
 

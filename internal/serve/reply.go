@@ -21,7 +21,6 @@ type reply struct {
 	status     int
 	begun      bool
 	last       bool // the connection is to end with it
-	small      bool // it was a small file, whole and plain
 	asked      time.Time
 	delay      time.Duration // until the reply began
 }
@@ -52,7 +51,8 @@ func (w *reply) settle() bool {
 	if w.conditions = nil; conditions == nil || w.status != http.StatusOK {
 		return false
 	}
-	if w.status = weighConditions(conditions, h); w.status == http.StatusOK {
+	modified, _ := oneDate(h["Last-Modified"])
+	if w.status = weighConditions(conditions, h.Get("Etag"), modified); w.status == http.StatusOK {
 		return false
 	}
 	for _, name := range [...]string{"Content-Encoding", "Content-Length", "Content-Type", "Last-Modified"} {

@@ -191,7 +191,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		s.Logger.Debug("response cut off", "path", r.URL.Path, "err", err)
 		panic(http.ErrAbortHandler)
 	}
-	s.considerExpress(w, r)
+	s.considerExpress(rt, w, r)
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
