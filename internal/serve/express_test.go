@@ -137,9 +137,7 @@ func TestAConnectionThatTheLaneCannotHelpSeldomTriesIt(t *testing.T) {
 	s := newSite(t, onHold(func(uint64) { opened.Add(1) }))
 	s.publish(files{"large": noise(smallFile + 1)})
 	const requests = expressAfter << 5
-	for range requests {
-		s.want(s.do("/v/1/large"), 200)
-	}
+	s.pipeline(slices.Repeat([]string{"GET /v/1/large HTTP/1.1\r\nHost: test\r\n\r\n"}, requests), rand.New(rand.NewPCG(1, 2)))
 	if tries := opened.Load() - requests; tries > 5 {
 		t.Errorf("it tried %d times", tries)
 	}

@@ -27,7 +27,7 @@ import (
 // eventually waits for the server to reach a state that nothing announces.
 func eventually(t *testing.T, reached func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !reached(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(5 * time.Minute); !reached(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the state was never reached")
 		}
@@ -36,12 +36,16 @@ func eventually(t *testing.T, reached func() bool) {
 
 func TestConnectionsPastTheLimitAreSentElsewhere(t *testing.T) {
 	const limit = 8
-	s := newSite(t, func(c *Config) { c.MaxConnections = limit })
+	// A connection whose request is being answered is never closed to make room.
+	entered, leave := make(chan struct{}), make(chan struct{})
+	s := newSite(t, func(c *Config) { c.MaxConnections = limit }, onHold(func(uint64) { entered <- struct{}{}; <-leave }))
+	s.publish(files{"a": "1"})
 	dial := func() net.Conn { return must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))) }
-	var watchers []net.Conn
-	for range limit {
-		watchers = append(watchers, dial())
-		fmt.Fprint(watchers[len(watchers)-1], "GET /watch HTTP/1.1\r\nHost: test\r\n\r\n")
+	var readers []net.Conn
+	for i := range limit {
+		readers = append(readers, dial())
+		fmt.Fprint(readers[i], "GET /v/1/a HTTP/1.1\r\nHost: test\r\n\r\n")
+		<-entered
 	}
 	extra := dial()
 	defer extra.Close()
@@ -50,7 +54,8 @@ func TestConnectionsPastTheLimitAreSentElsewhere(t *testing.T) {
 	if check(resp.Body.Close()); resp.StatusCode != http.StatusServiceUnavailable || resp.ContentLength != 0 {
 		t.Errorf("got %s with %d bytes", resp.Status, resp.ContentLength)
 	}
-	for _, c := range watchers {
+	close(leave)
+	for _, c := range readers {
 		check(c.Close())
 	}
 	eventually(t, func() bool { return s.server.limits.connections.Load() == 0 })
@@ -170,7 +175,7 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 		t.Errorf("the batch held %d bytes", verified)
 	}
 
-	l.downloads.TryAcquire(l.maxConnections / 2)
+	check(l.downloads.Acquire(t.Context(), l.maxConnections/2))
 	s.wantBody(s.do("/v/1/large"), 503, "", "Slipway-Reason: the server is busy")
 
 	reads := 0

@@ -46,7 +46,10 @@ func TestStatusSaysHowFarBehindAndWhy(t *testing.T) {
 	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", Version: 9, KeySeq: 1, Time: time.Now().Add(-5 * time.Hour)}))))
 	s.status.Store(&wire.Status{Role: "mirror", DiskFull: true, Progress: &wire.Progress{Target: 9, BytesLeft: 3e9, SecondsLeft: 7200, CannotKeepUp: true}})
 	s.wantText("/", "Serving version 1", "The newest is 9", "3.0 GB left", "about 2 h", "can't keep up", "disk is full", "last heard from 5 h ago")
-	s.wantText("/metrics", "slipway_version 1\n", "slipway_newest_known_version 9\n", "slipway_sync_disk_full 1\n", `slipway_http_requests_total{code="200",route="page"} 3`)
+	s.wantText("/metrics", "slipway_version 1\n", "slipway_newest_known_version 9\n", "slipway_sync_disk_full 1\n")
+	eventually(t, func() bool { // a response is counted once it has been sent
+		return strings.Contains(s.do("/metrics").body, `slipway_http_requests_total{code="200",route="page"} 3`+"\n")
+	})
 	got := must(s.client.Status(t.Context()))
 	if got.Version != 1 || got.NewestKnown != 9 || got.LagSeconds <= 0 || got.PublishedAt.Unix() != s.head.Stamp || got.Progress.Target != 9 || got.SentBytes == 0 {
 		t.Errorf("got %+v", got)
