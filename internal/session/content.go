@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -155,14 +156,11 @@ type run []piece
 
 // plan sorts pieces into those to be fetched and runs.
 func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
-	cache, start, room := s.reader.cache, 0, uint64(0)
-	cursor := sync.OnceValue(cache.cursor)
+	s.findCached(pieces)
+	start, room := 0, uint64(0)
 	for i := range pieces {
 		p := &pieces[i]
-		if p.index = i; p.cacheable {
-			p.cached = cache.find(p.ID, cursor())
-		}
-		if uint64(p.cached.length) != p.Size {
+		if p.index = i; uint64(p.cached.length) != p.Size {
 			remote, room = append(remote, *p), 0
 			continue
 		}
@@ -172,6 +170,28 @@ func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
 		runs[len(runs)-1], room = pieces[start:i+1], room-p.Size
 	}
 	return remote, runs
+}
+
+// findCached looks pieces up in the disk cache. Each costs a system call, and no
+// byte is read until all are done, so a long list is shared among cores.
+func (s *Session) findCached(pieces []piece) {
+	const share = 512
+	cache := s.reader.cache
+	cursor := sync.OnceValue(cache.cursor)
+	find := func(pieces []piece) {
+		for i, p := range pieces {
+			if p.cacheable {
+				pieces[i].cached = cache.find(p.ID, cursor())
+			}
+		}
+	}
+	var others sync.WaitGroup
+	own := min(len(pieces), share)
+	for part := range slices.Chunk(pieces[own:], share) {
+		others.Go(func() { find(part) })
+	}
+	find(pieces[:own])
+	others.Wait()
 }
 
 // readRun fills buffer with a run's verified bytes, end to end. It fetches what

@@ -1,9 +1,11 @@
 package session
 
 import (
+	"bytes"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -85,6 +88,39 @@ func TestManyReadersOfACachedFile(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+// Text has many chunks to a run, and its edits leave runs of every length.
+func TestACachedTextIsCopiedExactlyFromAnyOffset(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := []byte(testrepo.Text(1, 10<<20))
+		repo.Publish(files{"index": string(content)})
+		o := options(t, repo)
+		wantFile(t, pin(t, openWith(t, o, repo.Origin), 1), "index", string(content))
+		for at := 1000; at < len(content); at += at / 2 {
+			content[at] = '!'
+		}
+		repo.Publish(files{"index": string(content)})
+		s := pin(t, openWith(t, o, repo.Origin), 2)
+		item := must(s.ResolveToRead(t.Context(), "index"))
+		file := s.Open(t.Context(), item)
+		defer file.Close()
+		before := repo.Origin.Sent.Load()
+		for _, offset := range []int{0, 1, 3<<20 + 7, len(content) - 1} {
+			var got bytes.Buffer
+			if must(file.CopyTo(&got, int64(offset))); !bytes.Equal(got.Bytes(), content[offset:]) {
+				t.Errorf("wrong bytes from %d", offset)
+			}
+		}
+		dir := t.TempDir()
+		only := func(yield func(manifest.Item, error) bool) { yield(item, nil) }
+		if err := s.Download(t.Context(), dir, only, Hooks{}); err != nil || !bytes.Equal(must(os.ReadFile(dir+"/index")), content) {
+			t.Errorf("a wrong download: %v", err)
+		}
+		if sent := repo.Origin.Sent.Load() - before; sent > 256<<10 {
+			t.Errorf("the edits cost %d bytes", sent)
+		}
 	})
 }
 

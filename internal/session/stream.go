@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"runtime"
 	"sort"
 	"sync"
 
@@ -19,10 +20,11 @@ const (
 	keptBehind = 2 << 20
 	// listsAhead is how many windows' worth of chunk list is fetched at a time.
 	listsAhead = 8
-	// cachedAhead is how far ahead the disk cache is read and hashed, a run to a
-	// core. Fresh memory costs more than the hash, so a few buffers go round.
-	cachedAhead = 8 * object.MaxSize
 )
+
+// cachedAhead is how far ahead the disk cache is read and hashed, a run to a
+// core. Fresh memory costs more than the hash, so a few buffers go round.
+var cachedAhead = uint64(min(max(runtime.NumCPU(), 8), 16)) * object.MaxSize
 
 // stream reads ahead of one place in a file.
 type stream struct {
@@ -150,7 +152,7 @@ func (st *stream) extend(to uint64) error {
 		}
 		if st.listed >= st.item.Size {
 			st.listed = manifest.MaxFileSize + maxAhead
-			s.saveList(ctx, st.item)
+			defer s.saveList(ctx, st.item) // once the chunks have been asked for
 		}
 	}
 	pieces, err := s.pieces(ctx, span{st.item.Entry, st.next, to})

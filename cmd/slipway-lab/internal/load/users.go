@@ -12,7 +12,7 @@ const (
 	// few seconds, so its copy of the index is a publish or so old.
 	regulars = 128
 	// These bound the sessions under way, and so memory: a returning client holds
-	// about 7 MB, and a new one most of the index. One that is due beyond them fails.
+	// up to 10 MB, and a new one most of the index. One that is due beyond them fails.
 	maxReturning = 400
 	maxNew       = 48
 )
