@@ -17,6 +17,11 @@ type Backlog struct {
 
 	stamps []int64  // rising
 	upTo   []uint64 // the bytes stamped after the one before, and up to each
+
+	// An import gives all files one stamp. Any that is even a little younger has
+	// changed since, and so is far likelier to change again.
+	oldest   int64
+	atOldest uint64
 }
 
 // NewBacklog returns an empty backlog for a version with the given stamp. It
@@ -26,7 +31,7 @@ func NewBacklog(stamp int64) *Backlog {
 	for age := int64(1) << 24; age > 0; age /= 4 {
 		stamps = append(stamps, stamp-age)
 	}
-	return &Backlog{stamps: append(stamps, math.MaxInt64), upTo: make([]uint64, len(stamps)+1)}
+	return &Backlog{stamps: append(stamps, math.MaxInt64), upTo: make([]uint64, len(stamps)+1), oldest: math.MaxInt64}
 }
 
 // Add counts missing bytes of a file with the given stamp.
@@ -34,6 +39,12 @@ func (b *Backlog) Add(stamp int64, size uint64) {
 	i, _ := slices.BinarySearch(b.stamps, stamp)
 	b.upTo[i] += size
 	b.Bytes += size
+	if stamp < b.oldest {
+		b.oldest, b.atOldest = stamp, 0
+	}
+	if stamp == b.oldest {
+		b.atOldest += size
+	}
 }
 
 // Cutoffs divides the backlog into passes, longest-unchanged files first: those
@@ -47,10 +58,15 @@ func (b *Backlog) Cutoffs(pace Pace, period time.Duration) (cutoffs []int64) {
 		return nil
 	}
 	var gathered, planned uint64
-	for i, size := range b.upTo {
-		if gathered += size; gathered-planned > b.Bytes/smallestPass && gathered < b.Bytes {
-			cutoffs, planned = append(cutoffs, b.stamps[i]), gathered
+	consider := func(stamp int64, upTo uint64) {
+		if upTo > planned+b.Bytes/smallestPass && upTo < b.Bytes {
+			cutoffs, planned = append(cutoffs, stamp), upTo
 		}
+	}
+	consider(b.oldest, b.atOldest)
+	for i, size := range b.upTo {
+		gathered += size
+		consider(b.stamps[i], gathered)
 	}
 	return cutoffs
 }

@@ -157,3 +157,19 @@ func TestRevertedMistakeDoesNotUndoAFirstCopy(t *testing.T) {
 		}
 	}
 }
+
+// An import gives every file one stamp, and those that change just after it are the likeliest to change again.
+func TestFirstCopyOfAFreshImportEndsNearItsFloor(t *testing.T) {
+	t.Parallel()
+	for mbit, limit := range map[float64]float64{1: 1.08, 0.5: 1.17} {
+		w := newWorld(t, mbit)
+		for i := range w.files {
+			w.files[i].stamp = w.stamp
+		}
+		w.firstCopy()
+		took := float64(w.served[0].at) / float64(w.floor())
+		if t.Logf("%v Mbit/s: %.2f days, %.3f of the floor", mbit, inDays(w.served[0].at), took); took > limit {
+			t.Fail()
+		}
+	}
+}
