@@ -95,7 +95,7 @@ func (n *node) escalate(ctx context.Context, upload string, err error) error {
 		return err
 	}
 	n.disk.failedAt.Store(new(time.Now()))
-	received := n.leases.receive(upload, 0)
+	_, received := n.leases.receive(upload, 0)
 	n.leases.makeRoom(upload)
 	if n.giveWay(ctx, err, received) {
 		return n.elsewhere(err)

@@ -3,7 +3,6 @@ package origin
 import (
 	"crypto/rand"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -24,9 +23,18 @@ type leases struct {
 	mu      sync.Mutex
 	current string
 	uses    map[string]*use
-	// shielded has, for each open lease, the bytes that each publisher has sent since it opened.
-	shielded map[string]map[string]uint64
+	tallies map[string]*tally // by lease
+	refused map[string]bool   // the publishers that have found no room since the last rotation
 }
+
+// A tally is the bytes that each publisher sent while a lease was open.
+type tally struct {
+	sent     map[string]uint64
+	released time.Time // zero while it is open
+}
+
+// freedWithin is how long the store may take to free what a lease kept.
+const freedWithin = time.Minute
 
 // crowded is how many uses may be remembered for longer than borrowedFor.
 const crowded = 10_000
@@ -41,14 +49,14 @@ type use struct {
 	active      int
 	began, last time.Time
 	done        bool
-	shed        bool // it is to move to the next lease, and lose what it has so far
+	bytes       uint64 // received
 }
 
 func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
-	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}, shielded: map[string]map[string]uint64{}}
+	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}, tallies: map[string]*tally{}, refused: map[string]bool{}}
 	for _, name := range s.Leases() { // work cut off by a restart may be taken up again
 		l.uses[name], l.current = &use{own: true, lease: name, began: time.Now(), last: time.Now()}, name
-		l.shielded[name] = map[string]uint64{}
+		l.tallies[name] = &tally{sent: map[string]uint64{}}
 	}
 	if l.current == "" {
 		return l, l.rotate(time.Now())
@@ -112,30 +120,28 @@ func (l *leases) inUse() bool {
 	return false
 }
 
-// receive counts bytes that have come for an upload. It returns how many of its
-// publisher's can't yet be freed, whether or not they have been published.
-func (l *leases) receive(upload string, bytes int) (held uint64) {
+// receive counts bytes that have come for an upload under way. It returns that upload's
+// total, and how many of its publisher's can't yet have been freed, published or not.
+func (l *leases) receive(upload string, bytes int) (own, held uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	publisher := publisherOf(upload)
-	for _, by := range l.shielded {
-		by[publisher] += uint64(bytes)
-		held = max(held, by[publisher])
+	for _, t := range l.tallies {
+		if t.released.IsZero() {
+			t.sent[publisher] += uint64(bytes)
+		}
+		held = max(held, t.sent[publisher])
 	}
-	return held
+	l.uses[upload].bytes += uint64(bytes)
+	return l.uses[upload].bytes, held
 }
 
-// makeRoom drops an upload that didn't fit. So that its bytes can be freed, its
-// publisher's other uploads lose what they have, as does work that is paused or
-// very old. That costs only time: a tree that lacks an object can't be pinned.
+// makeRoom drops an upload that didn't fit, and has the next rotation let go of what keeps its bytes.
 func (l *leases) makeRoom(upload string) {
 	l.drop(upload)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for name, u := range l.uses {
-		paused := u.active == 0 && time.Since(u.last) > borrowedFor
-		u.shed = u.shed || paused || time.Since(u.began) > l.idle || publisherOf(name) == publisherOf(upload)
-	}
+	l.refused[publisherOf(upload)] = true
 }
 
 // drop says that the named work is over, once its parts under way have ended.
@@ -154,21 +160,31 @@ func (l *leases) rotate(now time.Time) error {
 	err := l.store.Lease(next)
 	l.mu.Lock()
 	if err == nil {
-		l.current, l.shielded[next] = next, map[string]uint64{}
+		l.current, l.tallies[next] = next, &tally{sent: map[string]uint64{}}
 	}
 	needed := map[string]bool{l.current: true}
 	for name, u := range l.uses {
-		if u.shed {
-			u.lease, u.began, u.shed = l.current, now, false
+		// When room is short, work that is at fault, old or paused loses what it has.
+		// That costs only time, since a tree that lacks an object can't be pinned.
+		short := len(l.refused) > 0
+		if l.refused[publisherOf(name)] || short && now.Sub(u.began) > l.idle {
+			u.lease, u.began, u.done = l.current, now, u.done || u.active == 0
 		}
-		idle, shortLived := now.Sub(u.last), !u.own || len(l.uses) > crowded
-		if u.active == 0 && (u.done || idle > l.idle || shortLived && idle > borrowedFor) {
+		idle, lapses := now.Sub(u.last), !u.own || short || len(l.uses) > crowded
+		if u.active == 0 && (u.done || idle > l.idle || lapses && idle > borrowedFor) {
 			delete(l.uses, name)
 		} else {
 			needed[u.lease] = true
 		}
 	}
-	maps.DeleteFunc(l.shielded, func(lease string, _ map[string]uint64) bool { return !needed[lease] })
+	for lease, t := range l.tallies {
+		if t.released.IsZero() && !needed[lease] {
+			t.released = now
+		} else if !needed[lease] && now.Sub(t.released) > freedWithin {
+			delete(l.tallies, lease)
+		}
+	}
+	clear(l.refused)
 	l.mu.Unlock()
 
 	for _, name := range l.store.Leases() {

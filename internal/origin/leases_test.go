@@ -53,6 +53,16 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	wantAfter(borrowedFor/2, "forwarded", true)
 	wantAfter(2*borrowedFor, "forwarded", false)
 
+	trickling, busy := upload("trickler/1"), upload("busy/1")
+	upload("hog/1")()
+	l.makeRoom("hog/1")
+	wantAfter(time.Minute, "busy/1", true)
+	busy()
+	l.makeRoom("hog/2")
+	wantAfter(2*time.Hour, "hog/1", false) // though older work is still under way
+	trickling()
+	l.drop("trickler/1")
+
 	upload("cut off")
 	check(t, s.Close())
 	open()

@@ -153,7 +153,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{
 		Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry(),
-		PublicURL: "http://" + c.Address(), Fleet: n.fleetView,
+		PublicURL: "http://" + c.Address(), Fleet: n.fleetView, UploadLimit: c.UploadLimit,
 	})
 
 	group.Go(func() error { return serve.Run(ctx, o.Public, public) })

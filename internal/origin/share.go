@@ -18,13 +18,23 @@ import (
 // Each publisher has a share of the disk and of memory, so that one that runs
 // wild holds up only itself.
 const (
-	// uploadsPerFreeByte lets a first import take nearly all of a disk, yet however
-	// many publishers take all that they may, some is left for the next.
-	uploadsPerFreeByte = 16
 	// An upload's call holds about 2 MiB, and a publish up to 100. Further ones wait.
 	uploadsAtOnce   = 64
 	publishesAtOnce = 8
 )
+
+// leftForOthers is how much of the disk must be free for an upload of own bytes to
+// go on, if its publisher holds so many. A first import can take nearly all, yet
+// however many take all that they may, some is left for the next.
+func leftForOthers(own, held uint64) uint64 {
+	// The margin is for the calls under way, and the store's reserve, which grows in steps.
+	const margin = 256 << 20
+	left := held/16 + min(held, margin)
+	if own < parcelBytes { // a small publish may follow one that was too large
+		return left / 2
+	}
+	return left
+}
 
 // uploadName names a request's use of the store.
 func uploadName(by credential.Identity, request string) string {
@@ -42,7 +52,7 @@ func (n *node) checkShare(upload string) error {
 	if err != nil {
 		return fmt.Errorf("measure the disk: %w", err)
 	}
-	if held := n.leases.receive(upload, 0); held/uploadsPerFreeByte > usage.AvailBytes {
+	if own, held := n.leases.receive(upload, 0); leftForOthers(own, held) > usage.AvailBytes {
 		return fail.As(store.ErrFull, "no space left for this publisher: its recent uploads take %v, and the last %v are kept for others",
 			units.Bytes(held), units.Bytes(usage.AvailBytes))
 	}

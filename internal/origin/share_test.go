@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 )
@@ -53,18 +54,14 @@ func TestAPublisherThatNeverPublishesLeavesRoomForOthers(t *testing.T) {
 		for ; err == nil && room() > 0; taken++ {
 			_, err = uploadJunk(t, hog, 1+taken)
 		}
-		if !strings.Contains(fmt.Sprint(err), "no space left") || taken < 45 {
+		if !strings.Contains(fmt.Sprint(err), "no space left") || taken != 33 {
 			t.Fatalf("after %d uploads: %v", taken, err)
-		}
-		for i := range 10 {
-			_, err = uploadJunk(t, hog, 100+i)
-			wantError(t, err, nil)
 		}
 		want := files{"f": noise(200, 100_000)}
 		wantFiles(t, node, c.Publish(want), want)
-		if room() == 0 {
-			t.Error("the disk was filled")
-		}
+		time.Sleep(10 * time.Second) // its leases have gone, but not yet its bytes
+		_, err = uploadJunk(t, hog, 100)
+		wantError(t, err, nil)
 
 		time.Sleep(time.Minute)
 		if status, _ := get(fmt.Sprint(node.URL, "/objects/", first.ID)); status != http.StatusNotFound {
@@ -127,5 +124,26 @@ func TestAPublishersSurplusCallsWaitAndHoldUpNobodyElse(t *testing.T) {
 		close(resume)
 		publishing.Wait()
 		check(t, <-surplus)
+	})
+}
+
+func TestTheUploadLimitHoldsBackReadersAndNotPeers(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		for _, n := range c.Nodes {
+			n.Stop()
+			settings, err := origin.LoadConfig(n.ConfigFile)
+			check(t, err)
+			settings.UploadLimit = 100_000
+			check(t, settings.Save(n.ConfigFile))
+			n.Start()
+		}
+		c.Leader()
+		want, began := files{"f": noise(1, 300_000)}, time.Now()
+		version := c.Publish(want)
+		published := time.Since(began)
+		wantFiles(t, c.Leader(), version, want)
+		if read := time.Since(began) - published; published > time.Second || read < 2900*time.Millisecond {
+			t.Errorf("3 s worth of bytes were published in %v, and read in %v", published, read)
+		}
 	})
 }
