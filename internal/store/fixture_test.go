@@ -87,6 +87,16 @@ func (tr *tree) put(o object.Object) error {
 
 func (tr *tree) Get(_ context.Context, id object.ID) (object.Object, error) { return tr.byID[id], nil }
 
+// nodes lists the tree's nodes, children first.
+func (tr *tree) nodes() (ids []object.ID) {
+	for _, o := range tr.objects {
+		if _, err := manifest.Decode(o.Plain); err == nil {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
 func build(t fataler, content files) *tree {
 	t.Helper()
 	tr := &tree{byID: map[object.ID]object.Object{}}

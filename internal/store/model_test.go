@@ -103,7 +103,8 @@ func (m *model) Upload(t *rapid.T) {
 	tr := drawTree(t)
 	check(t, putAll(m.store, tr))
 	if rapid.Bool().Draw(t, "seal") {
-		check(t, m.store.Seal(ctx, tr.id))
+		_, err := m.store.SealReady(ctx, tr.nodes()[:rapid.IntRange(0, len(tr.nodes())).Draw(t, "ready")])
+		check(t, errors.Join(err, m.store.Seal(ctx, tr.id)))
 	}
 	m.shield(tr)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	maxMissing = 4096
 	// maxDepth is deeper than the nodes on any legal path, and bounds the stack.
 	maxDepth = 1 << 14
+	// sealGroup is how many nodes SealReady seals under the lock at once.
+	sealGroup = 32
 )
 
 // MissingError lists objects that a tree needs and the store lacks, or has
@@ -46,6 +49,50 @@ func (s *Store) Seal(ctx context.Context, node object.ID) error {
 	}
 	defer s.leave()
 	return s.seal(ctx, node)
+}
+
+// SealReady seals each of the nodes whose children are all there and sealed by
+// its turn, and returns the others, for [Store.Seal] to deal with. It takes the
+// store's lock once for many nodes, where writers would queue for it at each.
+func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object.ID, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	type prepared struct {
+		node     index.Found
+		children []child
+	}
+	for group := range slices.Chunk(nodes, sealGroup) {
+		ready := make([]prepared, 0, len(group))
+		for _, id := range group {
+			p := prepared{}
+			decoded, err := s.nodes.Load(ctx, id)
+			if err == nil {
+				p.node, err = s.shield(id)
+			}
+			if err == nil {
+				p.children, err = s.children(decoded)
+			}
+			if err != nil {
+				left = append(left, id)
+				continue
+			}
+			ready = append(ready, p)
+		}
+		w := sealer{store: s}
+		s.mu.Lock()
+		for _, p := range ready {
+			if w.attach(p.node, p.children) != nil {
+				left = append(left, p.node.ID)
+			}
+		}
+		s.mu.Unlock()
+		if err := cmp.Or(s.pace(), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return left, nil
 }
 
 func (s *Store) seal(ctx context.Context, node object.ID) error {
@@ -97,8 +144,14 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 	if err == nil {
 		err = w.sealChildren(ctx, children, depth)
 	}
+	// Sealing the children took time. Read what has changed before taking the lock.
+	if err == nil && slices.ContainsFunc(children, func(c child) bool { return c.ref.Node && !c.Sealed }) {
+		err = s.refresh(children)
+	}
 	if err == nil {
+		s.mu.Lock()
 		err = w.attach(node, children)
+		s.mu.Unlock()
 	}
 	if err != nil {
 		return err
@@ -137,17 +190,9 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 }
 
 // attach checks a node's children and counts them, in one step as far as the
-// collector can see. That step alone decides whether a subtree is whole.
+// collector can see. That step alone decides whether a subtree is whole. It needs mu.
 func (w *sealer) attach(node index.Found, children []child) (err error) {
 	s := w.store
-	// Sealing the children took time. Read what has changed before taking the lock.
-	if slices.ContainsFunc(children, func(c child) bool { return c.ref.Node && !c.Sealed }) {
-		if err := s.refresh(children); err != nil {
-			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if node, err = s.index.Refresh(node); err != nil || node.Sealed {
 		return err
 	}
@@ -211,7 +256,7 @@ type child struct {
 // children looks up what a node points to, sorted by ID. An ID repeats only if
 // the node says different things of it: a file's bytes can equal a node's.
 func (s *Store) children(node *manifest.Node) ([]child, error) {
-	var refs []manifest.Ref
+	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
 	for ref := range node.Refs() {
 		ref.Stamp = 0
 		refs = append(refs, ref)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -63,6 +64,40 @@ func TestSealNamesWhatIsMissing(t *testing.T) {
 	wantOnly(t, s, tr)
 }
 
+func TestSealReadySealsWhatIsWholeAndLeavesTheRest(t *testing.T) {
+	t.Parallel()
+	content := files{}
+	for i := range 2 * sealGroup {
+		content[fmt.Sprintf("%d/%d/own", i%2, i)], content[fmt.Sprintf("%d/%d/shared", i%2, i)] = noise(i, 100), []byte("shared")
+	}
+	s, tr := open(t, tiny(plainFS())), build(t, content)
+	defer kill(s)
+	withheld := object.New(noise(1, 100))
+	for _, o := range tr.objects {
+		if o.ID != withheld.ID {
+			check(t, s.Put(o))
+		}
+	}
+	left, err := s.SealReady(ctx, tr.nodes())
+	check(t, err)
+	for _, id := range tr.nodes() {
+		if whole, _ := s.Whole(id); whole == slices.Contains(left, id) {
+			t.Fatalf("node %s is whole: %v; of %d left", id, whole, len(left))
+		}
+	}
+	if !slices.Contains(left, tr.id) || len(left) > 4 { // those on the way to the file
+		t.Fatalf("%d nodes are left", len(left))
+	}
+	audit(t, s)
+
+	check(t, s.Put(withheld))
+	if left, err = s.SealReady(ctx, tr.nodes()); len(left) > 0 || err != nil {
+		t.Fatalf("%d nodes are left of a whole tree: %v", len(left), err)
+	}
+	check(t, s.Commit(rootOf(t, 1, tr.id)))
+	wantOnly(t, s, tr)
+}
+
 func TestSealRefusesBadNodes(t *testing.T) {
 	t.Parallel()
 	s, blob := open(t, roomy(plainFS())), object.New([]byte("five!"))
@@ -73,6 +108,9 @@ func TestSealRefusesBadNodes(t *testing.T) {
 	lie := manifest.Change{Path: "f", New: manifest.Entry{Name: "f", Kind: manifest.File, Size: 6, Sum: blob.ID}}
 	result, err := manifest.Tree{Nodes: s.Nodes()}.Apply(ctx, sequence([]manifest.Change{lie}), manifest.ApplyOptions{Stamp: 1, Put: s.Put})
 	check(t, err)
+	if left, _ := s.SealReady(ctx, []object.ID{blob.ID, result.Root.Tree, {1}}); len(left) != 3 {
+		t.Fatalf("only %d of 3 bad nodes were left", len(left))
+	}
 	wantErr(t, s.Seal(ctx, result.Root.Tree), fail.ErrCorrupt)
 }
 

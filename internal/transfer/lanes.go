@@ -23,9 +23,9 @@ const (
 	// than this many round trips is limited by distance and not by the link.
 	busyRoundTrips = 8
 	// A full batch that is over this soon was limited by the core that checked it.
-	// That opens up to coreLanes, which is as many as one walker keeps busy.
+	// That opens up to coreLanes, which is as many as the store keeps busy.
 	briefBatch = 50 * time.Millisecond
-	coreLanes  = 16
+	coreLanes  = 22
 
 	// A few lanes take large batches, to idle seldom. Many take smaller ones, to
 	// stay near each other in the tree and end together.
@@ -40,8 +40,8 @@ const (
 	// at about 100 bytes each. A few lanes keep it short, since sealing costs far
 	// less while what it counts is still in the store's table. Many need it long,
 	// or one that has lost packets would stop the rest.
-	leadPerLane = 2048
-	maxLead     = 64 * leadPerLane
+	leadPerLane = 1024
+	maxLead     = maxLanes * leadPerLane
 	// leastLead is what the smallest step counts for.
 	leastLead = 128
 	maxSteps  = maxLead / leastLead
@@ -127,7 +127,7 @@ func (l *lanes) enter(ctx context.Context, s step) error {
 func (l *lanes) book(s step) (wait time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.fetching >= l.count || l.lead >= min(l.count*leadPerLane, maxLead) {
+	if l.fetching >= l.count || l.lead >= max(l.count, 2*minLanes)*leadPerLane {
 		return 0, false
 	}
 	// A third of the lanes ignore the pace, or another's download that keeps the

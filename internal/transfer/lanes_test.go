@@ -100,7 +100,7 @@ func TestACopyStartsWithTheLanesThatTheLinkIsSeenToCarry(t *testing.T) {
 }
 
 func TestWalkerWaitsForTheSealer(t *testing.T) {
-	l, s := newLanes(func() time.Duration { return 0 }), step{seals: make([]object.ID, leadPerLane)}
+	l, s := newLanes(func() time.Duration { return 0 }), step{seals: make([]object.ID, 2*leadPerLane)}
 	for range minLanes {
 		l.book(s)
 		l.leave(s, 0)

@@ -118,8 +118,9 @@ type scout struct {
 }
 
 type scoutResult struct {
-	batch []place
-	err   error
+	batch  []place
+	leaves map[object.ID]bool
+	err    error
 }
 
 func (s *scout) run(ctx context.Context, tree object.ID) error {
@@ -147,7 +148,7 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 			batch := s.batch[:min(len(s.batch), size)]
 			s.batch = s.batch[len(batch):]
 			inFlight++
-			go func() { results <- scoutResult{batch, s.fetchPlaces(ctx, batch)} }()
+			go func() { results <- s.fetchPlaces(ctx, batch) }()
 			continue
 		}
 		if inFlight == 0 {
@@ -159,18 +160,39 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 		}
 		fetched += len(result.batch)
 		for _, p := range result.batch {
-			delete(s.requested, p.id)
-			heap.Push(&s.frontier, p)
+			if delete(s.requested, p.id); !result.leaves[p.id] {
+				heap.Push(&s.frontier, p)
+			}
 		}
 	}
 }
 
-func (s *scout) fetchPlaces(ctx context.Context, batch []place) error {
-	ids := make([]object.ID, len(batch))
+// fetchPlaces looks at each node as it arrives. Most have no child nodes, and
+// needn't be read again by the one goroutine that expands the others.
+func (s *scout) fetchPlaces(ctx context.Context, batch []place) scoutResult {
+	ids, leaves := make([]object.ID, len(batch)), map[object.ID]bool{}
 	for i, p := range batch {
 		ids[i] = p.id
 	}
-	return s.fetch(ctx, ids...)
+	err := s.fetchEach(ctx, ids, func(o object.Object) error {
+		leaves[o.ID] = isLeaf(o.Plain)
+		return nil
+	})
+	return scoutResult{batch, leaves, err}
+}
+
+// isLeaf reports whether data is a sound node with no child nodes.
+func isLeaf(data []byte) bool {
+	node, err := manifest.Decode(data)
+	if err != nil {
+		return false
+	}
+	for ref := range node.Refs() {
+		if ref.Node {
+			return false
+		}
+	}
+	return true
 }
 
 // expand considers a node's child nodes. One that can't be read is left to the walker.
@@ -178,7 +200,12 @@ func (s *scout) expand(ctx context.Context, parent place) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	node, err := s.store.Nodes().Load(ctx, parent.id)
+	// Far ahead of the walker, caching it would only push out what the sealer needs.
+	o, err := s.store.Get(ctx, parent.id)
+	var node *manifest.Node
+	if err == nil {
+		node, err = manifest.Decode(o.Plain)
+	}
 	if unreadable(err) {
 		return nil
 	} else if err != nil {

@@ -6,7 +6,8 @@
 // the store lacks, so every mirror wants the same bytes in the same order and
 // can be fed by one that is still receiving them. A sealer follows the walker
 // and seals each node once everything before it has arrived. Where cores are
-// idle, readers load from the store what the walker is about to need.
+// idle, readers find out what the store lacks of the subtrees that the walker
+// is about to reach.
 //
 // A subtree is skipped only if the store has sealed it: holding a node proves
 // nothing about its children. All progress is in the store, so a sync may be

@@ -44,34 +44,29 @@ type walker struct {
 	later   func(object.ID) bool // nil in the last pass
 
 	group   *errgroup.Group
-	next    step
-	limit   batchLimit // of next
-	opened  bool       // more than the least lanes are, so the link is fast or long and cores are idle
-	readers errgroup.Group
 	steps   chan step
 	open    atomic.Int32 // steps that are being fetched
+	arrived atomic.Int64 // steps that have arrived, with all before them
 
-	mu sync.Mutex
-	// promised holds the references in steps that the sealer hasn't finished.
-	// An object may be both a file's content and a node, so the role is in the key.
-	promised map[promise]bool
-}
-
-type promise struct {
-	id   object.ID
-	node bool
+	// The rest belongs to the goroutine that walks.
+	next     step
+	limit    batchLimit // of next
+	opened   bool       // more than the least lanes are, so the link is fast or long and cores are idle
+	promises promises
+	visited  int // references
+	readers  sync.WaitGroup
+	sketches int // that readers have been given, and the walk has yet to reach
 }
 
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
-	w.readers.SetLimit(maxReaders)
-	defer w.readers.Wait() //nolint:errcheck // they never fail
+	defer w.readers.Wait()
 	w.limit = w.lanes.limit()
-	w.steps, w.promised = make(chan step, maxSteps), map[promise]bool{}
+	w.steps, w.promises.made = make(chan step, maxSteps), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
 		defer close(w.steps)
-		if _, err := w.visit(ctx, manifest.Ref{ID: tree, Node: true}); err != nil {
+		if _, err := w.visit(ctx, &sketch{Ref: manifest.Ref{ID: tree, Node: true}}, 0); err != nil {
 			return err
 		}
 		return w.flush(ctx)
@@ -79,24 +74,29 @@ func (w *walker) run(ctx context.Context, tree object.ID) error {
 	return w.group.Wait()
 }
 
-// visit plans the transfer of ref. It reports whether the plan covers all of
-// it, which it doesn't if the cutoff leaves something out.
-func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err error) {
-	w.mu.Lock()
-	promised := w.promised[promise{ref.ID, ref.Node}]
-	w.mu.Unlock()
-	if promised {
+// visit plans the transfer of a reference. It reports whether the plan covers all
+// of it, which it doesn't if the cutoff leaves something out. What the sketch says
+// was so once asOf steps had arrived.
+func (w *walker) visit(ctx context.Context, s *sketch, asOf int64) (covered bool, err error) {
+	w.visited++
+	ref := s.Ref
+	if asOf = w.collect(s, asOf); w.promises.made[promise{ref.ID, ref.Node}] {
 		return true, nil
 	}
 	if !ref.Node && ref.Stamp > w.cutoff || w.later != nil && w.later(ref.ID) {
 		return false, nil
 	}
-	if held, err := holds(w.store, ref); held || err != nil {
-		return held, err
+	// What the store lacked may since have come with a step that is forgotten.
+	if !s.asked || asOf < w.promises.forgotten {
+		s.children = nil
+		s.held, err = holds(w.store, ref)
+	}
+	if s.held || err != nil {
+		return s.held, err
 	}
 
 	if ref.Node {
-		if covered, err := w.visitChildren(ctx, ref); !covered {
+		if covered, err := w.visitChildren(ctx, s, asOf); !covered {
 			return false, err
 		}
 		w.next.seals = append(w.next.seals, ref.ID)
@@ -104,9 +104,7 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 		w.next.blobs = append(w.next.blobs, ref.ID)
 		w.next.bytes += ref.Size
 	}
-	w.mu.Lock()
-	w.promised[promise{ref.ID, ref.Node}] = true
-	w.mu.Unlock()
+	w.promises.made[promise{ref.ID, ref.Node}] = true
 	w.next.full = w.next.bytes >= w.limit.bytes || len(w.next.blobs) >= w.limit.blobs
 	if w.next.full || len(w.next.seals) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
@@ -114,21 +112,23 @@ func (w *walker) visit(ctx context.Context, ref manifest.Ref) (covered bool, err
 	return true, nil
 }
 
-func (w *walker) visitChildren(ctx context.Context, parent manifest.Ref) (covered bool, err error) {
-	node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
-	if err != nil {
-		return false, err
-	}
-	if w.opened {
-		w.readAhead(ctx, node)
-	}
-	covered = true
-	for ref := range children(node, parent) {
-		ok, err := w.visit(ctx, ref)
+func (w *walker) visitChildren(ctx context.Context, parent *sketch, asOf int64) (covered bool, err error) {
+	if parent.children == nil {
+		node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
 		if err != nil {
 			return false, err
 		}
-		covered = covered && ok
+		parent.children = sketchChildren(node, parent.Ref)
+	}
+	covered = true
+	for i := range parent.children {
+		before := w.visited
+		ok, err := w.visit(ctx, &parent.children[i], asOf)
+		if err != nil {
+			return false, err
+		}
+		covered, parent.children[i] = covered && ok, sketch{}
+		w.readAhead(ctx, parent.children[i+1:], w.visited-before)
 	}
 	return covered, nil
 }
@@ -163,6 +163,7 @@ func (w *walker) flush(ctx context.Context) error {
 		return err
 	}
 	w.opened, w.limit = w.lanes.opened(), w.lanes.limit()
+	w.promises.advance(s, w.arrived.Load(), w.opened)
 	var first context.Context
 	first, s.retry = context.WithCancel(ctx)
 	w.steps <- s // the lanes leave room for it
@@ -213,6 +214,7 @@ func (w *walker) sealSteps(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		w.arrived.Add(1)
 		sealers <- struct{}{}
 		w.group.Go(func() error {
 			defer func() { <-sealers }()
@@ -223,18 +225,14 @@ func (w *walker) sealSteps(ctx context.Context) error {
 }
 
 func (w *walker) sealStep(ctx context.Context, s step) error {
-	for _, id := range s.seals {
+	left, err := w.store.SealReady(ctx, s.seals)
+	if err != nil {
+		return err
+	}
+	for _, id := range left {
 		if err := w.seal(ctx, id); err != nil {
 			return err
 		}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, id := range s.blobs {
-		delete(w.promised, promise{id, false})
-	}
-	for _, id := range s.seals {
-		delete(w.promised, promise{id, true})
 	}
 	w.lanes.sealed(s)
 	return nil

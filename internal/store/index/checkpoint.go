@@ -164,11 +164,7 @@ func (x *Index) Save(state []byte) error {
 	}
 	x.saving.Lock()
 	defer x.saving.Unlock()
-	if err := x.publish(slices.Concat(added, *x.runs.Load()), added, state); err != nil {
-		return err
-	}
-	x.eachShard(func(sh *shard) { sh.frozen = nil })
-	return nil
+	return x.publish(slices.Concat(added, *x.runs.Load()), added, state)
 }
 
 // publish writes a checkpoint and switches readers to its runs. On failure it

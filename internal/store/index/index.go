@@ -47,9 +47,11 @@ type Index struct {
 
 // shard is the part of the table for IDs with the same leading bits.
 type shard struct {
-	mu     sync.Mutex
-	table  map[object.ID]Entry
-	frozen map[object.ID]Entry // older than table, on its way to a run
+	mu    sync.Mutex
+	table map[object.ID]Entry
+	// frozen is older than table, and on its way to a run. It stays until the next
+	// Freeze, since what was put just before a checkpoint is counted just after it.
+	frozen map[object.ID]Entry
 	// recent holds lookups that had to read a run. A writer asks after an object
 	// several times over, and readers have favourites. None is ever out of date,
 	// since each says only what the runs said up to some save.
