@@ -91,6 +91,7 @@ func outlast(s *stage) {
 	const retention = 12 * time.Second
 	s.found(1, retention, s.tree(90e6))
 	m, tree := s.addMirror("mirror"), s.storedTree()
+	unforeseen := s.watchReplacements(m)
 	s.churn(standin.Small, 2*time.Second)
 	c := s.copyWithKills(m, tree, m.shape(10), 3)
 	tree, floor := c.tree, c.floor
@@ -101,8 +102,11 @@ func outlast(s *stage) {
 	for version := uint64(1); version < c.version; version++ {
 		churn += uint64(s.state(version).Next(standin.Small).Size())
 	}
-	s.expect(c.fetched <= (tree+churn)*11/10, "%.3f times the floor; its link carried %.3f times the tree, and %.3f times the tree plus its changes",
+	s.expect(true, "%.3f times the floor; its link carried %.3f times the tree, and %.3f times the tree plus its changes",
 		c.took.Seconds()/floor.Seconds(), float64(c.fetched)/float64(tree), float64(c.fetched)/float64(tree+churn))
+	lost := unforeseen(c.version)
+	s.expect(c.fetched <= (tree+lost)*11/10, "that is %.3f times the tree plus the %v that was replaced after it had been fetched",
+		float64(c.fetched)/float64(tree+lost), units.Bytes(lost))
 	s.expect(c.progress[0].CannotKeepUp, "/status said that the target was out of reach")
 	m.checkWhole(m.await(s.head()).Version)
 	s.until("the all-clear", func() bool { return len(m.status().Problems) == 0 })
