@@ -85,6 +85,21 @@ A wrong guess: that pardoning sources each second after a start was the cause. I
 but three real mirrors in a cycle lagged 6.3 s with it or without. Having every mirror also watch the origin would end all silence, but
 sends 600 announcements for each small change, ahead of the nodes that make them useful.
 
+## What a mirror knows of a transfer's size
+
+At first it knows only how much the tree has grown, which for a rebuild is nothing. The simulation was told the exact size, and so hid that such a change got a small
+one's 3 s. With mirrors starting up to 8 s before their parents, one run of each:
+
+| The pool is told the size | Origin's copies |
+|---|---|
+| At once, as the simulation was | 4.00 |
+| Never, as a mirror's pool was | 4.27 |
+| **By the survey that a mirror makes after 2 s anyway** | 4.00 |
+| The same, if the manifests too must come from the late relays | 4.18 |
+
+The last row is open. It takes a change whose nodes don't fit in an announcement, and a mirror with no punctual relay. Telling the size the moment that the nodes
+arrive gave 4.18 too, since the wait for them has by then benched the relays.
+
 ## A batch that trickles
 
 With every relay trickling, the simulated copy of 60 s took 76 to 83 s over 60 runs. The spread was one batch, which stayed on the tricklers

@@ -56,7 +56,48 @@ receiving, for up to 2 s and only while bytes come. Letting whole batches finish
 
 In a rerun of the two that still fail (1.13 and 1.11), the mirror stored 99% of what it read, and nothing twice. The excess is files that were
 replaced after it had fetched them. The limit allows for the bytes that changes add, 6.8 and 6.1 MB, but these changes took the tree from 148 to 58 MB
-and from 99 to 57. No mirror can know which of the first version's files will go, so on such seeds passing is luck. The check was left as it is.
+and from 99 to 57. No mirror can know which of the first version's files will go, so on such seeds passing is luck.
+
+## Bytes that are about to be replaced
+`first-copy` took 1.11 times its floor on seed 2001, and the last word on it was "headers, and 3 s over four restarts". A trace of the link, the
+pool and the packs every 50 ms showed otherwise: a restart costs 0.2 s, and a run that stayed on version 1 took 1.06. The failing runs jumped to a
+smaller version. By then 54 MB had been replaced *before* the mirror came to them, and under 5 MB after. It had the newer manifests all along.
+
+So a first copy now compares its target with the newest version twice a second, and leaves what has been replaced until last (`replaced.go`). One run of each:
+
+| Seed 2001 | Seconds | Times the floor |
+|---|---|---|
+| Compare after each survey | 100.6 | 1.113 |
+| And at a restart | 100.7 | 1.114 |
+| Compare twice a second | 100.5 | 1.112 |
+| **And save the tree that was compared with** | 97.7 | 1.078 |
+
+The first three gained nothing because of the kills. What has been put off is first in tree order, so a restarted mirror asked for it at once, and
+it lacked some of the newest version's nodes for the next 10 s. A relay that is feeding others keeps to the tree's order, or they would wait for what it skips.
+
+`experiments/skip-ahead/order.patch` replays both scenarios on paper, without kills or manifests. It gave 1.108 and 1.070 for seed 2001. Over 200 seeds:
+
+| Policy | `first-copy` over 1.1 | Its mean bytes, of the first tree | `outlast` over its old limit | Its worst |
+|---|---|---|---|---|
+| Tree order | 5 | 0.997 | 23 | 2.5 |
+| **Replaced files last** | 11 | 0.985 | 26 | 2.5 |
+| Large files last | 9 | 0.995 | 41 | 2.1 |
+| Both | 13 | 0.984 | 33 | 2.1 |
+| Never leave a target that is in reach | 0 | 1.000 | 20 | 2.4 |
+
+The last row would pass `first-copy` always, and is the slowest. The floor is that of the version served, so a jump to a smaller version can end the copy
+sooner and still raise the ratio. The chosen order makes such jumps pay more often: it is 1.2% quicker on average, and **misses the ratio on more seeds**. I chose the time.
+I expected large files last to help, since one lost archive is what fails a seed. It only makes a moderate loss certain.
+
+No order saves `outlast`. On seed 7110, 68 MB were replaced after they had been fetched, beside a tree of 116 MB. So the scenario now asks the mirror, at each publish,
+which of the first version's objects it already holds, and allows for those and no longer for what changes add. That is the tighter limit on most seeds, and it found:
+
+- A jump to any nearer version dropped the objects under way, as only a revert should: 1.12 on seed 7103, and 1.07 once mended. Such jumps also kept `/status`
+  from saying that the link couldn't keep up.
+- Ages were told apart by factors of four, so files that changed soon after an import shared its pass. The oldest stamp now has a pass of its own. Simulated at true
+  scale just after an import, 1 Mbit/s takes 39.8 days instead of 40.3, and 0.5 takes 86.5 instead of 88.8.
+
+What is left is 5 to 10%: headers, what three kills drop, and files that are replaced between being asked for and arriving. Four batches are 13 s at 10 Mbit/s.
 
 ## False races
 No simulation showed this one. On a real 1 Mbit/s link with six sources, a lone 10 MB publish took 203 to 238 s against a floor of 80,

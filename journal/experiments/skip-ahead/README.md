@@ -3,3 +3,8 @@ From the top of the repository, it takes about ten minutes of one core:
 
     git apply journal/experiments/skip-ahead/policies.patch
     go test ./internal/retention -run Compare -v -timeout 30m
+
+`order.patch` compares orders of fetching in the lab's `first-copy` and `outlast`, on paper, in about a minute:
+
+    git apply journal/experiments/skip-ahead/order.patch
+    go run ./cmd/slipway-lab/order
