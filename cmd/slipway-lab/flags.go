@@ -76,6 +76,7 @@ func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fl
 	schedule, tree, out := addScheduleFlags(cmd), addScaleFlags(cmd, 500, 1e6), addOutFlag(cmd)
 	mirrors := cmd.Flags().Int("mirrors", 600, "mirrors in the fleet")
 	distant := cmd.Flags().Bool("distant", false, "put round trips of 10 to 150 ms between fast mirrors, and up to 300 ms to slow ones")
+	uneven := cmd.Flags().Int("uneven", 0, "give each mirror one rate for both directions together, from `MBIT` to 2.4 times that")
 	memory := units.Bytes(60e9)
 	cmd.Flags().Var(&memory, "memory", "the size of the tmpfs that holds all data")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -85,7 +86,7 @@ func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fl
 		ctx := cmd.Context()
 		return network.Isolate(ctx, memory, func(hub *network.Hub, scratch string) error {
 			return reporting(cmd, *out, func(out string, report *fleet.Report) error {
-				o := fleet.Options{Mirrors: *mirrors, Distant: *distant, Tree: tree(), Schedule: *schedule, Scratch: scratch, Out: out, Progress: cmd.ErrOrStderr()}
+				o := fleet.Options{Mirrors: *mirrors, Distant: *distant, Uneven: *uneven, Tree: tree(), Schedule: *schedule, Scratch: scratch, Out: out, Progress: cmd.ErrOrStderr()}
 				report.Seed = o.Tree.Seed
 				site, err := fleet.NewSite(ctx, hub, o)
 				if err != nil {

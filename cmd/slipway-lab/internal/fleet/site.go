@@ -33,6 +33,7 @@ const (
 type Options struct {
 	Mirrors  int
 	Distant  bool // each mirror is a random distance from the hub
+	Uneven   int  // if set, the slowest rate of a [roster.Uneven] fleet, in place of the standard one
 	Tree     standin.State
 	Schedule lag.Schedule
 	Scratch  string    // a tmpfs, for all data
@@ -54,6 +55,9 @@ type Site struct {
 func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 	s := &Site{Options: o, Roster: roster.Standard(o.Mirrors, o.Tree.Seed), Hosts: make([]*network.Host, o.Mirrors),
 		Logs: filepath.Join(o.Out, "logs")}
+	if o.Uneven > 0 {
+		s.Roster = roster.Uneven(o.Mirrors, o.Uneven, o.Tree.Seed)
+	}
 	fmt.Fprintf(o.Progress, "seed %d; to look inside: nsenter -t %d -n -m, with data in %s\n", o.Tree.Seed, os.Getpid(), o.Scratch)
 	var err error
 	if s.Origin, err = hub.AddHost(ctx, 0); err != nil {
@@ -99,6 +103,9 @@ func (s *Site) Each(ctx context.Context, do func(ctx context.Context, mirror int
 func (s *Site) Shape(ctx context.Context) error {
 	return errors.Join(s.Origin.Shape(ctx, originRate, originRate), s.Each(ctx, func(ctx context.Context, i int) error {
 		down := units.Rate(s.Roster[i].Mbit) * roster.Mbit
+		if s.Uneven > 0 {
+			return s.Hosts[i].ShapeTogether(ctx, down)
+		}
 		return s.Hosts[i].Shape(ctx, down, down/2)
 	}))
 }

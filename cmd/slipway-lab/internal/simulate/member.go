@@ -44,6 +44,9 @@ func (w *world) attend(h *host) (err error) {
 		URL: h.URL, Relay: h.Relay, Version: version(h.whole), Held: w.now - h.switched,
 		Link: h.Link, Measure: h.Doubts(w.clock()), Reference: true, Pace: h.pace, RoundTrips: h.roundTrips, Parent: h.reported,
 	}
+	if h.held != nil {
+		report.Version, report.Left = 0, h.told
+	}
 	var advice fleet.Advice
 	if w.timed(func() { advice, err = w.register.CheckIn(h.Name, report, w.clock()) }); err != nil {
 		return err
@@ -53,7 +56,16 @@ func (w *world) attend(h *host) (err error) {
 	w.cost.CheckInBytes += units.Bytes(len(reply) + replyOverhead)
 
 	if len(advice.Sources) > 0 && advice.Sources[0] != h.reported {
+		if h.told > 0 {
+			w.moves++
+		}
 		h.reported, h.parent, h.trace = advice.Sources[0], w.byURL[advice.Sources[0]], fleet.Trace{}
+	}
+	if len(advice.Sources) > 0 && h.held != nil {
+		h.backups = nil
+		for _, url := range advice.Sources[1:] {
+			h.backups = append(h.backups, w.byURL[url])
+		}
 	}
 	h.planned, h.pace = cmp.Or(advice.Rate, h.planned), 0
 	h.checkInAt = w.now + w.jitter(max(advice.Next, time.Second)*4/5)

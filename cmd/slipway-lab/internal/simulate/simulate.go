@@ -54,18 +54,20 @@ type host struct {
 	down, up float64 // bytes of content a second
 	member
 	receiver
+	copier
 }
 
 type world struct {
 	Options
-	random   *rand.Rand
-	now      time.Duration
-	register *fleet.Register
-	origin   *host
-	mirrors  []*host
-	byURL    map[string]*host
-	changes  []*change // version N is at N-1
-	cost     *Phase    // of the phase under way
+	random    *rand.Rand
+	now, step time.Duration
+	register  *fleet.Register
+	origin    *host
+	mirrors   []*host
+	byURL     map[string]*host
+	changes   []*change // version N is at N-1
+	moves     int       // in a first copy
+	cost      *Phase    // of the phase under way
 }
 
 // Run starts every mirror at once, waits until the fast ones have measured
@@ -101,7 +103,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 }
 
 func newWorld(o Options) *world {
-	w := &world{Options: o, random: rand.New(rand.NewPCG(o.Seed, 's')), byURL: map[string]*host{}}
+	w := &world{Options: o, step: tick, random: rand.New(rand.NewPCG(o.Seed, 's')), byURL: map[string]*host{}}
 	w.register = fleet.NewRegister([]string{originURL}, w.clock())
 	w.origin = &host{down: goodput(1000), up: goodput(1000)}
 	w.byURL[originURL] = w.origin
@@ -131,11 +133,11 @@ func (w *world) runFor(ctx context.Context, length time.Duration) error {
 }
 
 func (w *world) runUntil(ctx context.Context, done func() bool) error {
-	for giveUp := w.now + patience; !done() && ctx.Err() == nil; w.now += tick {
+	for giveUp := w.now + patience; !done() && ctx.Err() == nil; w.now += w.step {
 		if w.now > giveUp {
 			return errors.New("the fleet was still not ready after a simulated hour")
 		}
-		w.cost.Length += tick
+		w.cost.Length += w.step
 		if w.now%listEvery == 0 {
 			w.timed(func() { w.register.Mirrors(w.clock()) })
 		}
