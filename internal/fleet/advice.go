@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -23,8 +22,7 @@ const (
 // advise tells a mirror that has just reported where to fetch from.
 func (r *Register) advise(m *member, now time.Time) Advice {
 	advice := Advice{Told: m.told, Next: checkInEvery}
-	// A probe would slow a long transfer, and itself read low.
-	if m.waiting = (m.waiting || m.Measure || m.outdated) && !m.copying; m.waiting {
+	if m.waiting = m.dueForProbe(); m.waiting {
 		advice.Next = soon
 		if urls := r.references(m, now); len(urls) > 0 {
 			advice.Probe, advice.ProbeToo = urls[0], urls[1:]
@@ -43,6 +41,15 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 	if now.Sub(r.planned) > replanEvery {
 		r.replan(now)
 	}
+	if r.catchingUp(m) {
+		if m.Parent == "" {
+			advice.Next = soon // by then it knows how much it lacks
+		}
+		if advice.Sources = r.steer(m, now); now.Sub(r.steered) < checkInEvery {
+			advice.Next = min(advice.Next, checkInUnsure)
+		}
+		return advice
+	}
 	s := r.plan.seats[m.name]
 	if s == nil {
 		s = r.seatFor(m, now)
@@ -60,10 +67,9 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		}
 		s = r.stopgap(s, m)
 	}
-	sources, names := r.plan.sources(s, r.origins, m.Parent), s.sourceNames()
+	sources, names := r.plan.sources(s, r.origins), s.sourceNames()
 	stays := len(sources) == 0 || sources[0] == m.Parent
-	failed := func(name string) bool { return !r.canFeed(r.members[name], m, now) }
-	if stays && m.copying && len(m.given) >= len(names) && !slices.ContainsFunc(m.given, failed) {
+	if stays && m.copying && len(m.given) >= len(names) && r.givenWork(m, now) {
 		return advice // a long transfer draws on the backups too
 	}
 	if !stays {
@@ -89,16 +95,21 @@ func (r *Register) isFed(m *member, now time.Time) bool {
 	return slices.Contains(r.origins, m.Parent) || r.canFeed(r.parentOf(m), m, now) && r.reportedDepth(m) < deepest
 }
 
+// givenWork reports whether all the relays in m's last advice can still feed it.
+func (r *Register) givenWork(m *member, now time.Time) bool {
+	return !slices.ContainsFunc(m.given, func(name string) bool { return !r.canFeed(r.members[name], m, now) })
+}
+
 func (r *Register) canFeed(relay, m *member, now time.Time) bool {
 	return relay != nil && relay.alive(now) && relay.relays(now) && !m.shunning(relay)
 }
 
 // undisturbed reports whether m should keep its parent whatever the plan says.
 // In a long transfer it is just behind that parent, and a new one may be far
-// behind it. Among mirrors that are all catching up, the plan knows this itself.
+// behind it. One that is catching up is moved only with that in view.
 func (r *Register) undisturbed(m *member, now time.Time) bool {
 	feeder := cmp.Or(r.parentOf(m), m) // under the origin, its own state counts
-	return m.copying && !r.behind(feeder) && r.isFed(m, now)
+	return m.copying && !r.behind(m) && !r.behind(feeder) && r.isFed(m, now)
 }
 
 // standing is everything about a mirror that a plan depends on.
@@ -135,7 +146,7 @@ func (r *Register) replan(now time.Time) {
 	changes, relayChanges, alive := 0, 0, 0
 	for _, m := range r.members {
 		var current standing
-		if m.alive(now) {
+		if m.alive(now) && !r.catchingUp(m) {
 			current = r.standingOf(m, now)
 			alive++
 		}
@@ -153,7 +164,7 @@ func (r *Register) replan(now time.Time) {
 	}
 	seats := make([]*seat, 0, alive)
 	for _, m := range r.members {
-		if m.alive(now) {
+		if m.alive(now) && !r.catchingUp(m) {
 			seats = append(seats, r.seatFor(m, now))
 		}
 	}
@@ -179,7 +190,7 @@ func (r *Register) guessUplink() units.Rate {
 func (r *Register) seatFor(m *member, now time.Time) *seat {
 	st := r.standingOf(m, now)
 	s := &seat{
-		name: m.name, url: m.URL, down: float64(st.link.Down), position: st.position, behind: st.behind, cold: m.Version == 0, left: m.lacks(),
+		name: m.name, url: m.URL, down: float64(st.link.Down), position: st.position, behind: st.behind,
 		shuns: func(url string) bool { return url == m.URL || !m.shuns[url].IsZero() },
 	}
 	if st.relay {
@@ -195,14 +206,6 @@ func (r *Register) seatFor(m *member, now time.Time) *seat {
 		s.oldParent = r.parentOf(m).name
 	}
 	return s
-}
-
-// lacks is how many bytes m has yet to fetch, as far as is known.
-func (m *member) lacks() uint64 {
-	if m.Version == 0 && m.Left == 0 {
-		return math.MaxUint64
-	}
-	return m.Left
 }
 
 // isBelow reports whether m's bytes now come by way of ancestor.

@@ -240,58 +240,6 @@ func TestARolledBackMirrorIsToldWhatItOnceHad(t *testing.T) {
 	}
 }
 
-func TestAFirstCopyByTheWholeFleetHasTwoChildrenToARelay(t *testing.T) {
-	w := newWorld(t)
-	moves := 0
-	for i := range 300 + 100 {
-		if i < 300 {
-			m := w.add(Link{1200 * mbit, 1200 * mbit}, Report{Relay: w.random.IntN(100) < 57})
-			w.checkIn(m)
-			m.Left = 17e9
-		}
-		before := w.parents()
-		w.run(250 * time.Millisecond)
-		moves += w.moved(before)
-		for _, m := range w.mirrors {
-			m.Left -= 15e6
-		}
-	}
-	w.checkFirstCopy(moves)
-
-	// The earliest end their copies and measure their links, which must not move the rest.
-	before := w.parents()
-	for _, m := range w.mirrors[:20] {
-		m.Left = 50e6
-	}
-	w.run(15 * time.Second)
-	for _, m := range w.mirrors[:20] {
-		m.Version, m.Left = 1, 0
-		w.run(5 * time.Second)
-		for i, other := range w.mirrors {
-			if other.Version == 0 && other.Parent != before[i] {
-				t.Fatalf("%s was moved in mid-copy", other.name)
-			}
-		}
-	}
-}
-
-func (w *world) checkFirstCopy(moves int) {
-	t := w.t
-	fed := 0
-	for _, url := range origins {
-		fed += len(w.children(url))
-	}
-	// In this order under half of the early ones relay, so some start as a third child.
-	if fed > originFanOut || moves > 300/6 {
-		t.Errorf("the origin feeds %d mirrors, and %d were moved", fed, moves)
-	}
-	for _, m := range w.mirrors {
-		if children := len(w.children(m.URL)); children > 2 || m.probes > 0 || w.register.reportedDepth(w.register.members[m.name]) == deepest {
-			t.Fatalf("%s has %d children and made %d probes", m.name, children, m.probes)
-		}
-	}
-}
-
 func TestChildrenCorrectARelayThatOverstatesItsUplink(t *testing.T) {
 	w := standardFleet(t, 100)
 	relay := w.children(origins[0])[0]
@@ -435,28 +383,5 @@ func TestANewLeaderBreaksACycleAtOnce(t *testing.T) {
 		if !w.leadsToOrigin(m) {
 			t.Errorf("%s is cut off", m.name)
 		}
-	}
-}
-
-func TestLeavesThatJoinFirstDoNotNarrowAColdFleetsTree(t *testing.T) {
-	w := newWorld(t)
-	for i := range 180 {
-		m := w.add(Link{1200 * mbit, 1200 * mbit}, Report{Relay: i >= 12 && w.random.IntN(100) < 62})
-		w.checkIn(m)
-		m.Left = 17e9
-		w.run(20 * time.Millisecond)
-	}
-	w.run(20 * time.Second)
-	width, depth := map[int]int{}, 0
-	for _, m := range w.mirrors {
-		d := w.register.reportedDepth(w.register.members[m.name])
-		width[d] += rank(m.Relay)
-		depth = max(depth, d)
-		if children := len(w.children(m.URL)); children > 2 {
-			t.Errorf("%s has %d children", m.name, children)
-		}
-	}
-	if width[1] != originFanOut || width[3] != 4*originFanOut || depth > 12 {
-		t.Errorf("the tree is %d deep, with these relays at each depth: %v", depth, width)
 	}
 }

@@ -14,8 +14,6 @@ const (
 	// relayShare is the part of a relay's uplink that the plan may fill. The
 	// rest is for its clients and for others' failovers.
 	relayShare = 0.88
-	// crown is the depth down to which a first copy's leaves give way to relays.
-	crown = 3
 	// backups is how many sources a mirror gets besides its parent.
 	backups = 2
 	// shortlist is how many relays are considered as one mirror's backups.
@@ -45,9 +43,7 @@ type seat struct {
 	name, url string
 	down      float64 // bytes a second
 	budget    float64 // what it may send to other mirrors; zero for a leaf
-	behind    bool    // catching up, so it feeds only others that are
-	cold      bool    // making its first copy
-	left      uint64  // bytes that it lacks
+	behind    bool    // it lacks a little that most have, and feeds only others that do
 	position  position
 	shuns     func(url string) bool
 	oldParent string // its name
@@ -60,7 +56,6 @@ type seat struct {
 	delay   float64 // from the origin, in seconds
 	load    float64
 	awaited float64 // the demand of former children that are not placed yet
-	yielded float64 // the part of those two that gives way to a relay
 	standby int     // mirrors that have it as a backup
 	backups []*seat
 }
@@ -81,9 +76,6 @@ type plan struct {
 func newPlan(seats []*seat) *plan {
 	median := medianDownlink(seats)
 	slices.SortFunc(seats, func(a, b *seat) int {
-		if a.behind && b.behind { // each after its old parent, so that it can stay
-			return cmp.Or(rank(a.budget == 0)-rank(b.budget == 0), a.oldDepth-b.oldDepth, strings.Compare(a.name, b.name))
-		}
 		return cmp.Or(
 			cmp.Compare(rank(a.behind), rank(b.behind)),
 			cmp.Compare(class(b.budget), class(a.budget)),
@@ -99,13 +91,11 @@ func newPlan(seats []*seat) *plan {
 	for _, s := range seats {
 		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited += p.demand(s)
-			old.yielded += p.yields(s)
 		}
 	}
 	for _, s := range seats {
 		if old := p.seats[s.oldParent]; old != nil {
 			old.awaited -= p.demand(s)
-			old.yielded -= p.yields(s)
 		}
 		p.place(s)
 	}
@@ -177,18 +167,9 @@ func (p *plan) demand(s *seat) float64 {
 	return p.stream
 }
 
-// yields is the demand of a leaf in its first copy. Were those that join early to
-// keep their places near the root, all the rest would hang from one thin stem.
-func (p *plan) yields(s *seat) float64 {
-	if s.cold && s.budget == 0 {
-		return p.demand(s)
-	}
-	return 0
-}
-
 // place gives s a parent among the relays placed so far, so no cycle can form.
 func (p *plan) place(s *seat) {
-	if !p.originFeeds(s) {
+	if s.behind || len(p.top) >= originFanOut {
 		s.parent = p.bestParent(s)
 	}
 	if s.parent == nil {
@@ -198,7 +179,6 @@ func (p *plan) place(s *seat) {
 		s.depth, s.branch = s.parent.depth+1, s.parent.branch
 		s.delay = s.parent.delay + hopRisk + s.position.distance(&s.parent.position)
 		s.parent.load += p.demand(s)
-		s.parent.yielded += p.yields(s)
 	}
 	s.order, p.seats[s.name] = p.placed, s
 	p.placed++
@@ -207,31 +187,12 @@ func (p *plan) place(s *seat) {
 	}
 }
 
-func (p *plan) originFeeds(s *seat) bool {
-	if !s.behind {
-		return len(p.top) < originFanOut
-	}
-	copiers, taken := 0, 0
-	for _, other := range p.top {
-		copiers += rank(other.behind)
-		taken += rank(s.budget == 0 || p.yields(other) == 0)
-	}
-	if s.cold && s.oldDepth == 1 {
-		return copiers < originFanOut // those that are whole take nothing meanwhile
-	}
-	// Others who are behind start there only while no relay is current.
-	return taken < originFanOut && (len(p.relays) == 0 || p.relays[0].behind && (s.oldDepth == 1 || s.budget > 0 && s.oldParent == ""))
-}
-
 func (p *plan) bestParent(s *seat) *seat {
 	demand, old := p.demand(s), p.seats[s.oldParent]
-	if s.behind {
-		return cheapest(s, p.relays, func(r *seat) cost { return p.catchUpCost(s, r, old) })
-	}
-	slow := demand < p.stream/2 // a hop more or less is nothing to it
+	slow := s.behind || demand < p.stream/2 // a hop more or less is nothing to it
 	return cheapest(s, p.relays, func(r *seat) cost {
 		if !p.keepsUp(r, s) || r.load+demand > r.budget {
-			return cost{1, 0, demand / min(r.down, r.budget*demand/(r.load+demand))} // how many times too slow
+			return cost{2, 0, demand / min(r.down, r.budget*demand/(r.load+demand))} // how many times too slow
 		}
 		delay, fullness := 0.0, (r.load+r.awaited+demand)/r.budget
 		if !slow {
@@ -240,35 +201,8 @@ func (p *plan) bestParent(s *seat) *seat {
 		if r == old {
 			delay, fullness = delay-worthMoving, -1
 		}
-		return cost{0, math.Round(delay / alike), fullness}
+		return cost{float64(rank(r.behind)), math.Round(delay / alike), fullness}
 	})
-}
-
-// catchUpCost is that of r as the parent of s, which has a backlog. Depth costs it
-// next to nothing, but a move or an overloaded relay costs much. So it takes no
-// place from another if it can help it, and leaves its own only for a relay with room.
-func (p *plan) catchUpCost(s, r, old *seat) cost {
-	demand, depth := p.demand(s), float64(r.depth)
-	load := r.load + r.awaited + demand
-	switch {
-	case s.cold && s.budget > 0 && old == nil && r.cold && r.depth < crown && load-r.yielded <= r.budget && p.keepsUp(r, s):
-		return cost{0, 1, depth}
-	case r == old && s.cold && !r.behind:
-		return cost{0, -1} // its children that are whole are idle
-	case !p.keepsUp(r, s) || r.load+demand > r.budget:
-		return cost{2 + demand/min(r.down, r.budget*demand/(r.load+demand)), float64(rank(r != old)), -depth}
-	case r == old:
-		return cost{0, -1}
-	case load > r.budget && s.budget > 0:
-		return cost{1, -depth} // it pushes out a mirror placed later, and has room for that one
-	case load > r.budget:
-		return cost{2 + load/r.budget, 1, -depth}
-	case !r.behind:
-		return cost{0, 0, load / r.budget}
-	case s.budget == 0:
-		depth = -depth // the places near the root are kept for relays
-	}
-	return cost{0, float64(1 + rank(r.left > s.left)), depth}
 }
 
 // keepsUp reports whether r receives about as fast as s would take from it.
@@ -289,14 +223,16 @@ func (c cost) below(d cost) bool {
 }
 
 // cheapest returns the one of relays that may feed s at the lowest cost, or nil.
-func cheapest(s *seat, relays []*seat, costOf func(*seat) cost) (best *seat) {
-	lowest := cost{math.Inf(1)}
-	for _, r := range relays {
-		if r.behind && !s.behind {
-			continue
-		}
-		if c := costOf(r); c.below(lowest) && !s.shuns(r.url) {
-			best, lowest = r, c
+func cheapest(s *seat, relays []*seat, costOf func(*seat) cost) *seat {
+	return lowest(relays, costOf, func(r *seat) bool { return (s.behind || !r.behind) && !s.shuns(r.url) })
+}
+
+// lowest returns the allowed option with the lowest cost, or nil.
+func lowest[T any](options []*T, costOf func(*T) cost, allowed func(*T) bool) (best *T) {
+	least := cost{math.Inf(1)}
+	for _, option := range options {
+		if c := costOf(option); c.below(least) && allowed(option) {
+			best, least = option, c
 		}
 	}
 	return best

@@ -29,6 +29,7 @@ type probing struct {
 	busy    bool      // its turn has come, and it hasn't reported since
 	probed  time.Time // when its turn last came
 	fell    time.Time // when its figures last halved
+	rough   bool      // its figures were taken in the midst of a copy
 	// outdated says that its figures are from before an upheaval. Were they
 	// believed, those that are most wrong would rise to the top of the tree.
 	outdated bool
@@ -36,15 +37,29 @@ type probing struct {
 
 func (p *probing) measuring(now time.Time) bool { return p.busy && now.Sub(p.probed) < probeLease }
 
+// dueForProbe reports whether m's link should be measured. In a long transfer a
+// probe slows the copy and itself reads low. So only a first copy has one, without
+// which nothing would be known of a cold fleet, and it is made again at the end.
+func (m *member) dueForProbe() bool {
+	if m.copying {
+		return m.Measure && m.Version == 0 && m.Left > longTransfer && !m.rough
+	}
+	return m.waiting || m.Measure || m.outdated || m.rough
+}
+
 // noteLink takes a mirror's new report of its link.
 func (r *Register) noteLink(m *member, link Link, now time.Time) {
-	if m.busy && m.Link.Up > 0 && link.Up > m.Link.Up*3/2 && link.Down > m.Link.Down*3/2 {
+	if m.busy && !m.rough && m.Link.Up > 0 && link.Up > m.Link.Up*3/2 && link.Down > m.Link.Down*3/2 {
 		r.spotCheck(now)
 	}
-	if link.Up < m.Link.Up/2 && link.Down < m.Link.Down {
+	if !m.rough && link.Up < m.Link.Up/2 && link.Down < m.Link.Down {
 		m.fell = now
 	}
-	m.busy, m.outdated = false, m.outdated && !m.busy
+	if m.busy {
+		if m.busy, m.outdated, m.rough = false, false, m.copying && link != m.Link; m.rough {
+			r.steered = now
+		}
+	}
 }
 
 // spotCheck has a few relays measure their links, after another's has risen. A
@@ -97,10 +112,11 @@ func (r *Register) references(m *member, now time.Time) []string {
 	}
 	var relays []trust.Mirror
 	for _, other := range r.sorted {
-		if other != m && other.Reference && !other.measuring(now) && !other.copying && r.canFeed(other, m, now) {
-			// A probe at the root of the tree would hold up most mirrors.
+		if other != m && other.Reference && !other.measuring(now) && r.canFeed(other, m, now) {
+			// A probe at the root of the tree would hold up most mirrors, and one that is
+			// copying has little to spare. Either beats the origin, whose bytes are counted.
 			s := r.plan.seats[other.name]
-			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: s == nil || s.depth > 1})
+			relays = append(relays, trust.Mirror{URL: other.URL, Uplink: r.linkOf(other).Up, Fresh: !other.copying && (s == nil || s.depth > 1)})
 		}
 	}
 	urls := Draw(relays, References, r.random.ExpFloat64)

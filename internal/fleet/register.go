@@ -41,6 +41,7 @@ type Register struct {
 	plan          *plan
 	planned       time.Time  // when the plan was last checked against the fleet
 	reshaped      time.Time  // when much of it last changed
+	steered       time.Time  // when a mirror that is catching up was last moved or measured
 	upheaval      time.Time  // when every figure was last outdated
 	assumedUplink units.Rate // of an unmeasured relay
 	inherited     bool       // some mirror was placed by an earlier leader
@@ -60,6 +61,7 @@ type member struct {
 	pace    units.Rate // the last that it reported
 	paced   time.Time  // when; zero if it has had another parent since
 	probing
+	progress
 	audit
 
 	troubled time.Time            // last complained
@@ -113,7 +115,7 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	}
 	r.recordArrival(m.told, report, now)
 	report.Earlier = nil
-	m.copying = report.Version == 0 || report.Left > longTransfer || m.copying && report.Left > 0 && report.Version == m.Version
+	m.noteProgress(report, now)
 	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
 	r.complain(m, now)
 	advice := r.advise(m, now)

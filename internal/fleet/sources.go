@@ -18,7 +18,7 @@ func (p *plan) pickBackups(s *seat) {
 			// A relay far below gets its bytes too late, and perhaps by way of s.
 			late := max(0, r.depth-s.depth-1)
 			if s.behind {
-				late = rank(r.left > s.left)
+				late = rank(r.behind)
 			}
 			return cost{float64(2*rank(weak) + rank(related)), float64(late), (r.load + p.stream*float64(r.standby+1)) / r.budget}
 		})
@@ -42,27 +42,25 @@ func (p *plan) candidates(s *seat) []*seat {
 	return list
 }
 
-// sources lists where s should fetch from. The first origin node leads, and
-// so has a change first; first copies are shared among them all. parent is the
-// one that it has now.
-func (p *plan) sources(s *seat, origins []string, parent string) []string {
+// sources lists where s should fetch from. The first origin node leads, and so has a change first.
+func (p *plan) sources(s *seat, origins []string) []string {
 	var urls []string
 	if s.parent != nil {
 		urls = append(urls, s.parent.url)
 	} else if len(origins) > 0 {
-		first, turn := 0, max(0, slices.Index(p.top, s))
-		if s.behind {
-			if first = slices.Index(origins, parent); first < 0 {
-				first = turn % len(origins)
-			}
-		}
-		urls = append(urls, origins[first])
-		if others := len(origins) - 1; others > 0 {
-			urls = append(urls, origins[(first+1+turn%others)%len(origins)])
-		}
+		urls = originsFrom(origins, 0, max(0, slices.Index(p.top, s)))
 	}
 	for _, r := range s.backups {
 		urls = append(urls, r.url)
+	}
+	return urls
+}
+
+// originsFrom returns one origin node and, if there are others, the one of them whose turn it is.
+func originsFrom(origins []string, first, turn int) []string {
+	urls := []string{origins[first%len(origins)]}
+	if others := len(origins) - 1; others > 0 {
+		urls = append(urls, origins[(first+1+turn%others)%len(origins)])
 	}
 	return urls
 }

@@ -58,7 +58,7 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 	if o.Uneven > 0 {
 		s.Roster = roster.Uneven(o.Mirrors, o.Uneven, o.Tree.Seed)
 	}
-	fmt.Fprintf(o.Progress, "seed %d; to look inside: nsenter -t %d -n -m, with data in %s\n", o.Tree.Seed, os.Getpid(), o.Scratch)
+	fmt.Fprintf(o.Progress, "seed %d; to look inside: nsenter -t %s -n -m -p, with data in %s\n", o.Tree.Seed, hub.PID, o.Scratch)
 	var err error
 	if s.Origin, err = hub.AddHost(ctx, 0); err != nil {
 		return nil, err

@@ -106,12 +106,23 @@ func (w *world) probe(h *host, references []string) {
 	var roundTrips time.Duration
 	for _, url := range references {
 		r := w.byURL[url]
-		down, up, roundTrips = down+r.up, up+r.down, roundTrips+w.roundTrip(h, r)
+		down, up, roundTrips = down+r.up/float64(1+r.serving), up+r.down, roundTrips+w.roundTrip(h, r)
 	}
 	measured := func(rate float64) units.Rate { return units.Rate(rate * (0.92 + 0.1*w.random.Float64())) }
 	// It takes three round trips to greet them, and about eight and 0.3 s for each burst.
 	length := 600*time.Millisecond + 19*roundTrips/time.Duration(len(references))
-	h.Record(fleet.Link{Down: measured(min(h.down, down)), Up: measured(min(h.up, up))}, w.clock().Add(length))
+	own := h.up
+	if w.sendCost > 0 {
+		own = h.down / w.sendCost
+	}
+	down, up = min(h.down, down), min(own, up)
+	if h.held != nil {
+		if length += 1800 * time.Millisecond; w.sendCost > 0 { // the copy keeps the rest of the one rate
+			down, up = down*probeShare, up*probeShare
+		}
+		down, up = down*(1-probeError*w.random.Float64()), up*(1-probeError*w.random.Float64())
+	}
+	h.Record(fleet.Link{Down: measured(down), Up: measured(up)}, w.clock().Add(length))
 	h.probes, h.probing, h.checkInAt = h.probes+1, w.now+length, w.now+length
 	w.cost.Probes++
 }

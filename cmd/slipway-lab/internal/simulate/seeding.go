@@ -18,6 +18,9 @@ const (
 	// A connection's rate may grow by speedUp in a tick, from leastGrant bytes.
 	speedUp, leastGrant = 1.05, 500
 
+	// A probe in mid-copy takes probeShare of the link, and reads up to probeError low.
+	probeShare, probeError = 0.7, 0.3
+
 	// These follow the real mirror.
 	copyLanes     = 4
 	progressEvery = 500 * time.Millisecond
@@ -59,6 +62,7 @@ type copier struct {
 	told     uint64 // left, as its reports give it
 	starts   time.Duration
 	fed      time.Duration
+	serving  int // connections, in the last tick
 	pulls    []*pull
 	backups  []*host
 	restsFor map[*host]time.Duration // when each backup may be drawn on again
@@ -81,6 +85,7 @@ func Seed(ctx context.Context, o Options, cold Cold) (Seeded, error) {
 	defer runtime.UnlockOSThread()
 	w, report := newWorld(o), Seeded{Mirrors: len(o.Roster)}
 	w.shape(false)
+	w.sendCost = cold.SendCost
 	w.cost, w.step = &report.Cost, seedTick
 	w.register.Published(version(0), w.clock())
 	batches := int(math.Ceil(float64(cold.Tree) / batchBytes))
@@ -94,7 +99,7 @@ func Seed(ctx context.Context, o Options, cold Cold) (Seeded, error) {
 		}
 	}
 	err := w.runUntil(ctx, func() bool {
-		w.copy(cold.SendCost)
+		w.copy()
 		return !slices.ContainsFunc(counted, func(h *host) bool { return h.held != nil })
 	})
 	var took, alone []sample.Seconds
@@ -107,10 +112,10 @@ func Seed(ctx context.Context, o Options, cold Cold) (Seeded, error) {
 }
 
 // copy moves first copies on by one tick.
-func (w *world) copy(sendCost float64) {
+func (w *world) copy() {
 	seconds := seedTick.Seconds()
 	for _, h := range w.mirrors {
-		if h.held == nil || w.now <= h.starts {
+		if h.held == nil || h.reported == "" {
 			continue
 		}
 		w.ask(h)
@@ -118,23 +123,32 @@ func (w *world) copy(sendCost float64) {
 			p.grant = min(p.rate*speedUp+leastGrant, max(0, p.from.has(p.batch)-h.held[p.batch]))
 			p.from.sending, h.carried = append(p.from.sending, &p.lane), append(h.carried, &p.lane)
 		}
-		share(h.carried, h.down*seconds)
+		share(h.carried, h.down*seconds*w.unprobed(h))
 	}
 	share(w.origin.sending, w.origin.up*seconds)
 	w.origin.sending = w.origin.sending[:0]
 	for _, h := range w.mirrors {
-		if sendCost == 0 {
-			share(h.sending, h.up*seconds)
+		if w.sendCost == 0 {
+			share(h.sending, h.up*seconds*w.unprobed(h))
 		} else {
-			scale(h.sending, sendCost)
-			share(append(h.carried, h.sending...), h.down*seconds)
-			scale(h.sending, 1/sendCost)
+			scale(h.sending, w.sendCost)
+			share(append(h.carried, h.sending...), h.down*seconds*w.unprobed(h))
+			scale(h.sending, 1/w.sendCost)
 		}
+		h.serving = len(h.sending)
 		h.sending, h.carried = h.sending[:0], h.carried[:0]
 	}
 	for _, h := range w.mirrors {
 		w.take(h)
 	}
+}
+
+// unprobed is the part of h's link that a probe leaves to its copy.
+func (w *world) unprobed(h *host) float64 {
+	if w.now < h.probing {
+		return 1 - probeShare
+	}
+	return 1
 }
 
 func scale(lanes []*lane, by float64) {
@@ -192,7 +206,7 @@ func (w *world) sourceFor(h *host, batch int) *host {
 
 // take stores what h's connections carried in this tick.
 func (w *world) take(h *host) {
-	if h.held == nil || w.now <= h.starts {
+	if h.held == nil || h.reported == "" {
 		return
 	}
 	for _, p := range h.pulls {

@@ -2,7 +2,8 @@
 //
 // The origin's register is the real one: it takes every check-in, orders every
 // probe and makes the plan. Mirrors and links are a model, in which nothing
-// fails, no packet is lost, no client reads and no mirror is short of CPU.
+// fails, no packet is lost, no client reads and no mirror is short of CPU, unless
+// a first copy is given [Cold.SendCost].
 package simulate
 
 import (
@@ -66,6 +67,7 @@ type world struct {
 	mirrors   []*host
 	byURL     map[string]*host
 	changes   []*change // version N is at N-1
+	sendCost  float64   // see [Cold]
 	moves     int       // in a first copy
 	cost      *Phase    // of the phase under way
 }

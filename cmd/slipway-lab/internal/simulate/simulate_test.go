@@ -58,3 +58,18 @@ func TestTheTreeRecoversInTwoPublishesWhenEveryLinkChanges(t *testing.T) {
 		t.Errorf("got %v:\n%v", err, report)
 	}
 }
+
+func TestALoneFirstCopyTakesWhatItsLinkAllows(t *testing.T) {
+	got, err := Seed(t.Context(), Options{Roster: []roster.Mirror{{Name: "lone", Mbit: 100}}}, Cold{Tree: 150e6})
+	if err != nil || got.Took.Max < got.Alone.Max || got.Took.Max > got.Alone.Max+3 || got.Copies < 0.99 || got.Copies > 1 {
+		t.Errorf("got %v:\n%v", err, got)
+	}
+}
+
+func TestAColdFleetDoesNotWaitBehindItsWeakRelays(t *testing.T) {
+	got, err := Seed(t.Context(), Options{Roster: roster.Standard(40, 1), Seed: 1}, Cold{Tree: 1e9})
+	// Planned as if its links were equal, it takes 2.5 times what its slowest mirrors need alone.
+	if err != nil || got.Took.Max > 1.4*got.Alone.Max || got.Copies > 5 || got.Moves > 2*got.Mirrors {
+		t.Errorf("got %v:\n%v", err, got)
+	}
+}
