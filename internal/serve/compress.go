@@ -82,9 +82,22 @@ var gzippers = sync.Pool{New: func() any {
 	return z
 }}
 
-// gzipped sends what write produces under gzip, and reports whether it did: not
-// if the client doesn't accept it, or all the compressors are busy.
-func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error) (sent bool, err error) {
+// underGzip compresses what write produces.
+func underGzip(write func(io.Writer) error) func(*bufio.Writer) error {
+	return func(out *bufio.Writer) error {
+		z := gzippers.Get().(*gzip.Writer)
+		defer gzippers.Put(z)
+		z.Reset(out)
+		if err := write(z); err != nil {
+			return err
+		}
+		return z.Close()
+	}
+}
+
+// gzipped sends the gzip stream that write produces, and reports whether it did:
+// not if the client doesn't accept it, or all the compressors are busy.
+func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) error) (sent bool, err error) {
 	if !r.ProtoAtLeast(1, 1) || preferred(r, "gzip") == "" || !s.limits.gzippers.TryAcquire(1) {
 		return false, nil
 	}
@@ -92,15 +105,7 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(io.Writer) error)
 	if encoded(w.Header(), "gzip"); r.Method == http.MethodHead {
 		return true, nil
 	}
-	z := gzippers.Get().(*gzip.Writer)
-	defer gzippers.Put(z)
-	return true, s.limits.buffered(w, func(out *bufio.Writer) error {
-		z.Reset(out)
-		if err := write(z); err != nil {
-			return err
-		}
-		return z.Close()
-	})
+	return true, s.limits.buffered(w, write)
 }
 
 // stream sends what write produces, which is of unknown length and the same
@@ -110,7 +115,7 @@ func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) 
 	if w.settle() {
 		return nil
 	}
-	if sent, err := s.gzipped(w, r, write); sent || r.Method == http.MethodHead {
+	if sent, err := s.gzipped(w, r, underGzip(write)); sent || r.Method == http.MethodHead {
 		return err
 	}
 	if !r.ProtoAtLeast(1, 1) { // which nginx speaks to its upstreams unless told not to
@@ -134,7 +139,7 @@ func (n *byteCounter) Write(p []byte) (int, error) {
 func (s *Server) sendText(w *reply, r *http.Request, contentType []string, body []byte) error {
 	w.Header()["Content-Type"], w.Header()["Vary"] = contentType, varyOnEncoding
 	if len(body) > 4<<10 {
-		if sent, err := s.gzipped(w, r, func(w io.Writer) error { _, err := w.Write(body); return err }); sent {
+		if sent, err := s.gzipped(w, r, underGzip(func(w io.Writer) error { _, err := w.Write(body); return err })); sent {
 			return err
 		}
 	}

@@ -28,8 +28,9 @@ const (
 	keptFrame
 	// keptLastRead is chunkBytesRead as of a chunk's last reading from the store.
 	keptLastRead
-	// keptPiece and those above it are a chunk's pieces.
+	// keptPiece and those above it are a chunk's pieces, and likewise keptDeflated.
 	keptPiece
+	keptDeflated = byte(keptPiece + object.MaxSize/pieceSize + 1)
 )
 
 // A file's traits follow from its first chunk.

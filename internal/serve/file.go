@@ -93,7 +93,7 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 	case "":
 		return false, nil
 	case "gzip":
-		return b.server.gzipped(w, r, func(w io.Writer) error { return b.writeSpan(w, extent{0, b.file.Size}) })
+		return b.server.gzipped(w, r, func(out *bufio.Writer) error { return b.server.sendGzip(b.ctx, out, b.file) })
 	}
 	encoded(w.Header(), coding)
 	if b.small {

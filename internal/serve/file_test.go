@@ -158,11 +158,34 @@ func TestTextIsCompressedForThoseWhoAsk(t *testing.T) {
 		s.want(s.do("/v/2/"+path, "Accept-Encoding: zstd", "If-Modified-Since: "+date(0)), 200, "Content-Encoding: zstd")
 		s.want(s.do("/v/2/"+path, "Accept-Encoding: zstd", "If-None-Match: W/"+etag(content)), 304, "Content-Encoding: ", "Etag: W/"+etag(content))
 	}
-	got := s.want(s.do("/v/2/index", "Accept-Encoding: gzip"), 200, "Content-Encoding: gzip")
-	if string(must(io.ReadAll(must(gzip.NewReader(strings.NewReader(got.body)))))) != contents["index"] {
-		t.Error("gzip changed the index")
-	}
 	s.want(s.do("/v/2/archive", "Accept-Encoding: zstd, gzip"), 200, "Content-Encoding: ")
+}
+
+func TestGzipIsOneStreamWhicheverPiecesAreCached(t *testing.T) {
+	s := newSite(t)
+	gunzip := func(path string) string {
+		in := strings.NewReader(s.want(s.do(path, "Accept-Encoding: gzip"), 200, "Content-Encoding: gzip").body)
+		z := must(gzip.NewReader(in))
+		z.Multistream(false) // which curl and browsers can't read
+		plain := must(io.ReadAll(z))
+		if in.Len() > 0 || in.Size() >= int64(len(plain)) {
+			t.Errorf("%s: %d bytes gave %d, with %d left over", path, in.Size(), len(plain), in.Len())
+		}
+		return string(plain)
+	}
+	first := indexText(5000) + noise(300_000) + strings.Repeat("x", object.MaxSize+1)
+	second := first[:200_000] + "an edit" + first[200_000:]
+	s.publish(files{"f": first})
+	s.publish(files{"f": second})
+	if gunzip("/v/1/f") != first || gunzip("/v/2/f") != second {
+		t.Error("gzip changed the file")
+	}
+	for _, chunk := range s.chunks("f") {
+		s.broken.Store(chunk.ID, true)
+	}
+	if gunzip("/v/2/f") != second {
+		t.Error("the cache changed the file")
+	}
 }
 
 func TestDamageNeverCompletesAResponse(t *testing.T) {
