@@ -98,7 +98,7 @@ one's 3 s. With mirrors starting up to 8 s before their parents, one run of each
 | The same, if the manifests too must come from the late relays | 4.18 |
 
 The last row is open. It takes a change whose nodes don't fit in an announcement, and a mirror with no punctual relay. Telling the size the moment that the nodes
-arrive gave 4.18 too, since the wait for them has by then benched the relays.
+arrive gave 4.18 too, since the wait for them has by then benched the relays. Lifting that bench at the survey gave 4.09, which wasn't worth another rule.
 
 ## A batch that trickles
 
