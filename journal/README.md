@@ -14,6 +14,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
+| | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
+| | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
+| | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | Fleet | [baseline](baseline.md) | How slow is it with no relays, and how fast are the peers? |

@@ -63,7 +63,7 @@ Heartbeats have a connection of their own, but not a queue. A copy's lanes grew 
 eight parcels in flight to a follower, and lanes now follow the lowest round trip. The other suspect is a log write that waits 10 s behind gigabytes of dirty pages. That was not
 reproduced, as no slow disk was at hand; write-back now bounds them. The warnings were also written on the goroutine that sends heartbeats, and no longer are.
 
-**A crowd of readers and a deep queue can still move the lead.** Waiting longer for a busy peer would cure it, at the price of every failover.
+**A crowd of readers and a deep queue can still move the lead.** [A steady lead](steady-lead.md) has what was done about it.
 
 ## The slow third node
 
@@ -109,9 +109,10 @@ These suspicions came to nothing:
 | Followers keep abandoned uploads | With a retention of 1 s, where an upload may idle for 10 s, all three nodes had freed one after 31 s; 35 s if a follower restarted, and 32 s if the leader did. Too slow to keep as a test. |
 
 Still unbounded, for the holder of a publisher's key: the bytes that it uploads in an hour, now on every node's disk; one small record for each request id that it opens in that time; and the number of its
-`publish` calls at once, each with its own buffers and spool. One queue for all the checks would bound the buffers, but then a few huge files would hold up everyone's publishes. The remedy is `revoke`.
+`publish` calls at once, each with its own buffers and spool. One queue for all the checks would bound the buffers, but then a few huge files would hold up everyone's publishes. [A publisher's share](publishers-share.md) bounded these later.
 
-If `member remove` succeeds but its reply never comes, a second run finds no such member, and `repo.toml` never voids the credential.
+If `member remove` succeeds but its reply never comes, a second run finds no such member, and `repo.toml` never voids the credential. Since then the origin reports the IDs that it has removed, and both
+`member` commands first record whatever the files have missed. A note saved before the call would have helped only a second run on the same machine.
 
 The package's tests mostly wait for elections, so they now run five at a time even on two cores. Under the race detector on a busy machine that took them from 118 s to 61 s.
 Ten more runs, two at a time on two cores, had no failure.
