@@ -86,6 +86,9 @@ func newJudgeCommand() *cobra.Command {
 			return err
 		}
 		for _, url := range *replaced {
+			if url = strings.TrimSuffix(url, "/"); !slices.Contains(h.Mirrors, url) {
+				return fmt.Errorf("--replaced: %s is none of the recorded mirrors, %q", url, h.Mirrors)
+			}
 			h.Faults = append(h.Faults, history.Fault{Span: history.Span{End: history.Never}, Kind: history.Wipe, Server: url})
 		}
 		verdict := judge.Judge(h)

@@ -26,6 +26,7 @@ func addScaleFlags(cmd *cobra.Command, files int, index units.Bytes) func() stan
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "what all data follows from (default: random)")
 	cmd.Flags().IntVar(&files, "files", files, "files in the tree")
 	cmd.Flags().Var(&bytes, "bytes", "size of the packages (default: 10 kB a file)")
+	cmd.Flags().Lookup("bytes").DefValue = "" // or help adds "0 B"
 	cmd.Flags().Var(&index, "index", "size of the index")
 	return func() standin.State {
 		seed = cmp.Or(seed, rand.Uint64N(1e9)+1)
