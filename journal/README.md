@@ -38,6 +38,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
+| | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |
 | | [fault-runner](fault-runner.md) | What broke under faults, and does the judge notice? |
 | | [reading](reading.md) | What did a fresh reading of the fast code find? |

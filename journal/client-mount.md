@@ -44,8 +44,27 @@ The kernel keeps all symlinks or none, and `latest` changes. So it has another i
 We expected the first listing's time in the descent from rank to entry. That was 8% of the mount's CPU, and all of its own code
 18%. The rest is waking up: two switches for each folder and one for each symlink, each to an idle core, which is slow in a VM.
 
+## Listing ahead
+Every version has its own inodes, so the kernel's caches start cold. FUSE has no way to push a listing into the kernel, and lets a folder have only one parent,
+so versions can't share theirs. That leaves the table's last row: ask in parallel, ahead of the reader. The mount can't do so itself, since killed while waiting for
+its own answer it could never exit. So it names the folders and symlinks of the next blocks of ranks to a second process (`internal/mount/lister.go`).
+
+Once the kernel has the answers the mount no longer sees the reader, until it comes out past the last block listed. So a reader lists one block in 65 itself, and that
+starts the next 64. A look at a few folders starts nothing, and a first walk only four blocks.
+
+`rsync -rl --list-only` of 300,000 files in 44,000 folders, on a busy VM. One run each, unless a range is given.
+
+| First listing | Plain folder | Without | Listing ahead |
+|---|---|---|---|
+| Four cores | 3.1 to 3.4 s | 17.6 s | **5.9 to 7.1 s** |
+| Two | 3.4 s | 16.3 s | 7.0 s |
+| One | 2.1 s | 7.4 s | 11.9 s, so it is left off |
+| `rsync -a` of their 200 MB, four cores | 14.1 s | 37.5 s | **20.0 s** |
+
+Four or sixteen batches at once were no better than eight (6.6 to 7.3 s), and 256 blocks ahead little better than 64 (6.1 and 6.8 s). Small files used to be stored in
+the page cache only when their folder's listing ended, which now comes before anyone reads. So they are also offered when they are fetched.
+
+It costs a process of 24 MB, which does the kernel's work that the reader used to, and up to 32,768 entries listed for nothing when a walk stops.
+
 ## What is left
-The first listing of each version is six times slower than a plain folder's, since every version has its own inodes and the kernel's
-caches start cold. For the full stand-in that suggests two minutes. FUSE has no way to push a listing into the kernel, and lets a folder have only one parent,
-so versions can't share theirs. Listing ahead of rsync in parallel works, as the last row shows, but the mount can't safely do so
-itself: killed while waiting for its own answer, it could never exit. That would take a second process, and was not built.
+A first listing still takes twice a plain folder's time: the kernel makes every inode, and the mount and its second process each use about 6 s of CPU for 300,000 files.

@@ -46,7 +46,7 @@ Seeding still misses its target. Every branch has a slow machine in it, and the 
 ### Our mistakes
 
 - **The load generator ran out of memory again**, a minute after the links were shaped, with over 300 sessions under way, and again we saw it only afterwards. Its bound
-  of 400 sessions is too high for 32 GB. Why those sessions queued is unknown, and their outcomes died with it. The two later runs that we have records of had no failure.
+  of 400 sessions is too high for 32 GB. [Why they queued](load-backlog.md) was found later, but their outcomes died with it. The two later runs that we have records of had no failure.
 - **The origin wasn't capped** at first: the machines' kernel has no `prio` queue, and the failure went to a file that nobody read. `htb` worked. The first campaign used
   the same recipe, so its cap is in doubt too.
 - So the lag, the faults and the large change ran again, capped and with clients. **We then gave the machines back before checking that the clients' records had been copied.**
