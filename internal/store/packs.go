@@ -140,12 +140,24 @@ type lane struct {
 // bulkIntake is how many bytes put without a sync make a bulk load.
 const bulkIntake = 32 << 20
 
+func (s *Store) inBulk() bool { return s.unsyncedIntake.Load() > bulkIntake }
+
+// stretch is how much of a pack goes to the disk at a time. A change is about to
+// be synced, and should leave little for that. A bulk load's packs take turns, and
+// each turn costs a spinning disk a seek.
+func (s *Store) stretch() int64 {
+	if s.inBulk() {
+		return 16 << 20
+	}
+	return 2 << 20
+}
+
 // lockIntake returns a locked lane for a new object. A file takes one writer at
 // a time, so bulk loads spread over several; small changes keep to one, which
 // costs one sync.
 func (s *Store) lockIntake() *lane {
 	l := &s.intake[0]
-	if s.unsyncedIntake.Load() > bulkIntake {
+	if s.inBulk() {
 		for i := range s.intake {
 			if l := &s.intake[i]; l.TryLock() {
 				return l
@@ -169,7 +181,7 @@ func (s *Store) append(l *lane, frames *parcel, claim func(old index.Item, store
 		p := l.pack
 		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
 		frames.Bind(place)
-		err := p.file.Append(frames.Bytes, p.Size)
+		err := p.file.Append(frames.Bytes, p.Size, s.stretch())
 		s.mu.Lock()
 		if p.open {
 			defer s.mu.Unlock()

@@ -156,8 +156,7 @@ func (f *File) WriteAt(p []byte, offset int64) (int, error) {
 // Append writes at the end of a growing file, and starts each stretch that it
 // completes on its way to the disk. The next sync then has little to wait for,
 // and neither has another file's.
-func (f *File) Append(p []byte, end int64) error {
-	const stretch = 2 << 20
+func (f *File) Append(p []byte, end, stretch int64) error {
 	if err := f.acquire(); err != nil {
 		return err
 	}
