@@ -153,6 +153,7 @@ func (l *lanes) steer(ctx context.Context, fetched, received func() uint64) {
 		}
 		roundTrip, crowded, took := l.roundTrip(), l.crowded(), time.Since(start).Seconds()
 		if roundTrip < pacedFrom {
+			l.change(func() { l.pace = pace{} }) // the last source may have been far away
 			continue
 		}
 		arriving := float64(fetched()-fetchedBefore) / took

@@ -36,7 +36,7 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 		window = min(window, limit/50)
 	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
-	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 256
+	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 160 // a long link's lanes, and the scout's
 	t.DialContext = coalescing(t.DialContext, uint64(window))
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
