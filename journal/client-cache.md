@@ -47,6 +47,28 @@ Real clients still give out long before the mirror, so the lab now replays their
 6,100, 7,300 and 4,000 sessions a second, at 0.3 to 0.5 ms of CPU each. That is far less than the 2.5 ms at 22 a second, which
 also bears the mirror's syncing and clean-up. The replay has only 64 different sessions, so all that it asks for is in the mirror's caches.
 
+## A margin under 50 ms
+The p99 at 22 a second was 48 to 54 ms. Timing each phase on 32 cores, of a median 21 ms, 6.6 passed before the first byte and 8.2 in the copy. Each of 2,000 chunks
+was its own channel wait and write, and each session left 2.5 MB of buffers to the collector. A reader now gets a whole run at once, and buffers go back at the end: 17 to 18 ms.
+
+Three smaller changes were lost in the machine's noise when run in turns, and we nearly dropped them. Drawing each by lot for every session of one run showed them plainly:
+
+| Median of about 1,000 sessions, ms | Without | With |
+|---|---|---|
+| Look the chunks up in the cache's table on four cores | 17.8 | 16.6 |
+| Hash sixteen runs ahead, not eight, given the cores | 18.0 | 16.3 |
+| Save the chunk list after asking for the changes | 17.5 | 16.9 |
+| All three, about 250 sessions | 18.7 | 15.6 |
+
+We guessed that the tail was the garbage collector's. With `GOGC=2000` it was no shorter; the slow sessions come in clumps, on a machine that others were using.
+
+| 200,000 files, in turns, at raised priority under a load of 40 to 90 | 0.2.0 | Now |
+|---|---|---|
+| Median | 26, 20, 27 ms | 15, 17, 18 ms |
+| p99 | 66, 37, 93 ms | 26, 50, 29 ms |
+
+Every byte is still hashed, which is half of the CPU that is left.
+
 ## What it costs
 Up to 512 MiB of disk, and a second write of the first 170 MiB of large files in a session.
 Files over 128 MiB bypass it.
