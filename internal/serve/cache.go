@@ -24,6 +24,9 @@ const (
 	shardBuckets = 1 << 12
 	// maxHits is how many rounds of the hand a value can outlast unused.
 	maxHits = 3
+	// A new value starts with a hit for each time that it fits in hitBytes, since
+	// a small one costs nearly as much to read again as a large one.
+	hitBytes = 2 << 10
 	// connectionBytes is about what a download holds, in stacks and buffers.
 	connectionBytes = 64 << 10
 )
@@ -159,7 +162,8 @@ func (c *cache) put(key cacheKey, value []byte) {
 		free = rand.IntN(len(b)) // that slot is lost, and its space is freed by the hand
 	}
 	b[free] = placeOf(tag, sh.hand, len(segment))
-	segment = binary.LittleEndian.AppendUint32(append(append(segment, key[:]...), 0), uint32(len(value)))
+	hits := byte(min(maxHits, hitBytes/(slotValue+len(value))))
+	segment = binary.LittleEndian.AppendUint32(append(append(segment, key[:]...), hits), uint32(len(value)))
 	sh.segments[sh.hand] = append(segment, value...)
 }
 

@@ -107,6 +107,19 @@ func TestAPopularValueOutlastsAScan(t *testing.T) {
 	}
 }
 
+func TestASmallValueOutlastsALargeOne(t *testing.T) {
+	c := newCache()
+	c.resize(cacheShards * segmentSize)
+	key := func(n int) cacheKey { return keyOf(object.ID{1: byte(n)}, keptFile) }
+	c.put(key(0), make([]byte, 100))
+	for n := 1; n <= 4; n++ { // the last finds the segment full
+		c.put(key(n), make([]byte, segmentSize/4))
+	}
+	if small, large := c.view(key(0), func([]byte) {}), c.view(key(1), func([]byte) {}); !small || large {
+		t.Errorf("the small value stayed: %v; the large one: %v", small, large)
+	}
+}
+
 func TestTheCacheYieldsToTheRestOfTheHeap(t *testing.T) {
 	c := newCache()
 	for n := range 10_000 {
