@@ -35,7 +35,7 @@ type progress struct {
 	speed     float64       // at which what it has left shrinks
 	stay      time.Duration // with its present parent
 	staysTill time.Time
-	reviewed time.Time
+	reviewed  time.Time
 }
 
 // noteProgress takes a report, before that replaces m's last.
@@ -118,7 +118,7 @@ func (o *outlook) rivals(direct bool) (count int) {
 	s := o.subject
 	for _, other := range o.top {
 		if direct {
-			count += rank(other.strength() >= s.strength())
+			count += rank(other.left == 0 || other.strength() >= s.strength()) // one that is whole has had its copy
 		} else {
 			weaker := other.up == 0 || s.Link.Up > 0 && other.strength()*muchStronger < s.up
 			count += rank(!weaker || s.left-other.left > widestGap*s.left)

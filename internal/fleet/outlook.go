@@ -44,7 +44,7 @@ type runner struct {
 type outlook struct {
 	subject *runner
 	relays  []*runner // those that could feed it
-	top     []*runner // the others that are catching up from the origin
+	top     []*runner // the others under the origin
 	// fair is the rate that all who are catching up could have at once. Seeking
 	// more would leave others less, and stretch the tree into a chain.
 	fair float64
@@ -68,14 +68,15 @@ func (r *Register) outlookFor(m *member, now time.Time) *outlook {
 		if n.parent = runners[r.parentOf(n.member)]; n.Version == 0 && n.Left == 0 {
 			n.left = cmp.Or(longest, usualBacklog) // it hasn't begun
 		}
+		if n != o.subject && slices.Contains(r.origins, n.Parent) {
+			o.top = append(o.top, n)
+		}
 		if n == o.subject || !r.catchingUp(n.member) {
 			continue
 		}
 		if p := n.parent; p != nil {
 			at, _ := slices.BinarySearchFunc(p.children, n.down, func(c *runner, down float64) int { return cmp.Compare(c.down, down) })
 			p.children = slices.Insert(p.children, at, n)
-		} else if slices.Contains(r.origins, n.Parent) {
-			o.top = append(o.top, n)
 		}
 		for _, name := range n.given {
 			if backup := runners[r.members[name]]; backup != nil && backup != n.parent {
