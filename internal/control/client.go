@@ -19,6 +19,7 @@ type Client struct {
 	http      *http.Transport
 	origins   atomic.Pointer[[]string]
 	timeout   time.Duration
+	stretch   atomic.Int64           // see Stretch
 	leader    atomic.Pointer[string] // nil until one is found
 	peer      bool                   // leader is one node for good, whether or not it leads
 	inDoubt   sync.Map               // ids of requests that were sent whole and not answered

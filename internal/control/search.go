@@ -44,15 +44,22 @@ func (c *Client) newSearch(probe string) *search {
 	return &search{client: c, probe: probe, began: time.Now(), reason: errors.New("no answer")}
 }
 
+// Stretch multiplies the time limits of later calls, for a caller that fills its own link.
+func (c *Client) Stretch(factor int) { c.stretch.Store(int64(factor)) }
+
+func (c *Client) stretched(limit time.Duration) time.Duration {
+	return limit * time.Duration(max(1, c.stretch.Load()))
+}
+
 func noFields() io.Reader { return strings.NewReader("{}") }
 
 // retry runs call against the leader until it gives anything but a RetryError,
 // or nothing has advanced for the client's timeout.
 func (s *search) retry(parent context.Context, call func(*attempt) error) error {
-	c := s.client
+	c, timeout := s.client, s.client.stretched(s.client.timeout)
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	stalled := time.AfterFunc(c.timeout, cancel)
+	stalled := time.AfterFunc(timeout, cancel)
 	defer stalled.Stop()
 	for ctx.Err() == nil {
 		node := c.leader.Load()
@@ -61,7 +68,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 			continue
 		}
 		try := s.attempt(ctx, *node)
-		try.advanced = func() { stalled.Reset(c.timeout) }
+		try.advanced = func() { stalled.Reset(timeout) }
 		err := call(try)
 		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
 			return err
@@ -75,7 +82,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 	if parent.Err() != nil {
 		return parent.Err()
 	}
-	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", c.timeout, s.reason)
+	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", timeout, s.reason)
 }
 
 // find asks all the nodes at once, so that a dead one costs nothing, and any
@@ -122,7 +129,7 @@ func (s *search) find(ctx context.Context) *string {
 func (s *search) attempt(ctx context.Context, node string) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	silence := firstSilence + time.Duration(s.silences)*firstSilence/4
+	silence := s.client.stretched(firstSilence) + time.Duration(s.silences)*firstSilence/4
 	return &attempt{ctx: ctx, http: s.client.http, node: node, silence: silence, advanced: func() {}}
 }
 

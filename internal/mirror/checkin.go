@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	checkInTimeout = 5 * time.Second
+	// checkInTimeout is stretched up to mostStretch times on a full link, where a
+	// check-in queues behind the mirror's own downloads.
+	checkInTimeout, mostStretch = 5 * time.Second, 8
 	// firstAdviceWait is how long after starting a mirror holds back its current
 	// version, in case the origin says that its disk has gone back.
 	firstAdviceWait = 600 * time.Millisecond
@@ -85,11 +87,14 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	defer time.AfterFunc(firstAdviceWait, f.settle).Stop()
 	defer f.settle()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
-	for {
+	for stretch := 1; ; {
+		began, received := time.Now(), m.sources.pool.Received()
 		advice, err := f.origin.CheckIn(ctx, m.report())
 		if ctx.Err() != nil {
 			return
 		}
+		stretch = nextStretch(stretch, time.Since(began), m.sources.pool.Received() > received)
+		f.origin.Stretch(stretch)
 		m.health.report(checkingIn, err)
 		var next time.Duration
 		if err != nil {
@@ -113,6 +118,17 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// nextStretch allows the next check-in several times what the last one took,
+// whether or not that was answered, if the mirror was downloading meanwhile. It
+// falls by halves, since a link's queue fills and drains.
+func nextStretch(last int, took time.Duration, downloading bool) int {
+	next := max(1, last/2)
+	if downloading {
+		next = max(next, min(1+int(2*took.Seconds()), mostStretch))
+	}
+	return next
 }
 
 func (m *Mirror) report() fleet.Report {

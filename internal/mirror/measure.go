@@ -19,20 +19,26 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-const (
+// These are variables for the tests that use real sockets.
+var (
 	// greetTimeout is how long a reference has to connect and answer.
 	greetTimeout = 1500 * time.Millisecond
-	// A burst ends once its rate is level over two windows, each of steady and two
-	// round trips. Failing that it ends at longestBurst, or at its size.
-	steady       = 120 * time.Millisecond
+	// longestBurst ends a burst that has neither levelled off nor reached its size.
 	longestBurst = 4 * time.Second
+)
+
+const (
+	// A burst ends once its rate is level over two windows, each of steady and two round trips.
+	steady = 120 * time.Millisecond
 	// The plan needs to know a downlink only as far as it may be the bottleneck.
 	largestDown, largestUp = 12 << 20, 48 << 20
 	// A burst takes on another connection for each perConnection bytes. On a slow
 	// link many would only overflow its queue and wait out the losses.
 	perConnection = 48 << 10
 	connections   = fleet.References
-	sampleEvery   = 10 * time.Millisecond
+	// The uplink of a link that is too full to probe is taken to be this many times slower.
+	fullUplink  = 2
+	sampleEvery = 10 * time.Millisecond
 )
 
 // reference is a connection to a server that a link is measured against.
@@ -48,7 +54,27 @@ type meter struct {
 	received, served func() uint64
 }
 
-func (m meter) measure(ctx context.Context, urls []string) (link fleet.Link, err error) {
+func (m meter) measure(ctx context.Context, urls []string) (fleet.Link, error) {
+	return m.beside(ctx, func(ctx context.Context) (fleet.Link, error) { return m.probe(ctx, urls) })
+}
+
+// beside corrects a probe by what the mirror received meanwhile, which the link
+// carries at least. One that is too full for a probe to get through has only that to show.
+func (m meter) beside(ctx context.Context, probe func(context.Context) (fleet.Link, error)) (fleet.Link, error) {
+	start, before := time.Now(), m.received()
+	link, err := probe(ctx)
+	full := err != nil && time.Since(start) >= greetTimeout && m.received() > before
+	if full {
+		delay.For(ctx, longestBurst-time.Since(start))
+	}
+	arriving := units.Rate(float64(m.received()-before) / max(time.Since(start), sampleEvery).Seconds())
+	if link.Down = min(max(link.Down, arriving), cmp.Or(m.limit.Down, math.MaxUint64)); full {
+		link.Up, err = cmp.Or(link.Up, max(1, link.Down/fullUplink)), ctx.Err()
+	}
+	return link, err
+}
+
+func (m meter) probe(ctx context.Context, urls []string) (link fleet.Link, err error) {
 	var own sockets
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil

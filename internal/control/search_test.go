@@ -1,0 +1,46 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fleet"
+)
+
+// queued is a connection on a full link, where each turn to speak waits in the queue.
+type queued struct {
+	net.Conn
+	wait time.Duration
+}
+
+func (q queued) Write(p []byte) (int, error) {
+	time.Sleep(q.wait)
+	return q.Conn.Write(p)
+}
+
+func TestAStretchedCallGetsThroughAFullLink(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		mux := http.NewServeMux()
+		Leads.Handle(mux, func(context.Context, Caller, None) (None, error) { return None{}, nil })
+		CheckIn.Handle(mux, func(context.Context, Caller, fleet.Report) (fleet.Advice, error) { return fleet.Advice{Told: 7}, nil })
+		client := f.client(5*time.Second, f.frozen(), f.serve(mux))
+		client.http.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := f.network.Dial(ctx, network, address)
+			return queued{conn, 3 * time.Second}, err
+		}
+		if _, err := client.CheckIn(t.Context(), fleet.Report{}); !errors.Is(err, fail.ErrUnavailable) {
+			t.Errorf("with the usual limits it got %v", err)
+		}
+		client.Stretch(8)
+		if advice, err := client.CheckIn(t.Context(), fleet.Report{}); err != nil || advice.Told != 7 {
+			t.Errorf("stretched, it got %+v, %v", advice, err)
+		}
+		client.Close()
+		time.Sleep(time.Minute) // for the writes that are still queued
+	})
+}
