@@ -65,7 +65,7 @@ func (r *Register) outlookFor(m *member, now time.Time) *outlook {
 	o := &outlook{subject: runners[m], fair: usable * uplinks / takers}
 	for i := range all {
 		n := &all[i]
-		if n.parent = runners[r.parentOf(n.member)]; n.Version == 0 && n.Left == 0 {
+		if n.parent = runners[r.parentOf(n.member)]; n.Version == 0 && n.Left == 0 && n.speed == 0 {
 			n.left = cmp.Or(longest, usualBacklog) // it hasn't begun
 		}
 		if n != o.subject && slices.Contains(r.origins, n.Parent) {
