@@ -26,6 +26,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
+| | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |

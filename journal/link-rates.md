@@ -76,6 +76,8 @@ The lab's distant fleet is a star, so only the simulation has tested regions.
 
 ## A cold fleet
 
+This has since been [done another way](cold-fleet.md).
+
 Nobody measures during a first copy, so the plan assumes room for two children. What matters is that nobody is moved under a relay that is far behind. Mirrors
 keep their places, newcomers take free ones, and a relay that finds none pushes out a leaf and adopts it. In eight random orders of 300 arrivals, 57% of them relays, every relay
 ended with two children or fewer, after 2 to 41 moves in all. The tree is deep, 9 to 22 hops, since at that share each arrival adds only 0.14 of a place.
@@ -96,3 +98,27 @@ carries the time of each switch since the last, so the status page's lags stay r
 
 The register kept one mirror for each URL, the last to claim it. In a test an impostor drew all four complaints about a relay, which so escaped suspension. Proving ownership would
 have the origin call addresses that mirrors choose, and letting the first claim win lets an impostor evict the owner after an election. Instead a complaint goes to the mirror that the plan gave at that URL.
+
+## Check-ins on a full link
+
+On [real machines](real-machines.md), mirrors on 1 Mbit/s often failed to check in. The lab's links queue only 50 ms, and never showed it. With that raised to 6 s for
+the 1 Mbit/s class, as a home router's might be, they did. The call's 5 s was only part of it: 2 s of silence dropped the connection and the leader's address, so the next
+try needed a TLS handshake through the same queue. A probe's greeting had 1.5 s, so the link went unmeasured too.
+
+A longer limit for everyone would delay noticing that the origin is down. Instead both limits stretch, up to eightfold, with the time that the last check-in took, and only
+if the mirror was downloading. A probe that can't get through takes the rate of those downloads as the downlink: when eight servers are all slow to answer, the full link is one's own.
+
+| 40 mirrors, two of them on 1 Mbit/s; one run each | Before | After |
+|---|---|---|
+| Longest silence of each, in two minutes; 30 s drops it from the list | 20 s, 33 s | 9 s, 12 s |
+| Time until it had a figure | 87 s, 51 s | 15 s, 12 s |
+| Its downlink at the end | 0.2, 1.3 Mbit/s | 0.7, 0.8 |
+
+The figures are still rough: one read 0.1 Mbit/s for its first minute.
+
+## The origin's bytes while a fleet joins
+
+It had sent 13 to 48 copies of a small tree while 600 mirrors joined. With 100, and the origin's replies counted by route, one run of 14.0 copies had 100 MB of content and
+133 MB of probes, and one of 9.8 had 69 and 117. (A probe's count includes what was still in the socket when it was dropped.) The first mirrors to finish found under eight
+relays that had finished too, so each measured itself against the origin. Relays that are still copying now come before it, and the same runs took 4.6 and 4.1 copies.
+What is left over four is content for leaves that arrive before any relay. It was not rerun with 600.
