@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/wire"
@@ -31,6 +32,9 @@ func TestALinkIsMeasuredAgainstTheReferencesThatWork(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux says what a socket has delivered")
 	}
+	// Counting needs real sockets, and so a real clock. Neither limit is meant to be reached.
+	defer func(greet, burst time.Duration) { greetTimeout, longestBurst = greet, burst }(greetTimeout, longestBurst)
+	greetTimeout, longestBurst = 5*time.Minute, 5*time.Minute
 	none := func() uint64 { return 0 }
 	m := meter{fleet.Link{Down: 2000, Up: 1000}, none, none}
 	working, broken := referenceServer(t, true), referenceServer(t, false)
