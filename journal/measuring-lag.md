@@ -58,9 +58,16 @@ Deltas save the 1 MB index and spend CPU searching 10 MB of noise. `--whole-file
   0.03 s with `--base`. It had put OSTree's p99 at 4.1 s, an unfair figure that only a suspicious acknowledgement time gave away.
 - **Check OSTree by reading the file back.** `ostree cat` of 10 MB for each mirror took the lab to 1.1 GB of memory at 40 mirrors. It now
   reads the first bytes; the pull has already verified the checksum.
+- **Check and prune a peer's mirror after each update.** In a burst the next update waited for both, and the wait counted against the peer. They now give
+  way, up to seven times running. With one OSTree mirror and 30 small changes 150 ms apart, p99 went from 0.30, 0.49 and 0.41 s to 0.27, 0.28 and 0.29 s.
+  With eight mirrors on two cores the tool's own CPU hid any difference.
 
 ## Leaving nothing behind
 
 Named namespaces and a data folder in `/dev/shm` outlive a killed run, with tens of gigabytes of memory. The lab instead runs itself again
 in new network and mount namespaces, holds each host's namespace by a file descriptor, and mounts its own tmpfs. After `kill -9` only an
 empty mount point remains.
+
+That was wrong for grandchildren: the kernel's signal at a parent's death reaches only the child, so an rsync daemon's forks lived on. Signalling
+process groups mends an orderly end, but not a killed lab. The run is now also the first process of its own namespace, which the kernel empties when it ends:
+of 38 rsync processes, none was left after SIGINT or SIGKILL.

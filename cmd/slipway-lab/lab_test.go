@@ -67,15 +67,15 @@ func TestCommands(t *testing.T) {
 	// Seed 1 has three origin nodes, and seed 2 five. The judge discounts the time
 	// that a busy machine loses.
 	t.Run("faults", func(t *testing.T) {
-		if exec.Command("unshare", "--net", "--mount", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
-			t.Skip("needs root, network namespaces and ip")
+		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
+			t.Skip("needs root, namespaces and ip")
 		}
 		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
 	})
 
 	t.Run("shaped fleet", func(t *testing.T) {
-		if exec.Command("unshare", "--net", "--mount", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1mbit", "burst", "4k", "limit", "8k").Run() != nil {
-			t.Skip("needs root, network namespaces and tc")
+		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1mbit", "burst", "4k", "limit", "8k").Run() != nil {
+			t.Skip("needs root, namespaces and tc")
 		}
 		shell(t, "slipway-lab fleet --seed 1 --mirrors 4 --files 50 --count 1 --warm-up 0 --out fleet")
 		r := report(t, "fleet")
