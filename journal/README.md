@@ -30,6 +30,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
+| | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
 | | [client-lookups](client-lookups.md) | How do 25 files arrive in three round trips, verified? |

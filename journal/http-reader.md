@@ -34,7 +34,7 @@ kernel's unbounded caches for that. A larger tree moves the Zipf figure towards 
 plain requests with one write, and gives the connection back, unread, for anything else. The price
 is a second, tiny request parser. It accepts only an allowlist of headers, never produces an error,
 is fuzzed against `http.ReadRequest`, and a test pipelines mixed requests across both lanes and
-compares every answer. `experiments/small-files/net-http-only.patch` turns it off. Not built:
+compares every answer. It was [widened later](http-misses.md#the-other-requests). `experiments/small-files/net-http-only.patch` turns it off. Not built:
 answering inside the connection's `Read`, which needs to know what `net/http` has buffered, and
 fasthttp, whose requests can't tell a long poll that its client has left.
 
