@@ -1,13 +1,14 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testport"
 )
 
@@ -88,15 +89,20 @@ func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
 	s.serve("rsync --daemon --no-detach --config rsyncd.conf --address 127.0.0.1 --port %d", port)
 	s.eventually("the daemon served", func() bool { _, err := s.try("rsync rsync://%s/harborline/repo", addr); return err == nil })
 
-	// Stopping the client holds the connection open across the publish.
-	copying := s.command(t.Context(), fmt.Sprintf("exec rsync -a --delete --bwlimit=1000 rsync://%s/harborline/ copy", addr))
-	copying.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// The test carries the connection, and holds it up across the publish, part way into big.iso.
+	relay := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer relay.Close()
+	must(relay, relay.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	copying := s.command(t.Context(), fmt.Sprintf("exec rsync -a --delete rsync://%s/harborline/ copy", relay.Addr()))
 	must(copying, copying.Start())
-	s.eventually("the copy began", func() bool { _, err := os.Stat(s.dir + "/copy/repo"); return err == nil })
-	must(copying, syscall.Kill(-copying.Process.Pid, syscall.SIGSTOP))
+	client, daemon := must(relay.Accept()), must(net.Dial("tcp", addr))
+	defer client.Close()
+	go pass(daemon, client)
+	must(io.CopyN(client, daemon, payloadSize/8))
 	s.publish()
 	s.eventually("latest moved", func() bool { return must(os.Readlink(s.dir+"/mnt/latest")) == "v/2" })
-	must(copying, errors.Join(syscall.Kill(-copying.Process.Pid, syscall.SIGCONT), copying.Wait()))
+	go pass(client, daemon)
+	must(copying, copying.Wait())
 	s.sh("diff -r --no-dereference first copy; test -x copy/repo/index")
 	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r --no-dereference tree copy", addr)
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/harborline/slipway/internal/testport"
 )
 
+// pass carries one direction of a connection to its end.
+func pass(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
+
 // startProxy runs an outbound proxy that takes every host's name to mean this machine.
 func (s *site) startProxy() (url string) {
 	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -35,7 +38,6 @@ func (s *site) startProxy() (url string) {
 		}
 		client, _, _ := http.NewResponseController(w).Hijack()
 		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
-		pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
 		go pass(server, client)
 		pass(client, server)
 	}))
