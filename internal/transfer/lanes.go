@@ -16,6 +16,8 @@ const (
 	// Half of maxLanes fill 1 Gbit/s at a round trip of 300 ms. The rest take up the
 	// slack while connections are new, or batches run late.
 	maxLanes = 128
+	// With fewer than pacedLanes, TCP alone keeps the link full.
+	pacedLanes = maxLanes / 2
 	// growth is the lanes added for each batch that shows a need for more. A new
 	// connection takes ten round trips to get going, so they are added in bunches.
 	growth = 3
@@ -28,9 +30,9 @@ const (
 	coreLanes  = 22
 
 	// A few lanes take large batches, to idle seldom. Many take smaller ones, to
-	// stay near each other in the tree and end together.
-	largeBatch = 4 << 20
-	smallBatch = 1 << 20
+	// stay near each other in the tree and end together. Paced ones are bursts that the
+	// link's queue can take.
+	largeBatch, middleBatch, smallBatch = 4 << 20, 2 << 20, 1 << 20
 
 	// A request for more than shortRequest blobs takes a while to send, so the time
 	// to its answer says little of the link's queue. One in shortEvery is kept within it.
@@ -40,8 +42,8 @@ const (
 	// at about 100 bytes each. A few lanes keep it short, since sealing costs far
 	// less while what it counts is still in the store's table. Many need it long,
 	// or one that has lost packets would stop the rest.
-	leadPerLane = 1024
-	maxLead     = maxLanes * leadPerLane
+	leadPerLane = 2048
+	maxLead     = pacedLanes * leadPerLane
 	// leastLead is what the smallest step counts for.
 	leastLead = 128
 	maxSteps  = maxLead / leastLead
@@ -49,13 +51,16 @@ const (
 	// launchBytes arriving in a round trip open a lane at the start of a copy. It is
 	// twice what a new connection sends at once.
 	launchBytes = 32 << 10
+	// That opens more than a middling link needs, so it is only for a round trip
+	// from launchFrom, at which waiting for batches to prove the link takes seconds.
+	launchFrom = 200 * time.Millisecond
 )
 
 // lanes bounds the batches in flight: many on a long, fast link, and few on a
 // slow link or a busy processor, where more would only starve each other and lose
 // the tree's order.
 //
-// On a long link, batches also start at a [pace].
+// On a long, fast link, batches also start at a [pace].
 type lanes struct {
 	roundTrip func() time.Duration
 	crowded   func() bool
@@ -67,6 +72,7 @@ type lanes struct {
 	lead, arrived   int           // objects in the steps that are not yet sealed, and in those of them that have arrived
 	awaited         func()        // retries the step that the sealer is waiting for
 	quickest        time.Duration // the soonest answer since the pace was last adjusted, or zero
+	far             bool          // the round trip is at least pacedFrom
 	pace            pace
 	due             time.Time // when the next step may start
 	closed          time.Time // when a lane last was
@@ -96,6 +102,8 @@ func (l *lanes) limit() batchLimit {
 	switch {
 	case l.count == minLanes:
 		return batchLimit{fetch.MaxBatch, largeBatch}
+	case l.count < pacedLanes:
+		return batchLimit{fetch.MaxBatch, middleBatch}
 	case l.booked%shortEvery == 0:
 		return batchLimit{shortRequest, smallBatch}
 	}
@@ -127,12 +135,12 @@ func (l *lanes) enter(ctx context.Context, s step) error {
 func (l *lanes) book(s step) (wait time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.fetching >= l.count || l.lead >= max(l.count, 2*minLanes)*leadPerLane {
+	if l.fetching >= l.count || l.lead >= l.longestLead() {
 		return 0, false
 	}
 	// A third of the lanes ignore the pace, or another's download that keeps the
 	// queue long would starve this one.
-	if wait = time.Until(l.due); wait > 0 && l.fetching >= max(l.count/3, minLanes) {
+	if wait = time.Until(l.due); wait > 0 && l.count >= pacedLanes && l.fetching >= l.count/3 {
 		return wait, false
 	}
 	l.fetching++
@@ -143,8 +151,16 @@ func (l *lanes) book(s step) (wait time.Duration, ok bool) {
 	return 0, true
 }
 
+// longestLead is halved for a near source, whose lost packets hold up little.
+func (l *lanes) longestLead() int {
+	if l.far {
+		return min(l.count*leadPerLane, maxLead)
+	}
+	return max(l.count/2, minLanes) * leadPerLane
+}
+
 // steer adjusts the pace each round trip, until ctx ends. Until the link has been
-// full it also opens lanes, since waiting for batches to prove it takes seconds.
+// full it may also open lanes.
 func (l *lanes) steer(ctx context.Context, fetched, received func() uint64) {
 	for {
 		fetchedBefore, receivedBefore, start := fetched(), received(), time.Now()
@@ -153,14 +169,15 @@ func (l *lanes) steer(ctx context.Context, fetched, received func() uint64) {
 		}
 		roundTrip, crowded, took := l.roundTrip(), l.crowded(), time.Since(start).Seconds()
 		if roundTrip < pacedFrom {
-			l.change(func() { l.pace = pace{} }) // the last source may have been far away
+			l.change(func() { l.far, l.pace = false, pace{} }) // the last source may have been far away
 			continue
 		}
 		arriving := float64(fetched()-fetchedBefore) / took
 		inFlight := float64(received()-receivedBefore) / took * roundTrip.Seconds()
 		l.change(func() {
+			l.far = true
 			l.pace.observe(arriving, max(l.quickest-roundTrip, 0), roundTrip)
-			if l.quickest = 0; l.pace.rate == 0 && !crowded {
+			if l.quickest = 0; l.pace.rate == 0 && roundTrip >= launchFrom && !crowded {
 				l.count = max(l.count, min(int(inFlight/launchBytes), maxLanes))
 			}
 		})

@@ -84,6 +84,7 @@ func TestACopyStartsWithTheLanesThatTheLinkIsSeenToCarry(t *testing.T) {
 		"long and fast": {20e6, 300 * time.Millisecond, false, maxLanes},
 		"long and slow": {125e3, 300 * time.Millisecond, false, minLanes},
 		"long but busy": {20e6, 300 * time.Millisecond, true, minLanes},
+		"middling":      {1e9, launchFrom / 2, false, minLanes},
 		"short":         {1e9, 10 * time.Millisecond, false, minLanes},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -100,7 +101,7 @@ func TestACopyStartsWithTheLanesThatTheLinkIsSeenToCarry(t *testing.T) {
 }
 
 func TestWalkerWaitsForTheSealer(t *testing.T) {
-	l, s := newLanes(func() time.Duration { return 0 }), step{seals: make([]object.ID, 2*leadPerLane)}
+	l, s := newLanes(func() time.Duration { return 0 }), step{seals: make([]object.ID, leadPerLane)}
 	for range minLanes {
 		l.book(s)
 		l.leave(s, 0)
