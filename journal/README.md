@@ -24,6 +24,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [link-rates](link-rates.md) | How does the plan learn links and distances, and follow a change? |
 | | [fleet-rival](fleet-rival.md) | One tree, or stripes over every uplink? |
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
+| | [pacing](pacing.md) | Why was a long, fast link not full, and how fast should a mirror ask? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |

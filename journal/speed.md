@@ -46,14 +46,14 @@ took 73 s, half of casync's, so it is the peer to beat.
 ## The misses
 - **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
   neither. 2 million tiny files take 8.4 s, so two thirds of our time goes by the object and not by the byte. One walker still visits every node
-  ([transfer](transfer.md#many-cores)); that is the suspect, and it was not profiled again.
+  ([transfer](transfer.md#many-cores)); a later profile [confirmed it](transfer.md#sketches-and-sealing-in-groups).
 - **Small files:** 0.58 of nginx at `1a5177a`, and 0.64, 0.73 and 0.74 at `0815c74`. We don't credit the commits between them: nginx itself went from
   94,000 a second to 85,000. A third of the requests are the first for their file, and cost an index read, a pack read, a zstd frame and a hash
   ([HTTP reader](http-reader.md#small-files-in-a-large-tree-the-cache)).
 - **Bytes of an update:** 16 kB beyond the payload against rsync's 12, then 17 against 17, and 17 against 22. The index's edited chunks still travel whole. Sending them
   as patches saved 38 kB and cost 4 ms ([deltas](deltas.md#what-to-encode)).
 - **Cold copy at 300 ms:** 82% of 1 Gbit/s over 181 s. Headers cap the figure at 96.5%, and a start that loses 7 s explains four points more
-  ([transfer](transfer.md#distance-with-a-short-queue)). So the link is not full in mid-copy either.
+  ([transfer](transfer.md#distance-with-a-short-queue)). So the link was not full in mid-copy either: see [pacing](pacing.md).
 - **Sessions.** The mirror spends 2 ms on one. The rest is the client verifying 32 MB from its cache, which it must, since nothing in that cache is trusted.
   A run has 440 sessions, so its p99 is the fifth slowest.
 - **A renamed folder** costs as much as changing every file in it ([publisher](publisher-speed.md#other-shapes)).

@@ -68,7 +68,7 @@ A mirror on one core spent 18 µs on each tiny file. A third of that was index l
 - **The index remembers 32,768 lookups** that had to read a run. A transfer asks after each node five times. Runs carry the number of their newest save, so
   a remembered answer is only ever incomplete, never wrong, and nothing has to invalidate it.
 - **Write-back starts every 2 MiB.** It doesn't wait, since a waiting `sync_file_range` would use up the error that the next sync must see. Dirty pages are
-  bounded as before, by the sync at each checkpoint, to under 400 MiB. The gain on a slow disk was not measured.
+  bounded as before, by the sync at each checkpoint, to under 400 MiB. [A slow disk](#a-slow-disk) later called for longer stretches.
 
 The first two together gained nothing that could be seen on a noisy machine: 36 s before and 44 s after, with the seal still reading a run for most children. The
 cause was in the [transfer](transfer.md#lanes-that-opened-themselves), whose sealer ran 130,000 objects behind, past the table. With that mended:
@@ -82,6 +82,28 @@ cause was in the [transfer](transfer.md#lanes-that-opened-themselves), whose sea
 
 What is left for ordinary files is mostly the checks: zstd and SHA-256 took a third of the CPU before any of this. A table of our own in place of Go's map might
 save a twentieth on tiny files, and was not tried. Past 2 million objects each miss still reads the largest runs.
+
+## A slow disk
+Limits in cgroup v1 are charged to the writing process, so they would miss write-back and the journal. `experiments/slowdisk` puts a model under a loop device instead: one head, no write
+cache, a cost for each request that doesn't follow the last. The origin, the mirror and the publisher's state share one ext4 on it. Each figure is one run, at load averages of 60 to 110.
+
+    slipway-lab bench floor import copy publish update cold-cache --files 200000 --seed 7 --disk DIR --tools slipway,rsync
+
+| | 300 MB/s, 0.1 ms a seek | rsync | 150 MB/s, 6.7 ms | rsync |
+|---|---|---|---|---|
+| The stored 1.87 GB at that rate, s | 6.2 | | 12.5 | |
+| First import, s | 9.2 | | 24.0 | |
+| Cold copy, until it is on the disk, s | 7.5 | 28.6 | 22.1 | 141 |
+| The same until it exits, s | 7.5 | 18.1 | 21.9 | 34.4 |
+| Small publish, ms | 193 | | 403 | |
+| Mirror update, ms | 16 | 299 | 52 | 410 |
+| From a cold cache: restart, and a read, ms | 48, 1.1 | | 201, 21 | |
+
+`dd` took 15.5 and 21.5 s in those runs, though the model's log shows it at the full rate while it wrote, so the first row is the fairer floor.
+
+The one gap was bulk writing on the spinning disk, which spent about 40% of its time on 55 to 75 seeks a second: eight packs took turns in stretches of 2 MiB. In a bulk load they are now 16 MiB. One pair of
+runs with `--stream` went from 24.6 to 19.5 s for the copy, and 22.3 to 21.1 s for the import. Small changes keep 2 MiB, since their sync waits for what is left. Some 45 seeks a second remain, probably
+the syncs of checkpoints and of packs, which are small in so small a store. A small publish is five syncs on the origin and several on the publisher, and none can go.
 
 ## Smaller choices
 - **Bulk loads write to up to eight packs**, since a file takes one writer at a time; small changes keep to one, and one sync.

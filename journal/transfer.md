@@ -78,7 +78,30 @@ now ask the store its questions first. That moved the limit to the sealer, so fo
 At ordinary priority on that crowded machine the three could not be told apart, and the one run of the last at 2 million files, at load averages of 60 to 108, took 43 s and 169 MiB. Holding the scout back, so that nodes are still cached when the walker comes, would
 spare one core that work as well. It was not built: surveys wait for the scout to end.
 
+### Sketches, and sealing in groups
+17 rsyncs still beat that, 9.0 s to 13.7. In a profile on 32 cores the walker waited for a lane only 1 s in 8, so it was still the limit. The readers only warmed caches, and it then asked
+every question again, through the same locks. Each change below moved the limit to the next:
+
+| Limit | Change |
+|---|---|
+| The walker | A reader hands it a sketch of a whole subtree, with the store's answers. A "no" can go stale, so the walker remembers what the last 16,000 objects to arrive were, and asks again only for a sketch older than those. Its table of promises lost its lock. |
+| The scout, which read back every node | It decodes each as it arrives, and rereads only those with child nodes, without caching them. |
+| The sealer, reading runs for what had just been put | The index keeps its frozen table until the next checkpoint, and a near source gets half the lead. |
+| The store's lock, for which six sealers waited 15 s in 4 | 32 nodes are sealed at a turn. The lock was held for only about a third of the time; I take the rest for handing it over. |
+
+I expected the first to be enough. On eight cores it gained nothing that could be seen, and cost 30 MB with tiny files.
+
+| At load averages of 35 to 80 | 0.2.0: s, s of CPU | After |
+|---|---|---|
+| The stand-in, 32 cores | 14.9, 153 | 12.4, 135 |
+| 1.5 million tiny files, eight cores | 9.5, 39; 11.1, 34 | 8.2, 30; 9.3, 29 |
+| 200,000 files, one core, CPU only | 9.6, 9.2, 9.2 | 9.3, 10.7, 8.7 |
+
+The store's lock is what is left: every object passes under it twice. Splitting it would mean giving up the one step in which a seal counts its children.
+
 ## Distance, with a short queue
+The spacing chosen here has since been [replaced](pacing.md).
+
 The lab's link queues 50 ms, and there 0.1.0 got 69% of 1 Gbit/s. Each row is one copy of 2 GB at 300 ms with BBR, on four cores of a machine at load averages of 35 to 65, so a few points mean
 nothing. "Link" is its use from the tenth second to the tail, judged from a sample each second. Drops are offload segments.
 
