@@ -42,7 +42,7 @@ var bugs = map[string][]edit{
 	// A mirror counts retention on the wall clock.
 	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches folders by their path alone.
-	"mix-versions": {{"serve/content.go", "root.Tree[:]...), path[:slash]", "root.Tree[:0]...), path[:slash]"}},
+	"mix-versions": {{"serve/content.go", "tree.Root[:]...), path...)", "tree.Root[:0]...), path...)"}},
 	// An object that comes from another server isn't hashed.
 	"trust-the-relay": {{"object/object.go", " || Sum(plain) != r.ID", ""}},
 	// Nothing that is read from a pack is checked.
