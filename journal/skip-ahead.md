@@ -77,7 +77,7 @@ it lacked some of the newest version's nodes for the next 10 s. A relay that is 
 
 `experiments/skip-ahead/order.patch` replays both scenarios on paper, without kills or manifests. It gave 1.108 and 1.070 for seed 2001. Over 200 seeds:
 
-| Policy | `first-copy` over 1.1 | Its mean bytes, of the first tree | `outlast` over its old limit | Its worst |
+| Policy | `first-copy` over 1.1 | Its mean bytes, of the first tree | `outlast` over its first limit | Its worst |
 |---|---|---|---|---|
 | Tree order | 5 | 0.997 | 23 | 2.5 |
 | **Replaced files last** | 11 | 0.985 | 26 | 2.5 |
@@ -90,7 +90,8 @@ sooner and still raise the ratio. The chosen order makes such jumps pay more oft
 I expected large files last to help, since one lost archive is what fails a seed. It only makes a moderate loss certain.
 
 No order saves `outlast`. On seed 7110, 68 MB were replaced after they had been fetched, beside a tree of 116 MB. So the scenario now asks the mirror, at each publish,
-which of the first version's objects it already holds, and allows for those and no longer for what changes add. That is the tighter limit on most seeds, and it found:
+which of the first version's objects it already holds, and has a second limit that allows for those alone. For a few commits that replaced the first, but it is looser
+on just the seeds that fail, so the first is back and they still do. The second is the tighter on most seeds, and it found:
 
 - A jump to any nearer version dropped the objects under way, as only a revert should: 1.12 on seed 7103, and 1.07 once mended. Such jumps also kept `/status`
   from saying that the link couldn't keep up.

@@ -102,7 +102,7 @@ func outlast(s *stage) {
 	for version := uint64(1); version < c.version; version++ {
 		churn += uint64(s.state(version).Next(standin.Small).Size())
 	}
-	s.expect(true, "%.3f times the floor; its link carried %.3f times the tree, and %.3f times the tree plus its changes",
+	s.expect(c.fetched <= (tree+churn)*11/10, "%.3f times the floor; its link carried %.3f times the tree, and %.3f times the tree plus its changes",
 		c.took.Seconds()/floor.Seconds(), float64(c.fetched)/float64(tree), float64(c.fetched)/float64(tree+churn))
 	lost := unforeseen(c.version)
 	s.expect(c.fetched <= (tree+lost)*11/10, "that is %.3f times the tree plus the %v that was replaced after it had been fetched",
