@@ -44,6 +44,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |
 | | [fault-runner](fault-runner.md) | What broke under faults, and does the judge notice? |
+| | [steady-tests](steady-tests.md) | How are tests kept from failing on a busy machine? |
 | | [reading](reading.md) | What did a fresh reading of the fast code find? |
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
