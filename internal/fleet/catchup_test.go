@@ -43,6 +43,13 @@ func (w *world) fedByOrigin() (fed int) {
 	return fed
 }
 
+func (w *world) beyondTwoChildren() (extra int) {
+	for _, m := range w.mirrors {
+		extra += max(len(w.children(m.URL))-2, 0)
+	}
+	return extra
+}
+
 func TestAStaggeredColdFleetMovesFewMirrorsAndNoneUnderARelayFarBehind(t *testing.T) {
 	const speed = 60e6
 	w, moves := newWorld(t), 0
@@ -58,17 +65,33 @@ func TestAStaggeredColdFleetMovesFewMirrorsAndNoneUnderARelayFarBehind(t *testin
 	// In this order under half of the early ones relay, so some are a third child,
 	// and by the time that there is room elsewhere they are far ahead of it.
 	for i, m := range w.mirrors {
-		if children := len(w.children(m.URL)); children > 2+rank(i < 120) || m.probes != 1 || !w.leadsToOrigin(m) {
+		if children := len(w.children(m.URL)); children > 2+rank(i < 100) || m.probes != 1 || !w.leadsToOrigin(m) {
 			t.Fatalf("mirror %d has %d children and made %d probes", i, children, m.probes)
 		}
 	}
+	extra := w.beyondTwoChildren()
+	if extra > 300/12 {
+		t.Errorf("%d mirrors are a third child", extra)
+	}
 
-	// The earliest end their copies and measure again, which must not send the rest to the origin.
-	for _, m := range w.mirrors[:20] {
+	// The earliest end their copies and measure again. That must not send the rest
+	// to the origin, and may move only as many as those mirrors can feed.
+	early := w.mirrors[:20]
+	moves = 0
+	for range 4 * 15 {
+		for _, m := range early {
+			m.Left = 50e6
+		}
+		moves += w.copyAt(speed)
+	}
+	for _, m := range early {
 		m.Version, m.Left = 1, 0
 		for range 20 {
-			w.copyAt(speed)
+			moves += w.copyAt(speed)
 		}
+	}
+	if now := w.beyondTwoChildren(); moves > 3*len(early) || now > extra {
+		t.Errorf("%d were moved in mid-copy, and those beyond a relay's second child went from %d to %d", moves, extra, now)
 	}
 	for i, m := range w.mirrors {
 		if i < 18 && m.probes != 2 || i >= 20 && (m.probes != 1 || slices.Contains(origins, m.Parent) || !w.leadsToOrigin(m)) {

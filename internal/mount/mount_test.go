@@ -52,7 +52,7 @@ func TestRanksAreTreeOrder(t *testing.T) {
 }
 
 // mounted is a real mount, on a real clock. Its patience outlasts any pause of the machine.
-func mounted(t *testing.T, repo *testrepo.Repo) string {
+func mounted(t *testing.T, repo *testrepo.Repo, state string) string {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skip(err)
@@ -60,7 +60,7 @@ func mounted(t *testing.T, repo *testrepo.Repo) string {
 	device.Close()
 	dir, ready, listed, ended := t.TempDir(), make(chan struct{}), make(chan struct{}), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
-	o := Options{Session: session.Options{Repo: repo.Config, StateDir: t.TempDir(), Timeout: time.Hour}, Ready: func() { close(ready) }}
+	o := Options{Session: session.Options{Repo: repo.Config, StateDir: state, Timeout: time.Hour}, Ready: func() { close(ready) }}
 	paths, lister := io.Pipe()
 	o.Lister = lister
 	go func() {
@@ -87,7 +87,7 @@ func TestMountShowsWholeVersions(t *testing.T) {
 	repo := testrepo.New(t)
 	want := sampleTree()
 	root := repo.Publish(want)
-	dir := mounted(t, repo)
+	dir := mounted(t, repo, t.TempDir())
 	pinned := must(filepath.EvalSymlinks(dir + "/latest"))
 	repo.Publish(testrepo.Files{"big": "small now", "wide": testrepo.Deleted})
 
@@ -131,7 +131,8 @@ func TestOnlyAbsenceIsENOENT(t *testing.T) {
 	repo.Publish(testrepo.Files{"d/f": "1"})
 	repo.Publish(testrepo.Files{"d/f": "2"})
 	repo.Origin.Expire(1)
-	dir := mounted(t, repo)
+	state := t.TempDir()
+	dir := mounted(t, repo, state)
 	want := func(path string, errno syscall.Errno) {
 		t.Helper()
 		if _, err := os.ReadFile(dir + path); !errors.Is(err, errno) {
@@ -142,12 +143,21 @@ func TestOnlyAbsenceIsENOENT(t *testing.T) {
 	want("/v/3/d/f", syscall.ENOENT)
 	want("/v/02/d/f", syscall.ENOENT)
 	want("/v/1/d/f", syscall.ESTALE)
+
+	// This failure isn't retried, so it needs no timeout to end it.
+	repo.Publish(testrepo.Files{"d/f": "3"})
+	for _, floor := range must(filepath.Glob(state + "/repos/*/floor")) {
+		if err := os.WriteFile(floor, []byte("torn"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want("/v/3/d/f", syscall.EIO)
 }
 
 func TestListAheadReadsWhatItIsGiven(t *testing.T) {
 	repo := testrepo.New(t)
 	repo.Publish(testrepo.Files{"odd\xff\n/f": "1", "other/f": "2"})
-	dir := mounted(t, repo) + "/v/1/"
+	dir := mounted(t, repo, t.TempDir()) + "/v/1/"
 	must(os.Lstat(dir + "other"))
 	before := repo.Origin.Requests("/objects")
 	ListAhead(strings.NewReader(dir + "none/\x00" + dir + "other\x00\x00" + dir + "odd\xff\n/\x00\x00" + dir + "other/"))

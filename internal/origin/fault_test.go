@@ -443,7 +443,7 @@ func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
 			_, err := c.Client(c.Grant(credential.Mirror, name)).CheckIn(ctx, fleet.Report{URL: "http://127.0.0.1:1/" + name, Version: version})
 			check(t, err)
 		}
-		if status, err := admin.AwaitFleet(ctx, c.Repo, version, testcluster.Timeout); err != nil || len(status.Mirrors) != 2 {
+		if status, err := admin.AwaitFleet(ctx, c.Repo, version, time.Minute); err != nil || len(status.Mirrors) != 2 {
 			t.Fatalf("%+v, %v", status, err)
 		}
 		_, err := admin.AwaitFleet(ctx, c.Repo, version+1, 0)

@@ -21,6 +21,18 @@ import (
 // that a busy machine fails no test.
 const Timeout = 3 * time.Minute
 
+// simulatedTimeout takes its place on a simulated clock, where only the
+// product's own waits count against it.
+const simulatedTimeout = time.Minute
+
+// patience is the timeout for the caller's clock. A simulated one starts in the year 2000.
+func patience() time.Duration {
+	if time.Now().Year() == 2000 {
+		return simulatedTimeout
+	}
+	return Timeout
+}
+
 // Options describes a cluster. The zero value is one node with the usual retention.
 type Options struct {
 	Nodes     int
@@ -64,7 +76,7 @@ func start(t testing.TB, o Options, simulated bool) *Cluster {
 	var err error
 	c.Repo, err = config.LoadRepo(c.RepoFile)
 	c.must(err)
-	c.Admin, err = admin.Open(c.RepoFile, c.AdminKey, Timeout)
+	c.Admin, err = admin.Open(c.RepoFile, c.AdminKey, patience())
 	c.must(err)
 	t.Cleanup(c.Admin.Close)
 	for _, n := range c.Nodes {
@@ -90,7 +102,7 @@ func (c *Cluster) must(err error) {
 // Client returns a client that uses the credential in keyFile.
 func (c *Cluster) Client(keyFile string) *control.Client {
 	c.t.Helper()
-	client, err := control.Open(c.Repo, keyFile, Timeout)
+	client, err := control.Open(c.Repo, keyFile, patience())
 	c.must(err)
 	c.t.Cleanup(client.Close)
 	return client
@@ -131,13 +143,13 @@ func (c *Cluster) AddMember() *Node {
 // Eventually waits until unmet returns nil.
 func Eventually(t testing.TB, unmet func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); ; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(patience()); ; time.Sleep(10 * time.Millisecond) {
 		err := unmet()
 		if err == nil {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", Timeout, err)
+			t.Fatalf("after %v: %v", patience(), err)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (n *Node) Reader() *wire.Client { return wire.NewClient(n.URL, http.Default
 
 // status returns the node's status, and its own place among the members.
 func (n *Node) status() (self wire.Member, status wire.Status, err error) {
-	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), Timeout)
+	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), patience())
 	defer cancel()
 	status, err = n.Reader().Status(ctx)
 	for _, m := range status.Members {

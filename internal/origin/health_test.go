@@ -1,0 +1,55 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/slipway/internal/store"
+)
+
+// In a cluster, others would wait for the store's locks and so stop the clock.
+// Here the probe is the store's only user.
+func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var perWrite atomic.Int64
+		s, err := store.Open(t.TempDir(), store.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				time.Sleep(time.Duration(perWrite.Load()))
+			}
+			return nil
+		}))})
+		check(t, err)
+		l, err := openLeases(s, time.Hour)
+		check(t, errors.Join(err, s.Collect(t.Context())))
+		defer s.Close()
+		defer l.use("upload")()
+
+		n := &node{replica: &replica{store: s, leases: l}}
+		ctx, stop := context.WithCancel(t.Context())
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer perWrite.Store(0)
+		defer stop()
+		watching.Go(func() { n.watchDisk(ctx) })
+		stallsAt := func(write time.Duration) bool {
+			perWrite.Store(int64(write))
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				if n.disk.stalled() {
+					return true
+				}
+			}
+			return false
+		}
+		if stallsAt(100*time.Millisecond) || !stallsAt(3*time.Second) {
+			t.Error("want a disk to count as stalled at 3 s a write, and not at 100 ms")
+		}
+	})
+}
