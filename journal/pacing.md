@@ -35,7 +35,8 @@ supply that. A connection that sends 1 MB and then idles never leaves BBR's star
 
 The feedback is the time to an answer's first byte, less the lowest round trip. `pace.go` holds the least such time in each round trip near 10 ms. Its two terms, for
 the queue's growth and its size, are there because a rate acts on a queue only a round trip later, and size alone would swing. A whole copy with a target of 15 ms got 89.6%,
-since the queue still overflowed about every ten seconds. With 10 ms it got 91.1%, in 163.8 s and 174 MiB.
+since the queue still overflowed about every ten seconds. With 10 ms two copies each got 91.1%, in 163.8 and 163.7 s and at most 174 MiB. Those two ran at real-time priority.
+0.2.0's whole copy was not repeated through the new line.
 
 Three smaller changes went with it:
 - **A straggler is asked for again** once half of the lead waits behind it. I first did that by the clock, which cut off new connections that were merely starting.

@@ -91,9 +91,9 @@ every question again, through the same locks. Each change below moved the limit 
 
 I expected the first to be enough. On eight cores it gained nothing that could be seen, and cost 30 MB with tiny files.
 
-| At load averages of 35 to 80 | 0.2.0: s, s of CPU | After |
+| At load averages of 22 to 80 | 0.2.0: s, s of CPU | After |
 |---|---|---|
-| The stand-in, 32 cores | 14.9, 153 | 12.4, 135 |
+| The stand-in, 32 cores | 14.9, 153; 16.5, 154; 14.9, 160 | 12.4, 135; 12.4, 137; 12.3, 137 |
 | 1.5 million tiny files, eight cores | 9.5, 39; 11.1, 34 | 8.2, 30; 9.3, 29 |
 | 200,000 files, one core, CPU only | 9.6, 9.2, 9.2 | 9.3, 10.7, 8.7 |
 

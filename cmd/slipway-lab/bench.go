@@ -44,7 +44,7 @@ func newBenchCommand() *cobra.Command {
 			return err
 		}
 		return network.Isolate(cmd.Context(), memory, func(hub *network.Hub, scratch string) (err error) {
-			if o.Scratch, o.Data = scratch, scratch; *disk != "" {
+			if o.Scratch, o.Data, o.OnDisk = scratch, scratch, *disk != ""; o.OnDisk {
 				if o.Data, err = os.MkdirTemp(*disk, "slipway-lab-"); err != nil {
 					return err
 				}

@@ -31,6 +31,7 @@ type Options struct {
 	FarRate units.Rate
 	Scratch string // a tmpfs, for the source tree
 	Data    string // for what the tools store
+	OnDisk  bool   // Data is not in Scratch
 	Out     io.Writer
 }
 

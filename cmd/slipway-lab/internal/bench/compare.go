@@ -68,7 +68,7 @@ func (b *bench) compare(ctx context.Context, r replicator) error {
 		return err
 	}
 	var notes []string
-	if b.Data != b.Scratch { // some tools leave their writes to the kernel
+	if b.OnDisk { // some tools leave their writes to the kernel
 		synced, err := measure(ctx, command("sync", "--file-system", b.Data), io.Discard)
 		if err != nil {
 			return err
