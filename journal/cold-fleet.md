@@ -41,6 +41,7 @@ With that in the rule, a rough figure is much better than none. Mirrors that are
 | Trusting each mirror's real speed | 777 moves against 116, and 506 s against 467 | A speed counts only if it belies the links by 1.7 times. |
 | An overloaded relay sheds its smallest child | 0 to 14 s better in 200 to 260 | Not worth its code. |
 | Strong relays replace weak ones under the origin | Up to 5.3 copies: a top relay finished before the fifth had left, which then stayed | A finished mirror still counts. At most 4.4 in 96 runs. |
+| Taking a standstill as a speed | When all 100 copies paused for 15 s, there were 102 moves, since those that had reported earlier looked faster | Such a report is ignored: 8. |
 | Weighing the fleet at every check-in | 1.7 s of CPU a second at 2,000 mirrors | Less often in a larger fleet: 0.18 s, against 0.05 before. |
 
 ## Results

@@ -38,12 +38,13 @@ type progress struct {
 	reviewed  time.Time
 }
 
-// noteProgress takes a report, before that replaces m's last.
+// noteProgress takes a report, before that replaces m's last. A standstill says
+// nothing of speed: the whole fleet may be waiting, and a mirror deals with a stalled source itself.
 func (m *member) noteProgress(report Report, now time.Time) {
 	m.copying = report.Version == 0 || report.Left > longTransfer || m.copying && report.Left > 0 && report.Version == m.Version
 	if took := now.Sub(m.seen); !m.copying {
 		m.progress = progress{}
-	} else if report.Left > 0 && report.Left <= m.Left && took > time.Second {
+	} else if report.Left > 0 && report.Left < m.Left && took > time.Second {
 		m.speed = (m.speed + float64(m.Left-report.Left)/took.Seconds()) / float64(1+rank(m.speed > 0))
 	}
 }
