@@ -18,6 +18,10 @@ build ranged from 23 to 38 µs a request. So two builds were also run at the sam
 
 At the same moment, the new build took 0.79 and 0.92 of 0.2.0's CPU for the lab's load, and 0.91 and 0.95 with uniform popularity.
 
+The lab, on the whole stand-in at a load of 20 to 30, gave less: 79,800 and 95,600 a second against nginx's 105,900 and 129,600, which is
+0.75 and 0.74. 0.2.0 made 88,200 beside the second pair, or 0.68. **That margin is thin.** The runs were
+`slipway-lab bench import copy http --stream --seed 7 --tools slipway` and `bench http --seed 7 --tools nginx`.
+
 No one step was large. In a profile of 0.2.0 the socket's write and read were 37%, a missed file 22%, a missed node 13% and the cache's
 lookups 10%. The hash was 3%. Most of the rest is waiting for memory.
 
