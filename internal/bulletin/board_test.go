@@ -105,6 +105,12 @@ func TestOnlyNewerSignedDocumentsAreKept(t *testing.T) {
 			t.Errorf("heartbeat %d: want kept to be %v", i, step.kept)
 		}
 	}
+	list := func(at time.Time) []byte {
+		return must(o.online.SignMirrors(trust.MirrorList{Repository: "repo", Time: at, Origins: []string{"http://origin"}}))
+	}
+	if check(errors.Join(b.PostMirrors(list(now)), b.PostMirrors(list(now.Add(-time.Hour))))); !b.State().Mirrors.Time.Equal(now) {
+		t.Error("an older mirror list replaced a newer one")
+	}
 }
 
 func TestABoardCatchesUpOnKeysAndSurvivesARestart(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -72,6 +74,20 @@ func TestHashingResumesAtTheFirstNewLeaf(t *testing.T) {
 			t.Errorf("a false claim about remembered content gave %v", err)
 		}
 	}
+}
+
+func TestAChunkThatIsNotThereYetIsAwaitedOnlyByForesight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, late := newHashRig(t), object.New([]byte("late"))
+		chunk := manifest.Link{ID: late.ID, Size: uint64(late.Size)}
+		if _, err := r.appendChunk(t.Context(), nil, chunk); !errors.Is(err, fail.ErrNotFound) {
+			t.Errorf("a publish's check gave %v", err)
+		}
+		time.AfterFunc(arrivalWait/2, func() { _ = r.objects.Put(late) })
+		if got, err := r.objects.appendArriving(t.Context(), []byte("too "), chunk); string(got) != "too late" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
 }
 
 func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {

@@ -92,6 +92,23 @@ func TestALeaderWithABadDiskGivesWay(t *testing.T) {
 	}
 }
 
+// An empty tree has nothing to fetch, so a node that can store nothing still applies its entry.
+func TestANodeWhoseStoreIsBehindItsLogGivesNoFreshHead(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		base, patient := c.Publish(files{"f": "one"}), follower(c)
+		patient.AwaitVersion(base)
+		diskOf(patient).onWrite(func() error { return syscall.EIO })
+		defer diskOf(patient).mend()
+		emptied, err := change{Request: request{Base: base, AllowMassDelete: true}, Delete: []string{"f"}}.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		if _, err := patient.Reader().Head(t.Context(), true); !strings.Contains(fmt.Sprint(err), "can't store version 2") {
+			t.Errorf("asking for a fresh head gave %v", err)
+		}
+		diskOf(patient).mend()
+		patient.AwaitVersion(emptied.Version)
+	})
+}
+
 func TestAnUploadThatFitsNowhereDeposesNobody(t *testing.T) {
 	onDisks(t, 3, func(t *testing.T, c *cluster) {
 		leader := c.Leader()
