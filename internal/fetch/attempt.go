@@ -27,7 +27,8 @@ type attempt struct {
 
 	delivered  atomic.Int64 // objects that it was first to bring
 	unanswered atomic.Int64
-	trailing   atomic.Bool // another attempt had already brought its last object
+	whole      atomic.Uint64             // moved, at the end of its last object
+	next       atomic.Pointer[object.ID] // the first that it still owes, or nil
 
 	// Set by the request's goroutine, and read once it has ended.
 	refused   map[object.ID]error
@@ -49,6 +50,7 @@ func (j *job) start(ctx context.Context, m *member, ids []object.ID, sharing boo
 	a := &attempt{meter: meter{pool: j.pool, relay: !m.lastResort}, member: m, sharing: sharing, relayed: j.pool.relayed.Load(), started: now, lastMoved: now, cancel: cancel, refused: map[object.ID]error{}}
 	j.rescued = j.rescued || m.lastResort && j.wait > 0 && j.parched()
 	a.unanswered.Store(int64(len(ids)))
+	a.owe(ids)
 	j.running = append(j.running, a)
 	j.openWindow()
 	go func() {
@@ -66,7 +68,7 @@ func (a *attempt) request(ctx context.Context, j *job, ids []object.ID) error {
 	for _, id := range ids {
 		asked[id] = true
 	}
-	wait := j.wait
+	wait, owed := j.wait, ids
 	if a.sharing {
 		wait = sharingWait
 		defer j.pool.release(a)
@@ -77,15 +79,29 @@ func (a *attempt) request(ctx context.Context, j *job, ids []object.ID) error {
 		}
 		delete(asked, r.ID)
 		a.unanswered.Add(-1)
+		for len(owed) > 0 && !asked[owed[0]] {
+			owed = owed[1:]
+		}
+		a.owe(owed)
 		if !a.byByte.Load() {
 			a.add(len(r.ID) + len(r.Data))
 		}
+		a.whole.Store(a.moved.Load())
 		return a.hold(func() error { return a.receive(j, r) })
 	})
 	if err == nil && len(asked) > 0 {
 		return errCutShort
 	}
 	return err
+}
+
+// owe notes what is on its way, since sources mostly answer in order.
+func (a *attempt) owe(ids []object.ID) {
+	if len(ids) == 0 {
+		a.next.Store(nil)
+	} else {
+		a.next.Store(&ids[0])
+	}
 }
 
 func (a *attempt) receive(j *job, r object.Record) error {
@@ -109,8 +125,7 @@ func (a *attempt) receive(j *job, r object.Record) error {
 		a.refused[r.ID] = err
 		return err
 	}
-	first := j.claim(o.ID)
-	if a.trailing.Store(!first); first {
+	if j.claim(o.ID) {
 		a.delivered.Add(1)
 		a.callerErr = j.each(o)
 	}

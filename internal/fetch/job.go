@@ -53,6 +53,7 @@ type history struct {
 	empty   int                 // answers that brought nothing, though it was the job's turn
 	errors  int                 // requests that failed
 	strikes int                 // those of them that brought nothing
+	gaveWay bool                // in a race that it made no faster
 	lastErr error
 }
 
@@ -138,6 +139,11 @@ func (j *job) remaining(refused map[object.ID]error, hope bool) []object.ID {
 // nextSource picks the best idle source that might give something, and says
 // what to ask of it. It returns nil when there is none.
 func (j *job) nextSource() (*member, []object.ID) {
+	return j.nextOf(func(*history) bool { return true })
+}
+
+// nextOf is nextSource among the sources whose history is eligible.
+func (j *job) nextOf(eligible func(*history) bool) (*member, []object.ID) {
 	members := j.pool.ranked()
 	hope := !j.parched()
 	// The relays ahead of the last resort take turns while none of them brings anything.
@@ -150,7 +156,7 @@ func (j *job) nextSource() (*member, []object.ID) {
 	for _, m := range members {
 		h := j.history(m)
 		busy := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.standing == m.standing })
-		if busy || h.strikes >= maxStrikes {
+		if busy || h.strikes >= maxStrikes || !eligible(h) {
 			continue
 		}
 		if ids := j.remaining(h.refused, hope); len(ids) > 0 {

@@ -34,12 +34,14 @@ type link struct {
 	tested    bool          // a race has been run, so capacity isn't just one source's limit
 }
 
-// patience is how long a request is watched before it is judged: time enough
-// to connect, ask, and get through the start of TCP's slow start. A link that
+// glance is time enough to connect, ask, and get through the start of TCP's slow start.
+func (l *link) glance() time.Duration { return basePatience + 3*l.roundTrip }
+
+// patience is how long a request is watched before it is judged. A link that
 // is known to be slow gets an object's time more: it loses packets, so its bytes
 // come in gaps and bursts.
 func (l *link) patience() time.Duration {
-	patience := basePatience + 3*l.roundTrip
+	patience := l.glance()
 	if l.tested {
 		patience += time.Duration(object.MaxSize / max(l.capacity, 1) * float64(time.Second))
 	}

@@ -47,6 +47,12 @@ func (j *job) openWindow() {
 // gain is the bytes that a has moved in the current window.
 func (a *attempt) gain() uint64 { return a.moved.Load() - a.seen.moved }
 
+// stake is what a has received of an unfinished object.
+func (a *attempt) stake() uint64 {
+	whole := a.whole.Load() // first, or it might overtake
+	return a.moved.Load() - whole
+}
+
 // heldUp reports whether this process, and not the source, set a's pace for a
 // fair part of the window.
 func (j *job) heldUp(a *attempt) bool {
@@ -57,21 +63,38 @@ func (j *job) heldUp(a *attempt) bool {
 // room to spare. It returns when to look again.
 func (j *job) review(ctx context.Context) time.Duration {
 	patience, length := j.pool.patience(), time.Since(j.window.opened)
-	if length < patience {
-		return patience - length
-	}
-	j.judgeRace()
-	total := float64(j.pool.moved.Load()-j.window.poolMoved) / length.Seconds()
-	heldUp := slices.ContainsFunc(j.running, j.heldUp)
-	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
+	total := float64(j.pool.moved.Load()-j.window.poolMoved) / max(length, minSample).Seconds()
 	byOrigin := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.origin && a.gain() > 0 })
 	// Trickles prove nothing while a source remains untried, unless one is the origin's.
-	telling := false
-	j.pool.withLink(func(l *link) { telling = byOrigin || total > trickleRate && !l.starved(total) })
+	var telling bool
+	var glance time.Duration
+	j.pool.withLink(func(l *link) { telling, glance = byOrigin || total > trickleRate && !l.starved(total), l.glance() })
+	inVain := len(j.running) > 1 && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
+	futile := inVain && telling
+	if length < patience {
+		// A slow link's long patience is for blaming sources. All that time a race
+		// would fill it with parts of objects, which are then thrown away.
+		if length >= glance {
+			j.prune(futile)
+		}
+		return j.nextLook(patience - length)
+	}
+	j.judgeRace()
+	heldUp := slices.ContainsFunc(j.running, j.heldUp)
+	moving := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.gain() > 0 })
 	drawn := len(j.running) > 1 && !slices.ContainsFunc(j.running, func(a *attempt) bool { return a.beaten || a.gain() == 0 })
-	futile := len(j.running) > 1 && telling && slices.ContainsFunc(j.running, func(a *attempt) bool { return a.toBeat > 0 && a.gain() > 0 && !j.helped(a) })
 	straggling := !heldUp && j.straggles()
 	j.noteFlow(float64(j.pool.relayed.Load()-j.window.relayed)/length.Seconds(), moving && !straggling)
+	rival, ids := j.nextSource()
+	// While it is unknown whether the link or the sources are slow, those that make
+	// no difference give way to the untried, and don't pile up while the origin is awaited.
+	untried, its := j.nextOf(func(h *history) bool { return !h.gaveWay })
+	awaited := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.origin })
+	if (untried != nil || awaited) && total > trickleRate && !telling {
+		if rival, ids = untried, its; inVain {
+			j.giveWay()
+		}
+	}
 	j.prune(futile)
 	j.openWindow()
 	for _, a := range j.running {
@@ -80,7 +103,6 @@ func (j *job) review(ctx context.Context) time.Duration {
 		}
 	}
 
-	rival, ids := j.nextSource()
 	if straggling && len(j.running) == 1 && j.mayRelieve(rival) {
 		j.running[0].cancel(errStraggled)
 		return patience
@@ -101,7 +123,15 @@ func (j *job) review(ctx context.Context) time.Duration {
 		j.start(ctx, rival, ids, false)
 		j.running[len(j.running)-1].toBeat = total
 	}
-	return patience
+	return j.nextLook(patience)
+}
+
+// nextLook shortens the wait for a review while there is a race.
+func (j *job) nextLook(wait time.Duration) time.Duration {
+	if len(j.running) > 1 {
+		j.pool.withLink(func(l *link) { wait = min(wait, l.glance()) })
+	}
+	return wait
 }
 
 // helped reports whether the pool has been faster in this window than before a joined.
@@ -109,20 +139,71 @@ func (j *job) helped(a *attempt) bool {
 	return float64(j.pool.moved.Load()-j.window.poolMoved) > worthwhile*a.toBeat*time.Since(j.window.opened).Seconds()
 }
 
-// prune cancels the attempts that only waste the link: all but one of a futile
-// race, and any that follows in another's tracks. They may be asked again.
-func (j *job) prune(futile bool) {
-	var leader *attempt // the earliest, unless it only trickles beside a later one
+// trails reports whether a is sending an object that another has already brought.
+func (j *job) trails(a *attempt) bool {
+	next := a.next.Load()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return next != nil && !j.wanted[*next] && a.stake()+a.gain() > 0
+}
+
+// shadows reports whether a is sending the same object as another, which will
+// have it sooner. One that is plainly outrun is left for [job.judgeRace].
+func (j *job) shadows(a *attempt) bool {
+	next := a.next.Load()
+	return next != nil && a.gain() > 0 && slices.ContainsFunc(j.running, func(other *attempt) bool {
+		its := other.next.Load()
+		if other == a || its == nil || *its != *next || other.gain() == 0 {
+			return false
+		}
+		mine, theirs := a.stake()+a.gain(), other.stake()+other.gain()
+		if other.started.After(a.started) {
+			return theirs > mine && other.gain() <= clearMargin*a.gain()
+		}
+		return theirs >= mine
+	})
+}
+
+// leader is the attempt to keep: the earliest, unless it only trickles beside a
+// later one or would lose far less by being cancelled. On a full link lost packets
+// silence each in turn, so one may lead that has lately stopped in mid-object.
+func (j *job) leader() (leader *attempt) {
 	for _, a := range j.running {
-		if a.gain() > 0 && !a.trailing.Load() && (leader == nil || a.gain() > clearMargin*leader.gain()) {
+		alive := a.gain() > 0 || a.stake() > 0 && time.Since(a.lastMoved) < maxPatience
+		if alive && !j.trails(a) && (leader == nil || a.gain()+a.stake() > clearMargin*leader.gain()+leader.stake()) {
 			leader = a
 		}
 	}
+	return leader
+}
+
+// giveWay cancels the attempts that are sending beside the leader.
+func (j *job) giveWay() {
+	leader := j.leader()
+	for _, a := range j.running {
+		if leader != nil && a != leader && a.gain() > 0 {
+			j.history(a.member).gaveWay = true
+			a.cancel(errOutrun)
+		}
+	}
+}
+
+// prune cancels the attempts that only waste the link: all but one of a futile
+// race, and any that follows in another's tracks. They may be asked again.
+func (j *job) prune(futile bool) {
+	leader := j.leader()
 	if leader == nil {
+		// One that is left alone behind a rival's work is asked afresh for the rest.
+		if a := j.running[0]; len(j.running) == 1 && j.trails(a) {
+			a.cancel(errOutrun)
+		}
 		return
 	}
+	if futile {
+		leader.toBeat = 0 // or its next rival would be judged before it had sent anything
+	}
 	for _, a := range j.running {
-		if a != leader && (futile || a.trailing.Load() && a.gain() <= clearMargin*leader.gain()) {
+		if futile && a != leader || !futile && (j.trails(a) && a.gain() <= clearMargin*leader.gain() || j.shadows(a)) {
 			a.cancel(errOutrun)
 		}
 	}
