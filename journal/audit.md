@@ -179,3 +179,42 @@ is more moves, 8,776 against 6,225, of which 1,536 against 824 were to a relay a
 |---|---|
 | `failover` | It failed on seeds 2 and 3 too. A server that fails at the pin is benched for 2 s, behind the origin, and five publishes and a first copy now take less than that. In a copy of the scenario that waits 2 s, the origin sent only what had been replaced, on all three seeds. The client has long had that rule. |
 | `first-copy` | 1.112 times the floor, and 1.107 when run again beside 0.1.0, which took 1.135. So it is the seed and not new code. Of the 11%, 8 are bytes on the link, with headers; the rest is 3 s, over a start and four restarts. |
+
+## After the move to simulated time
+
+By someone who wrote none of the changes since 0.2.0. Where a verdict names a planted bug, the old test and the new were both run against it, unless it says otherwise.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| The clusters' timeout went from 1 minute to 3 | Right as a guard on a real clock. **Weaker** on a simulated one, where it is a limit on recovery. | Simulated clusters have 1 minute, and pass. |
+| A slow link replaces a slow disk, for a node that lost objects | As strict: both forms fail if the node is proven before it has refilled, or before it fetches at all. | Unchanged. |
+| The same, for the lead staying through a long transfer | **Weaker.** Both fail if a busy disk counts as full, but only the old one if a slow disk counts as stalled. (Each bug also had the leader yield without asking its peers.) | The disk's probe has its own test, which fails on that. |
+| The hung disk's client doubles its timeout until the publish is sent | As strict: both forms fail if a hung disk counts as progress. | Unchanged. |
+| EIO is checked against a stand-in for the kernel | Wider, with five operations, but no EIO crossed the real kernel. | One does, from a failure that needs no timeout. |
+| The mount's bound on requests moved there too | Stricter, at 100 against 1,200. Both fail without the warmer. | Unchanged. |
+| A staggered cold fleet may have third children, and move as copies end | **Weaker, as the planner is** on those two counts: 23 relays have a third child where none did, and 60 mirrors move where none did. It gains the rule against moves under a relay far behind, and [finishes sooner](cold-fleet.md). | Both counts are bounded, close to those figures. |
+| That test lost its 15 s in which no copy advances | **Weaker, and it hid a bug**: 218 of 300 mirrors moved, and 250 more afterwards. | The planner is fixed, with a test. A relay that has stopped now keeps its last speed, so only its children's complaints move them. |
+| `slow outlast` was held to a new formula | **Looser on some seeds.** | Both formulas must hold. It fails on some seeds, and the manual says which. |
+| The mirror's simulated fleets never probe | Weaker there: only the old form fails if every mirror doubts its link. The gauge's own tests fail on that too. | Unchanged. |
+| The fault workload's editors pin at the origin first | As strict. A client with no floor may be given the version before their folder's, and every later "not found" still breaks a promise. The cause was inferred, as that history wasn't kept. | Unchanged. |
+| The connection limit is filled with reads, not watches | As strict. Neither form fails if a watch ignores its client's hanging up. | Unchanged. |
+| Consensus no longer runs over HTTP/2 | Nodes never speak it, and the other cases now run over what they do speak. | Unchanged. |
+| Longer guards in `transfer`, `wire`, `serve` and `e2e` | As strict. Repairs that take turns might now pass the stuck-repair guard, but fail a new test on simulated time. | Unchanged. |
+| The judge, the load's checks, the cache's look-alike keys, the express lane's comparison, round trips, lanes | Equivalent, stricter, or following the product as exactly. | Unchanged. |
+
+**What simulation stopped covering.** Statement coverage of 13 packages' tests was compared, before and after. Three paths that matter had been reached only
+by chance: a fresh head asked of a node whose store is behind its log, a chunk that is still arriving when it is hashed, and a mirror list that comes late.
+Each now has a test. Without the first, a node that answered with a stale head passed all of the origin's tests. The power-cut test makes as many cuts as before, about 60 a node.
+
+Three things have no substitute in those packages. A timer never fires in the middle of a computation; a connection is never reset, and never takes the express lane;
+and a limit such as "5 s with a full disk and two cut links" counts waits but no CPU or syncs. The fault runner, `e2e` and the origin's three tests on real timers have those.
+
+**The product** gave no wrong answer and lost nothing, in a reading and in these throwaway tests:
+
+| Tried | Result |
+|---|---|
+| Every upload loses its lease after 8 ms, with clean-up each few ms, pauses around the pin, and three leaders stopped | 183 versions took 292 tries, and 3,381 more ran without the pauses. Each was whole on all three nodes. A pin counts its tree under the collector's lock, so a lost lease costs only time. |
+| The reader's cached way to a folder against the plain one, on 400,000 odd paths in six versions | The same entry or error for each. |
+| 26,396 reads of those versions, plain, gzip and zstd, while the cache was resized every 20 ms, with the race detector | All right. |
+| 5,612 reads and copies of cached files, with seeks, cancellations and 915 spoilt places in the disk cache, with the race detector | All right. |
+| 96 copies with every lane and reader, repeated content and files put off at random; half lost their lease midway | All whole. Those that kept their lease asked for nothing twice. |
