@@ -17,7 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/testnet"
@@ -92,7 +91,7 @@ const nodeHeader = "Test-Node"
 // passes only while every goroutine waits, so a slow machine deposes no leader.
 func simulate(t *testing.T, size int, test func(*testing.T, *cluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		network := new(testnet.Network)
 		c := &cluster{TB: t, name: "test", listen: network.Listen, dial: network.Dial}
 		for range size {

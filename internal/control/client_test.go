@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
@@ -34,7 +33,7 @@ type fixture struct {
 
 // simulate runs a test with a simulated clock and network.
 func simulate(t *testing.T, test func(*testing.T, fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, fixture{t, must(credential.NewAuthority()), new(testnet.Network)}) })
+	testnet.Bubble(t, func(t *testing.T) { test(t, fixture{t, must(credential.NewAuthority()), new(testnet.Network)}) })
 }
 
 func must[T any](value T, err error) T {

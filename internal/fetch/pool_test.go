@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // pipe carries bytes at a fixed rate, shared among its users.
@@ -106,7 +106,7 @@ type fixture struct {
 }
 
 func scenario(t *testing.T, count, size int, run func(f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		f := &fixture{T: t, records: map[object.ID]object.Record{}, pool: NewPool(PoolOptions{})}
 		for i := range count {
 			o := object.New(fmt.Appendf(nil, "%*d", size, i))

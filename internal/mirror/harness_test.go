@@ -15,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -24,6 +23,7 @@ import (
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -69,7 +69,7 @@ func newSigner(t *testing.T, name string) trust.Signer {
 // every goroutine waits, so a slow machine sets off none of a mirror's timers.
 func simulate(t *testing.T, test func(*testing.T, *upstream)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for the timers that outlast a mirror
 		test(t, newUpstream(t))
 	})

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
@@ -38,7 +37,7 @@ func init() {
 // wait costs nothing. Waiting for a mutex doesn't count: a disk that sleeps or
 // hangs under the store's locks would stop the clock, and needs [Start].
 func Simulate(t *testing.T, o Options, test func(*testing.T, *Cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for the timers that outlast a node
 		test(t, start(t, o, true))
 	})
