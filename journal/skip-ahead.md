@@ -118,6 +118,39 @@ reported to the origin as failing; now it is blamed only if the rival raised the
 The cost: once a link is known to be slow, a dead source is noticed after 4.6 s at 1 Mbit/s and 0.8 s at 10, not 0.4 s. Announcements
 still compete with content on a full link, so word of a revert took from 0.2 to 14 s to be acted on at 1 Mbit/s.
 
+### On a link that has just slowed
+`lone` once took 1.13 times the bytes on seed 8102. Nine more runs of that seed passed, but a trace of every request showed the same waste in all eight that had one.
+The pool still believed in 85 MB/s, and only the origin may prove a link slow. So each of three batches gained a rival every half second, up to 18 connections
+behind a 6 kB queue, and the origin's first bytes took up to 6 s to get through. The proof then raised patience to 5 s, and the other batches raced on for all of it.
+Hardly any object arrived twice: the loss was parts of objects. A simulated link reproduces it, at 1.06 with a prompt origin and 1.12 with one unheard for 7 s, and now takes 1.01.
+
+Times the bytes, for the mirror whose link had been fast; eight or nine runs of each, side by side:
+
+| | 1 Mbit/s | 10 Mbit/s |
+|---|---|---|
+| Before | 1.04 to 1.06 | 1.01 to 1.09 |
+| A relay that makes no difference gives way to the untried; a futile race ends within a glance; a part-received object counts in choosing the winner | 1.01 to 1.06 | 1.02 to 1.09 |
+| And the winner may be one that a loss has just silenced | 1.01 to 1.03 | 1.01 to 1.10 |
+| **And judge a request by the object that it is sending, not the last that it sent** | 1.01 to 1.04 | 1.02 to 1.07 |
+
+The third row kept a source whose large part was of an object that its rival had already brought. At 10 Mbit/s there was a second cause: the first window includes the
+link's idle start, so any rival seems to help, and two sources sent the same objects for seconds. What is left there is the first race, and the object at which two racers meet.
+
+The cost: a source that dies in mid-object on a full link can keep its batch for up to 5 s more. Letting losers finish their objects was not built. It needs every rival
+to start at a different place, and a relay gets its objects in order.
+
+## Between expiry and clean-up
+`disk` on seed 1 has one sample over 1.3 in some runs. I had put it down to clean-up following "by a second or so". In a traced run that failed at 1.40, the collection began in
+the same millisecond as the expiry, and took the origin's packs from 306 to 234 MB in 39 ms; the mirror's took 83 ms. The failing sample, 320 MB, fits only that gap.
+
+The gap can't be closed. The 84 MB are owed to readers until the expiry, and afterwards the same disk is 1.39 times what is retained until the files are unlinked. `/status` could go on
+calling the version retained until then, but that would be false and would free nothing sooner. So the scenario is unchanged, and still fails when a sample lands there.
+
+## The race detector and simulated clocks
+`go test -race ./internal/mirror` crashed inside the detector in 3 of 16 runs. The runtime gives all of a bubble's timers one race context, and a goroutine that finds
+its timer already due fires it on its own thread. Eight goroutines that wait on `time.After(0)` crashed six runs of six on two threads, and none of six on one.
+So `testnet.Bubble` keeps to one thread under the detector.
+
 ## What else real processes found
 - A frozen mirror counted two ticks of the freeze against its versions, 1.5 s of a 10 s retention. A sleep that overruns now counts as nothing.
 - `--disk-limit 40MB` used 45, because the reserve for clean-up was not counted.
