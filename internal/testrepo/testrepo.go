@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
@@ -78,7 +77,7 @@ func NewSigner() trust.Signer {
 // Simulate runs a test on an empty repository, with a simulated clock and network.
 // Time passes only while every goroutine waits, so no reader's timer races a server.
 func Simulate(t *testing.T, test func(*testing.T, *Repo)) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		network, client := new(testnet.Network), wire.NewHTTPClient()
 		client.Transport.(*http.Transport).DialContext = network.Dial
 		test(t, newRepo(t, network.Listen, client))
