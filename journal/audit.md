@@ -182,7 +182,7 @@ is more moves, 8,776 against 6,225, of which 1,536 against 824 were to a relay a
 
 ## After the move to simulated time
 
-By someone who wrote none of the changes since 0.2.0. Where a verdict names a planted bug, the old test and the new were both run against it, unless it says otherwise.
+By someone who wrote none of the changes since 0.2.0. Where a verdict says that a test fails on some bug, that bug was planted and the test run.
 
 | Change to a test | Verdict | Now |
 |---|---|---|
@@ -200,6 +200,7 @@ By someone who wrote none of the changes since 0.2.0. Where a verdict names a pl
 | The connection limit is filled with reads, not watches | As strict. Neither form fails if a watch ignores its client's hanging up. | Unchanged. |
 | Consensus no longer runs over HTTP/2 | Nodes never speak it, and the other cases now run over what they do speak. | Unchanged. |
 | Longer guards in `transfer`, `wire`, `serve` and `e2e` | As strict. Repairs that take turns might now pass the stuck-repair guard, but fail a new test on simulated time. | Unchanged. |
+| Under the race detector, simulated tests have one thread | Planted races are still reported, and a read buffer that is given back early still fails. Pools sized by the thread count have one worker there; the store's, the transfer's and the publisher's tests keep theirs. | Unchanged. |
 | The judge, the load's checks, the cache's look-alike keys, the express lane's comparison, round trips, lanes | Equivalent, stricter, or following the product as exactly. | Unchanged. |
 
 **What simulation stopped covering.** Statement coverage of 13 packages' tests was compared, before and after. Three paths that matter had been reached only
@@ -218,3 +219,4 @@ and a limit such as "5 s with a full disk and two cut links" counts waits but no
 | 26,396 reads of those versions, plain, gzip and zstd, while the cache was resized every 20 ms, with the race detector | All right. |
 | 5,612 reads and copies of cached files, with seeks, cancellations and 915 spoilt places in the disk cache, with the race detector | All right. |
 | 96 copies with every lane and reader, repeated content and files put off at random; half lost their lease midway | All whole. Those that kept their lease asked for nothing twice. |
+| 1,500 random mixes of one good source with others that hang, lie, trickle or break off, before and after the change to races | Every object came once. The mean time was the same, and so was the worst: 175 s for half a second's bytes, which was not looked into. |
