@@ -219,4 +219,4 @@ and a limit such as "5 s with a full disk and two cut links" counts waits but no
 | 26,396 reads of those versions, plain, gzip and zstd, while the cache was resized every 20 ms, with the race detector | All right. |
 | 5,612 reads and copies of cached files, with seeks, cancellations and 915 spoilt places in the disk cache, with the race detector | All right. |
 | 96 copies with every lane and reader, repeated content and files put off at random; half lost their lease midway | All whole. Those that kept their lease asked for nothing twice. |
-| 1,500 random mixes of one good source with others that hang, lie, trickle or break off, before and after the change to races | Every object came once. The mean time was the same, and so was the worst: 175 s for half a second's bytes, which was not looked into. |
+| 1,500 random mixes of one good source with others that hang, lie, trickle or break off, before and after the change to races | Every object came once. The mean time was the same, and so was the worst: 175 s for half a second's bytes. Both of the worst two have several sources of 3 to 21 kB/s, which probably pass for a slow link. |
