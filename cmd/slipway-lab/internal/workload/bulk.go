@@ -16,7 +16,8 @@ import (
 const (
 	catalogPath  = "bulk/catalog" // text, whose chunk list has several leaves
 	catalogLines = 40_000
-	imagePath    = "bulk/image" // new bytes that don't compress
+	summaryPath  = "bulk/summary" // its edited lines: a small file that compresses
+	imagePath    = "bulk/image"   // new bytes that don't compress
 	imageBytes   = 2 << 20
 
 	importEvery = 2 * time.Second
@@ -33,6 +34,16 @@ func (c *catalog) text() (text []byte) {
 	return text
 }
 
+func (c *catalog) summary() []byte {
+	text := bytes.Repeat([]byte("These packages have been revised.\n"), 20)
+	for line, revision := range c {
+		if revision != 0 {
+			text = fmt.Appendf(text, "library-%d %d\n", line, revision)
+		}
+	}
+	return text
+}
+
 // importBulk edits a few lines of the catalog, and may replace the image. It
 // sends them through a slow pipe, so that faults and kills fall inside the upload.
 func (a *actor) importBulk(ctx context.Context) {
@@ -41,7 +52,7 @@ func (a *actor) importBulk(ctx context.Context) {
 		for range 1 + a.IntN(3) {
 			lines[a.IntN(catalogLines)] = a.Uint64()
 		}
-		change := tree{catalogPath: lines.text()}
+		change := tree{catalogPath: lines.text(), summaryPath: lines.summary()}
 		if a.IntN(3) > 0 {
 			change[imagePath] = noise(a.Rand, imageBytes)
 		}

@@ -16,8 +16,8 @@ import (
 )
 
 var statuses = map[int]history.Outcome{
-	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotFound: history.NotFound,
-	http.StatusConflict: history.NotHeld, http.StatusGone: history.Expired, http.StatusServiceUnavailable: history.Unavailable,
+	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotModified: history.OK,
+	http.StatusNotFound: history.NotFound, http.StatusConflict: history.NotHeld, http.StatusGone: history.Expired, http.StatusServiceUnavailable: history.Unavailable,
 }
 
 // A watcher reads one server over plain HTTP, verifying nothing, as curl would.
@@ -27,6 +27,11 @@ type watcher struct {
 	http   *http.Client
 	rooted uint64    // the roots up to here have been asked for
 	due    []revisit // in no order
+}
+
+type reply struct {
+	status int
+	http.Header
 }
 
 type revisit struct {
@@ -76,8 +81,17 @@ func (a *actor) watch(ctx context.Context, server string) {
 	}
 }
 
-// get makes a request, and fills in the read's server, times and outcome.
-func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange string) (body []byte, header http.Header) {
+// get asks for a path, or a range of it.
+func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange string) ([]byte, *reply) {
+	fields := http.Header{}
+	if byteRange != "" {
+		fields.Set("Range", "bytes="+byteRange)
+	}
+	return w.send(ctx, read, http.MethodGet, path, fields)
+}
+
+// send makes a request, and fills in the read's server, times and outcome. It returns nothing unless that is OK.
+func (w *watcher) send(ctx context.Context, read *history.Read, method, path string, fields http.Header) (body []byte, _ *reply) {
 	if read.Server == "" {
 		read.Server, read.Start = w.server, w.Recorder.Now()
 	}
@@ -86,14 +100,12 @@ func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange s
 			read.Outcome = history.Killed
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.server+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, w.server+path, nil)
 	if err != nil {
 		read.Outcome, read.Error = history.Other, err.Error()
 		return nil, nil
 	}
-	if byteRange != "" {
-		request.Header.Set("Range", "bytes="+byteRange)
-	}
+	request.Header = fields
 	response, err := w.http.Do(request)
 	if err != nil {
 		read.Outcome, read.Error = history.Silent, err.Error()
@@ -108,7 +120,7 @@ func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange s
 		read.Error = fmt.Sprintf("%s: %s: %s%.200s", path, response.Status, response.Header.Get("Slipway-Reason"), body)
 		return nil, nil
 	}
-	return body, response.Header
+	return body, &reply{response.StatusCode, response.Header}
 }
 
 func (w *watcher) latest(ctx context.Context) history.Read {
@@ -167,26 +179,31 @@ func (w *watcher) file(ctx context.Context, version uint64, name string, final b
 		}
 		ranges = []string{fmt.Sprint("0-", cut-1), fmt.Sprint(cut, "-")}
 	}
-	var header http.Header
+	var got *reply
 	for _, byteRange := range ranges {
 		var part []byte
-		if part, header = w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(name)), byteRange); part == nil {
+		if part, got = w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(name)), byteRange); part == nil {
 			content = nil
 			break
 		}
 		content = append(content, part...)
 	}
+	w.recordFile(&read, name, history.Digest(content), got)
+	return content
+}
+
+// recordFile records a read of one file, whose last response must name its bytes and its version.
+func (w *watcher) recordFile(read *history.Read, name, digest string, got *reply) {
 	switch read.Outcome {
 	case history.NotFound:
 		read.Outcome, read.Error, read.Files = history.OK, "", history.Files{name: ""}
 	case history.OK:
-		read.Files = history.Files{name: history.Digest(content)}
-		if tag, said := header.Get("ETag"), header.Get("Slipway-Version"); !strings.Contains(tag, `"`+read.Files[name]) || number(said) != version {
+		read.Files = history.Files{name: digest}
+		if tag, said := got.Get("ETag"), got.Get("Slipway-Version"); !strings.Contains(tag, `"`+digest) || number(said) != read.Version {
 			read.Outcome, read.Error = history.Other, fmt.Sprintf("%s came with ETag %s and Slipway-Version %s", name, tag, said)
 		}
 	}
-	w.Recorder.Read(read)
-	return content
+	w.Recorder.Read(*read)
 }
 
 // auditServer waits for a server to offer the head, and to give each of its files.

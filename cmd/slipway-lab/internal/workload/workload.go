@@ -67,6 +67,7 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	w.publishers.Go(func() { w.actor("importer").importBulk(publishing) })
 	for _, server := range w.servers() {
 		w.readers.Go(func() { w.actor(server).watch(ctx, server) })
+		w.readers.Go(func() { w.actor("cache of "+server).revalidate(ctx, server) })
 	}
 	for i := range 3 {
 		w.readers.Go(func() { w.actor(fmt.Sprint("session-", i)).install(ctx, i > 0) })
