@@ -2,10 +2,13 @@ version: "2"
 run:
   allow-parallel-runners: true
 linters:
-  enable: [bodyclose, copyloopvar, depguard, errorlint, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
+    rules: [{ path: internal/testnet/bubble.go, linters: [forbidigo] }]
   settings:
+    forbidigo:
+      forbid: [{ pattern: '^synctest\.Test$', msg: "use testnet.Bubble, which doesn't crash the race detector" }]
     depguard:
       # The layers of docs/architecture.md. A package may import its own layer and
       # those below. One that is not listed here can be imported only by programs.

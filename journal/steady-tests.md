@@ -34,6 +34,8 @@ Only the last was built. The session's tests moved over with no assertion change
 - Those tests no longer cross real sockets. `e2e`, `cmd/slipway`, `serve` and the fault runner still do.
 - A channel belongs to the bubble that made it, and zstd's coders hold channels. So the shared decoder is made at start-up, which takes 0.1 ms, and not when first used.
 - A wait for a mutex stops the clock. [The origin's page](origin-tests.md) has what that changed there.
+- **The cure brought a flake of its own.** `internal/mirror` crashed inside the race detector in 3 of 16 runs, as a bubble's timers share one of its contexts (go.dev/issue/78156).
+  `.ci/starve` had missed it. `testnet.Bubble` keeps the process to one thread under the detector, and the package then passed 24 of 24. The linter refuses a bare `synctest.Test`.
 - The scheduler is still random, so a test can still depend on the order of two goroutines.
 
 [The audit](audit.md) checks that the changed tests are as strict as they were.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -136,7 +136,7 @@ func TestABoardCatchesUpOnKeysAndSurvivesARestart(t *testing.T) {
 }
 
 func TestWatchersWakeForWhatTheyAskedAndNothingElse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		b, o := newBoard()
 		b.PostWhole(o.root(1))
 		start := time.Now()

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // A lost packet silences a source for a while, so its rival starts from the same
@@ -125,7 +125,7 @@ func TestRaceIsLeftToWhoeverHasMostToLose(t *testing.T) {
 		"silent for too long":     {racer{100e3, 0, maxPatience, false}, racer{20e3, 20e3, 0, false}, 1},
 		"silent on a faster link": {racer{100e3, 0, time.Second, false}, racer{20e3, 1e6, 0, false}, 1},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			wanted, brought := object.ID{1}, object.ID{2}
 			j := newJob(nil, []object.ID{wanted}, 0, nil)
 			for _, r := range []racer{race.first, race.second} {
@@ -156,7 +156,7 @@ func (f filling) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestReadsShowProgressOnSlowLinksAndStayLargeOnFastOnes(t *testing.T) {
 	for rate, mostReads := range map[float64]int{30e3: 1000, 125e6: 16} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			response, err := Transport(filling{&pipe{rate: rate}}, 0).RoundTrip(new(http.Request))
 			if err != nil {
 				t.Fatal(err)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 func TestALinkCarriesAtLeastWhatArrivesWhileItIsProbed(t *testing.T) {
@@ -24,7 +24,7 @@ func TestALinkCarriesAtLeastWhatArrivesWhileItIsProbed(t *testing.T) {
 		"idle and cut off":  {0, greetTimeout, fleet.Link{}, fleet.Link{}, silence, silence},
 		"refused at once":   {125e3, time.Second, fleet.Link{}, fleet.Link{}, silence, silence},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			start := time.Now()
 			m := meter{received: func() uint64 { return uint64(c.arriving * time.Since(start).Seconds()) }}
 			link, err := m.beside(t.Context(), func(context.Context) (fleet.Link, error) {

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
@@ -18,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // A hashRig has a checker, and counts the bytes that it reads.
@@ -77,7 +77,7 @@ func TestHashingResumesAtTheFirstNewLeaf(t *testing.T) {
 }
 
 func TestAChunkThatIsNotThereYetIsAwaitedOnlyByForesight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		r, late := newHashRig(t), object.New([]byte("late"))
 		chunk := manifest.Link{ID: late.ID, Size: uint64(late.Size)}
 		if _, err := r.appendChunk(t.Context(), nil, chunk); !errors.Is(err, fail.ErrNotFound) {

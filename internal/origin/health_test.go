@@ -6,19 +6,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // In a cluster, others would wait for the store's locks and so stop the clock.
 // Here the probe is the store's only user.
 func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		var perWrite atomic.Int64
 		s, err := store.Open(t.TempDir(), store.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {

@@ -3,20 +3,20 @@ package origin
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
 	members "github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		s := newHashRig(t).objects.Store
 		signer := testrepo.NewSigner()
 		root := trust.Root{Repository: "harborline", Retention: time.Hour, Publisher: "ci", Count: 1}

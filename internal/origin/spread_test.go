@@ -3,11 +3,11 @@ package origin
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // oneAnswer is a source that answers every request with the same record.
@@ -25,7 +25,7 @@ func (s *oneAnswer) Objects(_ context.Context, _ []object.ID, _ time.Duration, e
 }
 
 func TestAFollowerWaitsForAStuckPredecessorOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		o := object.New([]byte("a node"))
 		stuck, leader := &oneAnswer{name: "stuck", record: object.Record{ID: o.ID, Codec: object.Missing}}, &oneAnswer{name: "leader", record: o.Record}
 		pool := newChain([]fetch.Source{stuck, leader})

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -75,7 +75,7 @@ func TestStoppingEndsLongPolls(t *testing.T) {
 
 func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 	for _, crowded := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			near, far := net.Pipe()
 			defer far.Close()
 			c := &conn{Conn: near, limits: newLimits(8), uplink: newUplink(0)}
@@ -101,7 +101,7 @@ func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 }
 
 func TestRelayingLeavesClientsHalfOfTheUploadLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		const limit, seconds = 1_000_000, 10
 		u := newUplink(limit)
 		var sent [trafficClasses]atomic.Int64

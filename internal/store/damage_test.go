@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 var unthrottled = rate.NewLimiter(rate.Inf, 1)
@@ -288,7 +289,7 @@ func TestReaderOfAnExpiredVersionOutlastsARebuild(t *testing.T) {
 
 func TestALostTreeIsAskedForWithoutAPauseAtEachLevel(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		s, tr := open(t, roomy(fs)), release(t, 1)
 		publish(t, s, 1, tr)

@@ -10,17 +10,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		fs := newFaultFS()
 		s, tr := open(t, Options{FS: fs}), release(t, 1)
 		var writes, bytes int
@@ -49,7 +49,7 @@ func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 
 func TestWriterWritesByItselfAndKeepsTheFailure(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		fs := newFaultFS()
 		s, first, second := open(t, roomy(fs)), object.New([]byte("first")), object.New([]byte("second"))
 		defer kill(s)

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 func TestOnARealDisk(t *testing.T) {
@@ -135,7 +136,7 @@ func TestVersions(t *testing.T) {
 
 func TestAwait(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		s, o := open(t, roomy(plainFS())), object.New([]byte("late"))
 		defer kill(s)
 		time.AfterFunc(time.Minute, func() { _ = s.Put(o) })
@@ -153,7 +154,7 @@ func TestAwait(t *testing.T) {
 
 func TestMaintain(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		s, old, kept, stray := open(t, roomy(plainFS())), release(t, 1), release(t, 2), object.New([]byte("stray"))
 		go func() { _ = s.Maintain(t.Context()) }()
 		defer kill(s)

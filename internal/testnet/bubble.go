@@ -13,7 +13,7 @@ var bubbles struct {
 	count, procs int
 }
 
-// Bubble is [synctest.Test] for a test in which many goroutines use timers.
+// Bubble is [synctest.Test], made safe for the race detector.
 //
 // A bubble's timers share one context in the race detector, which crashes if two
 // threads fire them at once (go.dev/issue/78156). So under the detector the

@@ -6,12 +6,11 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
 func TestAConnectionActsAsASocketOnTheBubblesClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	Bubble(t, func(t *testing.T) {
 		want := func(err, kind error) {
 			t.Helper()
 			if !errors.Is(err, kind) {

@@ -3,15 +3,15 @@ package transfer
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 func TestLanesOpenInBunchesAndCloseOneAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
 		l.crowded = func() bool { return false }
 		for _, phase := range []struct {
@@ -61,7 +61,7 @@ func TestLanesOpenOnlyForIdleCoresAndAFastOrLongLink(t *testing.T) {
 }
 
 func TestAThirdOfTheLanesStartAtOnceAndTheRestAtThePace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		l := newLanes(func() time.Duration { return 300 * time.Millisecond })
 		l.count, l.pace.rate = maxLanes, 100*smallBatch
 		start := time.Now()
@@ -87,7 +87,7 @@ func TestACopyStartsWithTheLanesThatTheLinkIsSeenToCarry(t *testing.T) {
 		"middling":      {1e9, launchFrom / 2, false, minLanes},
 		"short":         {1e9, 10 * time.Millisecond, false, minLanes},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			l, start := newLanes(func() time.Duration { return test.roundTrip }), time.Now()
 			l.crowded = func() bool { return test.crowded }
 			ctx, stop := context.WithTimeout(t.Context(), time.Second)

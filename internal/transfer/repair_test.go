@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // laggard takes a while to answer each request, and lacks one object.
@@ -41,7 +42,7 @@ func TestContinualDamageHoldsUpNoRepair(t *testing.T) {
 		"the first object is nowhere":            {lacked: object.Sum(content(0))},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testnet.Bubble(t, func(t *testing.T) {
 				l, dir, tree := newLibrary(t), t.TempDir(), map[string][]byte{}
 				for i := range files {
 					tree[fmt.Sprint(i)] = content(i)

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -23,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // library is a source that holds trees in memory and records what it is asked.
@@ -157,7 +157,7 @@ func sample() map[string][]byte {
 
 // On a real clock, a slow machine's writers would store nodes a few at a time, and the walker ask as often.
 func TestColdCopyAsksForEachObjectOnceInFewRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		l, s := newLibrary(t), openStore(t, t.TempDir())
 		check(t, Sync(t.Context(), s, l.pool(), l.publish(1, sample()), SyncOptions{}))
 		l.checkCopy(s)
@@ -267,7 +267,7 @@ func (s *stopper) Objects(ctx context.Context, ids []object.ID, wait time.Durati
 }
 
 func TestStoppingKeepsTheBlobThatEachLaneIsReceiving(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		l, files := newLibrary(t), map[string][]byte{}
 		for blob := range slices.Chunk(noise(1, (minLanes+1)*largeBatch/stopperBlob*stopperBlob), stopperBlob) {
 			files[fmt.Sprint(len(files))] = blob

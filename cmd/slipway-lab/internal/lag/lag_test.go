@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -18,6 +17,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // timed is a system whose publishes and mirrors each take a fixed time.
@@ -43,7 +43,7 @@ func (s timed) Follow(ctx context.Context, r *Record, mirror int) error {
 }
 
 func TestLagCountsFromWhenAPublishIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		schedule := Schedule{Kind: standin.Small, Count: 4, Interval: time.Second, Drain: time.Minute}
 		r := NewRecord(schedule, standin.State{}, []roster.Mirror{{Mbit: 1000}, {Mbit: 100}, {Mbit: 100}, {Mbit: 1}})
 		strike := func(_ context.Context, r *Record) error {

@@ -5,12 +5,12 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // sloth takes a second to update and to tidy, and holds only zeroes.
@@ -25,7 +25,7 @@ func (sloth) Read(ctx context.Context, _ *Node, _ string, length int64) ([]byte,
 }
 
 func TestChoresDelayNoUpdateAndTheLastIsChecked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		schedule := lag.Schedule{Kind: standin.Small, Count: 2, Interval: time.Second / 2, Drain: time.Minute}
 		r := lag.NewRecord(schedule, standin.State{}, []roster.Mirror{{Mbit: 100}})
 		system := &tiers{tool: sloth{}, scratch: t.TempDir(), parents: []int{origin}, nodes: map[int]*Node{0: {}}}
