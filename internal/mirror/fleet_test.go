@@ -78,6 +78,27 @@ func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 	})
 }
 
+func TestSparingTheOriginAddsNothingToTheWaitForStalledRelays(t *testing.T) {
+	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
+		leaf := f.leaves[0]
+		leaf.stop()
+		f.publish()
+		stall := func([]byte) { time.Sleep(startingTime) }
+		for _, relay := range f.relays {
+			relay.await(f.version)
+		}
+		for _, relay := range f.relays {
+			relay.spoil.Store(&stall)
+		}
+		start := time.Now()
+		leaf.start(t).await(f.version)
+		if took := time.Since(start); took < arrivalWait || took >= arrivalWait+tendEvery {
+			t.Errorf("it turned to the origin after %v", took)
+		}
+		time.Sleep(startingTime) // for the relays' answers to end
+	})
+}
+
 func TestAStartingMirrorSparesTheOriginOnlyWithAFullSetOfRelays(t *testing.T) {
 	t.Parallel()
 	const origin = "http://origin"

@@ -16,9 +16,9 @@ const (
 	// startingTime is how long after starting a mirror puts its sources' failures
 	// down to their starting too, as when the whole fleet restarts. Meanwhile it
 	// doesn't complain of them, and for sparingTime it doesn't turn to the origin
-	// in their place. That and an arrivalWait must fit in 10 s.
+	// in their place. That adds nothing to the wait for relays that have nothing yet.
 	startingTime = 10 * time.Second
-	sparingTime  = 4 * time.Second
+	sparingTime  = arrivalWait
 	// tendEvery is how soon a watch returns to an origin node whose bench has ended.
 	tendEvery = time.Second
 	// A mirror asks a relay at random what it holds every lookAroundEvery, or

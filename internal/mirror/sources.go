@@ -105,7 +105,7 @@ func (s *sources) setStarting(starting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if starting && !s.justStarted {
-		s.sparingUntil = time.Now().Add(jitter(sparingTime))
+		s.sparingUntil = time.Now().Add(sparingTime)
 	}
 	s.justStarted = starting
 	s.arrange()
