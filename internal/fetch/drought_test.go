@@ -119,6 +119,31 @@ func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
 	})
 }
 
+func TestARescueThatARelayHelpsToFinishDoesNotStartTheWaitAgain(t *testing.T) {
+	for late := time.Duration(0); late < 300*time.Millisecond; late += 10 * time.Millisecond {
+		scenario(t, 6, 8, func(f *fixture) {
+			t := f.tree(2*topRelays, 1) // in which nobody else fetches
+			// Relays that were cut off together are rescued together.
+			time.AfterFunc(arrivalWait+late, func() {
+				for _, relay := range t.mirrors[:topRelays] {
+					for _, id := range t.ids[:2] {
+						relay.update(func() { relay.held[id] = t.records[id] })
+					}
+				}
+			})
+			start := time.Now()
+			for level := range slices.Chunk(t.ids, 5) {
+				if err := t.mirrors[topRelays].pool.FetchArriving(t.Context(), level, arrivalWait, func(object.Object) error { return nil }); err != nil {
+					t.Error(err)
+				}
+			}
+			if took := time.Since(start); took > arrivalWait+time.Second {
+				t.Errorf("with relays %v late, it took %v", late, took)
+			}
+		})
+	}
+}
+
 func TestScrapsOfEachNewTargetDoNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 3, 8, func(f *fixture) {
 		t := f.tree(2*topRelays, 1) // in which nobody else fetches

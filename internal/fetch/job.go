@@ -184,6 +184,9 @@ func (j *job) settle(ctx context.Context, a *attempt) error {
 	maps.Copy(h.refused, a.refused)
 	switch {
 	case errors.Is(a.err, errOutrun):
+		if a.member.lastResort { // it stood in, though a relay sent the last object
+			j.noteAnswer(a)
+		}
 	case errors.Is(a.err, errStraggled):
 		if h.empty++; a.sharing {
 			j.pool.bench(a.member, errBehind)
