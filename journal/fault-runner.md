@@ -138,7 +138,8 @@ Stalls this rare can pass 200 runs, so the evidence for each fix is its own test
 - **A false alarm that only a starved machine raised.** Beside eight busy loops on two cores, with every process frozen for up to 3 s at a time,
   both editors' first `checkout` said that the run's folder didn't exist. A client with no floor may be given any version on offer, so a follower that
   has yet to apply the folder's version explains it; that record was not kept. Excusing the answer in the judge would have hidden real ones. Editors
-  now begin with `pin --origin`, after which it is always a fault.
+  now begin with `pin --origin`, after which it is always a fault. A later check agreed: [Trust](../docs/trust.md) lets a client with no memory accept any
+  genuine version, the judge is unchanged, and it judges the added pin too. The price is that no `checkout` in the runner now starts without a floor.
 
 ## Planted bugs
 
@@ -161,6 +162,8 @@ Seeds 1 to 4 each, with five mirrors. `forget-the-id` got by all four until the 
 | `read-stale` | 4 | linearizable |
 | `elect-slowly` | 4 | no stall |
 
+With the caching proxies, seeds 1 and 2 each caught `mix-versions`, `trust-the-disk`, `expire-early`, `acknowledge-early`, and the new `never-modified` and `cut-the-frame`.
+
 ## Two failures in 200 fresh seeds
 
 Seeds 2001 to 2200 passed on `d8aecc6`. One unrelated fix later, seeds 3001 to 3200 failed twice on `bb66be6`, so a clean run of 200 bounds a rate and no more.
@@ -172,3 +175,39 @@ Both causes were read from logs and code.
   became the command's. It no longer does. Only the runner tests this.
 
 The unrelated fix was for `slow failover`, which had passed only while reads were slow enough to outlast a 2 s bench. A named mirror that refuses a pin is no longer benched.
+
+## The reader's other answers
+
+The express lane came to answer 304s, 404s, `HEAD` and zstd by code of its own, and gzip to be put together from cached pieces. The recorder had never sent a
+condition or a `HEAD`, or asked for zstd. Each server now also has a caching proxy, which sends 25 such requests down a new connection and records the bytes
+that it would hand out. So the judge needed no change: a wrong 304 is a file of another version. It reads only the two versions last offered, since reads of
+older ones would hold them and could hide an early expiry. It found no fault.
+
+The runner's tree is too small for the planner of first copies, and it has no mount. So a script, which was not kept, started eight cold mirrors with uplinks of
+100 to 400 Mbit/s on a tree of 280 MB, below three nodes with an `upload_limit`. It published every half second, killed and paused servers, and walked the mount
+while killing its second process. Five runs had 58 kills and 43 pauses. Each mirror's first version and its last were read in full, and all 348,748 completed reads and 314
+walks matched what had been published. Every store passed `verify`.
+
+## Three waits in a row
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `f16895c` | 6001 to 6120 | All passed. In 6019 a mirror lacked a version for 10.6 s, excused by 1.0 s of hiccups. |
+| `f2173fb`, with the proxies | 6201 to 6300 | All passed |
+| `f2173fb` | 192 from 7001, stopped for the fix | **7086 failed**: a mirror lacked a version for 11.4 s, with 1.2 s of hiccups |
+| `7d33c16`, with the first fix | 12 from 7201, stopped for the second; 7086 and 6019 | All passed |
+
+In 7086 three mirrors restarted within about a second, and all stuck with 1.2 MB to go. Each gave its target up after 5.0 s, and one took 6.3 s more over the next.
+The logs don't name a mirror's sources, so the causes were read from the code and then rebuilt on a simulated clock.
+
+| Cause | Rebuilt (s) | Fix | Test |
+|---|---|---|---|
+| A starting mirror spared the origin for 4 s, which jitter and a tick of 1 s made up to 5 | 4.0 to 5.2 | It spares it for the 3 s that relays get anyway | `TestSparingTheOriginAddsNothingToTheWaitForStalledRelays` |
+| Mirrors that are cut off together are rescued together. If a relay then sent a job's last object, the origin's answer was cut short and not noted. Nobody was benched, and the next level waited 3 s again | 6.2 | It is noted | `TestARescueThatARelayHelpsToFinishDoesNotStartTheWaitAgain` |
+
+Each test failed before its fix, and now takes under 4 s. The second cause fits the 6.3 s, but the record doesn't prove it. My first guess was that scraps from two
+relays had been taken for the link's capacity, which stretches patience to 5 s; twelve simulated timings never moved it. Seed 6019 was two waits of 5.0 s just after a
+restart. The first fix covers one of them, and the other is unexplained.
+
+The price of the first fix is that when a whole fleet restarts, mirrors whose relays are all still down turn to the origin up to 2 s sooner.
+[Testing](../docs/testing.md) has the run that followed both.
