@@ -88,6 +88,12 @@ func (o Seeding) measure(ctx context.Context, site *Site, mirrors []*cluster.Ser
 	if err != nil {
 		return nil, err
 	}
+	before := make([]uint64, len(mirrors))
+	for i := range before { // now, since a busy machine may not get round to it before a mirror has finished
+		if before[i], err = site.Hosts[i].Received(); err != nil {
+			return nil, err
+		}
+	}
 	var mu sync.Mutex
 	var times []sample.Seconds
 	var received []units.Bytes
@@ -96,13 +102,12 @@ func (o Seeding) measure(ctx context.Context, site *Site, mirrors []*cluster.Ser
 		if !site.Roster[i].Fast() && !o.Unshaped && !site.Schedule.AwaitSlow {
 			return nil
 		}
-		before, firstErr := site.Hosts[i].Received()
 		err := mirrors[i].Await(ctx, version)
-		after, lastErr := site.Hosts[i].Received()
+		after, countErr := site.Hosts[i].Received()
 		mu.Lock()
 		defer mu.Unlock()
-		times, received = append(times, sample.Of(time.Since(start))), append(received, units.Bytes(after-before))
-		return errors.Join(firstErr, err, lastErr)
+		times, received = append(times, sample.Of(time.Since(start))), append(received, units.Bytes(after-before[i]))
+		return errors.Join(err, countErr)
 	})
 	if err != nil {
 		return nil, err
