@@ -18,7 +18,7 @@ import (
 // must carry on from each of them. Add one for a release that changes a format,
 // and never rewrite one that has shipped:
 //
-//	go test ./e2e -run TestRecordThisRelease -release 0.2.0
+//	go test ./e2e -run TestRecordThisRelease -release 0.3.0
 var release = flag.String("release", "", "record what this code writes, as testdata/releases/`NAME`.tar.gz")
 
 // recordedOrigin is the address in an archive. Tests listen elsewhere.

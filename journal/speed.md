@@ -43,7 +43,23 @@ about two times, not three.
 **OSTree had never imported the whole tree**, because the lab always went on to its far longer pull. It now pulls only for rows that time a pull. Its import
 took 73 s, half of casync's, so it is the peer to beat.
 
+## 0.3.0 against 0.2.0
+Three runs of each in turn on a quiet 32-core VM, with the same seeds and the same lab.
+
+| | 0.2.0 | 0.3.0 | |
+|---|---|---|---|
+| Cold copy, s | 12.7, 13.8, 12.6 | 11.4, 11.4, 11.2 | Sharded rsync still wins, at 8.2 to 8.4 |
+| The same at 300 ms, % of the link | 80.7, 79.8, 82.2 | 89.9, 89.8, 91.1 | [Pacing](pacing.md) had seen 91.1 twice, at real-time priority |
+| Small files, thousands a second | 66, 63, 61 | 75, 70, 74 | For 25 MiB more memory ([misses](http-misses.md)) |
+| Sessions at 22 a second, p99 in ms | 35, 38, 38 | 39, 37, 34 | **No gain** |
+| The origin's memory, MiB | 310 to 333 | 361 to 377 | Not looked into |
+
+On a busy machine the [client's new way of reading its cache](client-cache.md) had cut a session's median from 26 ms to 17. On a quiet one nothing shows, so that row is met
+through a quicker VM or the changes to the lab, and not through the product's. The fleet's lag misled the other way: its median rose from 1.1 s to 1.4 s, and we suspected the new
+planner until 0.2.0 gave 1.6 s on the same VM. Neither comparison would have come out right without running the old build in turn.
+
 ## The misses
+These are 0.2.0's.
 - **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
   neither. 2 million tiny files take 8.4 s, so two thirds of our time goes by the object and not by the byte. One walker still visits every node
   ([transfer](transfer.md#many-cores)); a later profile [confirmed it](transfer.md#sketches-and-sealing-in-groups).
