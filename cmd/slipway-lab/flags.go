@@ -36,9 +36,8 @@ func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {
 	return s
 }
 
-func addBinaryFlags(cmd *cobra.Command, binary *string, poll *time.Duration) {
+func addBinaryFlag(cmd *cobra.Command, binary *string) {
 	cmd.Flags().StringVar(binary, "binary", "slipway", "the slipway `program` to measure")
-	cmd.Flags().DurationVar(poll, "poll", 40*time.Millisecond, "the reader's pause between looks at a mirror that is behind")
 }
 
 func addLoadFlags(cmd *cobra.Command, o *load.Options) {
@@ -46,10 +45,12 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	cmd.Flags().BoolVar(&o.OwnChoice, "own-choice", false, "let clients choose from the signed list of mirrors")
 }
 
-// addRepoFlags is for commands that measure servers which someone else started.
-func addRepoFlags(cmd *cobra.Command, repo, mirrors *string) {
+func addRepoFlag(cmd *cobra.Command, repo *string) {
 	cmd.Flags().StringVar(repo, "repo", os.Getenv("SLIPWAY_REPO"), "the repository's repo.toml `file`")
-	cmd.Flags().StringVar(mirrors, "mirrors", "mirrors.txt", "a `file` with a line \"URL MBIT\" for each mirror")
+}
+
+func addMirrorsFlag(cmd *cobra.Command, mirrors *string) {
+	cmd.Flags().StringVar(mirrors, "mirrors", "mirrors.txt", "a `file` with a line for each mirror, as the roster command prints")
 }
 
 func addOutFlag(cmd *cobra.Command) *string {

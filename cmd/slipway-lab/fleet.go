@@ -23,9 +23,10 @@ func newFleetCommand() *cobra.Command {
   slipway-lab fleet --binary ./slipway --mirrors 40 --files 50000 --bytes 500MB --stagger 20s --count 1`,
 		Args: cobra.NoArgs,
 	}
-	addBinaryFlags(cmd, &o.Binary, &o.Poll)
+	addBinaryFlag(cmd, &o.Binary)
 	addLoadFlags(cmd, &o.Clients)
 	flags := cmd.Flags()
+	flags.DurationVar(&o.Poll, "poll", 40*time.Millisecond, "the reader's pause between looks at a mirror that is behind")
 	flags.IntVar(&o.Origins, "origins", 3, "origin nodes")
 	flags.DurationVar(&o.Retention, "retention", 20*time.Second, "how long superseded versions are kept")
 	flags.BoolVar(&o.Seeding.Unshaped, "seed-unshaped", false, "shape the links after seeding, not before")

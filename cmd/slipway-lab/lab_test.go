@@ -3,14 +3,29 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/testcluster"
 )
+
+// startWatcher watches a server from any free port. It returns the URL of a
+// server whose watcher would be on that port.
+func startWatcher(t *testing.T, server string) string {
+	watcher := &watch.Watcher{Server: server, Log: io.Discard}
+	go watcher.Run(t.Context())
+	listening := httptest.NewServer(watcher)
+	t.Cleanup(listening.Close)
+	return fmt.Sprint("http://127.0.0.1:", listening.Listener.Addr().(*net.TCPAddr).Port-watch.PortOffset)
+}
 
 // TestCommands runs the built lab against the built product. It checks that
 // everything was served and right, never how soon.
@@ -46,10 +61,16 @@ func TestCommands(t *testing.T) {
 
 	t.Run("running repository", func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{Nodes: 3})
+		var servers, watched []string
+		for _, node := range c.Nodes[:2] {
+			servers = append(servers, "http://"+node.Address)
+			watched = append(watched, startWatcher(t, "http://"+node.Address))
+		}
 		shell(t, `
 			slipway-lab tree --seed 1 --files 200 --index 100kB | slipway publish --tar -
 			printf '%s 100\n' $SERVERS > mirrors.txt
-			slipway-lab lag --change small --count 2 --interval 0 --warm-up 0 --out lag
+			printf '%s 100\n' $WATCHED > watched.txt
+			slipway-lab lag --mirrors watched.txt --watch-origin=false --change small --count 2 --interval 0 --warm-up 0 --out lag
 			slipway-lab load --seed 1 --sessions 200000 --for 1s --out load
 			slipway checkout copy
 			slipway-lab check copy
@@ -57,9 +78,9 @@ func TestCommands(t *testing.T) {
 			slipway-lab judge history.jsonl
 			slipway-lab plot lag/lag.csv | grep -q p99`,
 			"SLIPWAY_REPO="+c.RepoFile, "SLIPWAY_KEY="+c.AdminKey,
-			fmt.Sprintf("SERVERS=http://%s http://%s", c.Nodes[0].Address, c.Nodes[1].Address))
+			"SERVERS="+strings.Join(servers, " "), "WATCHED="+strings.Join(watched, " "))
 		wantServed(t, report(t, "lag"), 4)
-		if sessions := report(t, "load").Load; sessions.Took.Count == 0 || sessions.Bytes == 0 {
+		if sessions := report(t, "load").Loads[0]; sessions.Took.Count == 0 || sessions.Bytes == 0 {
 			t.Errorf("no session ran: %v", sessions)
 		}
 	})

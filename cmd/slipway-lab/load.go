@@ -24,7 +24,9 @@ func newLoadCommand() *cobra.Command {
 		Short: "Run checked client sessions against a running repository that holds a stand-in tree",
 		Args:  cobra.NoArgs,
 	}
-	addRepoFlags(cmd, &o.Repo, &mirrorsFile)
+	addRepoFlag(cmd, &o.Repo)
+	addMirrorsFlag(cmd, &mirrorsFile)
+	cmd.Flags().Var(&o.Region, "region", "run only this region's share of the sessions: eu, us or asia")
 	addLoadFlags(cmd, &o)
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "what the sessions follow from (default: random)")
 	cmd.Flags().DurationVar(&o.For, "for", 10*time.Minute, "how long to start sessions; 0 is until interrupted")
@@ -42,7 +44,8 @@ func newLoadCommand() *cobra.Command {
 			o.Out = out
 			fmt.Fprintln(cmd.ErrOrStderr(), "recording sessions in", out)
 			sessions, err := load.Run(cmd.Context(), cmd.Context(), o)
-			report.Seed, report.Load = o.Seed, &sessions
+			report.Seed = o.Seed
+			report.Loads = []load.Report{sessions}
 			return err
 		})
 	}

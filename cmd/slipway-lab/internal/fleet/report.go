@@ -13,12 +13,13 @@ import (
 
 // Report is the outcome of a run. It has only the parts that were measured.
 type Report struct {
-	Command []string     `json:"command"`
-	Seed    uint64       `json:"seed"`
-	Seeding *Seeded      `json:"seeding,omitempty"`
-	Lag     *lag.Report  `json:"lag,omitempty"`
-	Load    *load.Report `json:"load,omitempty"`
-	Cost    *Cost        `json:"cost,omitempty"`
+	Command []string      `json:"command"`
+	Seed    uint64        `json:"seed"`
+	Seeding *Seeded       `json:"seeding,omitempty"`
+	Lag     *lag.Report   `json:"lag,omitempty"`
+	Loads   []load.Report `json:"loads,omitempty"` // one for each region
+	Hosts   *lag.Hosts    `json:"hosts,omitempty"`
+	Cost    *Cost         `json:"cost,omitempty"`
 }
 
 // Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost
@@ -38,8 +39,8 @@ func (r Report) Err() (err error) {
 	if r.Lag != nil {
 		err = r.Lag.Err()
 	}
-	if r.Load != nil {
-		err = errors.Join(err, r.Load.Err())
+	for _, sessions := range r.Loads {
+		err = errors.Join(err, sessions.Err())
 	}
 	if r.Cost != nil {
 		err = errors.Join(err, r.Cost.Err())
@@ -54,8 +55,11 @@ func (r Report) String() (text string) {
 	if r.Seeding != nil {
 		text += r.Seeding.String()
 	}
-	if r.Load != nil {
-		text += r.Load.String()
+	if r.Hosts != nil {
+		text += r.Hosts.String()
+	}
+	for _, sessions := range r.Loads {
+		text += sessions.String()
 	}
 	if r.Cost != nil {
 		text += r.Cost.String()

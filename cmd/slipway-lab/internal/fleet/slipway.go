@@ -55,7 +55,7 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		o.Clients.Repo, o.Clients.Mirrors, o.Clients.Seed = c.Repo, site.Roster, site.Tree.Seed
 		o.Clients.Dir, o.Clients.Out = filepath.Join(site.Scratch, "clients"), site.Out
 		sessions, err := load.Run(running, ctx, o.Clients)
-		report.Load = &sessions
+		report.Loads = []load.Report{sessions}
 		return err
 	}
 	system := &lag.Slipway{Publisher: c.CLI, Dir: site.Scratch, Head: first, Poll: o.Poll}

@@ -56,12 +56,12 @@ func TestLagCountsFromWhenAPublishIsDue(t *testing.T) {
 		if err := r.Run(t.Context(), system, io.Discard, strike); err != nil {
 			t.Fatal(err)
 		}
-		never := sample.Spread{Count: 4, Never: 4, P50: sample.Never, P99: sample.Never, Max: sample.Never}
+		never := sample.Spread{Count: 4, Never: 4, P50: sample.Never, P90: sample.Never, P99: sample.Never, Max: sample.Never}
 		want := []Group{
-			{"100 Mbit/s or more", sample.Spread{Count: 8, P50: 6, P99: 14, Max: 14}},
-			{"  while servers died", sample.Spread{Count: 2, P50: 3, P99: 7, Max: 7}},
-			{"1000 Mbit/s", sample.Spread{Count: 4, P50: 4, P99: 6, Max: 6}},
-			{"100 Mbit/s", sample.Spread{Count: 4, P50: 10, P99: 14, Max: 14}},
+			{"100 Mbit/s or more", sample.Spread{Count: 8, P50: 6, P90: 14, P99: 14, Max: 14}},
+			{"  while servers died", sample.Spread{Count: 2, P50: 3, P90: 7, P99: 7, Max: 7}},
+			{"1000 Mbit/s", sample.Spread{Count: 4, P50: 4, P90: 6, P99: 6, Max: 6}},
+			{"100 Mbit/s", sample.Spread{Count: 4, P50: 10, P90: 14, P99: 14, Max: 14}},
 			{"1 Mbit/s", never},
 			{"killed mirrors", never},
 		}

@@ -100,12 +100,19 @@ func NewRecord(s Schedule, state standin.State, mirrors []roster.Mirror) *Record
 // Strike notes that during a publish the lab killed these mirrors, until the
 // given time. A dead mirror's own lag is reported apart from the others'.
 func (r *Record) Strike(publish int, mirrors []int, until time.Time) {
+	for _, m := range mirrors {
+		r.Outage(m, time.Now(), until)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.struck[publish] = true
-	for _, m := range mirrors {
-		r.outages[m] = append(r.outages[m], outage{time.Now(), until})
-	}
+}
+
+// Outage notes when a mirror was dead or frozen.
+func (r *Record) Outage(mirror int, from, to time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.outages[mirror] = append(r.outages[mirror], outage{from, to})
 }
 
 // Wrong notes an answer that no server may ever give.

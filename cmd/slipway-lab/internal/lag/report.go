@@ -1,6 +1,7 @@
 package lag
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -58,14 +59,54 @@ type Report struct {
 	Groups []Group `json:"groups"`
 	// Acknowledged is the time from when a publish was due until it was saved.
 	Acknowledged sample.Spread `json:"acknowledged"`
-	Wrong        []string      `json:"wrong"`
-	Samples      []Sample      `json:"-"`
+	// Publishes has the headline mirrors' lag for each publish.
+	Publishes []PublishLag `json:"publishes"`
+	// Worst has the headline mirrors with the longest lags, the worst first.
+	Worst   []Group  `json:"worst"`
+	Wrong   []string `json:"wrong"`
+	Samples []Sample `json:"-"`
 }
 
 // Group is the lag of some (publish, mirror) pairs.
 type Group struct {
 	Name string `json:"name"`
 	sample.Spread
+}
+
+// PublishLag is the lag of one publish.
+type PublishLag struct {
+	Group
+	Due          time.Time      `json:"due"`
+	Version      uint64         `json:"version"`
+	Acknowledged sample.Seconds `json:"acknowledged"`
+}
+
+// spread summarizes the samples that a condition holds for.
+func (r Report) spread(holds func(Sample) bool) sample.Spread {
+	var lags []sample.Seconds
+	for _, s := range r.Samples {
+		if holds(s) {
+			lags = append(lags, s.Lag)
+		}
+	}
+	return sample.Summarize(lags)
+}
+
+// worst returns the few headline mirrors with the longest lags.
+func (r Report) worst() []Group {
+	const few = 6
+	byMirror := map[roster.Mirror][]sample.Seconds{}
+	for _, s := range r.Samples {
+		if s.Headline() {
+			byMirror[s.Mirror] = append(byMirror[s.Mirror], s.Lag)
+		}
+	}
+	var groups []Group
+	for m, lags := range byMirror {
+		groups = append(groups, Group{m.Describe(), sample.Summarize(lags)})
+	}
+	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(cmp.Compare(b.Max, a.Max), cmp.Compare(a.Name, b.Name)) })
+	return groups[:min(few, len(groups))]
 }
 
 // Report summarizes a run that has ended.
@@ -81,18 +122,15 @@ func (r *Record) Report() Report {
 	report.Acknowledged = sample.Summarize(acks)
 
 	group := func(name string, holds func(Sample) bool) {
-		var lags []sample.Seconds
-		for _, s := range report.Samples {
-			if holds(s) {
-				lags = append(lags, s.Lag)
-			}
-		}
-		if len(lags) > 0 {
-			report.Groups = append(report.Groups, Group{name, sample.Summarize(lags)})
+		if lags := report.spread(holds); lags.Count > 0 {
+			report.Groups = append(report.Groups, Group{name, lags})
 		}
 	}
 	group("100 Mbit/s or more", Sample.Headline)
 	group("  while servers died", func(s Sample) bool { return s.Headline() && s.Struck })
+	for _, region := range roster.Regions {
+		group("  in "+region.String(), func(s Sample) bool { return s.Headline() && s.Region == region })
+	}
 	if r.Schedule.Kind == standin.Large {
 		for _, kind := range []standin.Kind{standin.Large, standin.Small} {
 			group(fmt.Sprintf("  the %s change", kind), func(s Sample) bool { return s.Headline() && s.Kind == kind })
@@ -104,8 +142,19 @@ func (r *Record) Report() Report {
 	}
 	for _, mbit := range slices.Backward(slices.Sorted(maps.Keys(classes))) {
 		group(fmt.Sprintf("%d Mbit/s", mbit), func(s Sample) bool { return s.Mbit == mbit && !s.Down })
+		for _, region := range roster.Regions {
+			group("  in "+region.String(), func(s Sample) bool { return s.Headline() && s.Mbit == mbit && s.Region == region })
+		}
 	}
 	group("killed mirrors", func(s Sample) bool { return s.Down })
+
+	for _, p := range r.Counted() {
+		number := p.Number - r.Schedule.Warmup + 1
+		lags := report.spread(func(s Sample) bool { return s.Headline() && s.Publish == number })
+		report.Publishes = append(report.Publishes, PublishLag{Group: Group{fmt.Sprint("publish ", number), lags},
+			Due: p.Due, Version: p.Version, Acknowledged: r.Origin.lag(p.Number, p.Due)})
+	}
+	report.Worst = report.worst()
 	return report
 }
 
@@ -114,8 +163,8 @@ func (s Sample) Headline() bool { return s.Fast() && !s.Down }
 
 // WriteSamples writes every sample as CSV.
 func (r Report) WriteSamples(path string) error {
-	return sample.WriteCSV(path, "publish,kind,mirror,mbit,relay,struck,down,headline,ack_s,lag_s", r.Samples, func(s Sample) []any {
-		return []any{s.Publish, s.Kind, s.Name, s.Mbit, s.Relay, s.Struck, s.Down, s.Headline(), s.Ack, s.Lag}
+	return sample.WriteCSV(path, "publish,kind,mirror,mbit,relay,struck,down,headline,ack_s,lag_s,region", r.Samples, func(s Sample) []any {
+		return []any{s.Publish, s.Kind, s.Name, s.Mbit, s.Relay, s.Struck, s.Down, s.Headline(), s.Ack, s.Lag, s.Region}
 	})
 }
 
@@ -130,9 +179,19 @@ func (r Report) Err() error {
 func (r Report) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "lag\tp50\tp99\tmax\tpairs\tnever")
-	for _, g := range append(slices.Clip(r.Groups), Group{"acknowledged", r.Acknowledged}) {
-		fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%d\t%d\n", g.Name, g.P50, g.P99, g.Max, g.Count, g.Never)
+	row := func(g Group) {
+		fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%v\t%d\t%d\n", g.Name, g.P50, g.P90, g.P99, g.Max, g.Count, g.Never)
+	}
+	fmt.Fprintln(table, "lag\tp50\tp90\tp99\tmax\tpairs\tnever")
+	for _, p := range r.Publishes {
+		row(Group{fmt.Sprintf("%s, acknowledged in %v", p.Name, p.Acknowledged), p.Spread})
+	}
+	for _, g := range r.Worst {
+		row(Group{"worst: " + g.Name, g.Spread})
+	}
+	row(Group{"acknowledged", r.Acknowledged})
+	for _, g := range r.Groups {
+		row(g)
 	}
 	table.Flush()
 	return text.String()

@@ -42,6 +42,9 @@ func (s Schedule) plan(state standin.State) (publishes []Publish) {
 		add(standin.Routine)
 		due = due.Add(StandardInterval)
 	}
+	if s.Warmup > 0 { // a long gap comes before the first counted publish too
+		due = due.Add(max(s.Interval-StandardInterval, 0))
+	}
 	for range s.Count {
 		if add(s.Kind); s.Kind == standin.Large {
 			add(standin.Small)
@@ -51,12 +54,17 @@ func (s Schedule) plan(state standin.State) (publishes []Publish) {
 	return publishes
 }
 
-// A System is a way to get changes onto mirrors.
-type System interface {
+// A Publisher makes changes.
+type Publisher interface {
 	// Prepare puts a change's files on the publisher's disk, ahead of time.
 	Prepare(ctx context.Context, p Publish) error
 	// Publish returns once the change is acknowledged. Calls come one at a time.
 	Publish(ctx context.Context, p Publish) (version uint64, err error)
+}
+
+// A System is a way to get changes onto mirrors.
+type System interface {
+	Publisher
 	// Follow keeps one mirror's progress in the record until ctx ends.
 	Follow(ctx context.Context, r *Record, mirror int) error
 }

@@ -1,7 +1,6 @@
 package lag
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -19,6 +18,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/delay"
 )
 
@@ -95,10 +95,10 @@ func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
 		if !acknowledged || n < served.Count() {
 			continue
 		}
-		switch err := probe(ctx, client, url, r.Publishes[n]); {
+		switch err := watch.Probe(ctx, client, url, latest, r.Publishes[n].Payload); {
 		case err == nil:
 			served.Reach(n+1, time.Now())
-		case errors.Is(err, errWrongBytes):
+		case errors.Is(err, watch.ErrWrongBytes):
 			r.Wrong(err.Error())
 		}
 	}
@@ -112,20 +112,4 @@ func soonest(p Publish, m roster.Mirror) time.Duration {
 		return 0
 	}
 	return time.Duration(0.9 * float64(p.Size()) / float64(roster.Mbit) / float64(m.Mbit) * float64(time.Second))
-}
-
-var errWrongBytes = errors.New("wrong bytes")
-
-// probe reads one packet's worth, so that it waits in the mirror's queues as a
-// reader would without adding to them.
-func probe(ctx context.Context, client *http.Client, server string, p Publish) error {
-	f := p.Payload[mathrand.N(len(p.Payload))]
-	length := min(f.Size, 1000)
-	offset := mathrand.N(f.Size - length + 1)
-	url := fmt.Sprintf("%s/v/%d/%s", server, p.Version, f.Path)
-	got, err := cluster.Get(ctx, client, url, "Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
-	if err == nil && !bytes.Equal(got, f.Range(offset, length)) {
-		err = fmt.Errorf("%s: %w at offset %d", url, errWrongBytes, offset)
-	}
-	return err
 }

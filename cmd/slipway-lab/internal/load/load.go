@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -36,7 +37,8 @@ const (
 type Options struct {
 	Repo    string // repo.toml
 	Mirrors []roster.Mirror
-	PerHour int
+	PerHour int           // of the whole fleet
+	Region  roster.Region // if set, the clients are there, and open its share of the sessions
 	For     time.Duration // the schedule's length, unless it is zero
 	Seed    uint64
 	Dir     string // for the clients' memories
@@ -77,7 +79,11 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	record, start := newRecord(file), time.Now()
 	play := func(p plan, due time.Time) {
 		s := r.run(abort, p)
-		s.Start, s.Took = sample.Of(due.Sub(start)), sample.Of(time.Since(due))
+		s.Start = sample.Of(due.Sub(start))
+		s.Took = sample.Of(time.Since(due))
+		if s.Err == nil { // off the clock, since it takes the lab a while to make an index
+			s.Err = r.truth.checkWhole(s.Version, s.index)
+		}
 		if abort.Err() == nil {
 			record.add(s)
 		}
@@ -85,13 +91,19 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	play(newPlan(random, choose), start)
 	var running sync.WaitGroup
 	opening := time.Now()
+	perHour := float64(o.PerHour)
+	if o.Region != "" {
+		perHour *= float64(o.Region.Percent()) / 100
+	}
 	for due := opening; (o.For == 0 || due.Sub(opening) < o.For) && delay.For(ctx, time.Until(due)); {
 		p, began := newPlan(random, choose), due
 		running.Go(func() { play(p, began) })
-		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Hour) / float64(o.PerHour)))
+		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Hour) / perHour))
 	}
 	running.Wait()
 	report, err := record.report()
+	report.Region = o.Region
+	report.Began = start
 	return report, errors.Join(err, file.Close())
 }
 
@@ -113,7 +125,10 @@ func newPlan(random *rand.Rand, choose func(*rand.Rand) roster.Mirror) plan {
 // chooser sends half of the sessions to the fastest 5% of the mirrors, and the
 // rest to all of them by uplink.
 func chooser(mirrors []roster.Mirror) func(*rand.Rand) roster.Mirror {
-	mirrors = slices.SortedStableFunc(slices.Values(mirrors), func(a, b roster.Mirror) int { return cmp.Compare(b.Mbit, a.Mbit) })
+	mirrors = slices.SortedStableFunc(slices.Values(mirrors), func(a, b roster.Mirror) int {
+		// Ties fall alike for every client, and whatever the order of the regions in the list.
+		return cmp.Or(cmp.Compare(b.Mbit, a.Mbit), cmp.Compare(crc32.ChecksumIEEE([]byte(a.Name)), crc32.ChecksumIEEE([]byte(b.Name))))
+	})
 	var total int
 	var upTo []int
 	for _, m := range mirrors {

@@ -33,7 +33,7 @@ func TestMixedIndexesAreCaught(t *testing.T) {
 	second := first.Next(standin.Routine).After
 	old, current := first.Tree().Index().Bytes(), second.Tree().Index().Bytes()
 	truth := newTruth()
-	if tree, err := truth.check(2, digestOf(current)); err != nil || tree.State != second {
+	if err := truth.checkWhole(2, digestOf(current)); err != nil {
 		t.Fatalf("a right index: %v", err)
 	}
 	for name, index := range map[string][]byte{
@@ -42,7 +42,7 @@ func TestMixedIndexesAreCaught(t *testing.T) {
 		"cut short":         current[:len(current)-1],
 		"empty":             nil,
 	} {
-		if _, err := truth.check(2, digestOf(index)); !errors.Is(err, errMixed) {
+		if err := truth.checkWhole(2, digestOf(index)); !errors.Is(err, errMixed) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 )
 
@@ -21,24 +23,30 @@ type Session struct {
 	Lost        bool // its mirror was cut off midway
 	UnderWay    int  // other sessions, when it was due
 	Err         error
+
+	index digest
 }
 
 // Report is the outcome of a load.
 type Report struct {
+	Region roster.Region `json:"region,omitempty"`
+	Began  time.Time     `json:"began"` // what the sessions' starts count from
 	// Took counts a failed session as never finishing.
-	Took     sample.Spread `json:"took"`
-	Mixed    int           `json:"mixed"`
-	WentBack int           `json:"went_back"`
-	Bytes    int64         `json:"bytes"`
-	Example  string        `json:"example_failure,omitempty"`
+	Took      sample.Spread `json:"took"`
+	Returning sample.Spread `json:"returning"` // those of Took whose client had an earlier index
+	Mixed     int           `json:"mixed"`
+	WentBack  int           `json:"went_back"`
+	Bytes     int64         `json:"bytes"`
+	Example   string        `json:"example_failure,omitempty"`
 }
 
 // record writes each session as a row of CSV at once, and keeps only its time.
 type record struct {
-	mu     sync.Mutex
-	rows   *csv.Writer
-	times  []sample.Seconds
-	totals Report
+	mu        sync.Mutex
+	rows      *csv.Writer
+	times     []sample.Seconds
+	returning []sample.Seconds
+	totals    Report
 }
 
 func newRecord(w io.Writer) *record {
@@ -68,12 +76,16 @@ func (r *record) add(s Session) {
 		r.totals.WentBack++
 	}
 	r.times, r.totals.Bytes = append(r.times, took), r.totals.Bytes+s.Bytes
+	if s.Returning {
+		r.returning = append(r.returning, took)
+	}
 	r.write(s.Start, s.Took, s.Mirror, s.Version, s.Files, s.Bytes, s.Returning, s.Lost, failure, s.UnderWay)
 }
 
 // report follows the last add.
 func (r *record) report() (Report, error) {
 	r.totals.Took = sample.Summarize(r.times)
+	r.totals.Returning = sample.Summarize(r.returning)
 	return r.totals, r.rows.Error()
 }
 
@@ -87,6 +99,10 @@ func (r Report) Err() error {
 }
 
 func (r Report) String() string {
-	return fmt.Sprintf("sessions: %d, of which %d failed, %d mixed versions and %d went back; %v; %.1f MB received\n",
-		r.Took.Count, r.Took.Never, r.Mixed, r.WentBack, r.Took, float64(r.Bytes)/1e6)
+	label := "sessions"
+	if r.Region != "" {
+		label += " in " + r.Region.String()
+	}
+	return fmt.Sprintf("%s: %d, of which %d failed, %d mixed versions and %d went back; %v (returning clients: p99 %v); %.1f MB received\n",
+		label, r.Took.Count, r.Took.Never, r.Mixed, r.WentBack, r.Took, r.Returning.P99, float64(r.Bytes)/1e6)
 }

@@ -52,11 +52,11 @@ func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) 
 	}
 	u.see(result.Version)
 
-	index, err := readIndex(s)
+	result.index, err = readIndex(s)
 	if err != nil {
 		return err
 	}
-	tree, err := r.truth.check(result.Version, index)
+	tree, err := r.truth.tree(result.Version, result.index)
 	if err != nil {
 		return err
 	}
@@ -120,18 +120,17 @@ func readFiles(s *client.Session, files []standin.File) error {
 
 // truth knows what each version must hold, from the first index seen of it.
 type truth struct {
-	states   sync.Map // version to standin.State
-	expected *lru.Cache[standin.State, func() (*standin.Tree, uint32)]
+	states   sync.Map                                 // version to standin.State
+	expected *lru.Cache[standin.State, func() uint32] // the sum of its index
 }
 
 func newTruth() *truth {
-	expected, _ := lru.New[standin.State, func() (*standin.Tree, uint32)](256) // fails only for a size below 1
+	expected, _ := lru.New[standin.State, func() uint32](256) // fails only for a size below 1
 	return &truth{expected: expected}
 }
 
-// check returns the tree that an index describes, if the index is wholly that
-// tree's and the version has never been anything else.
-func (t *truth) check(version uint64, index digest) (*standin.Tree, error) {
+// tree returns the tree that an index's first line names, if the version has never been anything else.
+func (t *truth) tree(version uint64, index digest) (*standin.Tree, error) {
 	state, err := standin.ParseState(index.start)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMixed, err)
@@ -139,16 +138,21 @@ func (t *truth) check(version uint64, index digest) (*standin.Tree, error) {
 	if first, _ := t.states.LoadOrStore(version, state); first != state {
 		return nil, fmt.Errorf("%w: version %d has held two different trees", errMixed, version)
 	}
-	expected := sync.OnceValues(func() (*standin.Tree, uint32) {
-		tree := state.Tree()
-		return tree, crc32.ChecksumIEEE(tree.Index().Bytes())
-	})
-	if known, ok, _ := t.expected.PeekOrAdd(state, expected); ok {
+	return state.Tree(), nil
+}
+
+// checkWhole reports an index that is not wholly that of the version's tree.
+func (t *truth) checkWhole(version uint64, index digest) error {
+	tree, err := t.tree(version, index)
+	if err != nil {
+		return err
+	}
+	expected := sync.OnceValue(func() uint32 { return crc32.ChecksumIEEE(tree.Index().Bytes()) })
+	if known, ok, _ := t.expected.PeekOrAdd(tree.State, expected); ok {
 		expected = known
 	}
-	tree, sum := expected()
-	if index.sum != sum {
-		return nil, fmt.Errorf("%w: the index of version %d is not the one that its first line names", errMixed, version)
+	if index.sum != expected() {
+		return fmt.Errorf("%w: the index of version %d is not the one that its first line names", errMixed, version)
 	}
-	return tree, nil
+	return nil
 }

@@ -60,13 +60,7 @@ func place(mirrors []roster.Mirror, fanOut int) []int {
 	for i := range order {
 		order[i] = i
 	}
-	rank := func(m roster.Mirror) int {
-		if m.Relay {
-			return 2*m.Mbit + 1
-		}
-		return 2 * m.Mbit
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rank(mirrors[b]), rank(mirrors[a])) })
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(mirrors[b].Rank(), mirrors[a].Rank()) })
 	parents, feeders := make([]int, len(mirrors)), []int{origin}
 	for placed, i := range order {
 		if parents[i] = origin; fanOut > 0 && placed/fanOut < len(feeders) {

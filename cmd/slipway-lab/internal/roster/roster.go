@@ -5,6 +5,7 @@ package roster
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,14 +19,29 @@ const Mbit units.Rate = 125_000
 
 // Mirror is one member of a fleet.
 type Mirror struct {
-	Name  string
-	URL   string
-	Mbit  int // the downlink; the uplink is half of it
-	Relay bool
+	Name   string
+	URL    string
+	Mbit   int // the downlink; the uplink is half of it
+	Relay  bool
+	Region Region // empty outside the Internet fleet
 }
 
 // Fast reports whether the mirror counts towards the headline lag.
 func (m Mirror) Fast() bool { return m.Mbit >= 100 }
+
+// Describe returns the mirror's name, class, role and region.
+func (m Mirror) Describe() string { return m.Name + " " + strings.Join(m.words(), " ") }
+
+// Uplink returns the rate at which the mirror can send.
+func (m Mirror) Uplink() units.Rate { return units.Rate(m.Mbit) * Mbit / 2 }
+
+// Rank is higher for a better feeder: by class, and within one for a relay.
+func (m Mirror) Rank() int {
+	if m.Relay {
+		return 2*m.Mbit + 1
+	}
+	return 2 * m.Mbit
+}
 
 // Standard returns n mirrors without URLs: 25% at 1,000 Mbit/s, 45% at 100, 25%
 // at 10 and 5% at 1. The slow ones, and one in five of the others, don't relay.
@@ -50,8 +66,8 @@ func Standard(n int, seed uint64) []Mirror {
 	return mirrors
 }
 
-// Read reads a file with a line "URL MBIT" for each mirror, followed by "relay"
-// if it relays. Blank lines and lines that start with # are skipped.
+// Read reads a file with a line for each mirror: "URL MBIT", followed by "relay" if it
+// relays, or "URL MBIT UPLINK relay|leaf REGION". Blank lines and lines that start with # are skipped.
 func Read(path string) ([]Mirror, error) {
 	text, err := config.ReadFile(path)
 	if err != nil {
@@ -63,12 +79,9 @@ func Read(path string) ([]Mirror, error) {
 		if len(words) == 0 || words[0][0] == '#' {
 			continue
 		}
-		m := Mirror{Name: words[0], URL: strings.TrimSuffix(words[0], "/"), Relay: len(words) == 3 && words[2] == "relay"}
-		if len(words) == 2 || m.Relay {
-			m.Mbit, _ = strconv.Atoi(words[1])
-		}
-		if m.Mbit <= 0 || trust.CheckURL(m.URL) != nil {
-			return nil, fmt.Errorf(`%s:%d: write a mirror like "http://host:8080 100" or "http://host:8080 1000 relay"`, path, i+1)
+		m, ok := parse(words)
+		if !ok {
+			return nil, fmt.Errorf(`%s:%d: write a mirror like "http://host:8080 100" or "http://host:8080 1000 500 relay eu"`, path, i+1)
 		}
 		mirrors = append(mirrors, m)
 	}
@@ -78,14 +91,36 @@ func Read(path string) ([]Mirror, error) {
 	return mirrors, nil
 }
 
+func parse(words []string) (Mirror, bool) {
+	m := Mirror{URL: strings.TrimSuffix(words[0], "/"), Relay: slices.Contains(words, "relay")}
+	if len(words) < 2 || trust.CheckURL(m.URL) != nil {
+		return m, false
+	}
+	_, m.Name, _ = strings.Cut(m.URL, "://")
+	m.Mbit, _ = strconv.Atoi(words[1])    // zero is refused below
+	_ = m.Region.Set(words[len(words)-1]) // and so is a word that is no region
+	return m, m.Mbit > 0 && slices.Equal(words[1:], m.words())
+}
+
+// words returns what follows the mirror's URL in a file.
+func (m Mirror) words() []string {
+	downlink := strconv.Itoa(m.Mbit)
+	uplink := fmt.Sprint(float64(m.Mbit) / 2)
+	switch {
+	case m.Region != "" && m.Relay:
+		return []string{downlink, uplink, "relay", m.Region.String()}
+	case m.Region != "":
+		return []string{downlink, uplink, "leaf", m.Region.String()}
+	case m.Relay:
+		return []string{downlink, "relay"}
+	}
+	return []string{downlink}
+}
+
 // Format returns what [Read] reads.
 func Format(mirrors []Mirror) (text []byte) {
 	for _, m := range mirrors {
-		text = fmt.Appendf(text, "%s %d", m.URL, m.Mbit)
-		if m.Relay {
-			text = append(text, " relay"...)
-		}
-		text = append(text, '\n')
+		text = fmt.Appendln(text, m.URL, strings.Join(m.words(), " "))
 	}
 	return text
 }

@@ -20,6 +20,23 @@ func TestStandard(t *testing.T) {
 	}
 }
 
+func TestEveryClassIsSpreadOverTheRegions(t *testing.T) {
+	inRegion := map[Mirror]int{}
+	inAll := map[Mirror]int{}
+	for _, m := range Internet(248, 1) {
+		inRegion[Mirror{Mbit: m.Mbit, Relay: m.Relay, Region: m.Region}]++
+		inAll[Mirror{Mbit: m.Mbit, Relay: m.Relay}]++
+	}
+	for class, total := range inAll {
+		for _, class.Region = range Regions {
+			excess := 100*inRegion[class] - total*class.Region.Percent()
+			if excess < -100 || excess > 100 {
+				t.Errorf("%+v: %d of %d", class, inRegion[class], total)
+			}
+		}
+	}
+}
+
 func TestRead(t *testing.T) {
 	read := func(text string) ([]Mirror, error) {
 		path := filepath.Join(t.TempDir(), "list")
@@ -28,11 +45,11 @@ func TestRead(t *testing.T) {
 		}
 		return Read(path)
 	}
-	want := []Mirror{{"http://a:1", "http://a:1", 1000, true}, {"http://b", "http://b", 1, false}}
+	want := []Mirror{{"a:1", "http://a:1", 1000, true, ""}, {"b", "http://b", 1, false, ""}, {"c", "http://c", 1, false, Asia}, {"d", "http://d", 100, true, EU}}
 	if got, err := read("\ufeff# fleet\r\n\r\n" + string(Format(want))); err != nil || !cmp.Equal(got, want) {
 		t.Errorf("read %v, %v", got, err)
 	}
-	for _, line := range []string{"http://a", "a:1 100", "http://a fast", "http://a 100 rely"} {
+	for _, line := range []string{"http://a", "a:1 100", "http://a fast", "http://a 100 rely", "http://a 100 50 relay mars", "http://a 100 70 leaf eu"} {
 		if _, err := read("\n" + line); err == nil || !strings.Contains(err.Error(), "list:2:") {
 			t.Errorf("%q: %v", line, err)
 		}

@@ -43,6 +43,7 @@ type Spread struct {
 	Count int     `json:"count"`
 	Never int     `json:"never"`
 	P50   Seconds `json:"p50"`
+	P90   Seconds `json:"p90"`
 	P99   Seconds `json:"p99"`
 	Max   Seconds `json:"max"`
 }
@@ -55,7 +56,7 @@ func Summarize(times []Seconds) Spread {
 	slices.Sort(times)
 	finite, _ := slices.BinarySearch(times, Never)
 	at := func(percent int) Seconds { return times[(len(times)*percent+99)/100-1] }
-	return Spread{Count: len(times), Never: len(times) - finite, P50: at(50), P99: at(99), Max: at(100)}
+	return Spread{Count: len(times), Never: len(times) - finite, P50: at(50), P90: at(90), P99: at(99), Max: at(100)}
 }
 
 func (s Spread) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", s.P50, s.P99, s.Max) }

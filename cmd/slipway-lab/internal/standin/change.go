@@ -15,11 +15,13 @@ const (
 	Large   Kind = "large"   // 1 GB of them
 )
 
+var kinds = []Kind{Small, Routine, Large}
+
 const packagesPerChange = 3
 
 // Set parses a kind.
 func (k *Kind) Set(text string) error {
-	if !slices.Contains([]Kind{Small, Routine, Large}, Kind(text)) {
+	if !slices.Contains(kinds, Kind(text)) {
 		return fmt.Errorf("%q is not a kind of change: use small, routine or large", text)
 	}
 	*k = Kind(text)
@@ -60,6 +62,24 @@ func (s State) Next(kind Kind) Change {
 		}
 	}
 	return Change{kind, s, payload}
+}
+
+// Since returns the last change of each kind that the tree has had since an earlier one.
+func (s State) Since(earlier State) (changes []Change) {
+	for _, kind := range kinds {
+		count := *s.count(kind)
+		if count > 0 && count != *earlier.count(kind) {
+			before := s
+			*before.count(kind)--
+			changes = append(changes, before.Next(kind))
+		}
+	}
+	return changes
+}
+
+// count returns the field that counts the changes of a kind.
+func (s *State) count(kind Kind) *int {
+	return map[Kind]*int{Small: &s.Small, Routine: &s.Routine, Large: &s.Large}[kind]
 }
 
 // Files returns every file that the change writes, with the serial last.

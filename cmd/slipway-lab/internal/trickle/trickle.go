@@ -1,0 +1,61 @@
+// Package trickle makes a bad relay out of a good one: a proxy that passes on
+// announcements at once, and content slowly.
+package trickle
+
+import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// step is the most that is sent at once.
+const step = 4 << 10
+
+// Proxy returns a proxy for a mirror. Replies to paths with one of the prefixes
+// go to each caller's address at the given rate, over all of its connections.
+func Proxy(mirror *url.URL, prefixes []string, perCaller units.Rate) http.Handler {
+	proxy := httputil.NewSingleHostReverseProxy(mirror)
+	proxy.FlushInterval = -1
+	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // callers are expected to hang up
+	var limiters sync.Map                       // by caller
+	proxy.ModifyResponse = func(response *http.Response) error {
+		request := response.Request
+		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(request.URL.Path, prefix) }) {
+			return nil
+		}
+		caller, _, err := net.SplitHostPort(request.RemoteAddr)
+		if err != nil {
+			return err
+		}
+		limiter, _ := limiters.LoadOrStore(caller, rate.NewLimiter(rate.Limit(perCaller), step))
+		response.Body = slowBody{ReadCloser: response.Body, ctx: request.Context(), limiter: limiter.(*rate.Limiter)}
+		return nil
+	}
+	return proxy
+}
+
+type slowBody struct {
+	io.ReadCloser
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), step)])
+	if waitErr := b.limiter.WaitN(b.ctx, n); waitErr != nil {
+		return 0, waitErr
+	}
+	return n, err
+}

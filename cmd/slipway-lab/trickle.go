@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/trickle"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
+)
+
+func init() { register(newTrickleCommand) }
+
+func newTrickleCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "trickle",
+		Short:   "Stand in front of a mirror, and pass on its announcements at once but its content slowly",
+		Example: `  slipway-lab trickle --listen :8080 --mirror http://127.0.0.1:8081`,
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	listen := flags.String("listen", ":8080", "the `address` that the mirror advertises")
+	mirror := flags.String("mirror", "http://127.0.0.1:8081", "the `URL` at which the mirror listens")
+	prefixes := flags.StringSlice("slow", []string{"/objects"}, "how the `paths` of slow replies begin")
+	rate := units.Rate(600_000)
+	flags.Var(&rate, "rate", "what each caller gets")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		target, err := url.Parse(*mirror)
+		if err := errors.Join(err, trust.CheckURL(*mirror)); err != nil {
+			return err
+		}
+		return serve(cmd.Context(), *listen, trickle.Proxy(target, *prefixes, rate))
+	}
+	return cmd
+}
