@@ -57,8 +57,16 @@ type Request struct {
 	Message string `json:"message,omitempty"`
 	// Base, unless 0, is the version that says what each path held before.
 	Base uint64 `json:"base,omitempty"`
-	// Scope is the folder that the publish covers, for the mass-delete guard.
+	// Scope is the folder that the publish covers, for Sync and the mass-delete guard.
 	Scope Path `json:"scope,omitempty"`
+	// Sync says that the changes name all that Scope is to hold, so that the rest
+	// is deleted. They must begin with Scope itself, unless that is the root.
+	Sync bool `json:"sync,omitempty"`
+	// KeepTimes lets entries take the stamps in their changes, inside folders that
+	// no retained version has anything in.
+	KeepTimes bool `json:"keep_times,omitempty"`
+	// AllowOlderIndex lets an apt Release file's date go back.
+	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
 	// Revert, unless 0, has the origin work out the changes that undo that version.
 	Revert          uint64 `json:"revert,omitempty"`
 	Overwrite       bool   `json:"overwrite,omitempty"`

@@ -17,7 +17,10 @@ import (
 
 const (
 	publishPath = "/v1/publish"
-	maxRequest  = 64 << 10 // bytes of the line that holds a Request
+	// publish2Path is the same call. Release 0.3.0 would ignore a request's Sync and
+	// KeepTimes and report success, but it refuses this path.
+	publish2Path = "/v1/publish2"
+	maxRequest   = 64 << 10 // bytes of the line that holds a Request
 
 	// A new connection takes two round trips. That is worth overlapping once an
 	// answer has taken connectAfter, which is longer than a nearby origin needs.
@@ -68,6 +71,10 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	if err != nil {
 		return Outcome{}, err
 	}
+	path := publishPath
+	if request.Sync || request.KeepTimes {
+		path = publish2Path
+	}
 	var outcome Outcome
 	err = c.newSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		r, w := io.Pipe()
@@ -77,7 +84,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			written <- err
 			w.CloseWithError(err)
 		}()
-		err := try.post(publishPath, r, &outcome)
+		err := try.post(path, r, &outcome)
 		r.Close()
 		writeErr := <-written
 		if source, ok := errors.AsType[sourceError](writeErr); ok {
@@ -121,7 +128,7 @@ func writeChanges(to io.Writer, line []byte, changes iter.Seq2[manifest.Change, 
 // HandlePublish serves [Client.Publish]. The function gets the changes still
 // encoded, for [manifest.ReadChange].
 func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request Request, changes io.Reader) (Outcome, error)) {
-	handle(mux, publishPath, func(r *http.Request, from Caller) (any, error) {
+	publish := func(r *http.Request, from Caller) (any, error) {
 		body := bufio.NewReaderSize(r.Body, maxRequest)
 		var request Request
 		line, err := body.ReadSlice('\n')
@@ -132,5 +139,7 @@ func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Call
 			return nil, malformed(err)
 		}
 		return serve(r.Context(), from, request, body)
-	})
+	}
+	handle(mux, publishPath, publish)
+	handle(mux, publish2Path, publish)
 }

@@ -19,6 +19,12 @@ type ApplyOptions struct {
 	Base *object.ID
 	// Overwrite wins every conflict.
 	Overwrite bool
+	// Replace, if set, is a folder of which the changes name every entry that is
+	// to stay. The others are deleted, or are conflicts if they differ from Base.
+	Replace *string
+	// KeepTimes, if set, is asked about each empty folder that gains entries. If
+	// it agrees, they take the stamps that their changes bring, up to Stamp.
+	KeepTimes func(dir string) (bool, error)
 	// Put takes each new node after its children. Nil is for a dry run.
 	Put func(object.Object) error
 	// Admit, if set, sees and may refuse each change that takes effect, with Old
@@ -37,7 +43,9 @@ type Result struct {
 //
 // A path that already holds New is left alone. One that holds neither Old nor
 // New is a conflict. Missing parents are made. A directory goes only if the
-// changes that follow empty it, or if Old.Tree names exactly what it holds.
+// changes that follow empty it, or if Old.Tree names exactly what it holds. In
+// that case the changes that follow may fill it again, and whatever they put
+// back as it was counts as unchanged.
 func (t Tree) Apply(ctx context.Context, changes iter.Seq2[Change, error], options ApplyOptions) (Result, error) {
 	next, stop := iter.Pull2(changes)
 	defer stop()
@@ -45,7 +53,7 @@ func (t Tree) Apply(ctx context.Context, changes iter.Seq2[Change, error], optio
 	if err := a.advance(ctx); err != nil {
 		return Result{}, err
 	}
-	root, err := a.rewriteDir(ctx, "", Entry{Kind: Dir, Tree: t.Root}, a.Overwrite)
+	root, err := a.rewriteDir(ctx, "", Entry{Kind: Dir, Tree: t.Root}, policy{force: a.Overwrite})
 	if err != nil {
 		return Result{}, err
 	}
@@ -65,6 +73,13 @@ type applier struct {
 	conflicts ConflictError
 }
 
+// A policy says how changes are applied in a directory, and all beneath it.
+type policy struct {
+	force     bool // there are no conflicts
+	prune     bool // entries that no change names are deleted
+	keepTimes bool // entries take the stamps of their changes
+}
+
 // advance reads and checks the next change.
 func (a *applier) advance(ctx context.Context) error {
 	c, err, ok := a.pull()
@@ -82,10 +97,18 @@ func (a *applier) advance(ctx context.Context) error {
 		return fmt.Errorf("%q: %w", c.Path, err)
 	}
 	if a.Base != nil {
-		c.Old, err = Tree{a.nodes, *a.Base}.Find(ctx, c.Path)
+		c.Old, err = a.inBase(ctx, c.Path)
 	}
 	a.pending = c
 	return err
+}
+
+// inBase returns what the base holds at path, which is nothing if there is no base.
+func (a *applier) inBase(ctx context.Context, path string) (Entry, error) {
+	if a.Base == nil {
+		return Entry{}, nil
+	}
+	return Tree{a.nodes, *a.Base}.Find(ctx, path)
 }
 
 // pendingIn returns the name in dir at or beneath which the next change falls,
@@ -106,11 +129,21 @@ func (a *applier) put(node object.Object) error {
 }
 
 // rewriteDir applies the pending changes beneath path to dir.
-func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, force bool) (Entry, error) {
-	if path != "" && a.pendingIn(path) == "" {
+func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, how policy) (_ Entry, err error) {
+	if a.Replace != nil && *a.Replace == path {
+		how.prune = true
+	}
+	changed := a.pendingIn(path) != ""
+	prunes := how.prune && !dir.Tree.IsZero()
+	if path != "" && !changed && !prunes {
 		return dir, nil
 	}
-	r := rewriter{applier: a, dir: path, force: force, out: builder{put: a.put}}
+	if a.KeepTimes != nil && !how.keepTimes && dir.Tree.IsZero() {
+		if how.keepTimes, err = a.KeepTimes(path); err != nil {
+			return Entry{}, err
+		}
+	}
+	r := rewriter{applier: a, dir: path, how: how, out: builder{put: a.put}}
 	if err := r.node(ctx, dir.Tree, anyHeight, ""); err != nil {
 		return Entry{}, err
 	}
@@ -125,9 +158,9 @@ func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, force 
 // rewriter merges changes into one directory's nodes.
 type rewriter struct {
 	*applier
-	dir   string
-	force bool // no conflicts in here
-	out   builder
+	dir string
+	how policy
+	out builder
 }
 
 // pendingBefore returns the next changed name if it sorts before end, where an
@@ -156,7 +189,7 @@ func (r *rewriter) node(ctx context.Context, id object.ID, height int, end strin
 		// A directory's last node may hold a single link, which must not become
 		// the top; so it is copied item by item if nothing precedes it.
 		_, changed := r.pendingBefore(linkEnd)
-		if !changed && r.out.closedBelow(n.Height) && (linkEnd != "" || anyOpen(r.out.levels)) {
+		if !changed && !r.how.prune && r.out.closedBelow(n.Height) && (linkEnd != "" || anyOpen(r.out.levels)) {
 			r.out.addLink(n.Height, link)
 		} else if err := r.node(ctx, link.ID, n.Height-1, linkEnd); err != nil {
 			return err
@@ -169,7 +202,11 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 	for r.out.err == nil {
 		name, changed := r.pendingBefore(end)
 		for len(entries) > 0 && (!changed || entries[0].Name < name) {
-			r.out.addEntry(&entries[0])
+			if !r.how.prune {
+				r.out.addEntry(&entries[0])
+			} else if err := r.prune(ctx, Join(r.dir, entries[0].Name), entries[0], r.how.force); err != nil {
+				return err
+			}
 			entries = entries[1:]
 		}
 		if !changed {
@@ -179,7 +216,7 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 		if len(entries) > 0 && entries[0].Name == name {
 			held, entries = entries[0], entries[1:]
 		}
-		e, err := r.rewriteEntry(ctx, Join(r.dir, name), held, r.force)
+		e, err := r.rewriteEntry(ctx, Join(r.dir, name), held, r.how)
 		if err != nil {
 			return err
 		}
@@ -192,7 +229,7 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 
 // rewriteEntry applies the pending changes at and beneath path, which now holds
 // held, and returns what it holds afterwards.
-func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, force bool) (Entry, error) {
+func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how policy) (Entry, error) {
 	var c Change
 	named := a.pending.Path == path // or else it is only a parent of changes
 	if named {
@@ -203,40 +240,60 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, for
 	}
 
 	removesDir := named && held.Kind == Dir && c.New.Kind != Dir
-	cleared := removesDir && (force || c.Old.Kind == Dir && c.Old.Tree == held.Tree)
+	asExpected := c.Old.Kind == Dir && c.Old.Tree == held.Tree
+	cleared := removesDir && (how.force || asExpected)
 	dir := Entry{Kind: Dir, Stamp: a.Stamp}
-	if held.Kind == Dir && !cleared {
+	if held.Kind == Dir {
 		dir = held
 	}
-	dir, err := a.rewriteDir(ctx, path, dir, force || cleared)
+	inside := how
+	if cleared {
+		inside.force = true
+		inside.prune = true
+	}
+	dir, err := a.rewriteDir(ctx, path, dir, inside)
 	if err != nil {
 		return Entry{}, err
 	}
 
 	after := c.New
-	after.Stamp, after.Count = a.Stamp, 0
+	after.Stamp = a.Stamp
+	after.Count = 0
 	switch occupied := dir.Count > 0; {
 	case occupied && removesDir && !cleared:
 		a.conflicts.add(path)
 		return held, nil
 	case occupied && (after.Kind == File || after.Kind == Symlink):
 		return Entry{}, fmt.Errorf("%q is given both as a %s and as a directory", path, after.Kind)
-	case occupied || after.Kind == Dir || !named && held.Kind == Dir:
+	case !occupied && !named && how.prune && held.Kind == Dir:
+		return Entry{}, a.prune(ctx, path, dir, true) // each of its entries has been judged
+	case !occupied && !named && how.prune && held.Kind != Absent:
+		return Entry{}, a.prune(ctx, path, held, how.force)
+	case occupied || after.Kind == Dir || (!named && held.Kind == Dir):
 		after = dir
 	case !named:
 		return held, nil
 	case after.Kind != File:
 		after.Size = 0
 	}
+	if how.keepTimes && c.New.Stamp > 0 {
+		after.Stamp = min(c.New.Stamp, a.Stamp)
+	}
 
 	switch {
-	case cleared:
-		a.result.Deleted += held.Count
 	case held.Kind == Dir && after.Kind == Dir:
 		return after, nil
 	case held.Same(after):
 		return held, nil
-	case !force && !a.stillHolds(held, c.Old):
+	case !named && how.prune && !how.force: // a new directory takes the place of an entry to prune
+		if c.Old, err = a.inBase(ctx, path); err != nil {
+			return Entry{}, err
+		}
+		if held.Kind != Absent && !a.stillHolds(held, c.Old) {
+			a.conflicts.add(path)
+			return held, nil
+		}
+	case !cleared && !how.force && !a.stillHolds(held, c.Old):
 		a.conflicts.add(path)
 		return held, nil
 	}
@@ -245,6 +302,25 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, for
 		err = a.Admit(Change{path, held, after})
 	}
 	return after, err
+}
+
+// prune deletes an entry that no change names, with all that lies beneath it.
+func (a *applier) prune(ctx context.Context, path string, held Entry, force bool) error {
+	if !force {
+		expected, err := a.inBase(ctx, path)
+		if err != nil {
+			return err
+		}
+		if !a.stillHolds(held, expected) { // a directory's stamp covers all beneath it
+			a.conflicts.add(path)
+			return nil
+		}
+	}
+	a.result.Deleted += 1 + held.Count
+	if a.Admit == nil {
+		return nil
+	}
+	return a.Admit(Change{Path: path, Old: held})
 }
 
 func (a *applier) stillHolds(held, expected Entry) bool {

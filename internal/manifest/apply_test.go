@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -97,5 +98,62 @@ func TestOneChangeAmongManySiblingsTouchesAFewNodes(t *testing.T) {
 	changes := collect(t, Diff(t.Context(), store.tree(after).Nodes, before, after))
 	if len(changes) != 1 || store.puts > 6 || store.gets > 18 {
 		t.Fatalf("%d changes took %d writes and %d reads", len(changes), store.puts, store.gets)
+	}
+}
+
+// Replacing a folder must give the very tree, stamps included, and the very
+// counts that sending just the differences gives.
+func TestReplacingAFolderIsTheSameAsEditingIt(t *testing.T) {
+	under := func(m model) model {
+		moved := model{"top": dir}
+		for p, e := range m {
+			moved["top/"+p] = e
+		}
+		return moved
+	}
+	for seed := range uint64(20) {
+		random, store := rand.New(rand.NewPCG(seed, 1)), newMemory()
+		first := model{}.edit(random, 300)
+		before, after := under(first), under(first.edit(random, []int{0, 3, 200}[seed%3]))
+		base := store.apply(t, object.ID{}, 1, model{}.changesTo(before)...)
+		want, err := store.try(base, ApplyOptions{Stamp: 2}, before.changesTo(after)...)
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		whole := model{}.changesTo(after)
+		got, err := store.try(base, ApplyOptions{Stamp: 2, Base: &base, Replace: new("top")}, whole...)
+		if err != nil || got != want {
+			t.Errorf("seed %d: with Replace got %+v, %v; want %+v", seed, got, err, want)
+		}
+		whole[0].New = Entry{}
+		got, err = store.try(base, ApplyOptions{Stamp: 2, Base: &base}, whole...)
+		if err != nil || got != want {
+			t.Errorf("seed %d: deleting and refilling got %+v, %v; want %+v", seed, got, err, want)
+		}
+	}
+}
+
+func TestReplacingDropsNobodyElsesChange(t *testing.T) {
+	store := newMemory()
+	first := model{"d": dir, "d/a": file("a"), "edited": file("1"), "f": file("1"), "old": file("1")}
+	second := maps.Clone(first)
+	maps.Copy(second, model{"added": file("1"), "d/b": file("b"), "edited": file("2")})
+	base := store.apply(t, object.ID{}, 1, model{}.changesTo(first)...)
+	head := store.apply(t, base, 2, first.changesTo(second)...)
+
+	_, err := store.try(head, ApplyOptions{Stamp: 3, Base: &base, Replace: new("")}, Change{Path: "f/x", New: file("x")})
+	conflict, ok := errors.AsType[*ConflictError](err)
+	if !ok || !slices.Equal(conflict.Paths, []string{"added", "d", "edited"}) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestDeletingInsideADeletedFolderLeavesNothing(t *testing.T) {
+	store := newMemory()
+	base := store.apply(t, object.ID{}, 1, Change{Path: "d/e/a", New: file("a")}, Change{Path: "d/f", New: file("f")})
+	got, err := store.try(base, ApplyOptions{Stamp: 2, Base: &base}, Change{Path: "d"}, Change{Path: "d/e/a"}, Change{Path: "d/f/x"})
+	if err != nil || !got.Root.Tree.IsZero() || got.Deleted != 4 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -46,12 +46,23 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 	}
 	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version}
 	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
+	var renames control.HashRenames
 	options := manifest.ApplyOptions{
 		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
 		Admit: func(c manifest.Change) error {
 			p.newBytes += c.New.Size
-			return state.Permit(p.grant, c)
+			renames.Note(c)
+			if err := state.Permit(p.grant, c); err != nil {
+				return err
+			}
+			return p.checkIndexDate(ctx, c)
 		},
+	}
+	if p.Sync {
+		options.Replace = new(string(p.Scope))
+	}
+	if p.KeepTimes {
+		options.KeepTimes = func(dir string) (bool, error) { return n.neverFilled(ctx, dir) }
 	}
 	storing := n.newShelver(ctx)
 	p.newNodes, p.newBytes = nil, 0
@@ -65,9 +76,9 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 	}
 	result, err := tree.Apply(storing.ctx, p.permitted(storing.ctx), options)
 	if err = cmp.Or(storing.finish(), err); err == nil {
-		err = p.guardDeletes(ctx, head.Root, result.Deleted)
+		err = p.guardDeletes(ctx, head.Root, result.Deleted-renames.Count())
 	}
-	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) {
+	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) || errors.Is(err, errOlderIndex) {
 		refusal, _ := control.Describe(err)
 		verdict.Refusal = &refusal
 		return verdict, nil

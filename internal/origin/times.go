@@ -1,0 +1,92 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"net/mail"
+	"path"
+	"regexp"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// Stock tools tell new from old by a time, and keep what they have when that
+// time goes back. This file guards the two times that a publisher has a say in.
+
+// neverFilled reports whether no retained version has anything in a folder. Only
+// then can its files keep their source's times, which may be older than those of
+// whatever a client last fetched from the same paths.
+func (n *node) neverFilled(ctx context.Context, dir string) (bool, error) {
+	for _, root := range view(n.replica, (*state.State).Roots) {
+		tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: root.Tree}
+		_, entry, err := tree.Resolve(ctx, dir)
+		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+			continue
+		}
+		if err != nil {
+			return false, err
+		}
+		if entry.Kind == manifest.Dir && !entry.Tree.IsZero() {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+var errOlderIndex = errors.New("older index")
+
+// checkIndexDate refuses to replace an apt Release file by one with an earlier
+// Date. apt would silently keep the index that it has, and then get 404 for the
+// packages that only that index names.
+func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) error {
+	name := path.Base(c.Path)
+	isRelease := name == "Release" || name == "InRelease"
+	if !isRelease || p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
+		return nil
+	}
+	current, err := p.node.releaseDate(ctx, c.Old)
+	if err != nil {
+		return awaitRepair(err)
+	}
+	next, err := p.node.releaseDate(ctx, c.New)
+	switch {
+	case err != nil && p.DryRun: // which uploads nothing
+		return nil
+	case errors.Is(err, fail.ErrNotFound):
+		return incomplete(err)
+	case err != nil:
+		return err
+	case next.IsZero() || !next.Before(current):
+		return nil
+	}
+	return fail.As(errOlderIndex, "nothing was published: the date of %q would go back from %s to %s, so apt would ignore it and fail to install; "+
+		"sign the index again (in a revert, with --run COMMAND), or add --allow-older-index",
+		c.Path, current.UTC().Format(time.RFC3339), next.UTC().Format(time.RFC3339))
+}
+
+var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
+
+// releaseDate returns the Date in a file's first chunk, or the zero time.
+func (n *node) releaseDate(ctx context.Context, file manifest.Entry) (time.Time, error) {
+	objects := reusable{n.store}
+	for chunk, err := range manifest.Chunks(ctx, objects, file, 0) {
+		if err != nil {
+			return time.Time{}, err
+		}
+		text, err := manifest.ReadChunk(ctx, objects, chunk)
+		return parseReleaseDate(text), err
+	}
+	return time.Time{}, nil
+}
+
+func parseReleaseDate(text []byte) time.Time {
+	field := dateField.FindSubmatch(text)
+	if field == nil {
+		return time.Time{}
+	}
+	date, _ := mail.ParseDate(string(field[1])) // zero for a file that is no apt index
+	return date
+}
