@@ -1,32 +1,24 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
-// surveyTimeout is how long one server has to say what it holds.
-const surveyTimeout = 5 * time.Second
-
-// A Recovery starts the origin again from one stopped node's disk.
+// A Recovery starts the origin again on one stopped node, with every version
+// that its disk, another survivor or a mirror still has.
 type Recovery struct {
 	ConfigFile, DataDir, RootKeyFile string
-	// Mirrors are asked what they have seen, besides those that the disk lists.
+	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
-	Logger  *slog.Logger
+	// UpTo, unless 0, gives up the versions above it.
+	UpTo   uint64
+	Logger *slog.Logger
 }
 
 // Recovered says what a recovery kept and lost.
@@ -36,6 +28,15 @@ type Recovered struct {
 	// Seen is the newest version that any server knew. Those above From are lost.
 	Seen     uint64 `json:"seen"`
 	Answered int    `json:"answered"` // how many servers were heard
+	// Adopted counts the versions that no log had, and that servers supplied.
+	Adopted int `json:"adopted"`
+	// Unreadable are versions before From that no server had whole.
+	Unreadable []uint64 `json:"unreadable,omitempty"`
+	// Forked, unless 0, is the first number known to have two different contents.
+	Forked uint64 `json:"forked,omitempty"`
+	// Compared and Unheard are the other members, by whether they gave a log.
+	Compared []string `json:"compared,omitempty"`
+	Unheard  []string `json:"unheard,omitempty"`
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -49,90 +50,69 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 	if err != nil {
 		return Recovered{}, err
 	}
-	var found survey
-	recovered, err := origin.Recover(ctx, node, r.DataDir, func(disk origin.Survivor) (*trust.Chain, string, error) {
-		if found.chain, err = root.recall(disk.Chain); err != nil {
-			return nil, "", err
-		}
-		mirrors := r.Mirrors
-		for _, m := range disk.Mirrors.Mirrors {
-			mirrors = append(mirrors, m.URL)
-		}
-		if err := found.ask(ctx, slices.Concat(node.Repo.OriginURLs(), disk.Mirrors.Origins), mirrors); err != nil {
-			return nil, "", err
-		}
-		// The old key stays good for what mirrors are serving.
-		current, last := found.chain.Latest(), max(disk.Head, found.newest)
-		chain, secret, err := root.succeed(found.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
-		if err == nil {
-			err = root.remember(chain)
-		}
-		return chain, secret, err
-	}, r.Logger)
+	others, err := findSurvivors(node)
 	if err != nil {
 		return Recovered{}, err
 	}
-	if err := recovered.Config.Save(r.ConfigFile); err != nil {
+	defer others.transport.CloseIdleConnections()
+
+	var servers *survey
+	var proof []byte
+	recovery := origin.Recovery{Config: node, Dir: r.DataDir, Logs: others.copyLogs(ctx, r.Logger), UpTo: r.UpTo, Logger: r.Logger}
+	recovery.Search = func(known origin.Survivor) (origin.Found, error) {
+		others.add(known.Mirrors.Origins)
+		if err := others.refuseIfWorking(ctx); err != nil {
+			return origin.Found{}, err
+		}
+		chain, err := root.recall(known.Chain)
+		if err != nil {
+			return origin.Found{}, err
+		}
+		servers = newSurvey(chain)
+		return servers.run(ctx, slices.Concat(others.urls(), r.Mirrors, urlsIn(known.Mirrors)), known.Committed)
+	}
+	recovery.Rekey = func(last uint64) (*trust.Chain, string, error) {
+		// Fetching may have taken long enough for a lost node to come back.
+		if err := others.refuseIfWorking(ctx); err != nil {
+			return nil, "", err
+		}
+		current := servers.chain.Latest()
+		chain, secret, err := root.succeed(servers.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
+		if err != nil {
+			return nil, "", err
+		}
+		proof = chain.Note(chain.Seq())
+		return chain, secret, root.remember(chain)
+	}
+	done, err := recovery.Run(ctx)
+	if err != nil {
+		return Recovered{}, err
+	}
+	others.fence(ctx, proof)
+	if err := done.Config.Save(r.ConfigFile); err != nil {
 		return Recovered{}, fmt.Errorf("%w; run the recovery again once the config can be written", err)
 	}
-	return Recovered{Version: recovered.Head, From: recovered.From, Seen: found.newest, Answered: found.answered}, nil
+	return describeRecovery(node, done, len(servers.servers)), nil
 }
 
-// A survey learns the key lists and versions that other servers have seen.
-type survey struct {
-	mu       sync.Mutex
-	chain    *trust.Chain
-	newest   uint64
-	answered int
-}
-
-func (s *survey) ask(ctx context.Context, origins, mirrors []string) error {
-	var group errgroup.Group
-	group.SetLimit(128)
-	for _, url := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(origins, mirrors)))) {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-			defer cancel()
-			server := wire.NewClient(url, http.DefaultClient)
-			s.hear(ctx, server)
-			if slices.Contains(origins, url) {
-				if _, err := server.Head(ctx, true); err == nil {
-					return fail.As(fail.ErrUsage, "%s still has a quorum, so nothing needs recovering; to go on anyway, stop every origin node", url)
-				}
-			}
-			return nil
-		})
+func describeRecovery(before origin.Config, done origin.Recovered, answered int) Recovered {
+	report := Recovered{
+		Version: done.Head, From: done.Plan.Content.Version, Seen: done.Seen, Answered: answered,
+		Unreadable: done.Lost, Forked: done.Plan.Forked,
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-// hear takes whatever a server has that verifies.
-func (s *survey) hear(ctx context.Context, server *wire.Client) {
-	news, err := server.Watch(ctx, wire.Watch{})
-	if err != nil {
-		return
-	}
-	s.mu.Lock()
-	chain := s.chain
-	s.mu.Unlock()
-	for chain.Seq() < news.KeySeq {
-		list, err := server.KeyList(ctx, chain.Seq()+1)
-		if err != nil {
-			break
+	for _, root := range done.Plan.Adopted {
+		if !slices.Contains(done.Lost, root.Version) {
+			report.Adopted++
 		}
-		longer, err := chain.Extend(list)
-		if err != nil {
-			break
+	}
+	for _, m := range before.Members {
+		switch {
+		case m.ID == before.ID:
+		case slices.Contains(done.Choice.Compared, m.ID):
+			report.Compared = append(report.Compared, m.Address)
+		default:
+			report.Unheard = append(report.Unheard, m.Address)
 		}
-		chain = longer
 	}
-	root, _ := chain.OpenRoot(news.Root) // zero unless it verifies
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if chain.Seq() > s.chain.Seq() {
-		s.chain = chain
-	}
-	s.newest = max(s.newest, root.Version)
-	s.answered++
+	return report
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,11 +18,17 @@ import (
 
 const maxReply = 16 << 20
 
+// A route leads to a node, directly or through another.
+type route struct {
+	node string
+	via  string // "" for none
+}
+
 // An attempt is one call to one node.
 type attempt struct {
+	route
 	ctx      context.Context
 	http     *http.Transport
-	node     string
 	silence  time.Duration
 	advanced func()
 
@@ -49,9 +56,12 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 			return nil
 		},
 	})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+config.ControlAddr(a.node)+path, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+config.ControlAddr(cmp.Or(a.via, a.node))+path, body)
 	if err != nil {
 		return err
+	}
+	if a.via != "" {
+		request.Header.Set(proxyHeader, a.node)
 	}
 	status, reply, err := a.exchange(request, silent)
 	if err != nil {

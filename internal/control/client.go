@@ -19,11 +19,11 @@ type Client struct {
 	http      *http.Transport
 	origins   atomic.Pointer[[]string]
 	timeout   time.Duration
-	stretch   atomic.Int64           // see Stretch
-	leader    atomic.Pointer[string] // nil until one is found
-	peer      bool                   // leader is one node for good, whether or not it leads
-	inDoubt   sync.Map               // ids of requests that were sent whole and not answered
-	connected sync.Once              // see connectAhead
+	stretch   atomic.Int64          // see Stretch
+	leader    atomic.Pointer[route] // nil until one is found
+	peer      bool                  // leader is one node for good, whether or not it leads
+	inDoubt   sync.Map              // ids of requests that were sent whole and not answered
+	connected sync.Once             // see connectAhead
 }
 
 // Open returns a client that uses the credential in keyFile. Each call keeps
@@ -45,23 +45,35 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 // NewPeer returns an origin node's client for one other node. It tries each call
 // once, and never turns to the leader. It connects as like does.
 func NewPeer(node string, like *http.Transport, timeout time.Duration) *Client {
-	c := NewClient([]string{node}, like.TLSClientConfig, timeout)
-	c.peer, c.http.DialContext, c.http.TLSHandshakeTimeout = true, like.DialContext, like.TLSHandshakeTimeout
+	transport := newTransport(like.TLSClientConfig)
+	transport.DialContext = like.DialContext
+	transport.TLSHandshakeTimeout = like.TLSHandshakeTimeout
+	c := NewClientWith([]string{node}, transport, timeout)
+	c.peer = true
 	return c
 }
 
 // NewClient is [Open] with no proxy.
 func NewClient(origins []string, secure *tls.Config, timeout time.Duration) *Client {
-	c := &Client{timeout: timeout, http: &http.Transport{
+	return NewClientWith(origins, newTransport(secure), timeout)
+}
+
+func newTransport(secure *tls.Config) *http.Transport {
+	return &http.Transport{
 		DialContext:         http.DefaultTransport.(*http.Transport).DialContext,
 		TLSClientConfig:     secure,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     64 << 10,
-	}}
+	}
+}
+
+// NewClientWith returns a client that connects through transport.
+func NewClientWith(origins []string, transport *http.Transport, timeout time.Duration) *Client {
+	c := &Client{timeout: timeout, http: transport}
 	c.SetOrigins(origins)
 	if len(origins) == 1 {
-		c.leader.Store(&origins[0])
+		c.leader.Store(&route{node: origins[0]})
 	}
 	return c
 }

@@ -67,7 +67,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 			c.leader.CompareAndSwap(nil, s.find(ctx))
 			continue
 		}
-		try := s.attempt(ctx, *node)
+		try := s.attemptOn(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
 		err := call(try)
 		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
@@ -86,51 +86,66 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 }
 
 // find asks all the nodes at once, so that a dead one costs nothing, and any
-// other that they name. It returns the first to lead, or nil when ctx ends.
-func (s *search) find(ctx context.Context) *string {
+// other that they name. A leader that gives no answer is also tried through the
+// followers that name it. It returns the first route to work, or nil when ctx ends.
+func (s *search) find(ctx context.Context) *route {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
-	var leader atomic.Pointer[string]
+	var leader atomic.Pointer[route]
 	var asking sync.WaitGroup
-	var asked sync.Map
-	var ask func(node string)
-	ask = func(node string) {
-		if _, already := asked.LoadOrStore(node, true); already || node == "" {
+	var asked, unreachable sync.Map // of routes
+	var ask func(route)
+	ask = func(to route) {
+		if _, already := asked.LoadOrStore(to, true); already || to.node == "" {
 			return
 		}
 		asking.Go(func() {
 			for ; ctx.Err() == nil; s.pause(ctx) {
-				try := s.attempt(ctx, node)
+				try := s.attemptOn(ctx, to)
 				var reply json.RawMessage
 				err := try.post(s.probe, noFields(), &reply)
 				retry, elsewhere := errors.AsType[*RetryError](err)
 				// Only the leader gets as far as refusing a call, and it never refuses Leads.
-				if err == nil || !elsewhere && s.probe != string(Leads) {
-					if leader.CompareAndSwap(nil, &node) {
+				if err == nil || (!elsewhere && s.probe != string(Leads)) {
+					if leader.CompareAndSwap(nil, &to) {
 						s.reply = reply
 					}
 					found()
-				} else if ctx.Err() == nil {
-					s.note(try, err)
+					return
+				}
+				if ctx.Err() != nil || to.via != "" {
+					continue
+				}
+				s.note(try, err)
+				if !try.answered {
+					unreachable.Store(to, true)
 				}
 				if elsewhere {
-					ask(retry.Leader)
+					named := route{node: retry.Leader}
+					ask(named)
+					if _, cutOff := unreachable.Load(named); cutOff && named != to {
+						ask(route{node: retry.Leader, via: to.node})
+					}
 				}
 			}
 		})
 	}
 	for _, node := range *s.client.origins.Load() {
-		ask(node)
+		ask(route{node: node})
 	}
 	asking.Wait()
 	return leader.Load()
 }
 
 func (s *search) attempt(ctx context.Context, node string) *attempt {
+	return s.attemptOn(ctx, route{node: node})
+}
+
+func (s *search) attemptOn(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.stretched(firstSilence) + time.Duration(s.silences)*firstSilence/4
-	return &attempt{ctx: ctx, http: s.client.http, node: node, silence: silence, advanced: func() {}}
+	return &attempt{ctx: ctx, http: s.client.http, route: to, silence: silence, advanced: func() {}}
 }
 
 func (s *search) note(try *attempt, err error) {

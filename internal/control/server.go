@@ -57,7 +57,7 @@ func malformed(err error) error { return fail.As(fail.ErrUsage, "malformed reque
 // handle runs serve, sending pulses meanwhile, and replies with its result as JSON.
 func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (any, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		from := Caller{Identity: credential.Peer(*r.TLS), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
+		from := Caller{Identity: callerOf(r), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		r.Body = &stallLimited{r.Body, http.NewResponseController(w), from.Progress}
 		stop := startPulses(w, from)
@@ -66,14 +66,19 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 		if err != nil && r.Context().Err() != nil {
 			err = &RetryError{Reason: "the node is stopping", Proposed: true}
 		}
-		status := http.StatusOK
-		if err != nil {
-			reply, status = Describe(err)
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(status)
-		_ = json.NewEncoder(w).Encode(reply) // a client that is gone will ask again
+		Reply(w, reply, err)
 	})
+}
+
+// Reply ends a call with its result, or with err if that is not nil.
+func Reply(w http.ResponseWriter, result any, err error) {
+	status := http.StatusOK
+	if err != nil {
+		result, status = Describe(err)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(result) // a client that is gone will ask again
 }
 
 func startPulses(w http.ResponseWriter, to Caller) (stop func()) {

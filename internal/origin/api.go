@@ -39,14 +39,20 @@ func (n *node) routes() http.Handler {
 	control.AddMember.Handle(mux, n.addMember)
 	control.RemoveMember.Handle(mux, n.removeMember)
 
-	n.peerRoutes(mux)
-	mux.Handle("POST "+consensus.Path, n.raft.Handler(peerID))
-	return mux
+	control.Fence.Handle(mux, n.fenceOff)
+
+	port := http.NewServeMux()
+	port.Handle("/", n.orProxy(mux))
+	n.peerRoutes(port, mux)
+	port.Handle("POST "+consensus.Path, n.raft.Handler(peerID))
+	return port
 }
 
-// peerRoutes serves the other origin nodes.
-func (n *node) peerRoutes(mux *http.ServeMux) {
+// peerRoutes serves the other origin nodes, who may also pass on the callers' calls.
+func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	calls := http.NewServeMux()
+	calls.Handle(control.ProxiedPrefix+"/", control.HandleProxied(callers))
+	calls.HandleFunc("GET "+logPath, n.serveLog)
 	fetchAheadCall.Handle(calls, n.fetchAhead)
 	relayCall.Handle(calls, n.relay)
 	roomCall.Handle(calls, n.room)
@@ -91,7 +97,7 @@ func (n *node) leads(context.Context, control.Caller, control.None) (control.Non
 	if n.term.Load() == nil {
 		return control.None{}, n.elsewhere(errNotLeader)
 	}
-	return control.None{}, nil
+	return control.None{}, n.leftBehind()
 }
 
 // admit lets a caller act in a role on the leader.
@@ -99,6 +105,9 @@ func (n *node) admit(ctx context.Context, from control.Caller, role credential.R
 	t := n.term.Load()
 	if t == nil {
 		return nil, control.Grant{}, n.elsewhere(errNotLeader)
+	}
+	if err := n.leftBehind(); err != nil {
+		return nil, control.Grant{}, err
 	}
 	from.WaitsOnlyDuring(t.ctx)
 	grant, err := n.authorize(from, role)
@@ -142,7 +151,7 @@ func (n *node) confirm(ctx context.Context) error {
 	if err := n.raft.ReadBarrier(ctx); err != nil {
 		return n.elsewhere(fmt.Errorf("no quorum confirms the head: %w", err))
 	}
-	return nil
+	return n.leftBehind()
 }
 
 // elsewhere sends the caller to the leader, or asks it to wait for one.
@@ -157,6 +166,9 @@ func (n *node) elsewhere(why error) error {
 // propose commits a command. It doesn't end with its caller's request, so that
 // whatever guards the command stays in place until the log has had its say.
 func (n *node) propose(command state.Command) state.Result {
+	if err := n.leftBehind(); err != nil {
+		return state.Result{Err: err}
+	}
 	data, err := command.Encode()
 	if err != nil {
 		return state.Result{Err: err}
@@ -185,10 +197,7 @@ func (n *node) checkIn(ctx context.Context, from control.Caller, report fleet.Re
 // witness stops publishing if note is a signed root that the origin lacks. The
 // log decides, since this node may merely be behind.
 func (n *node) witness(note []byte) error {
-	suspect := view(n.replica, func(s *state.State) bool {
-		_, lacks := s.Lacks(note)
-		return lacks && s.Halt == ""
-	})
+	suspect := view(n.replica, func(s *state.State) bool { return s.Contradicts(note) && s.Halt == "" })
 	if !suspect {
 		return nil
 	}

@@ -242,10 +242,19 @@ func (p powerCut) head(t *testing.T, n *testcluster.Node) (version uint64) {
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	check(t, err)
 	errSound := errors.New("the disk is sound")
-	_, err = origin.Recover(t.Context(), settings, dir, func(s origin.Survivor) (*trust.Chain, string, error) {
-		version = s.Head
-		return nil, "", errSound
-	}, slog.New(slog.DiscardHandler))
+	_, err = origin.Recovery{
+		Config: settings, Dir: dir, Logger: slog.New(slog.DiscardHandler),
+		Search: func(s origin.Survivor) (origin.Found, error) {
+			version = s.Head
+			return origin.Found{}, nil
+		},
+		Rekey: func(last uint64) (*trust.Chain, string, error) { // reached only if the newest version is whole
+			if last != version {
+				return nil, "", fmt.Errorf("the log ends at version %d, but the store has seen %d", version, last)
+			}
+			return nil, "", errSound
+		},
+	}.Run(t.Context())
 	wantError(t, err, errSound)
 	return version
 }

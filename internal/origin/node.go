@@ -13,12 +13,10 @@ package origin
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -26,9 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
@@ -42,10 +38,7 @@ import (
 	"github.com/harborline/slipway/internal/transfer"
 )
 
-const (
-	logDirName            = "log"
-	maxControlConnections = 8192 // one for each of 2,000 mirrors, and room to spare
-)
+const logDirName = "log"
 
 // Options says where a node keeps its data and takes its connections.
 type Options struct {
@@ -96,6 +89,7 @@ type node struct {
 	resume                atomic.Pointer[func()] // frees serial, if it is held for a rotation
 	uploading, publishing slots
 	holds                 holds
+	fence                 fence
 	checker               *checker
 	compressors           sync.Pool
 	// background is the work on uploads that outlasts their calls.
@@ -150,6 +144,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	n.uploading.each, n.publishing.each = uploadsAtOnce, publishesAtOnce
 	defer n.background.Wait()
 	n.observe()
+	n.loadFence()
 	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{
 		Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry(),
@@ -161,7 +156,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group.Go(func() error { <-ctx.Done(); return raft.Close() })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, func(ctx context.Context) {
+	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, n.watchForRecovery, func(ctx context.Context) {
 		transfer.Repair(ctx, objects, peers.pool, o.Logger)
 	}} {
 		group.Go(func() error { loop(ctx); return nil })
@@ -185,33 +180,6 @@ func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
 		cfg.Members = append(cfg.Members, toPeer(m))
 	}
 	return cfg
-}
-
-// serveControl serves the TLS port, and returns once no call is using the store.
-func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *tls.Config) error {
-	calls := semaphore.NewWeighted(maxControlConnections)
-	routes := n.routes()
-	server := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !calls.TryAcquire(1) {
-				panic(http.ErrAbortHandler)
-			}
-			defer calls.Release(1)
-			routes.ServeHTTP(w, r)
-		}),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 10 * time.Second, // the handshake's limit too
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug), // strangers' failed handshakes
-	}
-	defer func() { _ = calls.Acquire(context.Background(), maxControlConnections) }() // which can't fail
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(netutil.LimitListener(listener, maxControlConnections), secure)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 // every calls work now and then at intervals, until ctx ends.

@@ -41,6 +41,7 @@ type peers struct {
 	self      uint64
 	transport *http.Transport
 	http      *http.Client
+	public    *http.Client // for the public ports of any servers, which are seldom asked twice
 	pool      *fetch.Pool
 	// chained counts the bytes fetched through pools that were made for one task.
 	chained atomic.Uint64
@@ -66,7 +67,8 @@ func newPeers(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *pee
 	}
 	return &peers{
 		self: self, transport: transport, http: &http.Client{Transport: transport},
-		pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
+		public: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
+		pool:   fetch.NewPool(fetch.PoolOptions{Logger: log}), clients: map[string]*control.Client{},
 	}
 }
 

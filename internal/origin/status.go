@@ -17,6 +17,9 @@ import (
 
 // Ready says why the node may not answer readers.
 func (n *node) Ready() error {
+	if err := n.leftBehind(); err != nil {
+		return fail.As(fail.ErrUnavailable, "%v", err)
+	}
 	switch status := n.standing.Load(); {
 	case status.Removed:
 		return fail.As(fail.ErrUnavailable, "this node is no longer a member of the origin")
@@ -49,6 +52,7 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 func (n *node) Status() wire.Status {
 	standing, behind := n.standing.Load(), n.behind()
 	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.pool.Received() + n.peers.chained.Load(), DiskFull: errors.Is(behind, store.ErrFull)}
+	status.NewestKnown = n.newestInLog()
 	for _, problem := range []string{standing.Waiting, n.halt()} {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)

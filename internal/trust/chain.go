@@ -2,6 +2,7 @@ package trust
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/mod/sumdb/note"
@@ -40,11 +41,8 @@ func NewChain(repository, rootPublic string) (*Chain, error) {
 
 // Extend returns the chain with its next key list added.
 func (c *Chain) Extend(signed []byte) (*Chain, error) {
-	var list KeyList
-	opened, err := c.open(signed, &list, &list.Repository, c.root)
-	if errors.Is(err, ErrUnknownKey) {
-		return nil, corrupt("key list is not signed by the root key")
-	} else if err != nil {
+	list, opened, err := c.openKeyList(signed)
+	if err != nil {
 		return nil, err
 	}
 	if err := list.follows(c.latest); err != nil {
@@ -92,6 +90,9 @@ func (c *Chain) OpenRoot(signed []byte) (SignedRoot, error) {
 	kept, err := c.openOnline(signed, &r, &r.Repository, func(k OnlineKey) bool {
 		return k.First <= r.Version && r.Version <= k.Last
 	})
+	if errors.Is(err, ErrRetiredKey) && c.abandoned(signed, r.Version) {
+		return SignedRoot{}, fmt.Errorf("version %d: %w", r.Version, ErrAbandoned)
+	}
 	if err != nil {
 		return SignedRoot{}, err
 	}

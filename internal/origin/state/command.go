@@ -70,18 +70,6 @@ type Tick struct {
 	Holds   []uint64      `json:"holds,omitempty"`
 }
 
-// Recover starts again from one surviving disk.
-type Recover struct {
-	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
-	Secret string   `json:"secret"`
-	// Certain is the newest version that is known to have been committed. The
-	// lost nodes may have given later numbers to other content, so later versions
-	// are folded into the one that opens the range.
-	Certain   uint64        `json:"certain"`
-	Stamp     int64         `json:"stamp"`
-	Retention time.Duration `json:"retention"`
-}
-
 // Encode returns the command as the log stores it.
 func (c Command) Encode() ([]byte, error) {
 	c.Format = format

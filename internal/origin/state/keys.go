@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -90,41 +89,6 @@ func (s *State) rotate(by credential.Identity, r control.Rotation) error {
 		return fail.As(fail.ErrUsage, "the key list does not close the old key at version %d", head)
 	}
 	return s.adopt(chain, r.Secret)
-}
-
-func (s *State) recover(r Recover) error {
-	chain, err := Extend(s.chain, r.Lists)
-	if err != nil {
-		return err
-	}
-	if chain.Latest().Current().First <= s.chain.Latest().Current().Last {
-		return errors.New("the key list does not open a fresh range of numbers")
-	}
-	head := s.Head()
-	draft := Draft{
-		Tree: head.Tree, Size: head.Size, Count: head.Count, Stamp: NextStamp(head.Root, r.Stamp), Retention: r.Retention,
-		Message: fmt.Sprintf("recovered from version %d", r.Certain),
-	}
-	if err := s.adopt(chain, r.Secret); err != nil {
-		return err
-	}
-	var doubtful []uint64
-	for _, root := range s.roots {
-		if root.Version > r.Certain {
-			doubtful = append(doubtful, root.Version)
-		}
-	}
-	s.drop(doubtful)
-	s.Halt = ""
-	if err := s.addVersion("recover", draft); err != nil {
-		return err
-	}
-	for _, request := range s.Requests.Records {
-		if request.Version > r.Certain {
-			request.Version = s.Head().Version
-		}
-	}
-	return nil
 }
 
 // Lacks reports whether note is a validly signed root that is not part of this

@@ -1,0 +1,14 @@
+package control
+
+// Fence shows any node, leading or not, a recovery's signed key list. If the
+// node is of the cluster that the recovery replaced, it stops for good.
+const Fence Call[[]byte, None] = "/v1/fence"
+
+// A Doubt says that a member is absent, and so may have been recovered without
+// the leader's knowledge. The publisher asks these servers for later key lists,
+// and shows what it finds in [Request.KeyList].
+type Doubt struct {
+	KeySeq  uint64   `json:"key_seq"` // the leader's newest key list
+	Absent  []string `json:"absent"`  // the URLs of those members
+	Mirrors []string `json:"mirrors,omitempty"`
+}

@@ -1,0 +1,100 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/control/gate"
+	"github.com/harborline/slipway/internal/credential"
+)
+
+// serveControl serves the TLS port, and returns once no call is using the store.
+func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *tls.Config) error {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	// The rest of the open files are for readers and the store.
+	port := gate.New(listener, int(min(files.Cur/4, gate.MaxConnections)))
+	routes := port.Sort(n.classify, n.routes())
+
+	const allCalls = math.MaxInt32
+	calls := semaphore.NewWeighted(allCalls)
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !calls.TryAcquire(1) { // the node is stopping
+				panic(http.ErrAbortHandler)
+			}
+			defer calls.Release(1)
+			routes.ServeHTTP(w, r)
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       port.ConnContext,
+		ReadHeaderTimeout: 10 * time.Second, // the handshake's limit too
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug), // strangers' failed handshakes
+	}
+	defer func() { _ = calls.Acquire(context.Background(), allCalls) }() // which can't fail
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(tls.NewListener(port, secure)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// classify says whose share of the port a key may use, by what this node knows now.
+func (n *node) classify(caller credential.Identity) gate.Class {
+	if caller.Role == credential.Admin {
+		return gate.Admin
+	}
+	if caller.Role == credential.Origin {
+		// One that this node doesn't know may have joined while it was down.
+		for _, id := range n.standing.Load().Former {
+			if caller.Name == NodeName(id) {
+				return gate.Stranger
+			}
+		}
+		return gate.Member
+	}
+	if _, err := n.authorize(control.Caller{Identity: caller}, caller.Role); err != nil {
+		return gate.Stranger
+	}
+	if caller.Role == credential.Mirror {
+		return gate.Mirror
+	}
+	return gate.Publisher
+}
+
+// orProxy serves calls, but passes on those that ask to be, if they are for the leader.
+func (n *node) orProxy(calls http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		target := control.ProxyTarget(r)
+		if target == "" {
+			calls.ServeHTTP(w, r)
+			return
+		}
+		caller := credential.Peer(*r.TLS)
+		if _, err := n.authorize(control.Caller{Identity: caller}, caller.Role); err != nil {
+			// This node's grants may be out of date, so it has no final word.
+			control.Reply(w, nil, &control.RetryError{Reason: err.Error()})
+			return
+		}
+		if target != fromPeer(n.standing.Load().Leader).Address {
+			control.Reply(w, nil, n.elsewhere(errNotLeader))
+			return
+		}
+		control.Proxy(w, r, target, n.peers.transport, n.log)
+	})
+}

@@ -1,0 +1,123 @@
+package origin_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func recoveryOf(c *cluster, n *testcluster.Node) admin.Recovery {
+	return admin.Recovery{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func othersThan(c *cluster, n *testcluster.Node) []*testcluster.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(other *testcluster.Node) bool { return other == n })
+}
+
+func TestRecoveryOnTheSurvivorThatIsBehindKeepsEveryAcknowledgedVersion(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.Leader()
+		behind, ahead := othersThan(c, leader)[0], othersThan(c, leader)[1]
+		behind.AwaitVersion(c.Publish(files{"f": "one"}))
+		behind.Stop()
+		named := change{Request: request{Name: "build 7"}, Files: files{"g": noise(2, 600_000)}}
+		_, err := named.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		c.Publish(files{"f": "three"})
+		leader.Wipe()
+		ahead.Stop()
+		check(t, os.RemoveAll(ahead.MarkDir))
+		ahead.Start()
+
+		done, err := recoveryOf(c, behind).Run(t.Context())
+		if err != nil || done.From != 3 || !slices.Equal(done.Compared, []string{ahead.Address}) || !slices.Equal(done.Unheard, []string{leader.Address}) {
+			t.Fatalf("%+v, %v", done, err)
+		}
+		ahead.Stop()
+		behind.Start()
+		time.Sleep(time.Hour) // for any clean-up
+		wantFiles(t, behind, done.Version, files{"f": "three", "g": named.Files["g"]})
+		wantFiles(t, behind, 3, files{"f": "three"})
+		wantFiles(t, behind, 2, files{"f": "one", "g": named.Files["g"]})
+		if again, err := named.Send(t.Context(), c.Client(c.AdminKey)); err != nil || !again.Repeated || again.Version != 2 {
+			t.Errorf("the same id again: %+v, %v", again, err)
+		}
+	})
+}
+
+func TestNodesThatARecoveryLeftBehindStopForGood(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		survivor := c.Nodes[0]
+		survivor.AwaitVersion(c.Publish(files{"f": "one"}))
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		_, err := recoveryOf(c, survivor).Run(t.Context())
+		check(t, err)
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		time.Sleep(3 * time.Second)
+		for i := range 5 {
+			want := files{"f": fmt.Sprint(i)}
+			version := c.Publish(want)
+			if version <= trust.EpochSize {
+				t.Fatalf("the old cluster acknowledged version %d", version)
+			}
+			wantFiles(t, survivor, version, want)
+		}
+
+		// They remember, with nobody left to tell them.
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		for _, n := range c.Nodes[1:] {
+			n.Start()
+		}
+		client, err := control.Open(c.Repo, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer client.Close()
+		_, err = change{Files: files{"g": "lost"}}.Send(t.Context(), client)
+		wantError(t, err, nil)
+		for _, n := range c.Nodes[1:] {
+			status, err := n.Reader().Status(t.Context())
+			if err != nil || status.Version != 0 || !strings.Contains(fmt.Sprint(status.Problems), "left behind") {
+				t.Errorf("%+v, %v", status, err)
+			}
+		}
+	})
+}
+
+func TestAHaltThatARecoveryCuredStaysCured(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		lost, err := change{Files: files{"g": "two"}}.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		restore()
+		check(t, os.RemoveAll(node.MarkDir))
+		node.Start()
+		c.Publish(files{"f": "another two"})
+		showLost := change{Request: request{Seen: lost.Root}, Files: files{"h": "h"}}
+		_, err = showLost.Send(t.Context(), c.Client(c.AdminKey))
+		wantError(t, err, nil)
+
+		node.Stop()
+		_, err = recoveryOf(c, node).Run(t.Context())
+		check(t, err)
+		node.Start()
+		_, err = showLost.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		c.Publish(files{"f": "later"})
+	})
+}

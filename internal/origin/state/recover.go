@@ -1,0 +1,176 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Recover starts again from what is left after a majority was lost. It is
+// applied while no node runs, and only the snapshot that follows it is stored.
+type Recover struct {
+	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
+	Secret string   `json:"secret"`
+	Plan   Plan     `json:"plan"`
+	// Lost are the versions, of the log's or the plan's, that no server has whole.
+	Lost      []uint64      `json:"lost"`
+	Stamp     int64         `json:"stamp"`
+	Retention time.Duration `json:"retention"`
+}
+
+// Evidence is what a recovery knows besides the log that made the state.
+type Evidence struct {
+	// Committed is the newest version whose entry the log marks as committed.
+	Committed uint64
+	// Elected says that the log is the most up to date of a majority's.
+	Elected bool
+	// Signed are the verified roots that servers showed. Only a committed root
+	// is ever signed, so each is part of the history.
+	Signed []trust.SignedRoot
+	// UpTo, unless 0, is the last version that the operator wants.
+	UpTo uint64
+}
+
+// A Plan says which versions a recovery keeps.
+//
+// The end of a log may never have been committed, and the lost nodes may have
+// given those numbers to other content. So a version of the log keeps its number
+// only on evidence. Without any, its changes still live on in Content.
+type Plan struct {
+	// Certain is the last of the log's versions to keep its number.
+	Certain uint64 `json:"certain"`
+	// Adopted are the later versions that other servers showed, oldest first.
+	Adopted []trust.SignedRoot `json:"adopted"`
+	// Content is the newest version of all, which the fresh range begins with.
+	Content trust.SignedRoot `json:"content"`
+	// Forked, unless 0, is the first number known to have been published with two
+	// different contents, as when a backup was started without a recovery.
+	Forked uint64 `json:"forked"`
+}
+
+// PlanRecovery weighs the evidence against the state, to which every entry of
+// the log has been applied.
+func (s *State) PlanRecovery(e Evidence) Plan {
+	unwanted := func(root trust.SignedRoot) bool { return e.UpTo > 0 && root.Version > e.UpTo }
+	byVersion := func(a, b trust.SignedRoot) int { return cmp.Compare(a.Version, b.Version) }
+	signed := slices.SortedStableFunc(slices.Values(e.Signed), byVersion)
+	signed = slices.DeleteFunc(signed, unwanted)
+
+	// A signed root vouches for itself, for its parent, and so for all before them.
+	plan := Plan{Certain: e.Committed}
+	for _, root := range signed {
+		if own, ok := s.Root(root.Version); ok && own.ID() == root.ID() {
+			plan.Certain = max(plan.Certain, own.Version)
+		}
+		if own, ok := s.Root(root.Version - 1); ok && own.ID() == root.Parent {
+			plan.Certain = max(plan.Certain, own.Version)
+		}
+	}
+	for _, root := range signed {
+		plan.Forked = cmp.Or(plan.Forked, s.forkShownBy(root, plan.Certain))
+		if root.Version > max(plan.Certain, plan.Content.Version) {
+			plan.Adopted = append(plan.Adopted, root)
+			plan.Content = root
+		}
+	}
+	if len(plan.Adopted) > 0 {
+		return plan
+	}
+
+	for _, own := range s.roots {
+		if !unwanted(own) {
+			plan.Content = own
+		}
+	}
+	if e.Elected || plan.Certain > plan.Content.Version {
+		plan.Certain = plan.Content.Version
+	}
+	return plan
+}
+
+// forkShownBy returns the version, up to certain, that root proves to have had
+// another content elsewhere, or 0.
+func (s *State) forkShownBy(root trust.SignedRoot, certain uint64) uint64 {
+	if own, ok := s.Root(root.Version - 1); ok && own.Version <= certain && own.ID() != root.Parent {
+		return own.Version
+	}
+	if own, ok := s.Root(root.Version); ok && own.Version <= certain && own.ID() != root.ID() {
+		return own.Version
+	}
+	return 0
+}
+
+// Kept returns the versions that keep their numbers under a plan, oldest first.
+func (s *State) Kept(plan Plan) []trust.SignedRoot {
+	own := slices.DeleteFunc(slices.Clone(s.roots), func(root trust.SignedRoot) bool { return root.Version > plan.Certain })
+	return append(own, plan.Adopted...)
+}
+
+func (s *State) recover(r Recover) error {
+	chain, err := Extend(s.chain, r.Lists)
+	if err != nil {
+		return err
+	}
+	if chain.Latest().Current().First <= s.chain.Latest().Current().Last {
+		return errors.New("the key list does not open a fresh range of numbers")
+	}
+	if err := s.adopt(chain, r.Secret); err != nil {
+		return err
+	}
+
+	var doubtful []uint64
+	for _, root := range s.roots {
+		if root.Version > r.Plan.Certain {
+			doubtful = append(doubtful, root.Version)
+		}
+	}
+	s.drop(doubtful)
+	for _, root := range r.Plan.Adopted {
+		s.roots = append(s.roots, root)
+		s.Ledger.Add(root.Version, root.Retention)
+	}
+	s.drop(r.Lost)
+	s.Halt = ""
+
+	content := r.Plan.Content
+	draft := Draft{
+		Tree: content.Tree, Size: content.Size, Count: content.Count,
+		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
+		Message: fmt.Sprintf("recovered from version %d", content.Version),
+	}
+	if err := s.addVersion("recover", draft); err != nil {
+		return err
+	}
+	s.redirectRequests(r.Plan)
+	return nil
+}
+
+// redirectRequests corrects the records of requests whose versions have lost
+// their numbers. One whose changes may not be in the head can be made again.
+func (s *State) redirectRequests(plan Plan) {
+	for _, request := range s.Requests.Records {
+		switch {
+		case request.Version <= plan.Certain:
+		case len(plan.Adopted) == 0 && request.Version <= plan.Content.Version:
+			request.Version = s.Head().Version
+		default:
+			delete(s.Requests.byDigest, request.Name)
+			*request = record{ID: request.ID, Refusal: &control.Failure{Message: "the request was lost when the origin was recovered"}}
+		}
+	}
+}
+
+// Contradicts reports whether note should stop publishing: it is a signed root
+// that the state lacks, and no recovery has since left its numbers behind.
+//
+// The leader asks this before it proposes a witness. Applying one must go on
+// asking only [State.Lacks], or a stored log would give another state.
+func (s *State) Contradicts(note []byte) bool {
+	shown, lacks := s.Lacks(note)
+	return lacks && trust.Epoch(shown.Version) == s.chain.Latest().Epoch()
+}

@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// What a node that has lost its quorum does for a recovery on another node.
+
+const (
+	// logPath gives a member this node's log. The log holds the online key.
+	logPath = "/v1/peer/log"
+	// maxLog is far above a snapshot and the entries that may follow it.
+	maxLog = 1 << 30
+	// logTimeout is how long the copy of a log may take once it has begun.
+	logTimeout = 5 * time.Minute
+)
+
+func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
+	if err := n.raft.CopyLog(w); err != nil {
+		panic(http.ErrAbortHandler) // so that a part isn't taken for the whole
+	}
+}
+
+// CopyLog returns the log of the running node at address, a public HOST:PORT.
+// The transport must show a member's credential.
+func CopyLog(ctx context.Context, transport http.RoundTripper, address string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+config.ControlAddr(address)+logPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("it answered %s", response.Status)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLog))
+}
+
+// newestInLog returns the last version in the log while there is no leader to say
+// whether it is committed, and otherwise 0. It may have been acknowledged, so the
+// survivors of a lost majority must not look alike without it.
+func (n *node) newestInLog() (version uint64) {
+	if n.standing.Load().Leader.ID != 0 {
+		return 0
+	}
+	entries, _ := n.raft.Unapplied() // a node that is stopping has none
+	for _, data := range entries {
+		command, err := state.DecodeCommand(data)
+		if err == nil && command.Publish != nil && command.Publish.Next != nil {
+			version = command.Publish.Head + 1
+		}
+	}
+	return max(version, n.head().Version)
+}
