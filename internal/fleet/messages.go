@@ -1,9 +1,11 @@
-// Package fleet keeps track of the mirrors and decides who feeds whom.
+// Package fleet is the origin's register of mirrors. From their check-ins it
+// decides which mirrors are listed for clients, which fetch from the origin
+// (the seeds), and which relays each mirror is told to try.
 //
 // All of it is soft state, held by the origin's leader and rebuilt from the
-// mirrors' check-ins: losing it costs time only. Mirrors are untrusted, and
-// nothing that they report can change what a client reads. The package has no
-// socket or clock; callers pass the time in.
+// check-ins: losing it costs time only. Mirrors are untrusted, and nothing that
+// they report can change what a client reads. The package has no socket or
+// clock; callers pass the time in. See docs/register.md.
 package fleet
 
 import (
@@ -12,10 +14,12 @@ import (
 	"github.com/harborline/slipway/internal/units"
 )
 
-// Link is a mirror's capacity each way. Zero is unmeasured.
+// Link is what a mirror knows of its capacity. Zero is unknown.
 type Link struct {
+	// Down is the best rate at which bytes have lately arrived. It is noisy.
 	Down units.Rate `json:"down,omitempty"`
-	Up   units.Rate `json:"up,omitempty"`
+	// Up is the mirror's upload limit, if it has one.
+	Up units.Rate `json:"up,omitempty"`
 }
 
 // Report is what a mirror says when it checks in.
@@ -23,6 +27,14 @@ type Report struct {
 	// URL is where the mirror can be reached; empty behind NAT.
 	URL   string `json:"url,omitempty"`
 	Relay bool   `json:"relay,omitempty"`
+	// Mesh says that it takes part in the mesh. Release 0.3.0 doesn't: it can
+	// follow relays, but is no seed and nobody's source.
+	Mesh bool `json:"mesh,omitempty"`
+	// Release is the release of Slipway that it runs.
+	Release string `json:"release,omitempty"`
+	// Advised says that it has had advice since it started, from any leader.
+	Advised bool `json:"advised,omitempty"`
+
 	// Version is the newest that it holds whole, and Held how long it has.
 	Version uint64        `json:"version"`
 	Held    time.Duration `json:"held,omitempty"`
@@ -35,39 +47,29 @@ type Report struct {
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
 	Stopped bool `json:"stopped,omitempty"`
-	// Link is its last measurement, within its own limits. Measure asks for
-	// servers to make a new one against.
-	Link    Link `json:"link"`
-	Measure bool `json:"measure,omitempty"`
-	// Reference says that it answers probes of the full size.
-	Reference bool `json:"reference,omitempty"`
-	// Pace is that of a transfer from Parent since its last report: see [Trace.Pace].
-	Pace units.Rate `json:"pace,omitempty"`
-	// RoundTrips are to the landmarks, by URL; zero for one that didn't answer.
-	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
-	// Parent is its first source, and Trouble the sources that have failed it
-	// since its last report.
-	Parent  string   `json:"parent,omitempty"`
-	Trouble []string `json:"trouble,omitempty"`
+
+	Link Link `json:"link"`
+	// OriginRTT is the shortest round trip that it has lately had to the origin.
+	// Zero is unknown.
+	OriginRTT time.Duration `json:"origin_rtt,omitempty"`
+	// Share is the share that it holds now.
+	Share Share `json:"share,omitzero"`
+	// Received counts the verified bytes from each source, by URL, since its last report.
+	Received map[string]uint64 `json:"received,omitempty"`
 }
 
 // Advice is the origin's answer to a check-in.
 type Advice struct {
-	// Sources are the URLs to fetch from, best first. If there are none, the
+	// Sources are the relays to fetch from, best first. If there are none, the
 	// mirror keeps those that it has.
 	Sources []string `json:"sources,omitempty"`
-	// Rate is how fast the plan expects the mirror to receive.
-	Rate units.Rate `json:"rate,omitempty"`
+	// Share is the part of every version that the mirror is to fetch from the
+	// origin. It replaces the last one, even if it is empty.
+	Share Share `json:"share,omitzero"`
 	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`
 	// Newest is the origin's newest version. The register leaves it to its caller.
 	Newest uint64 `json:"newest,omitempty"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
-	// Landmarks, if any, are the servers to take new round trips to.
-	Landmarks []string `json:"landmarks,omitempty"`
-	// Probe tells the mirror to measure its link against that server, and
-	// against those of ProbeToo at the same time.
-	Probe    string   `json:"probe,omitempty"`
-	ProbeToo []string `json:"probe_too,omitempty"`
 }

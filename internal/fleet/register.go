@@ -1,80 +1,53 @@
 package fleet
 
 import (
-	"cmp"
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
 )
 
 const (
-	// checkInEvery is how often an idle mirror reports.
+	// checkInEvery is how often a mirror reports.
 	checkInEvery = 10 * time.Second
-	// checkInUnsure replaces it while a mirror's place is in doubt.
-	checkInUnsure = checkInEvery / 3
-	// silentAfter is when a mirror stops being offered to anyone.
+	// seedCheckInEvery is how often a seed does, so that its death is soon noticed.
+	seedCheckInEvery = 3 * time.Second
+	// checkInSoon is for a mirror whose advice is about to change.
+	checkInSoon = time.Second
+	// lateAfter is how overdue a relay's check-in may be before it is no longer used.
+	lateAfter = 6 * time.Second
+	// silentAfter is when a mirror stops being listed.
 	silentAfter = 3 * checkInEvery
 	// forgetAfter is when a silent mirror leaves the status page.
 	forgetAfter = 7 * 24 * time.Hour
-	// behindAfter is how long a mirror may lack what half the fleet has.
+	// behindAfter is how long a mirror has to get a version, and to say so.
 	behindAfter = 15 * time.Second
 )
 
 // Register is the leader's record of the fleet. It is safe for concurrent use.
 type Register struct {
-	mu        sync.Mutex
-	started   time.Time
-	origins   []string
-	members   map[string]*member   // by name
-	sorted    []*member            // the same, in order of name
-	claimants map[string][]*member // by URL, earliest first
-	random    *rand.Rand
-	spreads   []*spread // of the latest versions, oldest first
-	common    uint64    // the newest version that half the fleet has had for behindAfter
+	started time.Time
 
-	landmarks     []string
-	plan          *plan
-	planned       time.Time  // when the plan was last checked against the fleet
-	reshaped      time.Time  // when much of it last changed
-	steered       time.Time  // when a mirror that is catching up was last moved or measured
-	upheaval      time.Time  // when every figure was last outdated
-	assumedUplink units.Rate // of an unmeasured relay
-	inherited     bool       // some mirror was placed by an earlier leader
-}
+	mu      sync.Mutex
+	origins []string
+	members map[string]*member // by name
+	sorted  []*member          // the same, in order of name
+	spreads []*spread          // of the latest versions, oldest first
+	due     uint64             // the newest version published more than behindAfter ago
 
-type member struct {
-	Report
-	name string
-	seen time.Time
-	told uint64
-	// copying is true during a first copy, and to the very end of a long transfer.
-	copying bool
-
-	planned standing   // as the current plan took it
-	given   []string   // the names of the sources in its last advice
-	rate    units.Rate // in its last advice
-	pace    units.Rate // the last that it reported
-	paced   time.Time  // when; zero if it has had another parent since
-	probing
-	progress
-	audit
-
-	troubled time.Time            // last complained
-	shuns    map[string]time.Time // its complaints, by URL
-	accusers map[string]time.Time // complaints about it, by name
+	mesh mesh
+	// grown is when a relay last became usable.
+	grown time.Time
+	// inherited says that some mirror had advice from an earlier leader.
+	inherited bool
 }
 
 // NewRegister starts an empty register. origins are the origin nodes' public URLs.
 func NewRegister(origins []string, now time.Time) *Register {
-	return &Register{
-		plan: newPlan(nil), started: now, origins: origins, random: rand.New(rand.NewPCG(uint64(now.UnixNano()), 0)),
-		members: map[string]*member{}, claimants: map[string][]*member{},
-	}
+	return &Register{started: now, origins: origins, members: map[string]*member{}}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -86,73 +59,93 @@ func (r *Register) SetOrigins(origins []string) {
 
 // CheckIn records a report from the mirror whose granted key has that name.
 func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, error) {
-	if report.URL = strings.TrimRight(report.URL, "/"); report.URL != "" {
+	report.URL = strings.TrimRight(report.URL, "/")
+	if report.URL != "" {
 		if err := trust.CheckURL(report.URL); err != nil {
 			return Advice{}, err
 		}
 	}
-	if report.Root = nil; len(report.RoundTrips) > landmarkCount {
-		report.RoundTrips = nil
+	if !report.Share.valid() {
+		return Advice{}, errors.New("the reported share is no arc of the ring")
 	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	m := r.members[name]
-	if m == nil {
-		m = &member{name: name, shuns: map[string]time.Time{}, accusers: map[string]time.Time{}}
-		r.members[name] = m
-		at, _ := slices.BinarySearchFunc(r.sorted, name, func(m *member, name string) int { return strings.Compare(m.name, name) })
-		r.sorted = slices.Insert(r.sorted, at, m)
-		r.inherited = r.inherited || report.Parent != ""
-	}
 	if slices.Contains(r.origins, report.URL) {
 		report.URL = ""
 	}
-	r.claim(m, report.URL)
-	r.noteLink(m, report.Link, now)
-	if report.Pace > 0 {
-		m.pace, m.paced = report.Pace, now
+	m := r.members[name]
+	if m == nil {
+		m = r.add(name)
+		r.inherited = r.inherited || report.Advised
 	}
+	wasUsable := m.usable(now)
 	r.recordArrival(m.told, report, now)
-	report.Earlier = nil
-	m.noteProgress(report, now)
-	m.Report, m.seen, m.told = report, now, max(m.told, report.Version)
-	r.complain(m, now)
-	advice := r.advise(m, now)
-	// Relays that can't be traced to the origin may be listening only to each
-	// other, and then check-ins are all that tells them of a version.
-	if m.Relay && r.reportedDepth(m) == deepest {
-		advice.Next = min(advice.Next, checkInUnsure)
+	m.record(report, now)
+	if m.usable(now) && !wasUsable {
+		r.grown = now
 	}
+	if m.usable(now) != wasUsable || now.Sub(r.mesh.arranged) >= arrangeEvery {
+		r.arrange(now)
+	}
+	advice := r.advise(m, now)
+	m.expected = now.Add(advice.Next)
 	return advice, nil
 }
+
+func (r *Register) add(name string) *member {
+	m := newMember(name)
+	r.members[name] = m
+	at, _ := slices.BinarySearchFunc(r.sorted, name, func(m *member, name string) int { return strings.Compare(m.name, name) })
+	r.sorted = slices.Insert(r.sorted, at, m)
+	return m
+}
+
+// advise answers a mirror that has just reported.
+func (r *Register) advise(m *member, now time.Time) Advice {
+	advice := Advice{Told: m.told, Next: checkInEvery}
+	if r.listening(now) {
+		advice.Share = m.Share
+		if !m.Advised {
+			advice.Sources = r.sourcesFor(m)
+		}
+		return advice
+	}
+	advice.Sources = r.sourcesFor(m)
+	if m.usable(now) {
+		advice.Share = r.mesh.regionOf(m).shareFor(m, now)
+	}
+	// In a fleet that is starting, the first to check in knew of few others.
+	starting := m.Mesh && now.Sub(r.grown) < 2*checkInSoon && (len(advice.Sources) < sourceCount || !m.Advised)
+	switch {
+	case starting, advice.Share != m.Share, advice.Share != m.assigned:
+		advice.Next = checkInSoon
+	case !advice.Share.Empty():
+		advice.Next = seedCheckInEvery
+	}
+	return advice
+}
+
+// listening reports whether the register is new to a fleet that is running. It
+// has heard from few mirrors, and advice for those alone would break up a mesh that works.
+func (r *Register) listening(now time.Time) bool { return r.inherited && !r.Settled(now) }
 
 // Forget drops a mirror whose key has been revoked.
 func (r *Register) Forget(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m := r.members[name]; m != nil {
-		r.drop(m)
-	}
+	r.drop(func(m *member) bool { return m.name == name })
+	r.mesh.arranged = time.Time{}
 }
 
-func (r *Register) drop(m *member) {
-	delete(r.members, m.name)
-	r.sorted = slices.DeleteFunc(r.sorted, func(other *member) bool { return other == m })
-	r.claim(m, "")
-}
-
-// claim moves m to the claimants of url, or to none if that is empty.
-func (r *Register) claim(m *member, url string) {
-	if url == m.URL {
-		return
-	}
-	if r.claimants[m.URL] = slices.DeleteFunc(r.claimants[m.URL], func(c *member) bool { return c == m }); len(r.claimants[m.URL]) == 0 {
-		delete(r.claimants, m.URL)
-	}
-	if m.URL = url; url != "" {
-		r.claimants[url] = append(r.claimants[url], m)
-	}
+func (r *Register) drop(gone func(*member) bool) {
+	r.sorted = slices.DeleteFunc(r.sorted, func(m *member) bool {
+		if gone(m) {
+			delete(r.members, m.name)
+			return true
+		}
+		return false
+	})
 }
 
 // Settled reports whether every running mirror has had time to check in. Until
@@ -165,8 +158,9 @@ func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
 	defer r.mu.Unlock()
 	r.age(now)
 	for _, m := range r.sorted {
-		if m.URL != "" && m.alive(now) && !m.suspended(now) {
-			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.uplink(), Relay: m.Relay, Fresh: !r.behind(m)})
+		if m.URL != "" && m.alive(now) {
+			fresh := !m.Stopped && m.Version >= max(1, r.due)
+			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.weight, Relay: m.Relay, Fresh: fresh})
 		}
 	}
 	return list
@@ -174,25 +168,10 @@ func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
 
 // age applies the passing of time.
 func (r *Register) age(now time.Time) {
-	for _, m := range r.members {
-		if m.forgive(now); now.Sub(m.seen) > forgetAfter {
-			r.drop(m)
-		}
-	}
+	r.drop(func(m *member) bool { return now.Sub(m.seen) > forgetAfter })
 	for _, s := range r.spreads {
-		if !s.halfway.IsZero() && now.Sub(s.halfway) > behindAfter {
-			r.common = max(r.common, s.version)
+		if now.Sub(s.published) > behindAfter {
+			r.due = max(r.due, s.version)
 		}
 	}
 }
-
-func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfter }
-
-func (r *Register) behind(m *member) bool { return m.Stopped || m.Version < max(1, r.common) }
-
-func (m *member) relays(now time.Time) bool {
-	return m.Relay && m.URL != "" && !m.Stopped && !m.suspended(now)
-}
-
-// uplink is what m has measured, unless its children have shown that to be too much.
-func (m *member) uplink() units.Rate { return min(m.Link.Up, cmp.Or(m.ceiling, m.Link.Up)) }

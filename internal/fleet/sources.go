@@ -1,76 +1,95 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
-// pickBackups chooses strong relays that a failure above s would not reach.
-func (p *plan) pickBackups(s *seat) {
-	candidates := p.candidates(s)
-	for range backups {
-		r := cheapest(s, candidates, func(r *seat) cost {
-			if r == s.parent || r.under(s) || slices.Contains(s.backups, r) {
-				return cost{math.Inf(1)}
-			}
-			weak := !p.keepsUp(r, s) || r.budget < p.demand(s)
-			related := r.branch == s.branch || len(s.backups) > 0 && r.branch == s.backups[0].branch
-			// A relay far below gets its bytes too late, and perhaps by way of s.
-			late := max(0, r.depth-s.depth-1)
-			if s.behind {
-				late = rank(r.behind)
-			}
-			return cost{float64(2*rank(weak) + rank(related)), float64(late), (r.load + p.stream*float64(r.standby+1)) / r.budget}
-		})
-		if r == nil {
-			return
+const (
+	// sourceCount is how many relays a mirror is told of. It follows the first
+	// dozen or so, and has the rest to replace those that fail it.
+	sourceCount = 24
+	// treeSourceCount is how many a mirror outside the mesh can use.
+	treeSourceCount = 3
+	// A list starts with this many of the region's seeds, which have each version
+	// first. A seed needs more, since each has only its own share at first.
+	seedsForMirror = 2
+	seedsForSeed   = 8
+	// One source in farEvery is from another region, which joins the regions up.
+	farEvery = 6
+)
+
+// sourcesFor lists the relays for m to fetch from, best first.
+func (r *Register) sourcesFor(m *member) []string {
+	home := r.mesh.regionOf(m)
+	var farStrong, farRelays []*member
+	for _, region := range r.mesh.regions {
+		if region != home {
+			farStrong = append(farStrong, region.strong...)
+			farRelays = append(farRelays, region.relays...)
 		}
-		r.standby++
-		s.backups = append(s.backups, r)
 	}
+	// A relay that is late with a version which m already has is of no use to it.
+	p := picker{mirror: m, oldest: min(r.due, m.Version), taken: map[string]bool{m.URL: true}}
+	if !m.Mesh {
+		return p.pick(slices.Concat(home.strong, farStrong), treeSourceCount, equally)
+	}
+
+	seeds := seedsForMirror
+	if !m.assigned.Empty() {
+		seeds = seedsForSeed
+	}
+	far := p.pick(farStrong, sourceCount/farEvery, equally)
+	room := sourceCount - len(far)
+	near := p.pick(home.seeds, seeds, equally)
+	near = append(near, p.pick(home.strong, room-len(near), equally)...)
+	near = append(near, p.pick(home.relays, room-len(near), byRate)...)
+	near = append(near, p.pick(farRelays, room-len(near), byRate)...)
+
+	sources := near
+	for i, url := range far {
+		sources = slices.Insert(sources, min((i+1)*farEvery-1, len(sources)), url)
+	}
+	return sources
 }
 
-// candidates returns a shortlist of relays, spread evenly over those placed
-// before s or not much after it. Each mirror's is different.
-func (p *plan) candidates(s *seat) []*seat {
-	near := p.relays[:min(len(p.relays), shortlist+originFanOut*s.order)]
-	stride := 1 + (len(near)-1)/shortlist
-	list := make([]*seat, 0, shortlist)
-	for i := s.order % stride; i < len(near); i += stride {
-		list = append(list, near[i])
-	}
-	return list
+// A picker draws relays for one mirror by weighted rendezvous hashing. Each
+// mirror ranks the relays in an order of its own, so followers spread evenly,
+// and a relay that comes or goes changes one place in a list.
+type picker struct {
+	mirror *member
+	oldest uint64          // the version that a relay must hold
+	taken  map[string]bool // by URL
 }
 
-// sources lists where s should fetch from. The first origin node leads, and so has a change first.
-func (p *plan) sources(s *seat, origins []string) []string {
+func equally(*member) float64  { return 1 }
+func byRate(m *member) float64 { return float64(m.weight) }
+
+// pick returns the URLs of up to n relays that it has not returned before.
+func (p picker) pick(relays []*member, n int, weight func(*member) float64) []string {
+	if n == 0 {
+		return nil
+	}
+	type ranked struct {
+		url  string
+		rank float64
+	}
+	ranking := make([]ranked, 0, len(relays))
+	for _, relay := range relays {
+		if relay.Version >= p.oldest {
+			uniform := float64(rand.NewPCG(p.mirror.hash, relay.hash).Uint64()) / math.MaxUint64
+			ranking = append(ranking, ranked{relay.URL, -math.Log(uniform) / weight(relay)})
+		}
+	}
+	slices.SortFunc(ranking, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
 	var urls []string
-	if s.parent != nil {
-		urls = append(urls, s.parent.url)
-	} else if len(origins) > 0 {
-		urls = originsFrom(origins, 0, max(0, slices.Index(p.top, s)))
-	}
-	for _, r := range s.backups {
-		urls = append(urls, r.url)
-	}
-	return urls
-}
-
-// originsFrom returns one origin node and, if there are others, the one of them whose turn it is.
-func originsFrom(origins []string, first, turn int) []string {
-	urls := []string{origins[first%len(origins)]}
-	if others := len(origins) - 1; others > 0 {
-		urls = append(urls, origins[(first+1+turn%others)%len(origins)])
-	}
-	return urls
-}
-
-// sourceNames lists the mirrors among the sources of s.
-func (s *seat) sourceNames() (names []string) {
-	for _, r := range append([]*seat{s.parent}, s.backups...) {
-		if r != nil {
-			names = append(names, r.name)
+	for _, relay := range ranking {
+		if len(urls) < n && !p.taken[relay.url] {
+			p.taken[relay.url] = true
+			urls = append(urls, relay.url)
 		}
 	}
-	return names
+	return urls
 }

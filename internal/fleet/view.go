@@ -13,7 +13,6 @@ type spread struct {
 	version   uint64
 	published time.Time
 	lags      []time.Duration // one for each mirror that has it or a later one
-	halfway   time.Time
 }
 
 // Published notes that a version was committed just now.
@@ -38,9 +37,6 @@ func (r *Register) recordArrival(before uint64, report Report, now time.Time) {
 				}
 			}
 			s.lags = append(s.lags, max(0, now.Sub(s.published)-held))
-			if s.halfway.IsZero() && 2*len(s.lags) > len(r.members) {
-				s.halfway = now
-			}
 		}
 	}
 }
@@ -68,7 +64,7 @@ type MirrorView struct {
 	Stopped bool          `json:"stopped,omitempty"`
 	Relay   bool          `json:"relay"`
 	Link    Link          `json:"link"`
-	Parent  string        `json:"parent,omitempty"`
+	Share   Share         `json:"share,omitzero"`
 }
 
 // SpreadView is how long one version took to reach the mirrors that have it.
@@ -89,7 +85,7 @@ func (r *Register) View(now time.Time) View {
 	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Left: m.Left, Stopped: m.Stopped, Relay: m.Relay, Link: m.Link, Parent: m.Parent,
+			Left: m.Left, Stopped: m.Stopped, Relay: m.Relay, Link: m.Link, Share: m.Share,
 		}
 		if i := slices.IndexFunc(r.spreads, func(s *spread) bool { return s.version > m.Version }); i >= 0 {
 			v.Lag = now.Sub(r.spreads[i].published)
@@ -104,4 +100,11 @@ func (r *Register) View(now time.Time) View {
 		view.Spreads = append(view.Spreads, v)
 	}
 	return view
+}
+
+func rank(last bool) int {
+	if last {
+		return 1
+	}
+	return 0
 }

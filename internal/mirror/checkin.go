@@ -37,7 +37,6 @@ type membership struct {
 	advised chan struct{} // closed once the first advice has come, or is late
 	settle  func()
 	news    chan struct{} // there is something to report
-	served  sockets
 
 	mu         sync.Mutex
 	switchedAt time.Time
@@ -104,9 +103,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
 			m.heed(advice.Told)
 			f.newest.Store(advice.Newest)
-			if m.takePlace(ctx, advice); advice.Probe != "" {
-				continue // reports the result, and makes way for the next mirror
-			}
+			m.takePlace(advice)
 		}
 		f.settle()
 
@@ -133,14 +130,13 @@ func nextStretch(last int, took time.Duration, downloading bool) int {
 
 func (m *Mirror) report() fleet.Report {
 	state, status, place := m.board.State(), m.health.status(), &m.fleet.place
-	trouble, now := m.sources.trouble(), time.Now()
+	now := time.Now()
 	m.fleet.mu.Lock()
 	defer m.fleet.mu.Unlock()
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
-		Link: place.link(m.limits()), Measure: place.Doubts(now) && now.After(place.nextProbe), Reference: true,
-		Pace: place.pace, RoundTrips: place.RoundTrips, Parent: place.parent(), Trouble: trouble,
+		Mesh: true, Advised: place.advised, Share: place.Share, Link: fleet.Link{Up: m.config.UploadLimit},
 	}
 	report.Earlier = map[uint64]time.Duration{}
 	for version, at := range m.fleet.unreported {
@@ -148,7 +144,6 @@ func (m *Mirror) report() fleet.Report {
 			report.Earlier[version] = now.Sub(at)
 		}
 	}
-	place.pace = 0
 	clear(m.fleet.unreported)
 	if status.Progress != nil {
 		report.Left = status.Progress.BytesLeft

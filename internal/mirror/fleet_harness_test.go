@@ -11,17 +11,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
 	// topRelays is how many mirrors the origin feeds.
-	topRelays = 4
+	topRelays = 3
 	payload   = 2 << 20
 )
 
@@ -135,10 +133,6 @@ func (v *volunteer) watching() string {
 func (v *volunteer) start(t *testing.T) *volunteer {
 	m, err := Open(v.settings, logTo(t))
 	check(t, err)
-	if m.fleet != nil { // on a network that takes no time, a probe would never end
-		m.fleet.place.Link, m.fleet.place.Measured = fleet.Link{Down: 12.5e6, Up: 62.5e6}, time.Now()
-		m.fleet.place.nextProbe = time.Now().Add(time.Hour)
-	}
 	v.running = run(t, m)
 	v.address.Store(must(url.Parse(v.url)))
 	return v

@@ -23,39 +23,6 @@ func TestMirrorsWithNoKeyOrNoAddressFetchFromRelays(t *testing.T) {
 	})
 }
 
-func TestABadRelayIsRoutedAroundAndThenReplaced(t *testing.T) {
-	t.Parallel()
-	for name, spoil := range map[string]func([]byte){
-		"lies": func(p []byte) {
-			if len(p) > 1000 {
-				p[1000] ^= 1
-			}
-		},
-		"trickles": func(p []byte) { time.Sleep(time.Duration(len(p)) * time.Second / 50e3) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
-				leaf := f.leaves[0]
-				bad := f.parent(leaf)
-				bad.spoil.Store(&spoil)
-				for f.parent(leaf) == bad {
-					if f.version > 30 {
-						t.Fatal("the leaf keeps its parent")
-					}
-					before := leaf.sources.pool.Received()
-					f.originSends(topRelays, func() { f.publish(); f.await() })
-					offered, wasted := bad.spoiled.Swap(0), int64(leaf.sources.pool.Received()-before)-payload
-					// A liar can fill the socket's buffers unread, so only a trickle is counted where it is sent.
-					if wasted > payload/2 || name == "trickles" && offered > payload/2 || offered == 0 && f.version == 2 {
-						t.Fatalf("the bad relay offered %d bytes of version %d, and the leaf read %d too many", offered, f.version, wasted)
-					}
-					time.Sleep(time.Second) // a bench must end before it can be repeated
-				}
-			})
-		})
-	}
-}
-
 func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 	simulateFleet(t, 4, func(t *testing.T, f *flotilla) {
 		for _, v := range f.all() {
@@ -127,7 +94,7 @@ func TestARestartedOriginIsHeardAgainAndFeedsOnlyItsTopRelays(t *testing.T) {
 		origin.Start()
 		origin.AwaitVersion(f.version)
 		back := time.Now()
-		eventually(t, "a relay to listen to the origin", func() bool { return f.relays[3].watching() == origin.URL })
+		eventually(t, "a relay to listen to the origin", func() bool { return f.relays[2].watching() == origin.URL })
 		if time.Since(back) > wire.MaxWait/2 {
 			t.Error("it didn't until its watch on another relay had run out")
 		}

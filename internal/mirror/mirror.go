@@ -135,9 +135,6 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 
-	if m.fleet != nil {
-		listener = countingListener{listener, &m.fleet.served}
-	}
 	m.sources.setStarting(true)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
@@ -155,7 +152,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		tasks = append(tasks, func(ctx context.Context) { m.watch(ctx, rank) })
 	}
 	if m.fleet != nil {
-		tasks = append(tasks, m.checkIns, m.mendSilence, m.timeTransfers)
+		tasks = append(tasks, m.checkIns, m.mendSilence)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })

@@ -57,7 +57,7 @@ func TestStatusSaysHowFarBehindAndWhy(t *testing.T) {
 }
 
 func TestEverybodysTextStaysText(t *testing.T) {
-	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: markup, URL: "javascript:alert(1)", Parent: markup}}}, nil))
+	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: markup, URL: "javascript:alert(1)"}}}, nil))
 	s.status.Store(&wire.Status{Role: "origin", Name: markup, Problems: []string{markup}, Sources: []string{markup}, Members: []wire.Member{{Name: markup, State: markup}}})
 	name := strings.ReplaceAll(markup, "/", "")
 	s.publish(files{name + "/" + name: "-> " + markup, "bad\xff\u202ebytes": "x"}, markup)

@@ -1,0 +1,64 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// unmeasuredRate is the weight of a mirror that has shown no rate yet.
+const unmeasuredRate units.Rate = 10e6 / 8
+
+// member is what the register knows of one mirror.
+type member struct {
+	Report // its last, without the fields that count only once
+
+	name string
+	hash uint64 // of the name
+	told uint64 // the highest version that it has reported
+
+	// seen is when it last checked in, and expected when it will have again.
+	seen     time.Time
+	expected time.Time
+
+	// rate is how fast it says that it is, up to ampleRate; zero if it has never said.
+	rate units.Rate
+	// weight follows rate only when that halves or doubles, so noise moves no list.
+	weight units.Rate
+	strong bool // by measurement, in the last arrangement
+
+	// assigned is its arc as a seed, since assignedAt.
+	assigned   Share
+	assignedAt time.Time
+}
+
+func newMember(name string) *member {
+	sum := sha256.Sum256([]byte(name))
+	return &member{name: name, hash: binary.BigEndian.Uint64(sum[:]), weight: unmeasuredRate}
+}
+
+// record takes in a report.
+func (m *member) record(report Report, now time.Time) {
+	report.Root = nil
+	report.Earlier = nil
+	report.Received = nil
+	m.Report = report
+	m.seen = now
+	m.expected = now
+	m.told = max(m.told, report.Version)
+
+	m.rate = min(cmp.Or(report.Link.Down, m.rate), cmp.Or(report.Link.Up, ampleRate), ampleRate)
+	if m.rate > 0 && (m.rate > 2*m.weight || 2*m.rate < m.weight) {
+		m.weight = m.rate
+	}
+}
+
+func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfter }
+
+// usable reports whether other mirrors can be told to fetch from m.
+func (m *member) usable(now time.Time) bool {
+	return m.Mesh && m.Relay && m.URL != "" && !m.Stopped && now.Sub(m.expected) < lateAfter
+}

@@ -1,0 +1,335 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// world is a register and mirrors that do as it advises, on a simulated clock.
+type world struct {
+	t        testing.TB
+	now      time.Time
+	register *Register
+	random   *rand.Rand
+	mirrors  []*simulated
+	byURL    map[string]*simulated
+	version  uint64
+}
+
+type simulated struct {
+	Report
+	name    string
+	region  int
+	fast    bool
+	dead    bool
+	frozen  bool // it gets no new version
+	claim   units.Rate
+	sources []string
+	next    time.Time
+}
+
+var regionRTTs = []time.Duration{10 * time.Millisecond, 90 * time.Millisecond, 150 * time.Millisecond}
+
+// newWorld has n relays, 45%, 35% and 20% of them in the three regions. Three in seven are fast.
+func newWorld(t testing.TB, n int) *world {
+	w := &world{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)), byURL: map[string]*simulated{}}
+	w.elect()
+	w.publish()
+	for i := range n {
+		m := &simulated{name: fmt.Sprintf("m%04d", i), fast: i%7 < 3}
+		m.Report = Report{URL: "http://" + m.name, Relay: true, Mesh: true, Version: w.version}
+		switch {
+		case i%20 >= 16:
+			m.region = 2
+		case i%20 >= 9:
+			m.region = 1
+		}
+		m.next = w.now.Add(time.Duration(w.random.Int64N(int64(time.Second))))
+		w.mirrors = append(w.mirrors, m)
+		w.byURL[m.URL] = m
+	}
+	return w
+}
+
+func (w *world) elect() {
+	w.register = NewRegister([]string{"http://origin"}, w.now)
+	w.register.Published(w.version, w.now)
+}
+
+func (w *world) publish() {
+	w.version++
+	w.register.Published(w.version, w.now)
+	for _, m := range w.mirrors {
+		if !m.frozen {
+			m.Version = w.version
+		}
+	}
+}
+
+// run lets time pass, and calls each after every step.
+func (w *world) run(d time.Duration, each ...func()) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(100 * time.Millisecond) {
+		for _, m := range w.mirrors {
+			if !m.dead && !m.next.After(w.now) {
+				w.checkIn(m)
+			}
+		}
+		for _, f := range each {
+			f()
+		}
+	}
+}
+
+func (w *world) checkIn(m *simulated) {
+	m.OriginRTT = regionRTTs[m.region] + time.Duration(w.random.Int64N(int64(8*time.Millisecond)))
+	switch {
+	case m.claim > 0:
+		m.Link.Down = m.claim
+	case !m.Advised:
+	case m.fast:
+		m.Link.Down = units.Rate(25e6 + w.random.Int64N(95e6))
+	default:
+		m.Link.Down = units.Rate(10e6 + w.random.Int64N(2.5e6))
+	}
+	advice, err := w.register.CheckIn(m.name, m.Report, w.now)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	m.Advised = true
+	m.Share = advice.Share
+	if len(advice.Sources) > 0 {
+		m.sources = advice.Sources
+	}
+	m.next = w.now.Add(time.Duration((0.6 + 0.4*w.random.Float64()) * float64(advice.Next)))
+}
+
+func (w *world) seeds() []*simulated {
+	return slices.DeleteFunc(slices.Clone(w.mirrors), func(m *simulated) bool { return m.dead || m.Share.Empty() })
+}
+
+// copies returns how often the least and the most fetched parts of the ring are fetched by seeds.
+func copies(seeds []*simulated) (least, most int) {
+	least = math.MaxInt
+	for point := 0.0005; point < 1; point += 0.001 {
+		count := 0
+		for _, m := range seeds {
+			if m.Share.Contains(point) {
+				count++
+			}
+		}
+		least = min(least, count)
+		most = max(most, count)
+	}
+	return least, most
+}
+
+// wantOneCopyForEachRegion also requires that only fast relays are seeds.
+func (w *world) wantOneCopyForEachRegion() {
+	w.t.Helper()
+	for region := range regionRTTs {
+		seeds := slices.DeleteFunc(w.seeds(), func(m *simulated) bool { return m.region != region })
+		if least, most := copies(seeds); least != 1 || most != 1 || len(seeds) != groupSize {
+			w.t.Errorf("region %d has %d seeds, which fetch %d to %d copies", region, len(seeds), least, most)
+		}
+		for _, m := range seeds {
+			if !m.fast {
+				w.t.Errorf("%s is slow, and a seed", m.name)
+			}
+		}
+	}
+}
+
+func (w *world) wantNoHole() {
+	if least, _ := copies(w.seeds()); least < seedGroups {
+		w.t.Fatalf("part of the ring is fetched only %d times", least)
+	}
+}
+
+// advice describes every mirror's share and its first dozen sources.
+func (w *world) advice() (all []string) {
+	for _, m := range w.mirrors {
+		all = append(all, fmt.Sprint(m.Share, m.sources[:12]))
+	}
+	return all
+}
+
+func settledWorld(t testing.TB, n int) *world {
+	w := newWorld(t, n)
+	w.run(time.Minute)
+	return w
+}
+
+func TestEachRegionFetchesOneCopyThroughItsStrongRelays(t *testing.T) {
+	w := newWorld(t, 250)
+	w.run(5 * time.Second)
+	w.wantNoHole()
+	w.run(20 * time.Second)
+	w.wantOneCopyForEachRegion()
+	starts := map[float64]bool{}
+	for _, m := range w.seeds() {
+		starts[math.Round(m.Share.Start*1000)] = true
+	}
+	if len(starts) != seedGroups*groupSize {
+		t.Errorf("the arcs start at only %d places", len(starts))
+	}
+}
+
+func TestSmallFleetsFetchThreeCopiesAtMost(t *testing.T) {
+	for n := 1; n <= 40; n++ {
+		w := settledWorld(t, n)
+		if least, most := copies(w.seeds()); least != min(n, seedGroups) || most != least {
+			t.Errorf("%d relays fetch %d to %d copies", n, least, most)
+		}
+	}
+}
+
+func TestNoiseAndANewLeaderMoveNothing(t *testing.T) {
+	w := settledWorld(t, 250)
+	before := w.advice()
+	unchanged := func() {
+		if !slices.Equal(w.advice(), before) {
+			t.Fatal("the advice changed")
+		}
+	}
+	w.run(40*time.Second, unchanged)
+	w.elect()
+	w.run(40*time.Second, unchanged)
+}
+
+func TestADeadSeedIsReplacedAndNoOtherMoves(t *testing.T) {
+	w := settledWorld(t, 250)
+	before := map[*simulated]Share{}
+	for _, m := range w.seeds() {
+		before[m] = m.Share
+	}
+	w.seeds()[0].dead = true
+	w.run(12 * time.Second)
+	w.wantOneCopyForEachRegion()
+	for m, share := range before {
+		if m.Share != share {
+			t.Errorf("%s moved", m.name)
+		}
+	}
+}
+
+func TestSharesFollowTheLinksAndLeaveNoHole(t *testing.T) {
+	w := settledWorld(t, 250)
+	for _, m := range w.mirrors {
+		m.fast = !m.fast
+	}
+	w.run(2*checkInEvery, w.wantNoHole)
+	w.wantOneCopyForEachRegion()
+}
+
+func TestAFewLiarsAreNoMoreThanStrong(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors {
+		m.fast = false
+	}
+	for _, m := range w.mirrors[:3] {
+		m.claim = 1e12
+	}
+	w.run(time.Minute)
+	if got := len(w.seeds()); got != seedGroups*groupSize {
+		t.Errorf("there are %d seeds", got)
+	}
+}
+
+func TestSourcesAreNearStrongAndEvenlyFollowed(t *testing.T) {
+	w := settledWorld(t, 600)
+	followers := map[*simulated]int{}
+	for _, m := range w.mirrors {
+		if len(m.sources) != sourceCount || slices.Contains(m.sources, m.URL) {
+			t.Fatalf("%s has sources %v", m.name, m.sources)
+		}
+		for i, url := range m.sources {
+			source := w.byURL[url]
+			far := i%farEvery == farEvery-1
+			if !source.fast || far != (source.region != m.region) || (i < seedsForMirror && source.Share.Empty()) {
+				t.Fatalf("source %d of %+v is %+v", i, m, source)
+			}
+			if i < 12 {
+				followers[source]++
+			}
+		}
+	}
+	for m, count := range followers {
+		if m.Share.Empty() && count > 50 || count > 100 { // the mean is 28
+			t.Errorf("%s has %d followers", m.name, count)
+		}
+	}
+}
+
+func TestRelaysThatFallBehindServeOnlyEachOther(t *testing.T) {
+	w := settledWorld(t, 250)
+	for _, m := range w.mirrors[:150] {
+		m.frozen = true
+	}
+	w.publish()
+	w.run(behindAfter + 2*checkInEvery)
+	for _, m := range w.mirrors[150:] {
+		if slices.ContainsFunc(m.sources, func(url string) bool { return w.byURL[url].frozen }) {
+			t.Fatalf("%s is told to follow a relay that is behind", m.name)
+		}
+	}
+	if slices.ContainsFunc(w.seeds(), func(m *simulated) bool { return m.frozen }) {
+		t.Error("a seed is behind")
+	}
+}
+
+func TestAColdFleetIsJoinedUpAtOnce(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors {
+		m.Version = 0
+		m.next = m.next.Add(time.Minute)
+	}
+	w.run(time.Minute + 3*time.Second)
+	w.wantNoHole()
+	for _, m := range w.mirrors {
+		if len(m.sources) != sourceCount {
+			t.Fatalf("%s has %d sources", m.name, len(m.sources))
+		}
+	}
+}
+
+func TestMirrorsOutsideTheMeshOnlyFollow(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors[:50] {
+		m.Mesh = false
+	}
+	w.run(time.Minute)
+	for _, m := range w.mirrors {
+		if !m.Mesh && (!m.Share.Empty() || len(m.sources) != treeSourceCount) {
+			t.Errorf("%s has share %v and sources %v", m.name, m.Share, m.sources)
+		}
+		if slices.ContainsFunc(m.sources, func(url string) bool { return !w.byURL[url].Mesh }) {
+			t.Errorf("%s is told to follow a mirror outside the mesh", m.name)
+		}
+	}
+}
+
+func TestASpanCoversBothArcs(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10000 {
+		a := Share{random.Float64(), random.Float64()}
+		b := Share{random.Float64(), random.Float64()}
+		span := a.span(b)
+		point := random.Float64()
+		if !span.valid() || (!span.Contains(point) && (a.Contains(point) || b.Contains(point))) {
+			t.Fatalf("%v and %v have the span %v", a, b, span)
+		}
+	}
+}
+
+func BenchmarkTenSecondsOf2000Mirrors(b *testing.B) {
+	w := settledWorld(b, 2000)
+	for b.Loop() {
+		w.run(checkInEvery)
+	}
+}

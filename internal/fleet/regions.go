@@ -1,0 +1,92 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+)
+
+// A region is the mirrors that are about equally far from the origin. That is
+// all that the register knows of where they are. It is often wrong about two
+// of them, which costs little: a mirror drops the sources that prove slow.
+const (
+	// rttStep is the precision to which round trips are compared.
+	rttStep = 5 * time.Millisecond
+	// farthest caps a round trip, so that a few full links make no region.
+	farthest = 250 * time.Millisecond
+	// regionGap is the least distance between the centres of two regions.
+	regionGap = 30 * time.Millisecond
+	// worthMoving is how much nearer new centres must be to the average relay
+	// before they replace the old ones.
+	worthMoving = 2 * time.Millisecond
+)
+
+// centres are the regions' typical round trips, in rising order.
+type centres []time.Duration
+
+// nearest returns the index of the centre nearest to rtt.
+func (c centres) nearest(rtt time.Duration) int {
+	best := 0
+	for i, centre := range c {
+		if (rtt - centre).Abs() < (rtt - c[best]).Abs() {
+			best = i
+		}
+	}
+	return best
+}
+
+// rttCounts is a histogram of round trips, in steps of rttStep.
+type rttCounts [farthest/rttStep + 1]int
+
+// distance adds up how far each round trip is from its nearest centre.
+func (h *rttCounts) distance(c centres) time.Duration {
+	var total time.Duration
+	for i, count := range h {
+		if count > 0 {
+			rtt := time.Duration(i) * rttStep
+			total += time.Duration(count) * (rtt - c[c.nearest(rtt)]).Abs()
+		}
+	}
+	return total
+}
+
+// findCentres divides the relays into at most seedGroups regions, by greedy
+// k-medians. It returns old if that is nearly as good, and never returns none.
+func findCentres(relays []*member, old centres) centres {
+	var counts rttCounts
+	measured := 0
+	for _, m := range relays {
+		if m.OriginRTT > 0 {
+			counts[min(m.OriginRTT, farthest).Round(rttStep)/rttStep]++
+			measured++
+		}
+	}
+	if measured == 0 {
+		return centres{0}
+	}
+	var found centres
+	for range seedGroups {
+		found = counts.addCentre(found)
+	}
+	slices.Sort(found)
+	if len(old) == len(found) && counts.distance(old) <= counts.distance(found)+time.Duration(measured)*worthMoving {
+		return old
+	}
+	return found
+}
+
+// addCentre adds the centre that shortens the distances most, if there is room for one.
+func (h *rttCounts) addCentre(c centres) centres {
+	best := c
+	for i, count := range h {
+		rtt := time.Duration(i) * rttStep
+		crowded := len(c) > 0 && (rtt-c[c.nearest(rtt)]).Abs() < regionGap
+		if count == 0 || crowded {
+			continue
+		}
+		tried := append(slices.Clone(c), rtt)
+		if len(best) == len(c) || h.distance(tried) < h.distance(best) {
+			best = tried
+		}
+	}
+	return best
+}
