@@ -1,0 +1,160 @@
+package deflate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// Coding says how a block's tokens follow its head.
+type Coding uint8
+
+const (
+	// Framing is gzip's trailers and headers. It is all head.
+	Framing Coding = iota
+	// Stored tokens are all literals, and take a byte each.
+	Stored
+	// Coded tokens take the Huffman codes that the head gives.
+	Coded
+	// ZlibCoded tokens take the codes that zlib would choose for them. The head
+	// is only the block's type, and the rest of it is worked out.
+	ZlibCoded
+)
+
+// A Recipe is all that it takes to make a block again, besides its tokens.
+type Recipe struct {
+	Coding Coding
+	Head   Bits
+	Tokens int // in bytes
+}
+
+// Recipe returns the shortest recipe for one of the file's blocks.
+func (f *File) Recipe(b Block) Recipe {
+	r := Recipe{b.Coding, cutBits(f.data, b.Start, b.Body), b.To - b.From}
+	if b.Coding != Coded {
+		return r
+	}
+	blockType := cutBits(f.data, b.Start, b.Start+typeBits)
+	var w bitWriter
+	w.copy(blockType.Bytes, 0, typeBits)
+	lengths := zlibLengths(f.Tokens[b.From:b.To])
+	writeZlibHeader(&w, &lengths)
+	if head := w.finish(); head.Len == r.Head.Len && bytes.Equal(head.Bytes, r.Head.Bytes) {
+		return Recipe{ZlibCoded, blockType, r.Tokens}
+	}
+	return r
+}
+
+// Encode makes blocks from their recipes and tokens, in dst's memory. The first
+// begins that many bits into a byte. Tokens take at most twice their bytes.
+//
+// The result is the original unless that spelled a match of 258 bytes the long
+// way, as RFC 1951 forbids. So whoever makes recipes should try them.
+func Encode(dst []byte, firstBit int, recipes []Recipe, tokens []byte) ([]byte, error) {
+	w := &bitWriter{bytes: dst[:0], count: firstBit & 7}
+	for _, r := range recipes {
+		if r.Tokens > len(tokens) {
+			return nil, ErrMalformed
+		}
+		if err := w.writeBlock(r, tokens[:r.Tokens]); err != nil {
+			return nil, err
+		}
+		tokens = tokens[r.Tokens:]
+	}
+	return w.finish().Bytes, nil
+}
+
+func (w *bitWriter) writeBlock(r Recipe, tokens []byte) error {
+	w.copy(r.Head.Bytes, 0, r.Head.Len)
+	switch r.Coding {
+	case Framing:
+	case Stored:
+		for i := 0; i < len(tokens); i++ {
+			w.write(uint64(tokens[i]), 8)
+			if tokens[i] == escape {
+				i += escapedSize - 1
+			}
+		}
+	case Coded:
+		head := &bitReader{data: r.Head.Bytes}
+		lengths, err := readLengths(head, head.read(typeBits)>>1)
+		if err != nil {
+			return err
+		}
+		w.writeTokens(tokens, &lengths)
+	case ZlibCoded:
+		lengths := zlibLengths(tokens)
+		writeZlibHeader(w, &lengths)
+		w.writeTokens(tokens, &lengths)
+	default:
+		return ErrMalformed
+	}
+	return nil
+}
+
+// The symbol for each length and distance, as tokens spell them.
+var (
+	lengthSymbol   = [1 << 8]uint8(symbolsOf(lengthRanges, 1<<8))
+	distanceSymbol = [1 << 15]uint8(symbolsOf(distanceRanges, 1<<15))
+)
+
+func symbolsOf(ranges []valueRange, values int) []uint8 {
+	symbols := make([]uint8, values)
+	for symbol, r := range ranges {
+		for offset := range 1 << r.extra {
+			symbols[int(r.base)+offset] = uint8(symbol)
+		}
+	}
+	return symbols
+}
+
+// splitMatch returns the parts of an escaped token that is not escapedEscape.
+func splitMatch(token uint32) (length uint8, distance uint16) {
+	return uint8(token >> 8), uint16(token>>16) % (1 << 15)
+}
+
+// writeTokens writes tokens and the end of their block. It ignores a last token
+// that is cut short.
+func (w *bitWriter) writeTokens(tokens []byte, lengths *codeLengths) {
+	var literalCodes [len(lengths.literals)]uint16
+	var distanceCodes [len(lengths.distances)]uint16
+	assignCodes(literalCodes[:], lengths.literals[:])
+	assignCodes(distanceCodes[:], lengths.distances[:])
+
+	// This is bitWriter.write on local variables, storing a whole word each time.
+	end := len(w.bytes)
+	out := slices.Grow(w.bytes, 2*len(tokens)+8)
+	out = out[:cap(out)]
+	pending := w.pending
+	count := uint(w.count)
+	put := func(value uint16, bits uint8) {
+		pending |= uint64(value) << (count & 63)
+		count += uint(bits)
+	}
+	for i := 0; i < len(tokens); {
+		if literal := tokens[i]; literal != escape {
+			put(literalCodes[literal], lengths.literals[literal])
+			i++
+		} else if i+escapedSize > len(tokens) {
+			break
+		} else if token := binary.LittleEndian.Uint32(tokens[i:]); token == escapedEscape {
+			put(literalCodes[escape], lengths.literals[escape])
+			i += escapedSize
+		} else {
+			length, distance := splitMatch(token)
+			symbol := int(lengthSymbol[length])
+			put(literalCodes[firstLength+symbol], lengths.literals[firstLength+symbol])
+			put(uint16(length)-lengthRanges[symbol].base, lengthRanges[symbol].extra)
+			symbol = int(distanceSymbol[distance])
+			put(distanceCodes[symbol], lengths.distances[symbol])
+			put(distance-distanceRanges[symbol].base, distanceRanges[symbol].extra)
+			i += escapedSize
+		}
+		binary.LittleEndian.PutUint64(out[end:], pending)
+		end += int(count / 8)
+		pending >>= count & 56
+		count %= 8
+	}
+	*w = bitWriter{out[:end], pending, int(count)}
+	w.write(uint64(literalCodes[endOfBlock]), int(lengths.literals[endOfBlock]))
+}

@@ -1,0 +1,230 @@
+package delta
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/delta/deflate"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// MaxGzip is the largest gzip file that is compared by its tokens. That takes
+	// about six times its size in memory.
+	MaxGzip = 64 << 20
+	// window is how much of any other file is compared at a time, against twice
+	// as much of the old one.
+	window = 8 << 20
+	// segmentSize is the output at which a segment is closed.
+	segmentSize = 512 << 10
+	// Small files are compared side by side, in batches of this many bytes.
+	batchSize = 8 << 20
+)
+
+// Make writes a patch for the pairs, and tries each segment before it does. It
+// leaves out what a patch wouldn't shrink. The same pairs give the same bytes,
+// with any number of workers.
+func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int, patch io.Writer) (Stats, error) {
+	m := &maker{objects: objects, workers: workers}
+	var total Stats
+	for batch := range batches(pairs) {
+		results, err := inParallel(ctx, workers, batch, m.patchFile)
+		if err != nil {
+			return total, err
+		}
+		for _, r := range slices.Concat(results...) {
+			if r.encoded == nil {
+				continue
+			}
+			if _, err := patch.Write(append(appendNumbers(nil, len(r.encoded)), r.encoded...)); err != nil {
+				return total, err
+			}
+			total.Replaces += r.Replaces
+			total.Work += r.Work
+		}
+	}
+	return total, nil
+}
+
+// batches yields pairs whose files take batchSize together, or else one alone.
+func batches(pairs []Pair) iter.Seq[[]Pair] {
+	return batchesOf(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) })
+}
+
+func batchesOf[T any](items []T, limit int, sizeOf func(T) int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for len(items) > 0 {
+			count := 1
+			for size := sizeOf(items[0]); count < len(items); count++ {
+				size += sizeOf(items[count])
+				if size > limit {
+					break
+				}
+			}
+			if !yield(items[:count]) {
+				return
+			}
+			items = items[count:]
+		}
+	}
+}
+
+// inParallel returns the results of do for each item, in order.
+func inParallel[In, Out any](ctx context.Context, workers int, items []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
+	results := make([]Out, len(items))
+	if len(items) == 1 {
+		var err error
+		results[0], err = do(ctx, items[0])
+		return results, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for i, item := range items {
+		group.Go(func() (err error) {
+			results[i], err = do(ctx, item)
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+type maker struct {
+	objects object.Getter
+	workers int
+}
+
+// made is a segment, or nothing if encoded is nil.
+type made struct {
+	encoded []byte
+	Stats
+}
+
+func (m *maker) patchFile(ctx context.Context, p Pair) (segments []made, err error) {
+	dropped, added := p.changed()
+	if len(dropped) == 0 || len(added) == 0 {
+		return nil, nil
+	}
+	if sizeOf(p.New) > sampleFrom {
+		if saving, err := Estimate(ctx, m.objects, p); saving == 0 {
+			return nil, err
+		}
+	}
+	c, err := m.compareGzip(ctx, p)
+	if err == nil {
+		return m.segments(ctx, c, added)
+	}
+	if !errors.Is(err, errNotGzip) {
+		return nil, err
+	}
+	for goal := range batchesOf(added, window, func(c manifest.Chunk) int { return int(c.Size) }) {
+		middle := goal[len(goal)/2]
+		both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{p.around(dropped, middle, 2*window), goal}, m.load)
+		if err != nil {
+			return nil, err
+		}
+		more, err := m.segments(ctx, compareBytes(both[0], both[1]), goal)
+		if err != nil {
+			return nil, err
+		}
+		segments = append(segments, more...)
+	}
+	return segments, nil
+}
+
+func (m *maker) load(ctx context.Context, chunks []manifest.Chunk) (*content, error) {
+	return load(ctx, m.objects, chunks)
+}
+
+// around returns up to size bytes of the dropped chunks: those nearest to where
+// a chunk of the new file would lie in the old, if the file grew evenly.
+func (p Pair) around(dropped []manifest.Chunk, c manifest.Chunk, size int) []manifest.Chunk {
+	centre := func(c manifest.Chunk) float64 { return float64(c.Offset + c.Size/2) }
+	place := centre(c) * float64(sizeOf(p.Old)) / float64(sizeOf(p.New))
+	for excess := sizeOf(dropped) - size; excess > 0 && len(dropped) > 1; {
+		first := dropped[0]
+		last := dropped[len(dropped)-1]
+		if place-centre(first) > centre(last)-place {
+			excess -= int(first.Size)
+			dropped = dropped[1:]
+		} else {
+			excess -= int(last.Size)
+			dropped = dropped[:len(dropped)-1]
+		}
+	}
+	return dropped
+}
+
+// errNotGzip is a pair that can't be compared by its tokens.
+var errNotGzip = errors.New("not two sound gzip files within the limits")
+
+// gzipLimits is generous to real compressors, and bounds what a contrived file can cost.
+func gzipLimits(size int) deflate.Limits {
+	return deflate.Limits{Tokens: 3*size + maxTokens, Blocks: size/128 + 64}
+}
+
+// beginsAsGzip reports whether a pair may be compared by its tokens.
+func (p Pair) beginsAsGzip(ctx context.Context, objects object.Getter) (bool, error) {
+	if max(sizeOf(p.Old), sizeOf(p.New)) > MaxGzip {
+		return false, nil
+	}
+	first, err := objects.Get(ctx, p.New[0].ID)
+	return deflate.IsGzip(first.Plain), err
+}
+
+func (m *maker) compareGzip(ctx context.Context, p Pair) (*comparison, error) {
+	gzip, err := p.beginsAsGzip(ctx, m.objects)
+	if err != nil {
+		return nil, err
+	}
+	if !gzip {
+		return nil, errNotGzip
+	}
+	type parsed struct {
+		content *content
+		file    *deflate.File
+	}
+	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{p.Old, p.New}, func(ctx context.Context, chunks []manifest.Chunk) (parsed, error) {
+		c, err := m.load(ctx, chunks)
+		if err != nil {
+			return parsed{}, err
+		}
+		file, err := deflate.Parse(c.bytes, gzipLimits(len(c.bytes)))
+		if err != nil {
+			return parsed{}, errNotGzip
+		}
+		return parsed{c, file}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return compareGzip(both[0].content, both[1].content, both[0].file, both[1].file), nil
+}
+
+// segments covers those chunks of a comparison's goal that are wanted, which are in order.
+func (m *maker) segments(ctx context.Context, c *comparison, wanted []manifest.Chunk) ([]made, error) {
+	var spans []span
+	starts := c.goal.starts
+	for i, chunk := range c.goal.chunks {
+		if len(wanted) == 0 || wanted[0] != chunk {
+			continue
+		}
+		wanted = wanted[1:]
+		if last := len(spans) - 1; last >= 0 && spans[last].end == i && starts[i]-starts[spans[last].first] < segmentSize {
+			spans[last].end++
+		} else {
+			spans = append(spans, span{i, i + 1})
+		}
+	}
+	return inParallel(ctx, m.workers, spans, func(ctx context.Context, chunks span) (segment made, _ error) {
+		if ctx.Err() == nil {
+			segment.encoded, segment.Stats = c.segment(chunks)
+		}
+		return segment, ctx.Err()
+	})
+}
