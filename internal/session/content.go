@@ -249,15 +249,15 @@ func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int
 	return group.Wait()
 }
 
-// cutRequests spreads pieces over the lanes that are idle, or over as many more
+// cutRequests spreads pieces over the connections that are idle, or over as many more
 // requests as their size and number take.
 func (s *Session) cutRequests(pieces []piece) (requests [][]object.ID) {
 	var total, size uint64
 	for _, p := range pieces {
 		total += p.Size
 	}
-	lanes := lanesFor(int(total), int(s.lanes.Load()-s.requests.Load()))
-	share := (total + uint64(lanes) - 1) / uint64(lanes)
+	conns := connsFor(int(total), int(s.conns.Load()-s.requests.Load()))
+	share := (total + uint64(conns) - 1) / uint64(conns)
 	for _, p := range pieces {
 		if len(requests) == 0 || size >= share || size+p.Size > requestBytes || len(requests[len(requests)-1]) == fetch.MaxBatch {
 			requests, size = append(requests, nil), 0

@@ -106,8 +106,8 @@ func (h *hold) renew() <-chan struct{} {
 	}
 	renewal, started := make(chan struct{}), time.Now()
 	h.renewal = renewal
-	if !h.session.reader.errand(func(ctx context.Context) {
-		newestAt, err := h.session.reaffirm(ctx)
+	if !h.session.reader.inBackground(func(ctx context.Context) {
+		newestAt, err := h.session.renewHold(ctx)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if h.err == nil {
@@ -126,12 +126,12 @@ func (h *hold) renew() <-chan struct{} {
 	return renewal
 }
 
-// reaffirm names the version to a mirror and to the origin, which holds it at
+// renewHold names the version to a mirror and to the origin, which holds it at
 // both. The origin is spared if the mirror proves the version still the newest,
 // as of the time returned. The only error is that the version has expired.
-func (s *Session) reaffirm(ctx context.Context) (newestAt time.Time, err error) {
+func (s *Session) renewHold(ctx context.Context) (newestAt time.Time, err error) {
 	r, version := s.reader, s.root.Version
-	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, wavePatience))
+	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedgeDelay))
 	o, err := r.askHead(probe, s.holder, false)
 	cancel()
 	if err == nil && o.root.Version == version && s.hold.quietFor(o.newestAt()) > 0 {
@@ -143,7 +143,7 @@ func (s *Session) reaffirm(ctx context.Context) (newestAt time.Time, err error) 
 	origins := append(slices.DeleteFunc(slices.Clone(s.servers.mirrors), func(c server) bool { return !s.servers.isOrigin(c) }), s.servers.origins...)
 	results := make(chan error, 2)
 	for _, servers := range [][]server{mirrors, origins} {
-		if !r.errand(func(ctx context.Context) {
+		if !r.inBackground(func(ctx context.Context) {
 			_, _, err := first(ctx, growing(servers, 1), r.askRoot(version))
 			results <- err
 		}) {

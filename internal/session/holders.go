@@ -39,7 +39,7 @@ func (s *Session) Holders(ctx context.Context) (urls []string) {
 
 // holding returns, in order, the servers that soon say they hold the version.
 func (s *Session) holding(ctx context.Context, servers []server) []server {
-	replies := canvass(ctx, [][]server{servers}, s.reader.askRoot(s.root.Version), func(trust.SignedRoot) bool { return true }, lingerNamed)
+	replies := hedge(ctx, [][]server{servers}, s.reader.askRoot(s.root.Version), func(trust.SignedRoot) bool { return true }, lingerNamed)
 	return slices.DeleteFunc(slices.Clone(servers), func(c server) bool {
 		return !slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return r.from == c && r.err == nil })
 	})

@@ -117,7 +117,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 	if early := s.early.Swap(nil); early != nil {
 		// Any other failure may be for its many connections, or for Pin's context.
 		if err := s.await(ctx, early); errors.Is(err, errSilent) {
-			s.blame(early.server, err)
+			s.backOff(early.server, err)
 		}
 	}
 	paths = s.lookup(ctx, paths, depth)
@@ -155,18 +155,18 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 		if same(c, failed) {
 			break
 		}
-		l, open := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}, int(s.lanes.Load())
+		l, open := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}, int(s.conns.Load())
 		if !same(c, sources[0].(server)) && depth == wire.Content {
 			l.Depth, open = wire.Lists, 1 // content is for the first source to give
 		}
 		if len(paths) >= manyPaths {
-			open = maxLanes
+			open = maxConns
 		}
-		err := s.await(ctx, s.reader.inquire(ctx, c, s.memory, l, lanesFor(len(paths)*pathBytes, open)))
+		err := s.await(ctx, s.reader.startLookup(ctx, c, s.memory, l, connsFor(len(paths)*pathBytes, open)))
 		if err == nil || ctx.Err() != nil {
 			break
 		}
-		s.blame(c, err)
+		s.backOff(c, err)
 		failed = c
 	}
 	return paths
@@ -174,18 +174,18 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 
 func same(a, b server) bool { return a != nil && b != nil && a.String() == b.String() }
 
-// await waits for an inquiry, and notes the lanes that it leaves open.
-func (s *Session) await(ctx context.Context, q *inquiry) error {
+// await waits for a lookup, and notes the connections that it leaves open.
+func (s *Session) await(ctx context.Context, q *lookupCall) error {
 	err := q.await(ctx, s.patience)
 	if err == nil && same(q.server, s.reader.pool.Sources()[0].(server)) {
-		s.lanes.Store(max(s.lanes.Load(), int32(q.lanes)))
+		s.conns.Store(max(s.conns.Load(), int32(q.conns)))
 	}
 	return err
 }
 
-func (s *Session) blame(c server, err error) {
+func (s *Session) backOff(c server, err error) {
 	s.holderFailed.Store(true)
-	s.lanes.Store(0)
+	s.conns.Store(0)
 	s.reader.pool.Bench(c, err)
 }
 

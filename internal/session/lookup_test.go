@@ -41,7 +41,7 @@ func TestExpectedFilesComeWithTheRoot(t *testing.T) {
 		wantKind(t, second(read(t, pinned, "absent")), fail.ErrNotFound)
 		repo.Publish(files{paths[0]: "newer"})
 		wantFiles(t, must(open(t, repo, repo.Origin).At(t.Context(), 1, paths...)), tree, paths)
-		if lookups, more := repo.Origin.Requests(wire.PathLookup), repo.Origin.Requests(wire.PathObjects); lookups != 2*maxLanes || more != 0 {
+		if lookups, more := repo.Origin.Requests(wire.PathLookup), repo.Origin.Requests(wire.PathObjects); lookups != 2*maxConns || more != 0 {
 			t.Errorf("%d lookups and %d other requests; want only the early lookups", lookups, more)
 		}
 	})
@@ -78,7 +78,7 @@ func TestServerOfRelease010IgnoresWhatIsNewInLookups(t *testing.T) {
 			honest.ServeHTTP(w, r)
 		}))
 		wantFiles(t, pin(t, open(t, repo, repo.Origin), 1, paths...), tree, paths)
-		if lookups := repo.Origin.Requests(wire.PathLookup); lookups != 2*maxLanes {
+		if lookups := repo.Origin.Requests(wire.PathLookup); lookups != 2*maxConns {
 			t.Errorf("%d lookups; want each lane used again", lookups)
 		}
 	})

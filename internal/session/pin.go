@@ -52,8 +52,8 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 // Paths that the caller expects to read are asked for meanwhile, which saves a
 // round trip or more and has no bearing on the version chosen.
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
-	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
-		l := r.lineup(ctx)
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
+		l := r.chooseServers(ctx)
 		if l.named() {
 			return r.pin(ctx, l, [][]server{l.mirrors}, false, lingerNamed, expected)
 		}
@@ -64,7 +64,7 @@ func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) 
 // PinOrigin opens a session on the origin's head: no version acknowledged
 // before the call is newer. Content still comes from mirrors where they have it.
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
-	return persist(ctx, r, true, func() (*Session, error) {
+	return retry(ctx, r, true, func() (*Session, error) {
 		l := r.known()
 		if l.named() {
 			return r.pin(ctx, l, growing(r.servers(l.originURLs), 1), true, 0, nil)
@@ -73,8 +73,8 @@ func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 	})
 }
 
-// persist repeats an attempt that needs the origin through a start or an election.
-func persist[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func() (T, error)) (result T, err error) {
+// retry repeats an attempt that needs the origin through a start or an election.
+func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func() (T, error)) (result T, err error) {
 	if err := r.state.reloadKeys(); err != nil {
 		return result, err
 	}
@@ -89,7 +89,7 @@ func persist[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt fu
 	}
 }
 
-func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
+func (r *Reader) pin(ctx context.Context, l serverSet, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
 	floor, err := r.state.floor()
 	if err != nil {
 		return nil, err
@@ -97,9 +97,9 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 	if l.named() {
 		l.feed(r.pool) // so that the pool hears of those that fail here
 	}
-	early := r.inquireEarly(ctx, waves[0][0], 0, expected)
+	early := r.startEarlyLookup(ctx, waves[0][0], 0, expected)
 	defer early.cancelIf(&err)
-	replies := canvass(ctx, waves, func(ctx context.Context, c server) (offer, error) {
+	replies := hedge(ctx, waves, func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
 		excused := errors.Is(ctx.Err(), context.Canceled)
 		if l.named() { // one that refuses at once may be restarting, and is cheap to ask again
@@ -140,7 +140,7 @@ func (r *Reader) pin(ctx context.Context, l lineup, waves [][]server, linearizab
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
 	if !l.named() && !best.mirrorsAt.IsZero() && r.listOutdated(best.mirrorsAt) {
-		r.errand(func(ctx context.Context) { r.refreshList(ctx, growing(holders, 1)) })
+		r.inBackground(func(ctx context.Context) { r.refreshList(ctx, growing(holders, 1)) })
 	}
 
 	if floor, err = r.state.raise(best.root); err != nil {
@@ -177,9 +177,9 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	if version == 0 {
 		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
-	return persist(ctx, r, len(r.opts.Mirrors) == 0, func() (_ *Session, err error) {
-		l := r.lineup(ctx)
-		early := r.inquireEarly(ctx, l.waves()[0][0], version, expected)
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (_ *Session, err error) {
+		l := r.chooseServers(ctx)
+		early := r.startEarlyLookup(ctx, l.waves()[0][0], version, expected)
 		defer early.cancelIf(&err)
 		root, holder, err := r.findRoot(ctx, l, version)
 		if err != nil {
@@ -194,7 +194,7 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 
 // findRoot returns a version's root from a server that holds it, or says why
 // none does.
-func (r *Reader) findRoot(ctx context.Context, l lineup, version uint64) (trust.SignedRoot, server, error) {
+func (r *Reader) findRoot(ctx context.Context, l serverSet, version uint64) (trust.SignedRoot, server, error) {
 	root, holder, err := first(ctx, l.waves(), r.askRoot(version))
 	said, ok := errors.AsType[refusals](err)
 	if !ok {

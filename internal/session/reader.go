@@ -30,7 +30,7 @@ import (
 
 const (
 	defaultTimeout = 30 * time.Second
-	// closeGrace is how long Close lets errands finish.
+	// closeGrace is how long Close lets background work finish.
 	closeGrace = time.Second
 )
 
@@ -61,10 +61,10 @@ type Reader struct {
 	pool   *fetch.Pool
 	shared *memory // nil unless sessions share one
 
-	// Errands are work that no caller waits for.
-	errands   sync.WaitGroup
-	errandCtx context.Context
-	stop      context.CancelFunc
+	// background is work that no caller waits for.
+	background    sync.WaitGroup
+	backgroundCtx context.Context
+	stop          context.CancelFunc
 
 	mu     sync.Mutex
 	closed bool
@@ -96,7 +96,7 @@ func Open(o Options) (*Reader, error) {
 	if o.ShareMemory {
 		r.shared = newMemory()
 	}
-	r.errandCtx, r.stop = context.WithCancel(context.Background())
+	r.backgroundCtx, r.stop = context.WithCancel(context.Background())
 	return r, nil
 }
 
@@ -106,17 +106,17 @@ func (r *Reader) Close() error {
 	r.closed = true
 	r.mu.Unlock()
 	defer time.AfterFunc(closeGrace, r.stop).Stop()
-	r.errands.Wait()
+	r.background.Wait()
 	r.stop()
 	return r.cache.close()
 }
 
-// errand runs work in the background, and reports false if the reader is closed.
-func (r *Reader) errand(work func(context.Context)) bool {
+// inBackground runs work in the background, and reports false if the reader is closed.
+func (r *Reader) inBackground(work func(context.Context)) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed {
-		r.errands.Go(func() { work(r.errandCtx) })
+		r.background.Go(func() { work(r.backgroundCtx) })
 	}
 	return !r.closed
 }

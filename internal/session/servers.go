@@ -26,20 +26,20 @@ const (
 	listAgePerMirror = 6 * time.Second
 )
 
-// lineup is the servers that one session may use, best first.
-type lineup struct {
+// serverSet is the servers that one session may use, best first.
+type serverSet struct {
 	mirrors []server // the caller's, or a sample of the signed list
 	origins []server // the last resort; none when the caller named the servers
 	// originURLs recognises an origin node, also among named servers.
 	originURLs []string
 }
 
-func (l lineup) named() bool { return len(l.origins) == 0 }
+func (l serverSet) named() bool { return len(l.origins) == 0 }
 
-func (l lineup) isOrigin(c server) bool { return slices.Contains(l.originURLs, c.String()) }
+func (l serverSet) isOrigin(c server) bool { return slices.Contains(l.originURLs, c.String()) }
 
 // waves groups the servers for a question that any one of them can answer.
-func (l lineup) waves() [][]server { return append(growing(l.mirrors, 1), growing(l.origins, 1)...) }
+func (l serverSet) waves() [][]server { return append(growing(l.mirrors, 1), growing(l.origins, 1)...) }
 
 // growing cuts servers into waves that start at the given size and then triple.
 func growing(servers []server, size int) (waves [][]server) {
@@ -51,7 +51,7 @@ func growing(servers []server, size int) (waves [][]server) {
 }
 
 // preferring moves those of the given servers that are mirrors to the front.
-func (l lineup) preferring(best ...server) lineup {
+func (l serverSet) preferring(best ...server) serverSet {
 	best = slices.DeleteFunc(slices.Clone(best), func(c server) bool { return !slices.Contains(l.mirrors, c) })
 	rest := slices.DeleteFunc(slices.Clone(l.mirrors), func(c server) bool { return slices.Contains(best, c) })
 	l.mirrors = append(best, rest...)
@@ -60,7 +60,7 @@ func (l lineup) preferring(best ...server) lineup {
 
 // expired judges a version that no server gave. The origin's word settles it.
 // A mirror's counts only if no other server might yet have the version.
-func (l lineup) expired(said refusals) bool {
+func (l serverSet) expired(said refusals) bool {
 	gone, doubt := false, !l.named()
 	for _, r := range said {
 		switch {
@@ -76,7 +76,7 @@ func (l lineup) expired(said refusals) bool {
 }
 
 // originsLacking returns the origin nodes that said they don't hold a version.
-func (l lineup) originsLacking(said refusals) (origins []server) {
+func (l serverSet) originsLacking(said refusals) (origins []server) {
 	for _, r := range said {
 		if l.isOrigin(r.from) && errors.Is(r.err, wire.ErrNotHeld) {
 			origins = append(origins, r.from)
@@ -85,7 +85,7 @@ func (l lineup) originsLacking(said refusals) (origins []server) {
 	return origins
 }
 
-func (l lineup) feed(pool *fetch.Pool) {
+func (l serverSet) feed(pool *fetch.Pool) {
 	sources := func(servers []server) (out []fetch.Source) {
 		for _, c := range servers {
 			out = append(out, c)
@@ -95,10 +95,10 @@ func (l lineup) feed(pool *fetch.Pool) {
 	pool.SetSources(sources(l.mirrors), sources(l.origins)...)
 }
 
-// known draws a lineup from what the client has on disk.
-func (r *Reader) known() lineup {
+// known draws a serverSet from what the client has on disk.
+func (r *Reader) known() serverSet {
 	list, _ := r.mirrorList()
-	l := lineup{originURLs: r.opts.Repo.OriginURLs()}
+	l := serverSet{originURLs: r.opts.Repo.OriginURLs()}
 	for _, url := range list.Origins {
 		if !slices.Contains(l.originURLs, url) {
 			l.originURLs = append(l.originURLs, url)
@@ -114,8 +114,8 @@ func (r *Reader) known() lineup {
 	return l
 }
 
-// lineup is known, after fetching the mirror list if the client has none.
-func (r *Reader) lineup(ctx context.Context) lineup {
+// chooseServers is known, after fetching the mirror list if the client has none.
+func (r *Reader) chooseServers(ctx context.Context) serverSet {
 	l := r.known()
 	if _, have := r.mirrorList(); !have && !l.named() {
 		r.refreshList(ctx, l.waves())

@@ -22,27 +22,27 @@ import (
 type Session struct {
 	reader  *Reader
 	root    trust.SignedRoot
-	servers lineup // those known to hold the version come first
-	holder  server // one of those, perhaps an origin node
+	servers serverSet // those known to hold the version come first
+	holder  server    // one of those, perhaps an origin node
 	// holderFailed stops lookups from waiting for the holder again.
 	holderFailed atomic.Bool
 	hold         hold
 
-	early    atomic.Pointer[inquiry] // begun before the session, until it is awaited
-	patience time.Duration           // with a lookup that isn't moving
-	lanes    atomic.Int32            // connections open to the pool's first source
-	requests atomic.Int32            // for pieces, under way
-	stroll   stroll
+	early      atomic.Pointer[lookupCall] // begun before the session, until it is awaited
+	patience   time.Duration              // with a lookup that isn't moving
+	conns      atomic.Int32               // connections open to the pool's first source
+	requests   atomic.Int32               // for pieces, under way
+	listingRun listingRun
 
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache
 }
 
-func (r *Reader) newSession(o offer, l lineup, holders []server, early *inquiry) *Session {
+func (r *Reader) newSession(o offer, l serverSet, holders []server, early *lookupCall) *Session {
 	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], memory: early.into}
 	// The root took a connection and an exchange, as a lookup may.
-	s.patience = wavePatience + min(time.Since(early.started), 2*wavePatience)
-	if slices.Contains(holders, early.server) && early.lanes > 0 {
+	s.patience = hedgeDelay + min(time.Since(early.started), 2*hedgeDelay)
+	if slices.Contains(holders, early.server) && early.conns > 0 {
 		s.early.Store(early)
 	} else {
 		early.cancel()
@@ -127,7 +127,7 @@ func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.O
 			return err
 		}
 		if !retried {
-			remote, err = incomplete.IDs, s.regroup(ctx, err)
+			remote, err = incomplete.IDs, s.findAnotherHolder(ctx, err)
 		}
 		if err != nil {
 			return fmt.Errorf("version %d: %w", s.root.Version, err)
@@ -136,11 +136,11 @@ func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.O
 	return nil
 }
 
-// regroup follows a fetch that fell short. It looks for a server that still
+// findAnotherHolder follows a fetch that fell short. It looks for a server that still
 // holds the version, among other mirrors and through an origin's restart, and
 // otherwise returns the most telling error.
-func (s *Session) regroup(ctx context.Context, cause error) error {
-	_, err := persist(ctx, s.reader, !s.servers.named(), func() (struct{}, error) {
+func (s *Session) findAnotherHolder(ctx context.Context, cause error) error {
+	_, err := retry(ctx, s.reader, !s.servers.named(), func() (struct{}, error) {
 		l := s.reader.known()
 		_, holder, err := s.reader.findRoot(ctx, l, s.root.Version)
 		if err == nil && !l.named() {

@@ -139,7 +139,7 @@ func TestNamingAnOldButNewestVersionSparesTheOrigin(t *testing.T) {
 		session := func() {
 			r := open(t, repo)
 			wantFile(t, must(r.At(t.Context(), 1)), "a", "1")
-			r.errands.Wait()
+			r.background.Wait()
 		}
 		if session(); repo.Origin.Requests("/roots/") != 0 {
 			t.Error("the origin was asked to hold its newest version")

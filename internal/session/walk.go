@@ -13,12 +13,12 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// scouted runs a traversal with a scout that follows the leads.
-func scouted[T any](ctx context.Context, s *Session, recursive bool, leads []lead, traverse func(manifest.Loader) iter.Seq2[T, error]) iter.Seq2[T, error] {
+// withPrefetch runs a traversal with a prefetcher that starts from the pending nodes.
+func withPrefetch[T any](ctx context.Context, s *Session, recursive bool, pending []pendingNode, traverse func(manifest.Loader) iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		traverse(s.scout(ctx, recursive, append([]lead(nil), leads...)...))(yield)
+		traverse(s.startPrefetcher(ctx, recursive, append([]pendingNode(nil), pending...)...))(yield)
 	}
 }
 
@@ -26,8 +26,8 @@ func scouted[T any](ctx context.Context, s *Session, recursive bool, leads []lea
 // another in tree order gets them fetched ahead.
 func (s *Session) List(ctx context.Context, dir manifest.Item) iter.Seq2[manifest.Entry, error] {
 	return func(yield func(manifest.Entry, error) bool) {
-		s.foresee(ctx, dir)
-		scouted(ctx, s, false, []lead{topLead(dir, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
+		s.prefetchListings(ctx, dir)
+		withPrefetch(ctx, s, false, []pendingNode{topNode(dir, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
 			return manifest.Tree{Nodes: nodes}.List(ctx, dir.Entry, "")
 		})(yield)
 	}
@@ -35,8 +35,8 @@ func (s *Session) List(ctx context.Context, dir manifest.Item) iter.Seq2[manifes
 
 // DiffTrees yields, in tree order, the changes between any two directory nodes.
 func (s *Session) DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error] {
-	leads := []lead{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}
-	return scouted(ctx, s, true, leads, func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
+	pending := []pendingNode{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}
+	return withPrefetch(ctx, s, true, pending, func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
 		return manifest.Diff(ctx, nodes, from, to)
 	})
 }
@@ -58,13 +58,13 @@ func (s *Session) Walk(ctx context.Context, path string) iter.Seq2[manifest.Item
 // expand yields what lies beneath items that are in tree order, each after its
 // item if the items themselves are wanted.
 func (s *Session) expand(ctx context.Context, items []manifest.Item, themselves bool) iter.Seq2[manifest.Item, error] {
-	var leads []lead
+	var pending []pendingNode
 	for _, item := range items {
 		if item.Kind == manifest.Dir {
-			leads = append(leads, topLead(item, false))
+			pending = append(pending, topNode(item, false))
 		}
 	}
-	return scouted(ctx, s, true, leads, func(nodes manifest.Loader) iter.Seq2[manifest.Item, error] {
+	return withPrefetch(ctx, s, true, pending, func(nodes manifest.Loader) iter.Seq2[manifest.Item, error] {
 		return func(yield func(manifest.Item, error) bool) {
 			for _, top := range items {
 				if themselves && top.Path != "" && !yield(top, nil) {

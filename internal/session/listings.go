@@ -12,23 +12,23 @@ const (
 	// MaxWarmWidth is the most nodes of one level that are worth fetching on a guess.
 	MaxWarmWidth = 2048
 	warmLevels   = 4
-	// widening is how much more is fetched at each folder that a stroll waits for.
+	// widening is how much more is fetched at each folder that a run of listings waits for.
 	widening = 8
 )
 
-// stroll is a run of listings in tree order, as fs.WalkDir and fs.Glob make.
+// listingRun is a run of listings in tree order, as fs.WalkDir and fs.Glob make.
 // They ask for one folder at a time, and would wait a round trip for each.
-type stroll struct {
+type listingRun struct {
 	mu        sync.Mutex
 	begun     bool
 	top, last string
 	width     int
 }
 
-// step notes a listing of dir. It returns the folder that the stroll is within,
+// step notes a listing of dir. It returns the folder that the run is within,
 // and how many nodes a level to fetch ahead: none if dir is at hand or starts a
-// new stroll, and more each time, so that a wrong guess wastes little.
-func (w *stroll) step(dir string, atHand bool) (top string, width int) {
+// new run, and more each time, so that a wrong guess wastes little.
+func (w *listingRun) step(dir string, atHand bool) (top string, width int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	parent, _ := splitPath(dir)
@@ -42,9 +42,9 @@ func (w *stroll) step(dir string, atHand bool) (top string, width int) {
 	return w.top, 0
 }
 
-// foresee fetches the folders that a stroll will list after dir.
-func (s *Session) foresee(ctx context.Context, dir manifest.Item) {
-	top, width := s.stroll.step(dir.Path, dir.Tree.IsZero() || s.recent.has(dir.Tree))
+// prefetchListings fetches the folders that a run of listings will list after dir.
+func (s *Session) prefetchListings(ctx context.Context, dir manifest.Item) {
+	top, width := s.listingRun.step(dir.Path, dir.Tree.IsZero() || s.recent.has(dir.Tree))
 	if width == 0 {
 		return
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// wavePatience is how long one wave of servers has before the next is asked too.
-	wavePatience = time.Second
+	// hedgeDelay is how long one wave of servers has before the next is asked too.
+	hedgeDelay = time.Second
 	// askTimeout bounds a small request, however steadily it trickles.
 	askTimeout = 8 * time.Second
 )
@@ -32,15 +32,15 @@ type reply[T any] struct {
 	err   error
 }
 
-// canvass puts a question to waves of servers, each wave at once, until an
+// hedge puts a question to waves of servers, each wave at once, until an
 // answer is enough. It then gives those already asked up to linger more. Every
 // server asked has a reply in the result, in order of arrival.
-func canvass[T any](ctx context.Context, waves [][]server, ask question[T], enough func(T) bool, linger time.Duration) []reply[T] {
+func hedge[T any](ctx context.Context, waves [][]server, ask question[T], enough func(T) bool, linger time.Duration) []reply[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var replies []reply[T]
 	arrived := make(chan reply[T])
-	timer := time.NewTimer(wavePatience)
+	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	pending, satisfied, due := 0, false, false
 	for {
@@ -50,7 +50,7 @@ func canvass[T any](ctx context.Context, waves [][]server, ask question[T], enou
 				due = false
 				go func() { arrived <- askOne(ctx, c, ask) }()
 			}
-			timer.Reset(wavePatience)
+			timer.Reset(hedgeDelay)
 		}
 		if pending == 0 {
 			return replies
@@ -83,7 +83,7 @@ func askOne[T any](ctx context.Context, c server, ask question[T]) reply[T] {
 
 // first returns the first good answer, and who gave it.
 func first[T any](ctx context.Context, waves [][]server, ask question[T]) (value T, from server, err error) {
-	replies := canvass(ctx, waves, ask, func(T) bool { return true }, 0)
+	replies := hedge(ctx, waves, ask, func(T) bool { return true }, 0)
 	if i := slices.IndexFunc(replies, func(r reply[T]) bool { return r.err == nil }); i >= 0 {
 		return replies[i].value, replies[i].from, nil
 	}

@@ -15,27 +15,27 @@ import (
 
 // A new TCP connection carries firstFlight bytes in its first round trip, and
 // twice as many in each after. So small transfers are spread over several
-// connections, their lanes, whose flights add up.
+// connections, whose flights add up.
 const (
 	firstFlight = 14 << 10
-	maxLanes    = 8
+	maxConns    = 8
 	// pathBytes is about what a lookup brings for a path in a large tree.
 	pathBytes = 6 << 10
-	// manyPaths take so many flights on one lane that more are worth a round trip to open.
+	// manyPaths take so many flights on one connection that more are worth a round trip to open.
 	manyPaths = 64
 )
 
-// lanesFor says over how many connections to ask for some bytes, when so many are open.
-func lanesFor(bytes, open int) int {
+// connsFor says over how many connections to ask for some bytes, when so many are open.
+func connsFor(bytes, open int) int {
 	return max(1, min((bytes+firstFlight-1)/firstFlight, open))
 }
 
-// inquiry is a lookup under way at one server. What it brings is checked against
+// lookupCall is a lookup under way at one server. What it brings is checked against
 // its hash and put in memory, where only a verified root can lead to it.
-type inquiry struct {
+type lookupCall struct {
 	server  server
 	into    *memory
-	lanes   int
+	conns   int
 	cancel  context.CancelFunc
 	started time.Time
 
@@ -44,16 +44,16 @@ type inquiry struct {
 	err   error // set once done
 }
 
-// inquire starts a lookup. Each lane gets neighbouring paths, which share nodes.
-func (r *Reader) inquire(ctx context.Context, c server, into *memory, l wire.Lookup, lanes int) *inquiry {
+// startLookup starts a lookup. Each connection gets neighbouring paths, which share nodes.
+func (r *Reader) startLookup(ctx context.Context, c server, into *memory, l wire.Lookup, conns int) *lookupCall {
 	ctx, cancel := context.WithCancel(ctx)
 	paths := slices.Compact(slices.SortedFunc(slices.Values(l.Paths), manifest.ComparePaths))
-	q := &inquiry{server: c, into: into, lanes: min(lanes, len(paths)), cancel: cancel, started: time.Now(), done: make(chan struct{})}
+	q := &lookupCall{server: c, into: into, conns: min(conns, len(paths)), cancel: cancel, started: time.Now(), done: make(chan struct{})}
 	var group errgroup.Group
-	for i := range q.lanes {
+	for i := range q.conns {
 		part := l
 		part.Progress = q
-		part.Paths = paths[i*len(paths)/q.lanes : (i+1)*len(paths)/q.lanes]
+		part.Paths = paths[i*len(paths)/q.conns : (i+1)*len(paths)/q.conns]
 		for _, path := range part.Paths {
 			part.Have = append(part.Have, r.cachedList(path)...)
 		}
@@ -68,32 +68,32 @@ func (r *Reader) inquire(ctx context.Context, c server, into *memory, l wire.Loo
 	return q
 }
 
-// inquireEarly looks paths up in a version whose root hasn't come yet, or with
+// startEarlyLookup looks paths up in a version whose root hasn't come yet, or with
 // version 0 in the newest, at the server that will be asked for it first. The
-// lanes open beside that request's connection, so they cost no round trip.
-func (r *Reader) inquireEarly(ctx context.Context, c server, version uint64, paths []string) *inquiry {
+// connections open beside that request's, so they cost no round trip.
+func (r *Reader) startEarlyLookup(ctx context.Context, c server, version uint64, paths []string) *lookupCall {
 	into := r.shared
 	if into == nil {
 		into = newMemory()
 	}
 	paths = paths[:min(len(paths), maxExpected)]
-	return r.inquire(ctx, c, into, wire.Lookup{Version: version, Depth: wire.Content, Paths: paths}, lanesFor(len(paths)*pathBytes, maxLanes))
+	return r.startLookup(ctx, c, into, wire.Lookup{Version: version, Depth: wire.Content, Paths: paths}, connsFor(len(paths)*pathBytes, maxConns))
 }
 
-// cancelIf ends an early inquiry whose session failed to open.
-func (q *inquiry) cancelIf(failed *error) {
+// cancelIf ends an early lookup whose session failed to open.
+func (q *lookupCall) cancelIf(failed *error) {
 	if *failed != nil {
 		q.cancel()
 	}
 }
 
 // Write counts a reply's bytes.
-func (q *inquiry) Write(p []byte) (int, error) {
+func (q *lookupCall) Write(p []byte) (int, error) {
 	q.moved.Add(int64(len(p)))
 	return len(p), nil
 }
 
-func (q *inquiry) receive(record object.Record) error {
+func (q *lookupCall) receive(record object.Record) error {
 	o, err := record.Verify()
 	if err == nil {
 		q.into.recent.add(o)
@@ -101,10 +101,10 @@ func (q *inquiry) receive(record object.Record) error {
 	return err
 }
 
-// await returns how the inquiry ended. It gives up with errSilent on a server
+// await returns how the lookup ended. It gives up with errSilent on a server
 // that brings less than a flight in a spell of patience, or goes on for long.
 // What came by then is kept.
-func (q *inquiry) await(ctx context.Context, patience time.Duration) error {
+func (q *lookupCall) await(ctx context.Context, patience time.Duration) error {
 	defer q.cancel()
 	spell := time.NewTicker(patience)
 	defer spell.Stop()
