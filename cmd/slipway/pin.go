@@ -20,7 +20,7 @@ func init() { register(newPinCommand) }
 
 type pinOptions struct {
 	*readFlags
-	origin           bool
+	origin, renew    bool
 	tool, dir, write string
 }
 
@@ -40,40 +40,87 @@ With --for, print a tool's list of URLs for that version instead.`,
 	cmd.Flags().StringVar(&o.tool, "for", "", "list pinned URLs for a `tool`: apt, dnf, pacman or urls")
 	cmd.Flags().StringVar(&o.dir, "path", "", "the `folder` in the tree that the URLs name")
 	cmd.Flags().StringVar(&o.write, "write", "", "replace this `file` with the list, atomically, and print the version")
+	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
+	cmd.Flags().BoolVar(&o.renew, "renew", false, "leave the --write file alone unless its version has expired")
 	cmd.MarkFlagsMutuallyExclusive("origin", "version")
+	cmd.MarkFlagsMutuallyExclusive("renew", "version")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd) }
 	return cmd
 }
 
 func (o *pinOptions) run(cmd *cobra.Command) error {
-	var tool pinlist.Tool
 	paths, err := cleanArgs("--path", []string{cmp.Or(o.dir, ".")})
 	if err != nil {
 		return err
 	}
-	if o.dir = paths[0]; cmd.Flags().Changed("for") {
+	o.dir = paths[0]
+	var tool pinlist.Tool
+	switch flags := cmd.Flags(); {
+	case o.renew && o.write == "":
+		return fail.As(fail.ErrUsage, "--renew needs --write")
+	case flags.Changed("for"):
 		if tool, err = pinlist.ParseTool(o.tool); err != nil {
 			return err
 		}
-	} else if cmd.Flags().Changed("path") || cmd.Flags().Changed("write") {
+	case flags.Changed("path") || flags.Changed("write"):
 		return fail.As(fail.ErrUsage, "--path and --write need --for")
 	}
-	return o.withReader(func(r *session.Reader) error {
-		for {
-			s, err := o.open(cmd, r)
-			if err != nil {
-				return err
-			}
-			if tool == "" {
-				err = printVersion(cmd, s, nil)
-			} else {
-				err = o.list(cmd, s, tool)
-			}
-			if _ = s.Close(); !errors.Is(err, session.ErrOvertaken) {
-				return err
-			}
+	o.expected = []string{tool.FixedPart(o.dir)}
+	if o.write != "" {
+		// Before the state folder is made, which may be the same one.
+		if err := pinlist.MakeFolder(o.write); err != nil {
+			return fmt.Errorf("write %s: %w", o.write, err)
 		}
+	}
+	return o.withReader(func(r *session.Reader) error {
+		if o.renew {
+			return o.renewList(cmd, r, tool)
+		}
+		return o.pin(cmd, r, tool)
 	})
+}
+
+// pin starts again if another pin gets a higher version before the list is written.
+func (o *pinOptions) pin(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
+	for {
+		s, err := o.open(cmd, r)
+		if err != nil {
+			return err
+		}
+		if tool == "" {
+			s.SaveTop(cmd.Context())
+			err = printVersion(cmd, s, nil)
+		} else {
+			err = o.list(cmd, s, tool)
+		}
+		_ = s.Close()
+		if !errors.Is(err, session.ErrOvertaken) && !errors.Is(err, pinlist.ErrSuperseded) {
+			return err
+		}
+	}
+}
+
+// renewList is for a tool that is about to install from an index that it fetched
+// long ago. If that version has expired, the list moves to the newest. The tool
+// checks each package against the hash in its index, so it can still install those
+// that haven't changed, and fails on the others.
+func (o *pinOptions) renewList(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
+	listed, err := pinlist.Version(o.write)
+	if err != nil {
+		return err
+	}
+	if listed == 0 {
+		return o.pin(cmd, r, tool)
+	}
+	err = r.CheckRetained(cmd.Context(), listed)
+	if err == nil {
+		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
+	}
+	if !errors.Is(err, fail.ErrExpired) {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "slipway: the package index is from version %d, which has expired. If a package is not found, run: %s\n", listed, tool.UpdateCommand())
+	return o.pin(cmd, r, tool)
 }
 
 func (o *pinOptions) open(cmd *cobra.Command, r *session.Reader) (*session.Session, error) {
@@ -81,34 +128,37 @@ func (o *pinOptions) open(cmd *cobra.Command, r *session.Reader) (*session.Sessi
 	case o.origin:
 		return r.PinOrigin(cmd.Context())
 	case !cmd.Flags().Changed("version"):
-		return r.Pin(cmd.Context())
+		return r.Pin(cmd.Context(), o.expected...)
 	}
 	version, _, err := o.chosen(cmd)
 	if err != nil {
 		return nil, err
 	}
-	return r.At(cmd.Context(), version)
+	return r.At(cmd.Context(), version, o.expected...)
 }
 
 func (o *pinOptions) list(cmd *cobra.Command, s *session.Session, tool pinlist.Tool) error {
 	if err := checkFolder(cmd.Context(), s, tool.FixedPart(o.dir)); err != nil {
 		return err
 	}
+	version := s.Root().Version
 	servers := s.Holders(cmd.Context())
+	if len(servers) == 0 && o.httpsOnly {
+		return fail.As(fail.ErrUnavailable, "no HTTPS server holds version %d; origin_urls in repo.toml gives the origin HTTPS addresses", version)
+	}
 	if len(servers) == 0 {
-		return fail.As(fail.ErrUnavailable, "none of the named servers holds version %d", s.Root().Version)
+		return fail.As(fail.ErrUnavailable, "no server that can be reached holds version %d", version)
 	}
-	urls := pinlist.URLs(servers, s.Root().Version, o.dir)
+	urls := tool.URLs(servers, version, o.dir)
 	text := tool.Format(urls)
-	if o.write == "" {
-		return printResult(cmd, versionResult{s.Root().Version, urls}, strings.TrimSuffix(text, "\n"))
-	}
-	write := func() error { return durable.WriteFile(o.write, []byte(text), 0o644) }
 	var err error
-	if cmd.Flags().Changed("version") {
-		err = write()
-	} else {
-		err = s.WhileHighest(write) // so that of two pins at once, the lower never writes last
+	switch {
+	case o.write == "":
+		return printResult(cmd, versionResult{version, urls}, strings.TrimSuffix(text, "\n"))
+	case cmd.Flags().Changed("version"):
+		err = durable.WriteFile(o.write, []byte(text), 0o644)
+	default:
+		err = pinlist.Raise(o.write, text, version, s.CheckHighest)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", o.write, err)

@@ -26,8 +26,9 @@ import (
 
 // readFlags are the flags of every command that reads a version.
 type readFlags struct {
-	version string
-	mirrors []string
+	version   string
+	mirrors   []string
+	httpsOnly bool
 	// expected are paths that the command will read, to be asked for along with the version.
 	expected []string
 }
@@ -70,7 +71,7 @@ func (f *readFlags) options() (session.Options, error) {
 		return session.Options{}, err
 	}
 	repo, err := config.LoadRepo(path)
-	return session.Options{Repo: repo, StateDir: stateDir(), Mirrors: f.mirrors, Timeout: timeout(), Logger: newWarner()}, err
+	return session.Options{Repo: repo, StateDir: stateDir(), Mirrors: f.mirrors, HTTPSOnly: f.httpsOnly, Timeout: timeout(), Logger: newWarner()}, err
 }
 
 // newWarner returns the log of a command that a person runs: it leaves out the time.

@@ -35,7 +35,10 @@ func savedRepo(t *testing.T) (Repo, string) {
 	secret, public, _ := trust.GenerateKey("root")
 	_, online, _ := trust.GenerateKey("online")
 	list := must(must(trust.NewSigner(secret)).SignKeyList(trust.FirstKeyList("caf\u00e9", online)))
-	repo := Repo{"caf\u00e9", []string{"a.example:7000", "[::1]:7002"}, public, string(list), "one\ntwo\n"}
+	repo := Repo{
+		Name: "caf\u00e9", Origins: []string{"a.example:7000", "[::1]:7002"}, RootKey: public, KeyList: string(list), Authority: "one\ntwo\n",
+		PublicURLs: []string{"https://a.example/pub"}, Mirrors: []string{"https://m.example", "http://n.example:8080"},
+	}
 	path := write(t, "")
 	if err := repo.Save(path); err != nil {
 		t.Fatal(err)

@@ -20,11 +20,13 @@ const repoFormat = 1
 // Repo is the content of repo.toml, the public file that says where a
 // repository's origin is and what to trust.
 type Repo struct {
-	Name      string   `toml:"name"`
-	Origins   []string `toml:"origins" comment:"Public reads are on each HOST:PORT; publishers and admins use PORT+1."`
-	RootKey   string   `toml:"root_key" comment:"The public half of the offline key, from which all trust in content follows."`
-	KeyList   string   `toml:"key_list,multiline" comment:"The first list of online keys. Later ones are fetched."`
-	Authority string   `toml:"authority,multiline" comment:"The certificate that origin nodes' and users' credentials are issued under."`
+	Name       string   `toml:"name"`
+	Origins    []string `toml:"origins" comment:"Public reads are on each HOST:PORT; publishers and admins use PORT+1."`
+	PublicURLs []string `toml:"origin_urls,omitempty" comment:"Where readers reach the origin's nodes, in place of http://HOST:PORT."`
+	Mirrors    []string `toml:"mirrors,multiline,omitempty" comment:"Where a new client starts, also while the origin is down. Update it with: slipway repo refresh"`
+	RootKey    string   `toml:"root_key" comment:"The public half of the offline key, from which all trust in content follows."`
+	KeyList    string   `toml:"key_list,multiline" comment:"The first list of online keys. Later ones are fetched."`
+	Authority  string   `toml:"authority,multiline" comment:"The certificate that origin nodes' and users' credentials are issued under."`
 }
 
 type repoFile struct {
@@ -70,6 +72,16 @@ func (r Repo) Validate() error {
 			return fmt.Errorf("origins: %w", err)
 		}
 	}
+	for _, url := range r.PublicURLs {
+		if err := trust.CheckURL(url); err != nil {
+			return fail.As(fail.ErrUsage, "origin_urls: %w", err)
+		}
+	}
+	for _, url := range r.Mirrors {
+		if err := trust.CheckURL(url); err != nil {
+			return fail.As(fail.ErrUsage, "mirrors: %w", err)
+		}
+	}
 	_, err := r.Chain()
 	return err
 }
@@ -85,9 +97,15 @@ func (r Repo) Chain() (*trust.Chain, error) {
 
 // OriginURLs returns the base URL of each origin node's public reader.
 func (r Repo) OriginURLs() []string {
-	urls := make([]string, len(r.Origins))
-	for i, origin := range r.Origins {
-		urls[i] = "http://" + origin
+	var urls []string
+	if len(r.PublicURLs) > 0 {
+		for _, url := range r.PublicURLs {
+			urls = append(urls, strings.TrimRight(url, "/"))
+		}
+		return urls
+	}
+	for _, origin := range r.Origins {
+		urls = append(urls, "http://"+origin)
 	}
 	return urls
 }

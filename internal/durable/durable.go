@@ -12,18 +12,28 @@ import (
 // and the name are on disk.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	dir := filepath.Dir(path)
-	temp, err := os.CreateTemp(dir, ".slipway-*")
+	temp, err := WriteTemp(dir, ".slipway-*", data, perm)
 	if err != nil {
 		return err
 	}
-	_, err = temp.Write(data)
-	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
-		err = os.Rename(temp.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temp.Name()))
+	if err := os.Rename(temp, path); err != nil {
+		return errors.Join(err, os.Remove(temp))
 	}
 	return SyncDir(dir)
+}
+
+// WriteTemp writes a new file, named as by [os.CreateTemp], for the caller to
+// rename. Its content is on disk, and its name isn't yet.
+func WriteTemp(dir, pattern string, data []byte, perm fs.FileMode) (path string, err error) {
+	temp, err := os.CreateTemp(dir, pattern)
+	if err != nil {
+		return "", err
+	}
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(temp.Name()))
+	}
+	return temp.Name(), nil
 }
 
 // SyncDir makes the creations, renames and removals in dir durable.

@@ -23,6 +23,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
@@ -214,6 +215,14 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 			return err
 		}
 		c.Mirrors = append(c.Mirrors, url)
+	}
+	repo, err := config.LoadRepo(c.Repo)
+	if err != nil {
+		return err
+	}
+	repo.Mirrors = c.Mirrors // as "repo refresh" would, once they had joined
+	if err := repo.Save(c.Repo); err != nil {
+		return err
 	}
 
 	printed, err := nodes.run(ctx, o.Notices, "publish", c.Tree, "--repo", c.Repo, "--key", c.Key, "--state", c.State, "--timeout", o.Timeout.String())

@@ -146,7 +146,7 @@ func TestOnlyAbsenceIsENOENT(t *testing.T) {
 
 	// This failure isn't retried, so it needs no timeout to end it.
 	repo.Publish(testrepo.Files{"d/f": "3"})
-	for _, floor := range must(filepath.Glob(state + "/repos/*/floor")) {
+	for _, floor := range must(filepath.Glob(state + "/repos/*/roots/*")) {
 		if err := os.WriteFile(floor, []byte("torn"), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -5,6 +5,7 @@ package pinlist
 import (
 	"fmt"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,19 @@ func ParseTool(name string) (Tool, error) {
 	return Tool(name), nil
 }
 
+// UpdateCommand returns what a user runs to get a new pin and a new index.
+func (t Tool) UpdateCommand() string {
+	switch t {
+	case Apt:
+		return "apt-get update"
+	case Dnf:
+		return "dnf makecache --refresh"
+	case Pacman:
+		return "pacman -Syu"
+	}
+	return "slipway pin"
+}
+
 // FixedPart returns dir up to the first name that holds one of the tool's
 // variables, such as pacman's $repo.
 func (t Tool) FixedPart(dir string) string {
@@ -39,11 +53,18 @@ func (t Tool) FixedPart(dir string) string {
 	return dir
 }
 
-// URLs returns, for each server, the URL of a folder in a version. Each ends in a slash.
-func URLs(servers []string, version uint64, dir string) (urls []string) {
+// dnfVariable matches dnf's braced variables: ${name}, ${name:-default} and ${name:+other}.
+var dnfVariable = regexp.MustCompile(`\$%7B([\w:+.$-]+)%7D`)
+
+// URLs returns, for each server, the URL of a folder in a version. Each ends in a
+// slash. The tool's variables are left for it to fill in.
+func (t Tool) URLs(servers []string, version uint64, dir string) (urls []string) {
 	suffix := fmt.Sprintf("/v/%d/", version)
 	for name := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
 		suffix += url.PathEscape(name) + "/"
+	}
+	if t == Dnf {
+		suffix = dnfVariable.ReplaceAllString(suffix, "$${$1}")
 	}
 	for _, server := range servers {
 		urls = append(urls, server+suffix)

@@ -82,17 +82,11 @@ func (s *Session) loadLists(ctx context.Context, spans []span) error {
 		}
 	}
 	for len(level) > 0 {
-		var remote []object.ID
-		for _, p := range level {
-			if s.recent.has(p.id) {
-				continue
-			} else if o, ok := s.reader.cache.object(p.id); ok {
-				s.recent.add(o)
-			} else {
-				remote = append(remote, p.id)
-			}
+		ids := make([]object.ID, len(level))
+		for i, p := range level {
+			ids[i] = p.id
 		}
-		if err := s.keep(ctx, remote); err != nil {
+		if err := s.loadNodes(ctx, ids); err != nil {
 			return err
 		}
 		var below []part

@@ -2,11 +2,8 @@ package session
 
 import (
 	"encoding/binary"
-	"errors"
 	"os"
 	"sync"
-
-	"github.com/gofrs/flock"
 
 	"github.com/harborline/slipway/internal/object"
 )
@@ -31,6 +28,8 @@ const (
 type diskCache struct {
 	path     string
 	capacity int64
+
+	reserving sync.Mutex // held while this process moves the cursor
 
 	mu     sync.Mutex
 	file   *os.File // nil until first used
@@ -156,15 +155,15 @@ func (c *diskCache) put(key object.ID, value []byte) {
 }
 
 // reserve moves the cursor past a stretch that doesn't wrap around the ring's end.
+// Two processes that do so at the same instant get the same stretch, which costs
+// one of them a miss. A lock would let a suspended process stop all the others.
 func (c *diskCache) reserve(length int64) (position int64, err error) {
-	file, lock := c.open(), flock.New(c.path, flock.SetFlag(os.O_RDWR))
-	if err := lock.Lock(); err != nil {
-		return 0, err
-	}
+	c.reserving.Lock()
+	defer c.reserving.Unlock()
 	position = c.cursor()
 	if room := c.capacity - position%c.capacity; room < length {
 		position += room
 	}
-	_, err = file.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(position+length)), 0)
-	return position, errors.Join(err, lock.Close())
+	_, err = c.open().WriteAt(binary.BigEndian.AppendUint64(nil, uint64(position+length)), 0)
+	return position, err
 }

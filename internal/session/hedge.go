@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -30,11 +32,18 @@ type reply[T any] struct {
 	from  server
 	value T
 	err   error
+	// latency is how long the server took to begin its answer, once connected. If
+	// it never did, this is how long it was waited for.
+	latency time.Duration
+	// answered says that it began one, even if only to refuse.
+	answered bool
 }
 
-// hedge puts a question to waves of servers, each wave at once, until an
-// answer is enough. It then gives those already asked up to linger more. Every
-// server asked has a reply in the result, in order of arrival.
+// hedge puts a question to waves of servers until an answer is enough. A wave is
+// asked all at once, when the wave before has failed or has had hedgeDelay. After
+// the answer that is enough, those already asked have up to linger more.
+//
+// Every server asked has a reply in the result, in order of arrival.
 func hedge[T any](ctx context.Context, waves [][]server, ask question[T], enough func(T) bool, linger time.Duration) []reply[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,23 +51,29 @@ func hedge[T any](ctx context.Context, waves [][]server, ask question[T], enough
 	arrived := make(chan reply[T])
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	pending, satisfied, due := 0, false, false
+	pending := 0
+	satisfied := false
+	askNextWave := func() {
+		for _, c := range waves[0] {
+			pending++
+			go func() { arrived <- askOne(ctx, c, ask) }()
+		}
+		waves = waves[1:]
+		timer.Reset(hedgeDelay)
+	}
 	for {
-		for ; len(waves) > 0 && !satisfied && (due || pending == 0); waves = waves[1:] {
-			for _, c := range waves[0] {
-				pending++
-				due = false
-				go func() { arrived <- askOne(ctx, c, ask) }()
-			}
-			timer.Reset(hedgeDelay)
+		for pending == 0 && !satisfied && len(waves) > 0 {
+			askNextWave()
 		}
 		if pending == 0 {
 			return replies
 		}
 		select {
 		case <-timer.C:
-			if due = true; satisfied {
+			if satisfied {
 				cancel()
+			} else if len(waves) > 0 {
+				askNextWave()
 			}
 		case r := <-arrived:
 			pending--
@@ -71,19 +86,34 @@ func hedge[T any](ctx context.Context, waves [][]server, ask question[T], enough
 	}
 }
 
+// anyAnswer is the enough of a question that every server answers alike.
+func anyAnswer[T any](T) bool { return true }
+
 func askOne[T any](ctx context.Context, c server, ask question[T]) reply[T] {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	value, err := ask(ctx, c)
-	if err != nil && ctx.Err() != nil {
-		err = errSilent
+	start := time.Now()
+	var connected, firstByte atomic.Pointer[time.Time]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:              func(httptrace.GotConnInfo) { connected.CompareAndSwap(nil, new(time.Now())) },
+		GotFirstResponseByte: func() { firstByte.CompareAndSwap(nil, new(time.Now())) },
+	})
+	r := reply[T]{from: c}
+	r.value, r.err = ask(ctx, c)
+	r.latency = time.Since(start)
+	r.answered = r.err == nil || lacksVersion(r.err) || (firstByte.Load() != nil && ctx.Err() == nil)
+	if r.answered && connected.Load() != nil && firstByte.Load() != nil {
+		r.latency = firstByte.Load().Sub(*connected.Load())
 	}
-	return reply[T]{c, value, err}
+	if r.err != nil && ctx.Err() != nil {
+		r.err = errSilent
+	}
+	return r
 }
 
 // first returns the first good answer, and who gave it.
 func first[T any](ctx context.Context, waves [][]server, ask question[T]) (value T, from server, err error) {
-	replies := hedge(ctx, waves, ask, func(T) bool { return true }, 0)
+	replies := hedge(ctx, waves, ask, anyAnswer, 0)
 	if i := slices.IndexFunc(replies, func(r reply[T]) bool { return r.err == nil }); i >= 0 {
 		return replies[i].value, replies[i].from, nil
 	}

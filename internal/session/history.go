@@ -49,6 +49,7 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 	l := s.servers
 	if !l.named() {
 		l.mirrors = l.mirrors[:min(len(l.mirrors), 2)] // most of the range may be expired
+		l.spares = nil
 	}
 	root, _, err := first(ctx, l.waves(), s.reader.askRoot(version))
 	said, _ := errors.AsType[refusals](err)

@@ -13,48 +13,95 @@ const wantedHolders = 4
 
 // Holders returns the URLs of some mirrors that hold the session's version,
 // best first, followed by the origin's nodes. If the caller named the servers,
-// it returns those of them that hold it.
+// it returns those of them that hold it. It returns none if no server does.
 func (s *Session) Holders(ctx context.Context) (urls []string) {
-	l := s.servers
-	if l.named() {
-		l = s.reader.known() // in the caller's order
+	var servers []server
+	if s.servers.named() {
+		servers = s.namedHolders(ctx)
+	} else {
+		servers = s.listedHolders(ctx)
 	}
-	holders := s.holding(ctx, l.mirrors)
-	if !l.named() && len(holders) < wantedHolders {
-		// The cached list, and the mirrors' copies of it, may be out of date.
-		s.reader.refreshList(ctx, [][]server{l.origins[:1]})
-		untried := slices.DeleteFunc(s.reader.known().mirrors, func(c server) bool {
-			return slices.ContainsFunc(l.mirrors, func(tried server) bool { return tried.String() == c.String() })
-		})
-		holders = append(holders, s.holding(ctx, untried)...)
-	}
-	if !l.named() {
-		holders = append(holders[:min(len(holders), wantedHolders)], l.origins...)
-	}
-	for _, c := range holders {
-		urls = append(urls, c.String())
+	for _, c := range servers {
+		if s.reader.allows(c.String()) {
+			urls = append(urls, c.String())
+		}
 	}
 	return urls
 }
 
-// holding returns, in order, the servers that soon say they hold the version.
-func (s *Session) holding(ctx context.Context, servers []server) []server {
-	replies := hedge(ctx, [][]server{servers}, s.reader.askRoot(s.root.Version), func(trust.SignedRoot) bool { return true }, lingerNamed)
+func (s *Session) namedHolders(ctx context.Context) []server {
+	named := s.reader.known().mirrors // in the caller's order
+	replies := hedge(ctx, [][]server{named}, s.reader.askRoot(s.root.Version), anyAnswer, lingerNamed)
+	return succeeded(named, replies)
+}
+
+// listedHolders needs no request when enough mirrors offered the version to begin with.
+//
+// A stock tool may check nothing, so it is sent to a mirror that the signed list
+// doesn't name only if no other server gave the version, and then after the origin.
+func (s *Session) listedHolders(ctx context.Context) []server {
+	r, set := s.reader, s.servers
+	ctx, cancel := context.WithTimeout(ctx, 2*s.patience)
+	defer cancel()
+	if list, _ := r.mirrorList(); list.retired {
+		_ = r.refreshList(ctx, set.waves())
+		set = r.known()
+	}
+	listed := func(c server) bool {
+		return slices.ContainsFunc(set.shuffled, func(m trust.Mirror) bool { return m.URL == c.String() })
+	}
+	var holders, unlisted []server
+	for _, c := range s.holders {
+		if listed(c) {
+			holders = append(holders, c)
+		} else if slices.Contains(s.servers.spares, c) {
+			unlisted = append(unlisted, c)
+		}
+	}
+
+	holders = s.addHolders(ctx, holders, slices.DeleteFunc(without(set.mirrors, holders), func(c server) bool { return !listed(c) }))
+	if len(holders) < wantedHolders {
+		// The cached list, and the mirrors' copies of it, may be out of date.
+		_ = r.refreshList(ctx, [][]server{set.origins[:1]})
+		holders = s.addHolders(ctx, holders, without(r.known().mirrors, slices.Concat(set.mirrors, holders)))
+	}
+	if len(holders) == 0 && len(s.holders) == 0 {
+		return nil
+	}
+	return slices.Concat(holders[:min(len(holders), wantedHolders)], set.origins, unlisted[:min(len(unlisted), wantedHolders)])
+}
+
+// addHolders appends, in order, the candidates that soon say they hold the version.
+func (s *Session) addHolders(ctx context.Context, holders, candidates []server) []server {
+	missing := wantedHolders - len(holders)
+	if missing <= 0 {
+		return holders
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience-hedgeDelay+lingerNamed)
+	defer cancel()
+	enough := func(trust.SignedRoot) bool {
+		missing--
+		return missing == 0
+	}
+	replies := hedge(ctx, [][]server{candidates}, s.reader.askRoot(s.root.Version), enough, lingerListed)
+	return append(holders, succeeded(candidates, replies)...)
+}
+
+// succeeded returns, in order, the servers that gave a good reply.
+func succeeded[T any](servers []server, replies []reply[T]) []server {
 	return slices.DeleteFunc(slices.Clone(servers), func(c server) bool {
-		return !slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return r.from == c && r.err == nil })
+		return !slices.ContainsFunc(replies, func(r reply[T]) bool { return r.from == c && r.err == nil })
 	})
 }
 
 // ErrOvertaken says that the client has seen a higher version than a session's.
 var ErrOvertaken = fail.As(fail.ErrConflict, "this client has since seen a higher version")
 
-// WhileHighest runs do while no process can raise the floor above the session's
-// version, or returns ErrOvertaken if one has.
-func (s *Session) WhileHighest(do func() error) error {
-	return s.reader.state.withFloor(func(floor trust.SignedRoot) error {
-		if floor.Version > s.root.Version {
-			return ErrOvertaken
-		}
-		return do()
-	})
+// CheckHighest returns ErrOvertaken if the floor has risen above the session's version.
+func (s *Session) CheckHighest() error {
+	floor, err := s.reader.Floor()
+	if err == nil && floor.Version > s.root.Version {
+		return ErrOvertaken
+	}
+	return err
 }

@@ -126,16 +126,49 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 	for {
 		t := s.trace(ctx, s.root.Tree, paths)
 		next := slices.DeleteFunc(t.lacking, func(id object.ID) bool { return fetched[id] })
-		if paths = t.stuck; len(next) == 0 {
+		if len(next) == 0 {
 			return nil
 		}
+		paths = t.stuck
 		for _, id := range next {
 			fetched[id] = true
 		}
-		if err := s.keep(ctx, next); err != nil {
+		if err := s.loadNodes(ctx, next); err != nil {
 			return err
 		}
 	}
+}
+
+// SaveTop puts the node of the version's top folder in the disk cache, for the
+// commands that will read this version later. Every publish changes that node, so a
+// mirror that skipped the version lacks it, even if it has all that lies below.
+// This is only a precaution, so it doesn't fail or take long.
+func (s *Session) SaveTop(ctx context.Context) {
+	if s.root.Tree.IsZero() || s.reader.cache.get(s.root.Tree) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	_ = s.locate(ctx, nil, wire.Content) // an early lookup of "" brings it
+	if o, err := s.Get(ctx, s.root.Tree); err == nil {
+		s.save(o)
+	}
+}
+
+// loadNodes brings nodes into memory, from the disk cache or else by hash.
+func (s *Session) loadNodes(ctx context.Context, ids []object.ID) error {
+	var remote []object.ID
+	for _, id := range ids {
+		if s.recent.has(id) {
+			continue
+		}
+		if o, ok := s.reader.cache.object(id); ok {
+			s.recent.add(o)
+		} else {
+			remote = append(remote, id)
+		}
+	}
+	return s.keep(ctx, remote)
 }
 
 // lookup asks the holder for the paths that need it, and failing that one more

@@ -10,13 +10,12 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
 	// staleAfter is how long proof that a version was the newest stays convincing.
 	staleAfter = 10 * time.Minute
-	// firstWave is how many listed mirrors are asked for their version at once.
-	firstWave = 3
 	// Once one server has made a good offer, the others have this long to beat
 	// it. Servers that the caller named get longer than those drawn by lot.
 	lingerListed = 50 * time.Millisecond
@@ -53,11 +52,11 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 // round trip or more and has no bearing on the version chosen.
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
-		l := r.chooseServers(ctx)
-		if l.named() {
-			return r.pin(ctx, l, [][]server{l.mirrors}, false, lingerNamed, expected)
+		set := r.chooseServers(ctx)
+		if set.named() {
+			return r.pin(ctx, set, [][]server{set.mirrors}, false, lingerNamed, expected)
 		}
-		return r.pin(ctx, l, append(growing(l.mirrors, firstWave), growing(l.origins, 1)...), false, lingerListed, expected)
+		return r.pin(ctx, set, set.surveyWaves(), false, lingerListed, expected)
 	})
 }
 
@@ -65,11 +64,11 @@ func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) 
 // before the call is newer. Content still comes from mirrors where they have it.
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 	return retry(ctx, r, true, func() (*Session, error) {
-		l := r.known()
-		if l.named() {
-			return r.pin(ctx, l, growing(r.servers(l.originURLs), 1), true, 0, nil)
+		set := r.known()
+		if set.named() {
+			return r.pin(ctx, set, growing(r.servers(set.originURLs), 1), true, 0, nil)
 		}
-		return r.pin(ctx, l, growing(l.origins, 1), true, 0, nil)
+		return r.pin(ctx, set, growing(set.origins, 1), true, 0, nil)
 	})
 }
 
@@ -89,20 +88,21 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 	}
 }
 
-func (r *Reader) pin(ctx context.Context, l serverSet, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
-	floor, err := r.state.floor()
+// pin asks waves of servers for their heads, and opens a session on the highest.
+func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
+	floor, err := r.floor.highest()
 	if err != nil {
 		return nil, err
 	}
-	if l.named() {
-		l.feed(r.pool) // so that the pool hears of those that fail here
+	if set.named() {
+		set.feed(r.pool) // so that the pool hears of those that fail here
 	}
 	early := r.startEarlyLookup(ctx, waves[0][0], 0, expected)
 	defer early.cancelIf(&err)
-	replies := hedge(ctx, waves, func(ctx context.Context, c server) (offer, error) {
+	ask := func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
 		excused := errors.Is(ctx.Err(), context.Canceled)
-		if l.named() { // one that refuses at once may be restarting, and is cheap to ask again
+		if set.named() { // one that refuses at once may be restarting, and is cheap to ask again
 			excused = errors.Is(err, syscall.ECONNREFUSED)
 		}
 		if err != nil && !excused {
@@ -112,26 +112,11 @@ func (r *Reader) pin(ctx context.Context, l serverSet, waves [][]server, lineari
 			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, floor.Version)
 		}
 		return o, err
-	}, func(o offer) bool { return linearizable || o.fresh() }, linger)
-
-	var best offer
-	var holders []server // quickest first
-	for i, reply := range replies {
-		o := reply.value
-		if reply.err == nil {
-			// Another server may since have shown that this root's key is retired.
-			_, replies[i].err = r.state.chain().OpenRoot(o.root.Note)
-		}
-		switch {
-		case replies[i].err != nil || o.root.Version < best.root.Version:
-		case o.root.Version > best.root.Version:
-			best, holders = o, []server{reply.from}
-		default:
-			if holders = append(holders, reply.from); o.newestAt().After(best.newestAt()) {
-				best = o
-			}
-		}
 	}
+	replies := hedge(ctx, waves, ask, func(o offer) bool { return linearizable || o.fresh() }, linger)
+	set = learn(ctx, r, set, replies)
+
+	best, holders := r.bestOffer(replies)
 	if len(holders) == 0 {
 		return nil, fmt.Errorf("no server offers a version: %w", refused(ctx, replies))
 	}
@@ -139,17 +124,39 @@ func (r *Reader) pin(ctx context.Context, l serverSet, waves [][]server, lineari
 		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
-	if !l.named() && !best.mirrorsAt.IsZero() && r.listOutdated(best.mirrorsAt) {
-		r.inBackground(func(ctx context.Context) { r.refreshList(ctx, growing(holders, 1)) })
+	if !set.named() && !best.mirrorsAt.IsZero() && r.listOutdated(best.mirrorsAt) {
+		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, growing(holders, 1)) })
 	}
 
-	if floor, err = r.state.raise(best.root); err != nil {
+	if floor, err = r.raise(best.root); err != nil {
 		return nil, err
 	}
 	if floor.Version > best.root.Version { // another process got further meanwhile
-		best = offer{root: floor}
+		return r.newSession(offer{root: floor}, set, holders, false, early), nil
 	}
-	return r.newSession(best, l, holders, early), nil
+	return r.newSession(best, set, holders, true, early), nil
+}
+
+// bestOffer returns the highest version among the replies, and the servers that
+// offered it. It marks as failed any reply whose key has turned out to be retired.
+func (r *Reader) bestOffer(replies []reply[offer]) (best offer, holders []server) {
+	for i, reply := range replies {
+		o := reply.value
+		if reply.err == nil {
+			_, replies[i].err = r.state.chain().OpenRoot(o.root.Note)
+		}
+		if replies[i].err != nil || o.root.Version < best.root.Version {
+			continue
+		}
+		if o.root.Version > best.root.Version {
+			best = o
+			holders = nil
+		} else if o.newestAt().After(best.newestAt()) {
+			best = o
+		}
+		holders = append(holders, reply.from)
+	}
+	return best, holders
 }
 
 func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offer, error) {
@@ -178,38 +185,99 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (_ *Session, err error) {
-		l := r.chooseServers(ctx)
-		early := r.startEarlyLookup(ctx, l.waves()[0][0], version, expected)
+		set := r.chooseServers(ctx)
+		early := r.startEarlyLookup(ctx, set.waves()[0][0], version, expected)
 		defer early.cancelIf(&err)
-		root, holder, err := r.findRoot(ctx, l, version)
+		root, holders, err := r.findRoot(ctx, &set, version)
+		confirmed := err == nil
+		if !confirmed {
+			// A mirror that skipped the version has no root for it, but may well have
+			// its content. This client has the root if it has pinned it before.
+			root, holders, err = r.savedRoot(version, err)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if _, err := r.state.raise(root); err != nil {
+		if _, err := r.raise(root); err != nil {
 			return nil, err
 		}
-		return r.newSession(offer{root: root}, l, []server{holder}, early), nil
+		return r.newSession(offer{root: root}, set, holders, confirmed, early), nil
 	})
 }
 
-// findRoot returns a version's root from a server that holds it, or says why
-// none does.
-func (r *Reader) findRoot(ctx context.Context, l serverSet, version uint64) (trust.SignedRoot, server, error) {
-	root, holder, err := first(ctx, l.waves(), r.askRoot(version))
+// CheckRetained returns nil if a version can still be read, and otherwise fails as
+// At does. It asks no server about one that this client knows to be too young to
+// have expired.
+func (r *Reader) CheckRetained(ctx context.Context, version uint64) error {
+	root, err := r.floor.saved(version)
+	if err == nil && time.Since(offer{root: root}.newestAt()) < root.Retention/2 {
+		return nil
+	}
+	s, err := r.At(ctx, version)
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+// findRoot returns a version's root and the servers that gave it, or says why
+// none did. It reorders set by what it learns of the servers' speed.
+func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (root trust.SignedRoot, holders []server, err error) {
+	linger := lingerListed
+	if set.named() {
+		linger = 0
+	}
+	replies := hedge(ctx, set.surveyWaves(), r.askRoot(version), anyAnswer, linger)
+	*set = learn(ctx, r, *set, replies)
+	for _, reply := range replies {
+		if reply.err == nil {
+			root = reply.value
+			holders = append(holders, reply.from)
+		}
+	}
+	if len(holders) > 0 {
+		return root, holders, nil
+	}
+
+	err = refused(ctx, replies)
 	said, ok := errors.AsType[refusals](err)
 	if !ok {
-		return root, holder, err
+		return root, nil, err
 	}
-	if l.expired(said) {
+	if set.expired(said) {
 		return root, nil, errExpired(version)
 	}
-	if origins := l.originsLacking(said); len(origins) > 0 {
+	if origins := set.originsLacking(said); len(origins) > 0 {
 		head, _, err := first(ctx, growing(origins, 1), func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, true) })
 		if err == nil && head.root.Version < version {
 			return root, nil, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head.root.Version)
 		}
 	}
 	return root, nil, fmt.Errorf("no server can give version %d: %w", version, err)
+}
+
+// savedRoot follows a findRoot that failed with cause. It returns this client's
+// own copy of the root, and the servers that are up but lack the version. If
+// there is no such copy or server, or any server says that the version has
+// expired, it returns cause.
+func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, live []server, err error) {
+	said, _ := errors.AsType[refusals](cause)
+	for _, reply := range said {
+		if errors.Is(reply.err, fail.ErrExpired) {
+			return root, nil, cause
+		}
+		if errors.Is(reply.err, wire.ErrNotHeld) {
+			live = append(live, reply.from)
+		}
+	}
+	root, err = r.floor.saved(version)
+	if err == nil {
+		_, err = r.state.chain().OpenRoot(root.Note) // its key may have been retired since
+	}
+	if err != nil || len(live) == 0 {
+		return root, nil, cause
+	}
+	return root, live, nil
 }
 
 func (r *Reader) askRoot(version uint64) question[trust.SignedRoot] {
@@ -238,9 +306,11 @@ func verify[T any](ctx context.Context, r *Reader, c server, note []byte, open f
 		if !isUnknownKey(err) {
 			return document, err
 		}
-		if keyErr := r.fetchKeyList(ctx, c, chain.Seq()+1); errors.Is(keyErr, fail.ErrNotFound) {
+		keyErr := r.fetchKeyList(ctx, c, chain.Seq()+1)
+		if errors.Is(keyErr, fail.ErrNotFound) {
 			return document, err
-		} else if keyErr != nil {
+		}
+		if keyErr != nil {
 			return document, keyErr
 		}
 	}

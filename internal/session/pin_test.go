@@ -286,7 +286,7 @@ func TestOvertakenSessionDoesNotWrite(t *testing.T) {
 		older := pin(t, r, 1)
 		repo.Publish(files{"a": "2"})
 		pin(t, r, 2)
-		if err := older.WhileHighest(func() error { return nil }); !errors.Is(err, ErrOvertaken) {
+		if err := older.CheckHighest(); !errors.Is(err, ErrOvertaken) {
 			t.Errorf("got %v", err)
 		}
 	})

@@ -11,6 +11,9 @@
 //     spoils or calls expired is asked of the others.
 //   - The origin is asked only for what no mirror gave, and to hold a version
 //     that is near its expiry.
+//
+// Since nothing rests on which server answers, choosing them is only a matter of
+// speed. servers.go explains how it is done.
 package session
 
 import (
@@ -42,7 +45,13 @@ type Options struct {
 	// StateDir is the client's memory; see [StateDir] for the default.
 	StateDir string
 	// Mirrors, if any, are the only servers used, in this order.
-	Mirrors    []string
+	Mirrors []string
+	// HTTPSOnly passes over mirrors that have a plain HTTP address, and keeps all
+	// such servers out of [Session.Holders].
+	HTTPSOnly bool
+	// OwnFloor, if set, names a floor that this reader keeps apart from the state
+	// folder's. What it sees raises both, but only its own holds it back.
+	OwnFloor   string
 	HTTPClient *http.Client
 	// Timeout is how long to keep trying an origin that can't answer; by default 30 s.
 	Timeout time.Duration
@@ -55,11 +64,13 @@ type Options struct {
 // Reader opens sessions on one repository. It is safe for concurrent use, also
 // beside other processes with the same state folder.
 type Reader struct {
-	opts   Options
-	state  *state
-	cache  *diskCache
-	pool   *fetch.Pool
-	shared *memory // nil unless sessions share one
+	opts      Options
+	state     *state
+	floor     floor
+	latencies *latencies
+	cache     *diskCache
+	pool      *fetch.Pool
+	shared    *memory // nil unless sessions share one
 
 	// background is work that no caller waits for.
 	background    sync.WaitGroup
@@ -68,7 +79,7 @@ type Reader struct {
 
 	mu     sync.Mutex
 	closed bool
-	listed *trust.MirrorList // nil until read from disk or fetched
+	listed *mirrorList // nil until read from disk or fetched
 }
 
 // Open reads the client's state. It contacts no server.
@@ -88,10 +99,12 @@ func Open(o Options) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{
-		opts:  o,
-		state: state,
-		cache: newDiskCache(state.path("cache-1"), cacheCapacity),
-		pool:  fetch.NewPool(fetch.PoolOptions{Logger: o.Logger}),
+		opts:      o,
+		state:     state,
+		floor:     state.floor(o.OwnFloor),
+		latencies: loadLatencies(state.path("latency")),
+		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
+		pool:      fetch.NewPool(fetch.PoolOptions{Logger: o.Logger}),
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()
@@ -123,7 +136,7 @@ func (r *Reader) inBackground(work func(context.Context)) bool {
 
 // Floor returns the highest root that this client has seen. Its Version is 0
 // if there is none.
-func (r *Reader) Floor() (trust.SignedRoot, error) { return r.state.floor() }
+func (r *Reader) Floor() (trust.SignedRoot, error) { return r.floor.highest() }
 
 // RaiseFloor verifies a signed root, such as a publish's acknowledgement, and
 // makes sure that no later session opens below it.
@@ -135,7 +148,17 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 		})
 	}
 	if err == nil {
-		_, err = r.state.raise(root)
+		_, err = r.raise(root)
 	}
 	return root, err
+}
+
+// raise makes a verified root the floor if it is higher, and returns the floor.
+func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
+	if r.opts.OwnFloor != "" {
+		if _, err := r.state.floor("").raise(root); err != nil {
+			return trust.SignedRoot{}, err
+		}
+	}
+	return r.floor.raise(root)
 }

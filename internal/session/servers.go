@@ -1,72 +1,128 @@
 package session
 
+// How a session chooses its servers
+//
+// A client wants mirrors that are near and current, and the fleet wants clients
+// spread in proportion to the mirrors' uplinks. Nobody tells a client where it
+// is, so it times the requests that it has to make anyway.
+//
+//  1. It shuffles the signed list, weighted by uplink. This alone spreads the load.
+//  2. It moves to the front, in that same order, the mirrors that it has found to
+//     be near: about as quick as the quickest. See [latencies.rank].
+//  3. It asks a first wave for their version: four near mirrors, and two that it
+//     has never timed. A client that knows fewer than four near ones, as a new one
+//     does, asks up to 32, so that some are likely to be in its region.
+//  4. The first good answer starts a short timer, and whoever is silent when that
+//     runs out is dropped. So a dead, frozen or distant mirror costs no more.
+//  5. The timings are saved, and the mirrors ranked again. Those that offered the
+//     chosen version serve the session, and the rest stand by.
+//
+// Further waves go out only while no answer is good enough: more mirrors, then the
+// origin, and last the spares, which aren't on the list.
+
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
-	// sampleSize is how many listed mirrors one session may turn to.
+	// sampleSize is how many mirrors one session may read from.
 	sampleSize = 12
-	// listAgePerMirror sets how old a cached mirror list may grow, so that the
-	// cost of refreshing it doesn't depend on its length: an hour at 600 mirrors.
-	listAgePerMirror = 6 * time.Second
+	// The first wave has nearAsked near mirrors and explored untimed ones.
+	nearAsked = 4
+	explored  = 2
+	// widestWave is the first wave of a client that knows too few near mirrors. It
+	// misses a region that has a fifth of the fleet about once in a thousand times.
+	widestWave = 32
+	// listWave is how many of repo.toml's mirrors are asked for the list at once.
+	listWave = 6
 )
 
 // serverSet is the servers that one session may use, best first.
 type serverSet struct {
 	mirrors []server // the caller's, or a sample of the signed list
 	origins []server // the last resort; none when the caller named the servers
-	// originURLs recognises an origin node, also among named servers.
-	originURLs []string
+	// spares are for when the origin is down and no listed mirror is known or up:
+	// those in repo.toml, and those that have answered this client before.
+	spares []server
+
+	firstWave  int            // how many of the mirrors are asked at once
+	shuffled   []trust.Mirror // the list that the mirrors come from
+	originURLs []string       // recognises an origin node, also among named servers
 }
 
-func (l serverSet) named() bool { return len(l.origins) == 0 }
+func (set serverSet) named() bool { return len(set.origins) == 0 }
 
-func (l serverSet) isOrigin(c server) bool { return slices.Contains(l.originURLs, c.String()) }
+func (set serverSet) isOrigin(c server) bool { return slices.Contains(set.originURLs, c.String()) }
 
 // waves groups the servers for a question that any one of them can answer.
-func (l serverSet) waves() [][]server { return append(growing(l.mirrors, 1), growing(l.origins, 1)...) }
+func (set serverSet) waves() [][]server { return set.wavesFrom(1) }
+
+// surveyWaves is waves for a question that also finds out which mirrors are near.
+func (set serverSet) surveyWaves() [][]server { return set.wavesFrom(set.firstWave) }
+
+func (set serverSet) wavesFrom(size int) [][]server {
+	return slices.Concat(growing(set.mirrors, size), growing(set.origins, 1), growing(set.spares, widestWave))
+}
 
 // growing cuts servers into waves that start at the given size and then triple.
 func growing(servers []server, size int) (waves [][]server) {
 	for ; len(servers) > 0; size *= 3 {
 		n := min(size, len(servers))
-		waves, servers = append(waves, servers[:n]), servers[n:]
+		waves = append(waves, servers[:n])
+		servers = servers[n:]
 	}
 	return waves
 }
 
-// preferring moves those of the given servers that are mirrors to the front.
-func (l serverSet) preferring(best ...server) serverSet {
-	best = slices.DeleteFunc(slices.Clone(best), func(c server) bool { return !slices.Contains(l.mirrors, c) })
-	rest := slices.DeleteFunc(slices.Clone(l.mirrors), func(c server) bool { return slices.Contains(best, c) })
-	l.mirrors = append(best, rest...)
-	return l
+// inOrder sorts some of the set's servers, best first.
+func (set serverSet) inOrder(servers []server) []server {
+	all := slices.Concat(set.mirrors, set.origins, set.spares)
+	return slices.SortedStableFunc(slices.Values(servers), func(a, b server) int {
+		return slices.Index(all, a) - slices.Index(all, b)
+	})
+}
+
+// preferring puts the given servers before the other mirrors, except for origin
+// nodes, which stay the last resort.
+func (set serverSet) preferring(best ...server) serverSet {
+	if !set.named() {
+		best = slices.DeleteFunc(slices.Clone(best), set.isOrigin)
+	} else {
+		best = slices.DeleteFunc(slices.Clone(best), func(c server) bool { return !slices.Contains(set.mirrors, c) })
+	}
+	set.mirrors = slices.Concat(best, without(set.mirrors, best))
+	if !set.named() {
+		set.mirrors = set.mirrors[:min(len(set.mirrors), sampleSize)]
+	}
+	return set
+}
+
+// without returns the servers that aren't among the others.
+func without(servers, others []server) []server {
+	return slices.DeleteFunc(slices.Clone(servers), func(c server) bool {
+		return slices.ContainsFunc(others, func(other server) bool { return same(c, other) })
+	})
 }
 
 // expired judges a version that no server gave. The origin's word settles it.
 // A mirror's counts only if no other server might yet have the version.
-func (l serverSet) expired(said refusals) bool {
-	gone, doubt := false, !l.named()
+func (set serverSet) expired(said refusals) bool {
+	gone := false
+	doubt := !set.named()
 	for _, r := range said {
 		switch {
 		case !errors.Is(r.err, fail.ErrExpired):
 			doubt = doubt || !errors.Is(r.err, wire.ErrNotHeld)
-		case l.isOrigin(r.from):
+		case set.isOrigin(r.from):
 			return true
 		default:
 			gone = true
@@ -76,52 +132,132 @@ func (l serverSet) expired(said refusals) bool {
 }
 
 // originsLacking returns the origin nodes that said they don't hold a version.
-func (l serverSet) originsLacking(said refusals) (origins []server) {
+func (set serverSet) originsLacking(said refusals) (origins []server) {
 	for _, r := range said {
-		if l.isOrigin(r.from) && errors.Is(r.err, wire.ErrNotHeld) {
+		if set.isOrigin(r.from) && errors.Is(r.err, wire.ErrNotHeld) {
 			origins = append(origins, r.from)
 		}
 	}
 	return origins
 }
 
-func (l serverSet) feed(pool *fetch.Pool) {
+// feed makes the set the sources of a pool.
+func (set serverSet) feed(pool *fetch.Pool) {
 	sources := func(servers []server) (out []fetch.Source) {
 		for _, c := range servers {
 			out = append(out, c)
 		}
 		return out
 	}
-	pool.SetSources(sources(l.mirrors), sources(l.origins)...)
-}
-
-// known draws a serverSet from what the client has on disk.
-func (r *Reader) known() serverSet {
-	list, _ := r.mirrorList()
-	l := serverSet{originURLs: r.opts.Repo.OriginURLs()}
-	for _, url := range list.Origins {
-		if !slices.Contains(l.originURLs, url) {
-			l.originURLs = append(l.originURLs, url)
-		}
-	}
-	if len(r.opts.Mirrors) > 0 {
-		l.mirrors = r.servers(r.opts.Mirrors)
-		return l
-	}
-	l.mirrors = r.servers(fleet.Draw(list.Mirrors, sampleSize, rand.ExpFloat64))
-	l.origins = r.servers(l.originURLs)
-	rand.Shuffle(len(l.origins), func(i, j int) { l.origins[i], l.origins[j] = l.origins[j], l.origins[i] })
-	return l
+	pool.SetSources(sources(set.mirrors), sources(set.origins)...)
 }
 
 // chooseServers is known, after fetching the mirror list if the client has none.
+// That comes from the quickest of some of repo.toml's mirrors, or else the origin.
 func (r *Reader) chooseServers(ctx context.Context) serverSet {
-	l := r.known()
-	if _, have := r.mirrorList(); !have && !l.named() {
-		r.refreshList(ctx, l.waves())
-		return r.known()
+	set := r.known()
+	if _, have := r.mirrorList(); have || set.named() {
+		return set
 	}
-	return l
+	n := min(len(set.spares), listWave)
+	_ = r.refreshList(ctx, slices.Concat(growing(set.spares[:n], n), growing(set.origins, 1), growing(set.spares[n:], widestWave)))
+	return r.known()
+}
+
+// known draws a set of servers from what the client has on disk.
+func (r *Reader) known() serverSet {
+	list, _ := r.mirrorList()
+	set := serverSet{firstWave: 1, originURLs: r.opts.Repo.OriginURLs()}
+	// The list knows of nodes that joined since repo.toml was written, but only by
+	// their plain addresses, which a repository with public URLs doesn't want used.
+	for _, url := range list.Origins {
+		if len(r.opts.Repo.PublicURLs) == 0 && !slices.Contains(set.originURLs, url) {
+			set.originURLs = append(set.originURLs, url)
+		}
+	}
+	if len(r.opts.Mirrors) > 0 {
+		set.mirrors = r.servers(r.opts.Mirrors)
+		return set
+	}
+
+	allowed := slices.DeleteFunc(slices.Clone(list.Mirrors), func(m trust.Mirror) bool { return !r.allows(m.URL) })
+	set.shuffled = trust.Shuffle(allowed, rand.ExpFloat64)
+	urls, firstWave := survey(r.latencies.rank(set.shuffled))
+	set.mirrors = r.servers(urls)
+	set.firstWave = firstWave
+	set.origins = r.servers(shuffle(set.originURLs))
+	set.spares = r.spares(list.Mirrors)
+	return set
+}
+
+// survey returns the mirrors that a session will ask for their version, in order,
+// and how many of them make the first wave.
+func survey(r ranking) (urls []string, firstWave int) {
+	near := min(len(r.near), nearAsked)
+	untimed := explored
+	if near < nearAsked {
+		untimed = widestWave - near
+	}
+	untimed = min(untimed, len(r.unmeasured))
+	firstWave = max(near+untimed, nearAsked+explored)
+	urls = slices.Concat(r.near[:near], r.unmeasured[:untimed], r.near[near:], r.far, r.unmeasured[untimed:], r.stale)
+	return urls[:min(len(urls), max(firstWave, sampleSize))], firstWave
+}
+
+// spares returns some mirrors that the client knows of and the list doesn't name.
+func (r *Reader) spares(listed []trust.Mirror) []server {
+	isListed := make(map[string]bool, len(listed))
+	for _, m := range listed {
+		isListed[m.URL] = true
+	}
+	unusable := func(url string) bool { return isListed[url] || !r.allows(url) }
+	former := slices.DeleteFunc(r.latencies.quickest(), unusable)
+	seeds := slices.DeleteFunc(shuffle(r.opts.Repo.Mirrors), unusable)
+	return r.servers(slices.Concat(former[:min(len(former), sampleSize)], seeds[:min(len(seeds), widestWave)]))
+}
+
+func (r *Reader) allows(url string) bool {
+	return !r.opts.HTTPSOnly || strings.HasPrefix(strings.ToLower(url), "https://")
+}
+
+func shuffle(urls []string) []string {
+	urls = slices.Clone(urls)
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	return urls
+}
+
+// learn saves how quickly the set's mirrors replied, and returns the set with
+// them ranked accordingly.
+func learn[T any](ctx context.Context, r *Reader, set serverSet, replies []reply[T]) serverSet {
+	if set.named() || ctx.Err() != nil {
+		return set
+	}
+	var samples []sample
+	for _, reply := range replies {
+		if !slices.Contains(set.mirrors, reply.from) {
+			continue
+		}
+		s := sample{url: reply.from.String(), latency: reply.latency, atLeast: !reply.answered}
+		if !reply.answered && !errors.Is(reply.err, errSilent) {
+			s.latency = askTimeout // it is down, however quickly that became clear
+		}
+		samples = append(samples, s)
+	}
+	if len(samples) == 0 {
+		return set
+	}
+	r.latencies.record(samples)
+	r.latencies.save()
+
+	ranked := r.latencies.rank(set.shuffled)
+	place := map[string]int{}
+	for i, url := range slices.Concat(ranked.near, ranked.far, ranked.unmeasured, ranked.stale) {
+		place[url] = i
+	}
+	set.mirrors = slices.SortedStableFunc(slices.Values(set.mirrors), func(a, b server) int {
+		return place[a.String()] - place[b.String()]
+	})
+	return set
 }
 
 func (r *Reader) servers(urls []string) (servers []server) {
@@ -131,47 +267,4 @@ func (r *Reader) servers(urls []string) (servers []server) {
 		}
 	}
 	return servers
-}
-
-// mirrorList returns the cached list. One that no longer verifies counts as none.
-func (r *Reader) mirrorList() (list trust.MirrorList, have bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.listed == nil {
-		note, _ := os.ReadFile(r.state.path("mirrors"))
-		list, err := r.state.chain().OpenMirrors(note)
-		if err != nil {
-			return trust.MirrorList{}, false
-		}
-		r.listed = &list
-	}
-	return *r.listed, true
-}
-
-// refreshList fetches and caches the mirror list. Failing to is no error: the
-// old list and the origin remain.
-func (r *Reader) refreshList(ctx context.Context, waves [][]server) {
-	_, _, _ = first(ctx, waves, func(ctx context.Context, c server) (trust.MirrorList, error) {
-		note, err := c.Mirrors(ctx)
-		if err != nil {
-			return trust.MirrorList{}, err
-		}
-		list, err := verify(ctx, r, c, note, (*trust.Chain).OpenMirrors)
-		if err != nil {
-			return list, err
-		}
-		if old, have := r.mirrorList(); have && !bulletin.Supersedes(list.Time, old.Time) {
-			return old, nil
-		}
-		r.mu.Lock()
-		r.listed = &list
-		r.mu.Unlock()
-		return list, durable.WriteFile(r.state.path("mirrors"), note, 0o644)
-	})
-}
-
-// listOutdated reports whether a list from the given time is worth fetching.
-func (r *Reader) listOutdated(offered time.Time) bool {
-	list, _ := r.mirrorList()
-	return bulletin.Supersedes(offered, list.Time) && time.Since(list.Time).Abs() > time.Duration(len(list.Mirrors))*listAgePerMirror
 }

@@ -23,7 +23,8 @@ type Session struct {
 	reader  *Reader
 	root    trust.SignedRoot
 	servers serverSet // those known to hold the version come first
-	holder  server    // one of those, perhaps an origin node
+	holders []server  // those that said so when it was opened, best first
+	holder  server    // the one to ask for lookups, perhaps an origin node
 	// holderFailed stops lookups from waiting for the holder again.
 	holderFailed atomic.Bool
 	hold         hold
@@ -38,20 +39,23 @@ type Session struct {
 	cached atomic.Int64 // bytes put in the disk cache
 }
 
-func (r *Reader) newSession(o offer, l serverSet, holders []server, early *lookupCall) *Session {
-	s := &Session{reader: r, root: o.root, servers: l.preferring(holders...), holder: holders[0], memory: early.into}
+// newSession opens a session that turns first to the servers that answered when
+// it was pinned. confirmed says that they hold its version.
+func (r *Reader) newSession(o offer, set serverSet, answered []server, confirmed bool, early *lookupCall) *Session {
+	answered = set.inOrder(answered)
+	s := &Session{reader: r, root: o.root, servers: set.preferring(answered...), holder: answered[0], memory: early.into}
+	if confirmed {
+		s.holders = answered
+	}
 	// The root took a connection and an exchange, as a lookup may.
 	s.patience = hedgeDelay + min(time.Since(early.started), 2*hedgeDelay)
-	if slices.Contains(holders, early.server) && early.conns > 0 {
+	if slices.Contains(answered, early.server) && early.conns > 0 {
 		s.early.Store(early)
 	} else {
 		early.cancel()
 	}
-	if l.named() {
-		if i := slices.IndexFunc(l.mirrors, func(c server) bool { return slices.Contains(holders, c) }); i >= 0 {
-			s.holder = l.mirrors[i]
-		}
-		l.feed(r.pool)
+	if set.named() {
+		set.feed(r.pool)
 	} else {
 		s.servers.feed(r.pool)
 	}
@@ -141,10 +145,10 @@ func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.O
 // otherwise returns the most telling error.
 func (s *Session) findAnotherHolder(ctx context.Context, cause error) error {
 	_, err := retry(ctx, s.reader, !s.servers.named(), func() (struct{}, error) {
-		l := s.reader.known()
-		_, holder, err := s.reader.findRoot(ctx, l, s.root.Version)
-		if err == nil && !l.named() {
-			l.preferring(holder).feed(s.reader.pool)
+		set := s.reader.known()
+		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
+		if err == nil && !set.named() {
+			set.preferring(holders...).feed(s.reader.pool)
 		} else if err != nil && errors.Is(cause, fail.ErrCorrupt) && !errors.Is(err, fail.ErrExpired) {
 			err = cause
 		}

@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/gofrs/flock"
-
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
@@ -36,11 +34,16 @@ func StateDir(chosen string) (string, error) {
 }
 
 // state is what a client remembers of one repository, in a folder named for
-// its root key. Each file is a signed note, replaced atomically:
+// its root key:
 //
-//	floor     the highest root seen, read and written only under floor.lock
+//	roots/N   the highest signed roots seen; see [floor]
 //	keys-N    key list N, from 2 on
 //	mirrors   the newest mirror list
+//	latency   how quickly mirrors answered; see [latencies]
+//	cache-1   pieces of large files; see [diskCache]
+//
+// Processes share the folder without any lock, so one that is suspended holds
+// up no other.
 type state struct {
 	dir string
 
@@ -57,7 +60,9 @@ func openState(chosen string, repo config.Repo) (*state, error) {
 	if s.keys, err = repo.Chain(); err != nil {
 		return nil, err
 	}
-	if err := durable.MkdirAll(s.dir, 0o700); err != nil {
+	// Only repos is private. The folder above it often holds a package manager's
+	// list too, which is read by another user.
+	if err := errors.Join(durable.MkdirAll(base, 0o755), durable.MkdirAll(s.dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("client state: %w", err)
 	}
 	return s, s.reloadKeys()
@@ -109,48 +114,4 @@ func (s *state) addKeyList(seq uint64, note []byte) error {
 	}
 	s.keys = longer
 	return nil
-}
-
-// withFloor runs use on the floor, while no other process can change it.
-func (s *state) withFloor(use func(floor trust.SignedRoot) error) error {
-	lock := flock.New(s.path("floor.lock"))
-	if err := lock.Lock(); err != nil {
-		return fmt.Errorf("lock the floor: %w", err)
-	}
-	defer lock.Close()
-
-	var floor trust.SignedRoot
-	note, err := os.ReadFile(s.path("floor"))
-	if err == nil {
-		floor, err = trust.ParseRoot(note)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("can't read %s, which keeps this client from going back (delete it to start afresh): %w", s.path("floor"), err)
-	}
-	return use(floor)
-}
-
-func (s *state) floor() (floor trust.SignedRoot, err error) {
-	err = s.withFloor(func(stored trust.SignedRoot) error {
-		floor = stored
-		return nil
-	})
-	return floor, err
-}
-
-// raise makes a verified root the floor if it is higher. It returns the floor,
-// which is then durable.
-func (s *state) raise(root trust.SignedRoot) (floor trust.SignedRoot, err error) {
-	err = s.withFloor(func(stored trust.SignedRoot) error {
-		switch floor = stored; {
-		case root.Version > floor.Version:
-			floor = root
-			return durable.WriteFile(s.path("floor"), root.Note, 0o644)
-		case root.Version == floor.Version && root.Root != floor.Root:
-			return fail.As(fail.ErrCorrupt, "two different roots are signed as version %d: %q and %q", root.Version, floor.Note, root.Note)
-		}
-		// The process that wrote the floor may have died before it synced the name.
-		return durable.SyncDir(s.dir)
-	})
-	return floor, err
 }

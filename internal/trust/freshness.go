@@ -90,3 +90,13 @@ func CheckURL(address string) error {
 	}
 	return nil
 }
+
+// Supersedes reports whether a document signed at one time should replace one
+// signed at held. One from the future gives way to any other, or an origin
+// whose clock once jumped ahead would look frozen until that day came.
+func Supersedes(signed, held time.Time) bool {
+	if time.Until(held) > time.Minute {
+		return !signed.Equal(held)
+	}
+	return signed.After(held)
+}

@@ -34,7 +34,7 @@ var bugs = map[string][]edit{
 	// A server offers a version as soon as it hears of it.
 	"switch-early": {{"serve/versions.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, s.Board.State().Newest.Version)"}},
 	// A client doesn't find the highest version that it has seen.
-	"forget-the-floor": {{"session/state.go", `os.ReadFile(s.path("floor"))`, `os.ReadFile(s.path("flour"))`}},
+	"forget-the-floor": {{"session/floor.go", "os.ReadDir(f.dir)", `os.ReadDir(f.dir + "-lost")`}},
 	// A version gets half of its retention.
 	"expire-early": {{"retention/ledger.go", "l.Now+t.Period,", "l.Now+t.Period/2,"}},
 	// Reads hold a version for as long as they keep coming.

@@ -1,0 +1,100 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// listAgePerMirror sets how old a cached mirror list may grow, so that the
+// cost of refreshing it doesn't depend on its length: an hour at 600 mirrors.
+const listAgePerMirror = 6 * time.Second
+
+// mirrorList is a signed list that was verified when it arrived.
+//
+// Its key may have been retired since. It is then replaced as soon as any server
+// has a list under the current key. Until then it stays in use, for without it a
+// client would know no mirror, just when the origin might be down.
+type mirrorList struct {
+	trust.MirrorList
+	retired bool
+	keySeq  uint64 // the length of the chain by which retired was judged
+}
+
+// mirrorList returns the cached list, if there is one.
+func (r *Reader) mirrorList() (list mirrorList, have bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	chain := r.state.chain()
+	if r.listed != nil && r.listed.keySeq == chain.Seq() {
+		return *r.listed, true
+	}
+	note, _ := os.ReadFile(r.state.path("mirrors"))
+	list.keySeq = chain.Seq()
+	var err error
+	list.MirrorList, err = chain.OpenMirrors(note)
+	if errors.Is(err, trust.ErrRetiredKey) {
+		list.retired = true
+		list.MirrorList, err = trust.ParseMirrors(note)
+	}
+	if err != nil {
+		return mirrorList{}, false
+	}
+	r.listed = &list
+	return list, true
+}
+
+// refreshList fetches the mirror list, and caches it if it is newer. Most callers
+// can do without: the old list and the origin remain.
+func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
+	type signedList struct {
+		mirrorList
+		note []byte
+	}
+	fetched, _, err := first(ctx, waves, func(ctx context.Context, c server) (got signedList, err error) {
+		if got.note, err = c.Mirrors(ctx); err != nil {
+			return got, err
+		}
+		got.MirrorList, err = verify(ctx, r, c, got.note, func(chain *trust.Chain, note []byte) (trust.MirrorList, error) {
+			got.keySeq = chain.Seq()
+			return chain.OpenMirrors(note)
+		})
+		return got, err
+	})
+	if err != nil {
+		return fmt.Errorf("no server gave the mirror list: %w", err)
+	}
+	old, have := r.mirrorList()
+	if have && !old.retired && !trust.Supersedes(fetched.Time, old.Time) {
+		return nil
+	}
+	err = durable.WriteFile(r.state.path("mirrors"), fetched.note, 0o644)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.listed = &fetched.mirrorList
+	return err
+}
+
+// listOutdated reports whether a list from the given time is worth fetching.
+func (r *Reader) listOutdated(offered time.Time) bool {
+	list, _ := r.mirrorList()
+	if list.retired {
+		return true
+	}
+	maxAge := time.Duration(len(list.Mirrors)) * listAgePerMirror
+	return trust.Supersedes(offered, list.Time) && time.Since(list.Time).Abs() > maxAge
+}
+
+// OriginsList returns the mirror list that the origin offers now.
+func (r *Reader) OriginsList(ctx context.Context) (trust.MirrorList, error) {
+	return retry(ctx, r, true, func() (trust.MirrorList, error) {
+		err := r.refreshList(ctx, growing(r.servers(r.known().originURLs), 1))
+		list, _ := r.mirrorList()
+		return list.MirrorList, err
+	})
+}

@@ -1,0 +1,61 @@
+package trust
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// ParseMirrors decodes a mirror list without checking who signed it. It is for
+// a note that was verified before it was stored.
+func ParseMirrors(note []byte) (MirrorList, error) {
+	var list MirrorList
+	if _, err := parse(note, &list, nil); err != nil {
+		return MirrorList{}, err
+	}
+	return list, nil
+}
+
+// Capacity is the mirror's uplink, or a modest guess if it hasn't been measured.
+func (m Mirror) Capacity() units.Rate {
+	const unmeasured = 10e6 / 8
+	return cmp.Or(m.Uplink, unmeasured)
+}
+
+// Shuffle returns the mirrors in a random order, with those that were keeping up
+// before the others. A mirror's chance to come early is in proportion to its
+// capacity, so readers who each shuffle the list load the mirrors evenly. exp
+// gives exponentially distributed numbers.
+func Shuffle(mirrors []Mirror, exp func() float64) []Mirror {
+	type entrant struct {
+		Mirror
+		key float64
+	}
+	entrants := make([]entrant, len(mirrors))
+	for i, m := range mirrors {
+		entrants[i] = entrant{m, exp() / float64(m.Capacity())}
+	}
+	slices.SortFunc(entrants, func(a, b entrant) int {
+		switch {
+		case a.Fresh == b.Fresh:
+			return cmp.Compare(a.key, b.key)
+		case a.Fresh:
+			return -1
+		}
+		return +1
+	})
+	shuffled := make([]Mirror, len(entrants))
+	for i, e := range entrants {
+		shuffled[i] = e.Mirror
+	}
+	return shuffled
+}
+
+// Draw returns the URLs of the first n mirrors after a [Shuffle].
+func Draw(mirrors []Mirror, n int, exp func() float64) (urls []string) {
+	for _, m := range Shuffle(mirrors, exp)[:min(len(mirrors), n)] {
+		urls = append(urls, m.URL)
+	}
+	return urls
+}
