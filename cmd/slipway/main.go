@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,10 @@ var commands []func() *cobra.Command
 
 func register(command func() *cobra.Command) { commands = append(commands, command) }
 
+// servers are the commands that outlive a closed terminal, and the SIGHUP that
+// log rotation sends out of habit.
+var servers = []string{"origin", "mirror", "mount"}
+
 func main() { os.Exit(run(os.Args[1:])) }
 
 func run(args []string) int {
@@ -44,6 +49,9 @@ func run(args []string) int {
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			understood = err == nil
+			if slices.Contains(servers, cmd.Name()) {
+				signal.Ignore(syscall.SIGHUP)
+			}
 			return err
 		},
 	}

@@ -44,6 +44,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
 	versions *versions
+	rsyncs   rsyncs
 	contents *contents
 	warmer   *warmer
 	lister   *lister
@@ -52,7 +53,16 @@ type fileSystem struct {
 }
 
 func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger) *fileSystem {
-	return &fileSystem{fuse.NewDefaultRawFileSystem(), ctx, v, newContents(), newWarmer(), l, log, fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}}
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		ctx:           ctx,
+		versions:      v,
+		contents:      newContents(),
+		warmer:        newWarmer(),
+		lister:        l,
+		log:           log,
+		owner:         fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())},
+	}
 }
 
 func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
@@ -177,7 +187,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 		case "v":
 			return f.describe(out, versionsInode, f.fixed(versionsInode))
 		case "latest":
-			version, err := f.versions.latest(f.ctx)
+			version, err := f.rsyncs.latest(in.Pid, func() (uint64, error) { return f.versions.latest(f.ctx) })
 			if err != nil {
 				return f.status(err)
 			}

@@ -3,9 +3,9 @@
 //	v/N/...   version N
 //	latest    a symlink to the newest version on offer
 //
-// Whoever resolves latest once, as an rsync daemon does for each connection,
-// reads one whole version. A failure is never reported as a missing file, since
-// rsync --delete would act on that.
+// Whoever resolves latest once reads one whole version, and so does an rsync
+// process however often it resolves it. A failure is never reported as a missing
+// file, since rsync --delete would act on that.
 //
 // An inode number is a version's slot and an entry's rank in that version, so
 // the mount keeps nothing for each file, however many the kernel remembers.
@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,14 +42,19 @@ type Options struct {
 
 // Run mounts the repository on dir until ctx ends or someone unmounts it.
 func Run(ctx context.Context, dir string, o Options) error {
-	if _, err := os.Stat(dir + "/."); err != nil { // before any wait for a server
-		return fmt.Errorf("mount %s: %w", dir, errors.Unwrap(err))
+	if err := checkMountPoint(dir); err != nil { // before any wait for a server
+		return fmt.Errorf("mount %s: %w", dir, err)
 	}
 	absolute, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	}
 	o.Session.ShareMemory = true // versions share most of their manifests
+	if len(o.Session.Mirrors) > 0 {
+		// These servers may be behind what the same user has seen elsewhere. That
+		// must not stop the mount, whose readers are other people.
+		o.Session.OwnFloor = "mount " + absolute
+	}
 	if o.Session.Logger == nil {
 		o.Session.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -105,4 +111,17 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-time.After(time.Second):
 	}
 	return nil
+}
+
+// checkMountPoint makes sure that dir is a folder. A mount that was killed leaves
+// one behind that answers nothing, and it is detached.
+func checkMountPoint(dir string) error {
+	// The kernel answers stat from its cache, also for a dead mount, but not statfs.
+	if errors.Is(syscall.Statfs(dir, new(syscall.Statfs_t)), syscall.ENOTCONN) {
+		if err := detach(dir); err != nil {
+			return fmt.Errorf("detach the dead mount there: %w", err)
+		}
+	}
+	_, err := os.Stat(dir + "/.")
+	return errors.Unwrap(err)
 }
