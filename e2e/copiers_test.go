@@ -24,23 +24,26 @@ func (s *site) fill(release int) {
 func TestCopiersCopyAPinnedFolder(t *testing.T) {
 	t.Parallel()
 	for program, copyURL := range map[string]string{
-		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=$(($(echo $url | tr -cd / | wc -c) - 3)) -R 'index.html*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P copy "$url"`,
+		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=$(($(echo $url | tr -cd / | wc -c) - 3)) --default-page=.listing -R '.listing*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P "copy.$n" "$url" && rm -rf copy && mv "copy.$n" copy`,
 		"rclone": `rclone sync -q --retries 1 --low-level-retries 1 --http-url "$url" :http: copy`,
 	} {
 		t.Run(program, func(t *testing.T) {
 			need(t, program)
 			s := newSite(t, time.Hour)
-			recipe := `for url in $(cat urls); do ` + copyURL + ` && break; done`
+			recipe := `n=$(cat version); for url in $(cat urls); do ` + copyURL + ` && break; done`
 			s.fill(1)
+			s.write("tree/repo/dropped", "only in the first")
+			s.write("tree/repo/index.html", "a file, not a listing")
 			s.publish()
-			s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls")
+			s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls >version")
 			s.fill(2)
+			s.sh("rm tree/repo/dropped")
 			s.publish()
 			s.fatal.Store(new("big.iso"))
 			if s.sh("%s; diff -r first copy", recipe); s.deaths.Load() != 1 {
 				t.Error("no mirror died during the copy")
 			}
-			s.sh("slipway pin --for urls --path repo --write urls; %s; diff -r tree/repo copy", recipe)
+			s.sh("slipway pin --for urls --path repo --write urls >version; %s; diff -r tree/repo copy", recipe)
 		})
 	}
 }
@@ -50,11 +53,11 @@ func TestCurlResumesOnAnotherMirrorOfTheSameVersion(t *testing.T) {
 	s := newSite(t, time.Hour)
 	s.fill(1)
 	s.publish()
-	s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls")
+	s.sh("cp -r tree/repo first; slipway pin --for urls --path repo --write urls >version")
 	s.fill(2)
 	s.publish()
 	s.fatal.Store(new("big.iso"))
-	out := s.sh(`for url in $(cat urls); do curl -fs -w '%%{http_code} ' -C - -O "${url}big.iso" && break; done; cmp big.iso first/big.iso`)
+	out := s.sh(`n=$(cat version); for url in $(cat urls); do curl -fs -w '%%{http_code} ' -C - -o "big.iso.$n" "${url}big.iso" && mv "big.iso.$n" big.iso && break; done; cmp big.iso first/big.iso`)
 	if out != "200 206" {
 		t.Errorf("the statuses were %q", out)
 	}

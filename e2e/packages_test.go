@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ type manager struct {
 	extension       string
 }
 
+const dnf = "dnf -c dnf.conf --installroot $W/root --releasever 1 "
+
 var managers = map[string]manager{
 	"apt": {
 		programs: []string{"apt-get", "dpkg-deb"},
@@ -40,6 +43,7 @@ var managers = map[string]manager{
 			s.write("root/etc/apt/sources.list", "deb [trusted=yes] mirror+file:$W/apt.list stable main\n")
 			s.write("apt.conf", `
 				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.list"; };
+				APT::Install::Pre-Invoke { "slipway pin --renew --timeout 3s --for apt --path repo --write $W/apt.list >/dev/null || true"; };
 				Acquire::Retries "0";
 				Dir "$W/root";
 				Dir::State::status "$W/root/var/lib/dpkg/status";
@@ -70,15 +74,18 @@ var managers = map[string]manager{
 			if os.Geteuid() != 0 {
 				s.t.Skip("dnf installs only as root")
 			}
-			s.write("dnf.conf", "[main]\nreposdir=\nplugins=0\n[harborline]\nname=Harborline\nmirrorlist=file://$W/dnf.list\nmetadata_expire=never\ngpgcheck=0\n")
+			plugins := must(filepath.Abs("../packaging/dnf"))
+			s.env = append(s.env, "PYTHONDONTWRITEBYTECODE=1", "DNF_VAR_first=r", "DNF_VAR_second=e")
+			s.write("dnf.conf", "[main]\nreposdir=\npluginpath="+plugins+"\n[harborline]\nname=Harborline\ngpgcheck=0\nskip_if_unavailable=False\n"+
+				"slipway_repo="+s.origin.RepoFile+"\nslipway_path=$first${second}po\n")
 		},
 		build: func(s *site, release int) {
 			s.write("demo.spec", fmt.Sprintf("Name: demo\nVersion: %d\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n"+
 				"%%description\n%%install\ncp -r $W/content/. %%{buildroot}\n%%files\n/payload\n", release))
 			s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
 		},
-		update:    "slipway pin --for dnf --path repo --write dnf.list && dnf -c dnf.conf --installroot $W/root --releasever 1 makecache --refresh",
-		install:   "dnf -c dnf.conf --installroot $W/root --releasever 1 -y install --best demo",
+		update:    dnf + "makecache",
+		install:   dnf + "-y install --best demo",
 		extension: ".rpm",
 	},
 	"pacman": {
@@ -87,7 +94,8 @@ var managers = map[string]manager{
 			if os.Geteuid() != 0 {
 				s.t.Skip("pacman installs only as root")
 			}
-			s.sh("mkdir root/db root/cache")
+			s.sh("mkdir root/db root/cache; touch pacman.list")
+			s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >pacman`, must(filepath.Abs("../packaging/pacman/pacman")))
 			s.write("pacman.conf", "[options]\nRootDir = $W/root\nDBPath = $W/root/db\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n"+
 				"SigLevel = Never\n[harborline]\nInclude = $W/pacman.list\n")
 		},
@@ -100,8 +108,8 @@ var managers = map[string]manager{
 				name, release, len(pkg), sha256.Sum256(pkg)))
 			s.sh("tar -czf tree/repo/harborline.db %s", entry)
 		},
-		update:    "slipway pin --for pacman --path repo --write pacman.list && pacman --config pacman.conf -Sy",
-		install:   "pacman --config pacman.conf --noconfirm -S demo",
+		update:    "sh pacman --config pacman.conf -Sy",
+		install:   "sh pacman --config pacman.conf --noconfirm -S demo",
 		extension: ".pkg.tar",
 	},
 }
@@ -139,10 +147,12 @@ func TestInstallFinishesFromOneVersion(t *testing.T) {
 			s := m.site(t, time.Hour)
 			m.publish(s, 1)
 			s.sh("%s", m.update)
+			install := s.pauseInstall(name, m)
 			m.publish(s, 2)
 			m.publish(s, 3)
 			s.fatal.Store(&m.extension)
-			if m.wantInstall(s, 1); s.deaths.Load() != 1 {
+			install()
+			if s.deaths.Load() != 1 {
 				t.Error("no mirror died during the download")
 			}
 			s.sh("%s", m.update)
@@ -151,19 +161,88 @@ func TestInstallFinishesFromOneVersion(t *testing.T) {
 	}
 }
 
-func TestExpiredPinFailsClearly(t *testing.T) {
+// pauseInstall returns a function that finishes an install of release 1, which
+// the package manager has in its index by now.
+func (s *site) pauseInstall(name string, m manager) (finish func()) {
+	if name != "dnf" {
+		return func() { m.wantInstall(s, 1) }
+	}
+	// Each dnf command is a session of its own, so this one waits at its prompt.
+	cmd := s.command(s.t.Context(), "exec "+dnf+"install demo >dnf.out 2>&1")
+	answer := must(cmd.StdinPipe())
+	must(cmd, cmd.Start())
+	s.awaitOutput("Is this ok", "cat dnf.out")
+	return func() {
+		s.sh(dnf + "makecache") // as its timer might
+		must(io.WriteString(answer, "y\n"))
+		if err := cmd.Wait(); err != nil || string(must(os.ReadFile(s.dir+"/root/payload"))) != payload(1) {
+			s.t.Fatalf("release 1 wasn't installed: %v\n%s", err, s.sh("cat dnf.out"))
+		}
+	}
+}
+
+func TestAnOrdinaryUpgradeSeesANewVersion(t *testing.T) {
+	t.Parallel()
+	for name, upgrade := range map[string]string{
+		"apt":    "apt-get update && apt-get -y upgrade",
+		"dnf":    dnf + "-y upgrade",
+		"pacman": "sh pacman --config pacman.conf --noconfirm -Syu",
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := managers[name]
+			s := m.site(t, time.Hour)
+			m.publish(s, 1)
+			s.sh("%s", m.update)
+			m.wantInstall(s, 1)
+			m.publish(s, 2)
+			m.install = upgrade
+			m.wantInstall(s, 2)
+		})
+	}
+}
+
+func TestDnfKeepsOneCacheAndFailsWithoutItsPlugin(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	for release := range 2 {
+		m.publish(s, release+1)
+		s.sh("%s", m.update)
+	}
+	if caches := s.sh("find root -name repomd.xml | wc -l"); caches != "1" {
+		t.Errorf("there are %s copies of the index", caches)
+	}
+	s.sh("%s", dnf+"-C list demo")
+	if out, err := s.try("%s", dnf+"--noplugins -y upgrade"); err == nil {
+		t.Errorf("dnf succeeded with no pin:\n%s", out)
+	}
+}
+
+func TestAnInstallAfterThePinHasExpired(t *testing.T) {
 	t.Parallel()
 	for name, m := range managers {
-		t.Run(name, func(t *testing.T) {
+		expired := func(t *testing.T, publishNext func(*site)) *site {
 			s := m.site(t, shortRetention)
 			m.publish(s, 1)
 			s.sh("%s", m.update)
-			m.publish(s, 2)
+			publishNext(s)
 			s.awaitExpiry("1")
-			if out, err := s.try("%s", m.install); err == nil || !strings.Contains(out, "410") {
-				t.Errorf("installing from an expired pin: %v\n%s", err, out)
+			return s
+		}
+		t.Run(name+" gets a package that hasn't changed", func(t *testing.T) {
+			s := expired(t, func(s *site) {
+				s.write("tree/other", "news")
+				s.publish()
+			})
+			m.wantInstall(s, 1)
+		})
+		t.Run(name+" says what to run for one that has", func(t *testing.T) {
+			s := expired(t, func(s *site) { m.publish(s, 2) })
+			if name != "dnf" { // which needs no telling
+				if out, err := s.try("%s", m.install); err == nil || !strings.Contains(out, "has expired. If a package is not found, run: "+name) {
+					t.Errorf("installing from an expired pin: %v\n%s", err, out)
+				}
+				s.sh("test ! -e root/payload; %s", m.update)
 			}
-			s.sh("test ! -e root/payload; %s", m.update)
 			m.wantInstall(s, 2)
 		})
 	}

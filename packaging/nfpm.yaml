@@ -8,6 +8,7 @@ license: MIT
 description: |
   Publishes one large file tree to many mirrors, in whole versions
   One program is the origin, the mirror, the publisher and the client.
+depends: [ca-certificates]
 suggests: [fuse3]
 umask: 0o022
 scripts:
@@ -22,6 +23,9 @@ contents:
   - { src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/slipway.fish }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_slipway, packager: deb }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/site-functions/_slipway, packager: rpm }
+  # dnf's own folder for plugins depends on the release of Python; see docs/reading.md.
+  - { src: packaging/dnf/slipway.py, dst: /usr/share/slipway/dnf/slipway.py }
+  - { src: packaging/pacman/pacman, dst: /usr/share/slipway/pacman }
   - { src: docs, dst: /usr/share/doc/slipway, type: tree }
   - { src: packaging/prometheus/alerts.yml, dst: /usr/share/slipway/alerts.yml }
   - { src: LICENSE, dst: /usr/share/doc/slipway/copyright }
