@@ -14,7 +14,7 @@ linters:
       # those below. One that is not listed here can be imported only by programs.
       rules:
         base:
-          files: ["**/internal/{fail,delay,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{fail,delay,release,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: &upward [{ pkg: github.com/harborline/slipway, desc: "imports point down the layers" }]
           allow:
@@ -24,13 +24,14 @@ linters:
             - &progress github.com/harborline/slipway/internal/progress
             - &spill github.com/harborline/slipway/internal/spill
             - &delay github.com/harborline/slipway/internal/delay
+            - &release github.com/harborline/slipway/internal/release
         formats:
           files: ["**/internal/{object,manifest,trust,retention}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay,
+              *fail, *durable, *units, *progress, *spill, *delay, *release,
               &object github.com/harborline/slipway/internal/object,
               &manifest github.com/harborline/slipway/internal/manifest,
               &trust github.com/harborline/slipway/internal/trust,
@@ -42,7 +43,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *object, *manifest, *trust, *retention,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention,
               &config github.com/harborline/slipway/internal/config,
               &credential github.com/harborline/slipway/internal/credential,
               &pathlist github.com/harborline/slipway/internal/pathlist,
@@ -60,7 +61,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -72,7 +73,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -85,7 +86,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]

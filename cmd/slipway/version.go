@@ -6,21 +6,27 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/release"
 )
 
 func init() { register(newVersionCommand) }
 
 type buildResult struct {
 	Version  string `json:"version"`
+	Commit   string `json:"commit,omitempty"` // if it was built in a git checkout
 	Go       string `json:"go"`
 	Platform string `json:"platform"`
 }
 
-// thisBuild takes its version from the tag, or else the commit's time and hash.
 func thisBuild() buildResult {
-	build := buildResult{"(devel)", runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		build.Version = info.Main.Version
+	build := buildResult{Version: release.Version, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				build.Commit = setting.Value
+			}
+		}
 	}
 	return build
 }
