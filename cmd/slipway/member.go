@@ -41,16 +41,36 @@ func newMemberCommand() *cobra.Command {
 		}),
 	}
 
+	vouch := &cobra.Command{
+		Use:   "vouch HOST:PORT",
+		Short: "Let a rebooted node count without a missing member",
+		Long: `After a power cut, a node can't tell its own disk from an old copy of it, so
+publishing may wait for a member that is down. "slipway status" says when.
+
+This gives your word that the node's disk has not been replaced, restored or
+rolled back since status last showed the node as leader or follower, and that
+the missing members are down, not just cut off. Then nothing is lost. If the
+disk is old after all, acknowledged publishes may be.`,
+		Args: cobra.ExactArgs(1),
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+			if err := a.Vouch(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]string{"vouched": args[0]},
+				fmt.Sprintf("vouched for %s: it counts as soon as it has checked its store", args[0]))
+		}),
+	}
+
 	cmd := &cobra.Command{
-		Use:   "member add|remove",
+		Use:   "member add|remove|vouch",
 		Short: "Change the origin's nodes",
-		Long: `Change the origin's nodes, one at a time. Both commands update repo.toml and the
+		Long: `Change the origin's nodes, one at a time. Add and remove update repo.toml and the
 nodes' configs that lie beside it; copy those to where they are used.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return fail.As(fail.ErrUsage, `say "member add" or "member remove"`)
+			return fail.As(fail.ErrUsage, `say "member add", "member remove" or "member vouch"`)
 		},
 	}
-	cmd.AddCommand(add, remove)
+	cmd.AddCommand(add, remove, vouch)
 	return cmd
 }

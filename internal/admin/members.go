@@ -66,6 +66,15 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	return a.record(cluster)
 }
 
+// Vouch tells the node at address that its disk is the one it last ran on, so
+// that it may count without a missing member.
+func (a *Admin) Vouch(ctx context.Context, address string) error {
+	if err := config.CheckAddr(address); err != nil {
+		return fail.As(fail.ErrUsage, "%w", err)
+	}
+	return a.origin.Vouch(ctx, address)
+}
+
 // readCluster returns the membership, having recorded any change that repo.toml
 // has missed, as it does when a command gets no reply.
 func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {

@@ -62,6 +62,7 @@ func (l *list) FetchEntry(ctx context.Context, _ Member, _ uint64, data []byte) 
 }
 
 func (*list) FetchSnapshot(context.Context, Member, uint64, []byte) error { return nil }
+func (*list) FetchLogged(context.Context, []Member, []byte) error         { return nil }
 func (*list) FetchRetained(context.Context, []Member) error               { return nil }
 
 // A machine is one node's address, disk and memory, across its restarts.

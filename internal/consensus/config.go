@@ -3,9 +3,10 @@
 //
 // It is etcd's Raft under one more rule. Every start draws a boot id and is
 // unproven. A quorum is a majority of the membership counting only proven
-// nodes, or every member. A node is proven once it has applied a committed
-// entry that names its boot id and holds every retained object, or at once if
-// its disk matches the mark that it keeps in memory-backed storage.
+// nodes, or every member. A node is proven once its log is known to be current
+// and its store holds every object that the log retains. The log is current if
+// it matches the mark that the node keeps in memory-backed storage, or once the
+// node has applied a committed entry that names its boot id.
 //
 // Bulk bytes travel beside the log: a node counts for an entry or a snapshot
 // only after its [StateMachine] has fetched the objects that they name.
@@ -115,11 +116,17 @@ type StateMachine interface {
 	// that the applied state retains. A node is not proven before. The peers are
 	// the other voters.
 	FetchRetained(ctx context.Context, peers []Member) error
+	// FetchLogged is FetchRetained for an entry that Start found in the log, and that
+	// is not known to be committed. It fails with ErrLost if there are peers, and
+	// each has answered that it too lacks one of the entry's objects.
+	FetchLogged(ctx context.Context, peers []Member, data []byte) error
 }
 
 var (
 	// ErrStopped is returned by a node that has been closed.
 	ErrStopped = fail.As(fail.ErrUnavailable, "node has stopped")
+	// ErrLost is how a [StateMachine] says that an entry's objects are gone for good.
+	ErrLost = replica.ErrLost
 	// ErrOtherCluster is returned by Start when Dir belongs to another cluster or
 	// node, as the disks that Recover left behind do.
 	ErrOtherCluster = errors.New("log belongs to another cluster or node")

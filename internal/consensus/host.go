@@ -28,13 +28,13 @@ func (h host) Save(w replica.Write, done func(error)) {
 		if !w.Marked {
 			return log.write(w)
 		}
-		if err := mark.set(replica.Mark{w.From, w.To}); err != nil {
+		if err := mark.set(replica.Mark{From: w.From, To: w.To, Witnesses: w.Witnesses}); err != nil {
 			return err
 		}
 		if err := log.write(w); err != nil {
 			return err
 		}
-		return mark.set(replica.Mark{w.To, w.To})
+		return mark.set(replica.Mark{From: w.To, To: w.To, Witnesses: w.Witnesses})
 	}, done)
 }
 
@@ -64,6 +64,9 @@ func (h host) Fetch(f replica.Fetch, done func(error)) func() {
 		defer cancel()
 		if f.Kind == replica.FetchRetained {
 			return h.machine.FetchRetained(ctx, f.From)
+		}
+		if f.Kind == replica.FetchLogged {
+			return h.machine.FetchLogged(ctx, f.From, f.Data)
 		}
 		h.node.fetching.Lock() // until the one that this replaces has ended
 		defer h.node.fetching.Unlock()

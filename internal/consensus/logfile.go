@@ -56,6 +56,9 @@ type logContents struct {
 	owner  string // empty if even that could not
 	image  replica.Image
 	unread int // bytes, from the first record that is torn or damaged
+	// damaged says that a sound record follows that one. A power cut can tear only
+	// the last, so this log has lost what it had synced.
+	damaged bool
 }
 
 // parseLog reads up to the first bad record. What comes before it is what the
@@ -74,6 +77,7 @@ func parseLog(b []byte) (logContents, error) {
 		contents.unread = len(rest)
 		var body []byte
 		if body, rest, ok = cutRecord(rest); !ok {
+			contents.damaged = containsRecord(rest)
 			return contents, nil
 		}
 		part, err := replica.ParseImage(body)
@@ -84,6 +88,16 @@ func parseLog(b []byte) (logContents, error) {
 			return logContents{}, fmt.Errorf("record with a good checksum: %w", err)
 		}
 	}
+}
+
+// containsRecord reports whether a sound record begins anywhere in b.
+func containsRecord(b []byte) bool {
+	for start := range b {
+		if body, _, ok := cutRecord(b[start:]); ok && len(body) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // A logFile is the open log of one node.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +15,10 @@ import (
 	"github.com/harborline/slipway/internal/consensus/replica"
 )
 
-const markFormat = "slipway mark 1"
+const (
+	markFormat      = "slipway mark 2" // a replica.Mark, as JSON
+	firstMarkFormat = "slipway mark 1" // only its two positions, in binary
+)
 
 // A markFile keeps a [replica.Mark] in memory-backed storage, where it outlives
 // the process but can't be rolled back with the disk. It is never synced, and
@@ -49,29 +53,44 @@ func openMark(cfg Config) (*markFile, error) {
 	return &markFile{path: filepath.Join(dir, fmt.Sprintf("node%d-%x.mark", cfg.ID, key[:12]))}, nil
 }
 
-// check compares the mark with the disk, and erases it unless they match.
-func (m *markFile) check(disk replica.Image) (found, matches bool, err error) {
-	data, _ := os.ReadFile(m.path) // an unreadable mark is erased like any other
+// check compares the mark with the disk. Unless they match, it is of no more use as a proof.
+func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
+	mark, found := m.read()
+	if !found {
+		return replica.Evidence{}, m.erase()
+	}
+	evidence, keep := mark.Check(disk)
+	if keep == nil {
+		return evidence, m.erase()
+	}
+	return evidence, m.set(*keep)
+}
+
+// read takes a mark that it can't read for none.
+func (m *markFile) read() (mark replica.Mark, found bool) {
+	data, _ := os.ReadFile(m.path)
 	format, rest, _ := cutRecord(data)
 	body, _, _ := cutRecord(rest)
-	var mark replica.Mark
-	_, err = binary.Decode(body, binary.LittleEndian, &mark)
-	if found = err == nil && string(format) == markFormat; found && mark.Matches(disk) {
-		return true, true, nil
+	switch string(format) {
+	case markFormat:
+		err := json.Unmarshal(body, &mark)
+		return mark, err == nil
+	case firstMarkFormat:
+		var positions [2]replica.Position
+		_, err := binary.Decode(body, binary.LittleEndian, &positions)
+		return replica.Mark{From: positions[0], To: positions[1]}, err == nil
 	}
-	return found, false, m.erase()
+	return mark, false
 }
 
 // set replaces the mark, or failing that erases it.
-func (m *markFile) set(mark replica.Mark) (err error) {
-	if m.file == nil {
+func (m *markFile) set(mark replica.Mark) error {
+	body, err := json.Marshal(mark)
+	if err == nil && m.file == nil {
 		m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if err == nil {
-		_, err = m.file.WriteAt(appendRecord(appendText(nil, markFormat), func(b []byte) []byte {
-			b, _ = binary.Append(b, binary.LittleEndian, mark) // its size is fixed
-			return b
-		}), 0)
+		_, err = m.file.WriteAt(appendText(appendText(nil, markFormat), string(body)), 0)
 	}
 	if err != nil {
 		return m.erase()

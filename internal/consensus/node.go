@@ -21,6 +21,7 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	keepEntries  = 1024
+	leaveTimeout = 2 * time.Second // in case the disk hangs
 )
 
 // A Node is one running member. Its methods may be called concurrently.
@@ -80,17 +81,18 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	if n.mark, err = openMark(cfg); err != nil {
 		return fmt.Errorf("open the mark: %w", err)
 	}
-	found, marked, err := n.mark.check(contents.image)
+	evidence, err := n.mark.check(contents.image)
 	if err != nil {
 		return fmt.Errorf("erase the mark: %w", err)
 	}
-	if found && !marked {
+	evidence.Altered = evidence.Altered || contents.damaged
+	if evidence.Altered {
 		n.logger.Warn("the disk is not as this node left it; catching up before voting or answering", "dir", cfg.Dir)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.replica, err = replica.New(replica.Config{
-		ID: cfg.ID, Boot: rand.Uint64() | 1, Members: cfg.Members, Disk: contents.image, Marked: marked, KeepEntries: keepEntries,
+		ID: cfg.ID, Boot: rand.Uint64() | 1, Members: cfg.Members, Disk: contents.image, Evidence: evidence, KeepEntries: keepEntries,
 	}, host{n, sm})
 	if err == nil {
 		n.publishStatus()
@@ -98,7 +100,29 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	return err
 }
 
-// Close stops the node. The mark stays, so that the next Start is proven.
+// Leave prepares a planned stop: the node makes no more promises, and tells its
+// peers how it leaves its disk. If they can't go on without it, they can then
+// prove it after a reboot. Leave needs the Handler to be served, takes a round
+// trip or at worst leaveTimeout, and must be followed by Close.
+func (n *Node) Leave() {
+	told := make(chan struct{})
+	n.do(func(r *replica.Replica) { r.Leave(func() { close(told) }) })
+	select {
+	case <-told:
+	case <-n.ctx.Done():
+	case <-time.After(leaveTimeout):
+	}
+}
+
+// Vouch takes the admin's word that this node's disk has not been replaced or
+// restored since the node was last proven. It refuses if the node can tell otherwise.
+func (n *Node) Vouch() error {
+	err := ErrStopped
+	n.do(func(r *replica.Replica) { err = r.Vouch() })
+	return err
+}
+
+// Close stops the node. The mark stays, so that the next Start can trust the log.
 func (n *Node) Close() (err error) {
 	n.closing.Do(func() {
 		n.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -59,10 +60,12 @@ func TestCrashWithMarkCostsNoAvailability(t *testing.T) {
 	onCluster(t, 3, func(t *testing.T, c *cluster) {
 		_, others := c.commit("a")
 		c.stop(c.machines...)
-		c.start(others...)
+		c.start(others[0])
+		synctest.Wait() // which lets no time pass
 		if !others[0].status().Proven {
 			t.Error("a node that matches its mark is not proven at once")
 		}
+		c.start(others[1])
 		c.commit("b")
 		c.expect("a", "b")
 	})
@@ -81,8 +84,11 @@ func TestOldDiskWaitsForTheMissingNode(t *testing.T) {
 		c.stop(leader, restored)
 		c.must(os.WriteFile(path, backup, 0o600))
 		c.start(laggard, restored)
-		if marks, _ := os.ReadDir(restored.markDir); len(marks) != 0 {
+		if mark, found := restored.node.Load().mark.read(); found && !mark.Void {
 			t.Error("the mark survived a mismatch")
+		}
+		if err := restored.node.Load().Vouch(); !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("vouching for a disk that is known to be old gave %v", err)
 		}
 
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

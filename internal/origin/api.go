@@ -38,6 +38,7 @@ func (n *node) routes() http.Handler {
 	control.ReadCluster.Handle(mux, n.readCluster)
 	control.AddMember.Handle(mux, n.addMember)
 	control.RemoveMember.Handle(mux, n.removeMember)
+	control.Vouch.Handle(mux, n.vouch)
 
 	control.Fence.Handle(mux, n.fenceOff)
 
@@ -158,7 +159,7 @@ func (n *node) confirm(ctx context.Context) error {
 func (n *node) elsewhere(why error) error {
 	status := n.raft.Status()
 	return &control.RetryError{
-		Reason: cmp.Or(status.Waiting, why.Error()), Leader: fromPeer(status.Leader).Address,
+		Reason: cmp.Or(waitingFor(status), why.Error()), Leader: fromPeer(status.Leader).Address,
 		Proposed: errors.Is(why, fail.ErrUnknownOutcome),
 	}
 }

@@ -406,6 +406,7 @@ func TestAnOriginThatLostAVersionStops(t *testing.T) {
 			},
 		} {
 			restore()
+			node.Reboot() // or it could tell by itself
 			node.Start()
 			next := change{Files: files{"h": "other"}}
 			show(&next)
@@ -427,6 +428,7 @@ func TestAnOriginThatLostARotationReusesNoNumberForThoseWhoSawIt(t *testing.T) {
 		lost, err := change{Files: files{"g": "two"}}.Send(ctx, c.Client(c.AdminKey))
 		check(t, err)
 		restore()
+		node.Reboot() // or it could tell by itself
 		node.Start()
 		outcome, err := change{Request: request{Seen: lost.Root}, Files: files{"h": "other"}}.Send(ctx, c.Client(c.AdminKey))
 		if err == nil || !strings.Contains(err.Error(), "recover") {

@@ -2,10 +2,11 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/fetch"
@@ -44,74 +45,66 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	return r.fetchVersions(ctx, restored.Roots(), index)
 }
 
-func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
-	r.peers.prefer(peers...)
-	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
+// fetchVersions makes the trees of the versions that the store lacks whole, and
+// pins them until a log index. If one expires on the way, what has arrived is kept
+// for the next try.
+func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, until uint64) error {
+	lacking, _ := compareVersions(roots, r.store.VersionNumbers())
+	lacking = slices.DeleteFunc(lacking, func(root trust.SignedRoot) bool { return r.expiredHere(root.Version) })
+	if len(lacking) == 0 {
+		return nil
+	}
+	defer r.leases.use(catchUp)()
+	if err := r.fetchHistory(ctx, lacking); err != nil {
 		return err
 	}
-	if err := r.reconcile(); err != nil || len(peers) == 0 {
+	var trees []object.ID
+	for _, root := range lacking {
+		trees = append(trees, root.Tree)
+	}
+	if err := r.pins.pinUntil(until, trees...); err != nil {
 		return err
-	}
-	return r.refill(ctx, peers)
-}
-
-// refill fetches what the store has lost of the versions that it lists.
-func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
-	defer r.leases.use(catchUp)()
-	incomplete := r.store.Incomplete()
-	for _, root := range slices.Backward(view(r, (*state.State).Roots)) {
-		if slices.Contains(incomplete, root.Version) {
-			if err := r.fetchAndPin(ctx, root.Tree, 0); err != nil {
-				return fmt.Errorf("fetch version %d again: %w", root.Version, err)
-			}
-		}
-	}
-	damaged, _ := r.store.Damaged()
-	before := r.store.Stats().Damaged
-	var voters []fetch.Source // a member that is still joining proves nothing by lacking an object
-	for _, m := range peers {
-		voters = append(voters, r.peers.source(m))
-	}
-	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.log})
-	pool.SetSources(voters)
-	err := transfer.Mend(ctx, r.store, pool, damaged, r.log)
-	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
-	if short, ok := errors.AsType[*fetch.IncompleteError](err); err != nil && (!ok || short.Refusals <= len(voters)/2) {
-		return fmt.Errorf("replace damaged objects: %w", err)
-	}
-	// A damaged object may be garbage, so those that the peers lack hold nothing up.
-	if left := r.store.Stats().Damaged; left > 0 && (err == nil || left < before) {
-		return errors.New("more of them are damaged")
-	}
-	return nil
-}
-
-// fetchVersions takes the newest first, as it holds most of the bytes and has
-// longest to live, and then the oldest, which expires next. If one does expire
-// on the way, what has arrived is kept for the next try.
-func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, index uint64) error {
-	defer r.leases.use(catchUp)()
-	held := r.heldVersions()
-	newest := max(len(roots)-1, 0)
-	for _, root := range slices.Concat(roots[newest:], roots[:newest]) {
-		if held[root.Version] || r.expiredHere(root.Version) {
-			continue
-		}
-		if err := r.fetchAndPin(ctx, root.Tree, index); err != nil {
-			return fmt.Errorf("fetch version %d: %w", root.Version, err)
-		}
 	}
 	r.leases.drop(catchUp)
 	return nil
+}
+
+// historyRuns is how many runs of consecutive versions are fetched side by side.
+// A version takes a round trip for each level of its tree, however little it changed.
+const historyRuns = 16
+
+// fetchHistory takes the newest version first, as it holds most of the bytes and
+// has longest to live. Then it takes the first of each run, from the oldest, which
+// expires next. After that the runs have next to nothing in common that is missing.
+func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) error {
+	fetchEach := func(ctx context.Context, roots []trust.SignedRoot) error {
+		for _, root := range roots {
+			if err := r.fetchTree(ctx, root.Tree, r.peers.pool, 0); err != nil {
+				return fmt.Errorf("fetch version %d: %w", root.Version, err)
+			}
+		}
+		return nil
+	}
+	runs := slices.Collect(slices.Chunk(roots, len(roots)/historyRuns+1))
+	first := []trust.SignedRoot{roots[len(roots)-1]}
+	for _, run := range runs {
+		first = append(first, run[0])
+	}
+	if err := fetchEach(ctx, first); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range runs {
+		group.Go(func() error { return fetchEach(ctx, run) })
+	}
+	return group.Wait()
 }
 
 func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64) error {
 	if err := r.fetchTree(ctx, tree, r.peers.pool, 0); err != nil {
 		return err
 	}
-	unpin, err := r.pins.pin(tree, until)
-	unpin()
-	return err
+	return r.pins.pinUntil(until, tree)
 }
 
 // fetchTree makes a tree whole in the store. The caller is using a lease.

@@ -55,11 +55,9 @@ func (n *node) treesInTransit() (map[object.ID]bool, error) {
 		trees[command.Tree()] = true
 	}
 	roots := view(n.replica, (*state.State).Roots)
-	held := n.heldVersions()
-	for _, root := range roots {
-		if !held[root.Version] {
-			trees[root.Tree] = true
-		}
+	lacking, _ := compareVersions(roots, n.store.VersionNumbers())
+	for _, root := range lacking {
+		trees[root.Tree] = true
 	}
 	return trees, nil
 }

@@ -28,23 +28,46 @@ func newPins(s *store.Store) *pins { return &pins{store: s, claims: map[object.I
 // pin makes a whole tree durable. It stays at least until release is called and
 // the log has been applied as far as index until.
 func (p *pins) pin(tree object.ID, until uint64) (release func(), err error) {
-	if tree.IsZero() {
-		return func() {}, nil
-	}
+	return p.pinAll([]object.ID{tree}, until)
+}
+
+// pinUntil is pin for any number of trees that need no release.
+func (p *pins) pinUntil(until uint64, trees ...object.ID) error {
+	release, err := p.pinAll(trees, until)
+	release()
+	return err
+}
+
+func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err error) {
+	byName := map[string]object.ID{}
+	var claims []*claim
 	p.mu.Lock()
-	c := p.claims[tree]
-	if c == nil {
-		c = new(claim)
-		p.claims[tree] = c
+	for _, tree := range trees {
+		if tree.IsZero() {
+			continue
+		}
+		c := p.claims[tree]
+		if c == nil {
+			c = new(claim)
+			p.claims[tree] = c
+		}
+		c.holders++
+		c.until = max(c.until, until)
+		claims = append(claims, c)
+		byName[tree.String()] = tree
 	}
-	c.holders++
-	c.until = max(c.until, until)
 	p.mu.Unlock()
-	return func() {
+	release = func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		c.holders--
-	}, p.store.Pin(tree.String(), tree)
+		for _, c := range claims {
+			c.holders--
+		}
+	}
+	if len(byName) == 0 {
+		return release, nil
+	}
+	return release, p.store.PinAll(byName)
 }
 
 // sweep removes the pins of trees that are neither claimed nor needed.

@@ -70,6 +70,12 @@ func view[T any](r *replica, read func(*state.State) T) T {
 
 func (r *replica) head() trust.SignedRoot { return view(r, (*state.State).Head) }
 
+func (r *replica) root(version uint64) (root trust.SignedRoot, retained bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.state.Root(version)
+}
+
 func (r *replica) Apply(index uint64, data []byte) (any, error) {
 	command, err := state.DecodeCommand(data)
 	if err != nil {
@@ -98,33 +104,28 @@ func (r *replica) Restore(index uint64, snapshot []byte) error {
 // store can't, the trees stay pinned and housekeeping tries again.
 func (r *replica) change(index uint64, edit func()) {
 	r.mu.Lock()
-	before, keys := r.state.Roots(), r.state.Chain()
+	before := r.state.Roots()
+	keys := r.state.Chain()
 	edit()
-	after := r.state.Roots()
-	same := keys == r.state.Chain() && slices.EqualFunc(before, after, func(a, b trust.SignedRoot) bool { return a.Version == b.Version })
-	if !same {
-		r.trackEntries(index, after)
-	}
+	made, expired := changedVersions(before, r.state.Roots())
+	r.trackEntries(index, made, expired)
+	changed := keys != r.state.Chain() || len(made) > 0 || len(expired) > 0
 	r.mu.Unlock()
-	if !same {
+	if changed {
 		_ = r.reconcile() // it is kept in r.trouble
 	}
 }
 
-func (r *replica) trackEntries(index uint64, retained []trust.SignedRoot) {
-	for _, root := range retained {
-		if _, known := r.madeAt[root.Version]; !known {
-			r.madeAt[root.Version] = index
-		}
+func (r *replica) trackEntries(index uint64, made []trust.SignedRoot, expired []uint64) {
+	for _, root := range made {
+		r.madeAt[root.Version] = index
 	}
-	for version, made := range r.madeAt {
-		if _, kept := r.state.Root(version); !kept {
-			r.expiredThrough.Store(max(made, r.expiredThrough.Load()))
-			delete(r.madeAt, version)
-			select {
-			case r.expiries <- struct{}{}:
-			default:
-			}
+	for _, version := range expired {
+		r.expiredThrough.Store(max(r.madeAt[version], r.expiredThrough.Load()))
+		delete(r.madeAt, version)
+		select {
+		case r.expiries <- struct{}{}:
+		default:
 		}
 	}
 }
@@ -151,21 +152,17 @@ func (r *replica) reconcile() (err error) {
 		}
 	}
 
-	extra := r.heldVersions()
-	for _, root := range roots {
-		if !extra[root.Version] && err == nil {
-			err = r.commit(root)
-		}
-		delete(extra, root.Version)
-	}
+	lacking, extra := compareVersions(roots, r.store.VersionNumbers())
+	err = r.commit(lacking)
 	if newest, ok := r.store.Newest(); ok {
 		r.board.PostWhole(newest)
 	}
 	if missed := lastExpired(roots); err == nil && missed > 0 && !r.expiredHere(missed) {
-		extra[missed] = true // so that versions which this node never held are known to be gone
+		extra = append(extra, missed) // so that versions which this node never held are known to be gone
 	}
-	for version := range extra { // on a full disk too: this makes room
-		if version < min(head.Version, r.board.State().Whole) {
+	keepFrom := min(head.Version, r.board.State().Whole)
+	for _, version := range extra { // on a full disk too: this makes room
+		if version < keepFrom {
 			err = errors.Join(err, r.expire(version))
 		}
 	}
@@ -186,30 +183,14 @@ func (r *replica) expire(version uint64) error {
 	return r.store.Expire(version)
 }
 
-// lastExpired returns the highest number below the head that is not retained.
-func lastExpired(roots []trust.SignedRoot) (version uint64) {
-	for i, root := range roots {
-		if i == 0 || roots[i-1].Version != root.Version-1 {
-			version = root.Version - 1
-		}
-	}
-	return version
-}
-
-func (r *replica) heldVersions() map[uint64]bool {
-	held := map[uint64]bool{}
-	for _, root := range r.store.Versions() {
-		held[root.Version] = true
-	}
-	return held
-}
-
-func (r *replica) commit(root trust.SignedRoot) error {
-	if r.expiredHere(root.Version) {
+// commit adds versions to the store, with one sync for them all.
+func (r *replica) commit(roots []trust.SignedRoot) error {
+	roots = slices.DeleteFunc(roots, func(root trust.SignedRoot) bool { return r.expiredHere(root.Version) })
+	if len(roots) == 0 {
 		return nil
 	}
-	if err := r.store.Commit(root); err != nil {
-		return fmt.Errorf("store version %d: %w", root.Version, err)
+	if err := r.store.CommitAll(roots); err != nil {
+		return fmt.Errorf("store version %d: %w", roots[0].Version, err)
 	}
 	return nil
 }

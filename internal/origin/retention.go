@@ -44,8 +44,9 @@ func (n *node) Hold(version uint64) {
 // tickEvery follows the shortest retention among the versions, which differ if it was changed.
 func (n *node) tickEvery() time.Duration {
 	shortest := time.Duration(n.config.Retention)
-	for _, root := range view(n.replica, (*state.State).Roots) {
-		shortest = min(shortest, root.Retention)
+	roots := view(n.replica, (*state.State).Roots)
+	for i := range roots {
+		shortest = min(shortest, roots[i].Retention)
 	}
 	return retention.TickEvery(shortest)
 }

@@ -53,7 +53,7 @@ func (n *node) Status() wire.Status {
 	standing, behind := n.standing.Load(), n.behind()
 	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.pool.Received() + n.peers.chained.Load(), DiskFull: errors.Is(behind, store.ErrFull)}
 	status.NewestKnown = n.newestInLog()
-	for _, problem := range []string{standing.Waiting, n.halt()} {
+	for _, problem := range []string{waitingFor(*standing), n.halt()} {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)
 		}

@@ -13,25 +13,41 @@ import (
 // Pin seals and syncs a tree, and keeps it under a name until Unpin, across
 // restarts. It replaces any tree that had the name.
 func (s *Store) Pin(name string, tree object.ID) error {
+	return s.PinAll(map[string]object.ID{name: tree})
+}
+
+// PinAll is Pin for many trees, by name, at the cost of one.
+func (s *Store) PinAll(trees map[string]object.ID) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	if err := s.hold(tree); err != nil {
+	release, err := s.hold(slices.Collect(maps.Values(trees)))
+	defer release()
+	if err != nil {
 		return fmt.Errorf("pin a tree: %w", err)
 	}
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	if err := s.record(s.catalog.Set, pinPrefix+name, []byte(tree.String())); err != nil {
-		s.unhold(tree)
+	changes := map[string][]byte{}
+	for name, tree := range trees {
+		if old, pinned := s.roots.pins[name]; !pinned || old != tree {
+			changes[pinPrefix+name] = []byte(tree.String())
+		}
+	}
+	if err := s.recordAll(changes); err != nil {
 		return err
 	}
-	if old, ok := s.roots.pins[name]; ok {
-		defer s.unhold(old)
+	for name, tree := range trees {
+		old, pinned := s.roots.pins[name]
+		s.roots.Lock()
+		s.roots.pins[name] = tree
+		s.roots.holds[tree]++
+		s.roots.Unlock()
+		if pinned {
+			s.unhold(old)
+		}
 	}
-	s.roots.Lock()
-	defer s.roots.Unlock()
-	s.roots.pins[name] = tree
 	return nil
 }
 

@@ -92,20 +92,33 @@ func (s *Store) record(set func(string, []byte) error, key string, value []byte)
 	return explain("write the catalog", s.spending(func() error { return set(key, value) }))
 }
 
-// hold keeps a tree until unhold, and makes it whole, counted and durable.
-func (s *Store) hold(tree object.ID) error {
+// recordAll durably writes keys of the catalog.
+func (s *Store) recordAll(values map[string][]byte) error {
+	if len(values) == 0 {
+		return nil
+	}
+	return explain("write the catalog", s.spending(func() error { return s.catalog.SetAll(values) }))
+}
+
+// hold keeps trees until release, and makes them whole, counted and durable.
+func (s *Store) hold(trees []object.ID) (release func(), err error) {
 	s.roots.Lock()
-	s.roots.holds[tree]++
+	for _, tree := range trees {
+		s.roots.holds[tree]++
+	}
 	s.roots.Unlock()
-	err := s.count(context.Background(), tree)
-	if err == nil {
-		s.unsyncedIntake.Store(0)
-		err = s.syncPacks()
+	release = func() {
+		for _, tree := range trees {
+			s.unhold(tree)
+		}
 	}
-	if err != nil {
-		s.unhold(tree)
+	for _, tree := range trees {
+		if err := s.count(context.Background(), tree); err != nil {
+			return release, err
+		}
 	}
-	return err
+	s.unsyncedIntake.Store(0)
+	return release, s.syncPacks()
 }
 
 func (s *Store) unhold(tree object.ID) {
@@ -144,41 +157,59 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 // Commit adds a version: it seals the tree, syncs it, and then records the root
 // durably. Versions may come in any order, and the same one again.
 func (s *Store) Commit(root trust.SignedRoot) error {
+	return explain(fmt.Sprint("commit version ", root.Version), s.CommitAll([]trust.SignedRoot{root}))
+}
+
+// CommitAll is Commit for versions with distinct numbers, at the cost of one.
+// If it fails, none is added.
+func (s *Store) CommitAll(roots []trust.SignedRoot) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	if err := s.hold(root.Tree); err != nil {
-		return fmt.Errorf("commit version %d: %w", root.Version, err)
+	var trees []object.ID
+	for _, root := range roots {
+		trees = append(trees, root.Tree)
 	}
-	added, err := s.addVersion(root)
-	if !added {
-		s.unhold(root.Tree)
+	release, err := s.hold(trees)
+	defer release()
+	if err != nil {
+		return err
 	}
-	return explain(fmt.Sprint("commit version ", root.Version), err)
+	return s.addVersions(roots)
 }
 
-func (s *Store) addVersion(root trust.SignedRoot) (added bool, err error) {
+func (s *Store) addVersions(roots []trust.SignedRoot) error {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	r := &s.roots
-	i, exists := r.find(root.Version) // versions change only under editing
-	if exists {
-		if r.versions[i].ID() != root.ID() {
-			return false, fail.As(fail.ErrCorrupt, "the store already has a different root with that number")
+	var added []trust.SignedRoot
+	notes := map[string][]byte{}
+	for _, root := range roots {
+		i, exists := r.find(root.Version) // versions change only under editing
+		if exists && r.versions[i].ID() != root.ID() {
+			return fail.As(fail.ErrCorrupt, "the store already has a different root with the number %d", root.Version)
 		}
-		return false, nil
+		if exists {
+			continue
+		}
+		if _, err := trust.ParseRoot(root.Note); err != nil {
+			return err // it could not be read back
+		}
+		added = append(added, root)
+		notes[versionKey(root.Version)] = root.Note
 	}
-	if _, err := trust.ParseRoot(root.Note); err != nil {
-		return false, err // it could not be read back
-	}
-	if err := s.record(s.catalog.Set, versionKey(root.Version), root.Note); err != nil {
-		return false, err
+	if err := s.recordAll(notes); err != nil {
+		return err
 	}
 	r.Lock()
 	defer r.Unlock()
-	r.versions = slices.Insert(r.versions, i, root)
-	return true, nil
+	for _, root := range added {
+		i, _ := r.find(root.Version)
+		r.versions = slices.Insert(r.versions, i, root)
+		r.holds[root.Tree]++
+	}
+	return nil
 }
 
 func versionKey(version uint64) string { return versionPrefix + strconv.FormatUint(version, 10) }
@@ -252,6 +283,18 @@ func (s *Store) Versions() []trust.SignedRoot {
 	s.roots.Lock()
 	defer s.roots.Unlock()
 	return slices.Clone(s.roots.versions)
+}
+
+// VersionNumbers is Versions without the cost of copying the roots.
+func (s *Store) VersionNumbers() []uint64 {
+	r := &s.roots
+	r.Lock()
+	defer r.Unlock()
+	numbers := make([]uint64, len(r.versions))
+	for i := range r.versions {
+		numbers[i] = r.versions[i].Version
+	}
+	return numbers
 }
 
 // Newest returns the highest retained version, if there is one.

@@ -29,7 +29,7 @@ type Node struct {
 	FS         vfs.FS // under its store; nil for the real one
 
 	cluster *Cluster
-	stop    func()
+	stop    func(cause error)
 	cuts    sync.Map     // the addresses that it can't reach
 	perByte atomic.Int64 // the nanoseconds that each takes to arrive
 }
@@ -43,7 +43,7 @@ func (c *Cluster) newNode() *Node {
 	n := &Node{
 		Address: address, URL: "http://" + address, ConfigFile: filepath.Join(c.Dir, admin.NodeFile(i)),
 		Dir: filepath.Join(c.Dir, fmt.Sprint("origin-", i)), MarkDir: filepath.Join(c.Dir, fmt.Sprint("mark-", i)),
-		cluster: c, stop: func() {},
+		cluster: c, stop: func(error) {},
 	}
 	c.Nodes = append(c.Nodes, n)
 	c.t.Cleanup(n.Stop)
@@ -59,18 +59,30 @@ func (n *Node) Start() {
 	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
 	options.Listeners, err = n.listen()
 	c.must(err)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := origin.Run(ctx, settings, options); err != nil {
 			c.t.Errorf("origin node %s: %v", n.Address, err)
 		}
 	})
-	n.stop = func() { cancel(); running.Wait() }
+	n.stop = func(cause error) {
+		cancel(cause)
+		running.Wait()
+	}
 }
 
-// Stop stops the node, if it is running.
-func (n *Node) Stop() { n.stop() }
+// Stop stops the node, if it is running, with no word to its peers.
+func (n *Node) Stop() { n.stop(errors.New("stopped by the test")) }
+
+// Shutdown stops the node as SIGTERM does.
+func (n *Node) Shutdown() { n.stop(context.Canceled) }
+
+// Reboot stops the node, if it is running, and erases what a restart of its machine would.
+func (n *Node) Reboot() {
+	n.Stop()
+	n.cluster.must(os.RemoveAll(n.MarkDir))
+}
 
 // Wipe stops the node and empties its disk.
 func (n *Node) Wipe() {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // An election holds the timer and the tally. Raft's own timer is never ticked,
@@ -16,6 +18,9 @@ type election struct {
 	failures  int64 // candidacies since there was last a leader
 	grants    []grant
 	lastLoss  string // see [Status]
+	// regressed says that this node's last candidacy had every vote it needed, but
+	// a majority of the voters remember holding more than it does.
+	regressed bool
 }
 
 type grant struct {
@@ -34,6 +39,7 @@ func (r *Replica) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.contact, r.election.failures = r.now, 0
+		r.election.regressed = false
 		r.election.due = r.soon() + silenceTicks
 	case pb.MsgVote:
 		if r.hard.Vote == m.GetFrom() {
@@ -67,7 +73,7 @@ func (r *Replica) tickElection() {
 	if r.leader == 0 && r.role != raft.StateCandidate {
 		r.learnCommits()
 	}
-	if r.now < r.election.due || r.now < r.election.restUntil || r.diskTrouble() != nil {
+	if r.now < r.election.due || r.now < r.election.restUntil || r.diskTrouble() != nil || r.lostEntry() != 0 {
 		return
 	}
 	if r.election.due != 0 || r.random.IntN(2) == 0 { // nodes that start together don't stand together
@@ -109,8 +115,14 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 	if repeated || r.diskTrouble() != nil {
 		return
 	}
-	last := r.lastIndex()
-	mine := []uint64{value(r.log.Term(last)), last, m.GetFrom()}
+	end := r.endAt(r.lastIndex())
+	if lost := r.lostEntry(); lost != 0 && !candidateEnd(m).before(r.endAt(lost-1)) {
+		// Raft compares whole logs, so it is told that the candidate's is as long.
+		m = proto.CloneOf(m)
+		m.LogTerm = &end.Term
+		m.Index = &end.Index
+	}
+	mine := []uint64{end.Term, end.Index, m.GetFrom()}
 	theirs := []uint64{m.GetLogTerm(), m.GetIndex(), r.id}
 	switch better := slices.Compare(mine, theirs) > 0; {
 	case r.role == raft.StatePreCandidate && !better:
@@ -119,6 +131,47 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 		r.election.due = min(r.election.due, r.now+retryTicks) // it is split: try again before the rival does
 	}
 	r.step(m)
+}
+
+func candidateEnd(m *pb.Message) LogEnd { return LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()} }
+
+func isVoteResponse(m *pb.Message) bool {
+	return m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp
+}
+
+// sendVote sends a vote with this node's standing when it cast it. If the node
+// knows that its log used to be longer, the message's context says how long.
+func (r *Replica) sendVote(vote reply) {
+	p := r.peer(vote.message.GetTo())
+	if vote.boot == 0 || vote.boot != p.boot {
+		return
+	}
+	if former := r.proof.evidence.Former; former.Index != 0 {
+		vote.message.Context = value(binary.Append(nil, binary.LittleEndian, former))
+	}
+	e := r.envelope(p, vote.boot, vote.message)
+	e.Proven = vote.proven
+	r.host.Send(r.member(p.id), e)
+}
+
+// majorityHeldMore reports whether a majority of the voters know that their logs
+// used to be ahead of this one. The part that they have lost may have been
+// committed, so to lead from here could give a version's number to other content.
+func (r *Replica) majorityHeldMore(grants []grant) bool {
+	end := r.endAt(r.lastIndex())
+	ahead := 0
+	for _, g := range grants {
+		var former LogEnd
+		if g.message.GetFrom() == r.id {
+			former = r.proof.evidence.Former
+		} else if _, err := binary.Decode(g.message.Context, binary.LittleEndian, &former); err != nil {
+			continue // that voter knows of no loss
+		}
+		if r.isVoter(g.message.GetFrom()) && end.before(former) {
+			ahead++
+		}
+	}
+	return ahead >= majorityOf(len(r.otherVoters())+1)
 }
 
 // countVote holds grants back until they make a quorum, and then steps them all.
@@ -149,6 +202,10 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 	}
 	// Its own vote comes once that is on disk, and must be among them.
 	if claimOf(r.id).upTo == 0 || r.quorum(claimOf) == 0 {
+		return
+	}
+	r.election.regressed = r.majorityHeldMore(grants)
+	if r.election.regressed {
 		return
 	}
 	for _, g := range grants {

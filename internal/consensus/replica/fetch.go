@@ -9,7 +9,7 @@ import (
 // A Fetch asks the host to make objects durable here.
 type Fetch struct {
 	Kind  FetchKind
-	From  []Member // the leader, or for FetchRetained every other voter
+	From  []Member // the leader, or for FetchRetained and FetchLogged every other voter
 	Index uint64
 	Data  []byte // the entry, or the state machine's snapshot
 }
@@ -24,6 +24,9 @@ const (
 	FetchSnapshot
 	// FetchRetained is for those that the applied state retains.
 	FetchRetained
+	// FetchLogged is for those of an entry that was in the log at the start. It
+	// may fail with [ErrLost].
+	FetchLogged
 )
 
 // The gate keeps the leader's entries and snapshots from raft until their

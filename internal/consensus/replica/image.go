@@ -22,16 +22,6 @@ type Image struct {
 // with the same Position have the same log.
 type Position struct{ Term, Vote, LastIndex, LastTerm uint64 }
 
-// A Mark is kept off the disk, and says what the disk holds: either Position
-// while a write is under way, and otherwise the same one twice.
-type Mark [2]Position
-
-// Matches reports whether the disk is as this node last left it.
-func (m Mark) Matches(disk Image) bool {
-	at := disk.Position()
-	return at.LastIndex > 0 && (at == m[0] || at == m[1])
-}
-
 // Position returns where a whole image stands.
 func (im Image) Position() Position {
 	meta := im.Snapshot.GetMetadata()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -126,6 +125,8 @@ func (r *Replica) tickLeader() {
 		r.stepDown("no quorum has answered its heartbeats")
 	case r.diskTrouble() != nil:
 		r.giveWay(fmt.Sprint("it can't ", r.diskTrouble()))
+	case r.lostEntry() != 0:
+		r.giveWay("it has lost the only copy of an entry's objects")
 	case r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor():
 		r.giveWay("it can't take proposals, and a follower would do better")
 	case r.now-r.reign.fed > starvedTicks+silenceTicks:
@@ -236,8 +237,7 @@ func (r *Replica) govern() bool {
 			boot, isProven = p.boot, p.proven
 		}
 		if boot != 0 && !isProven && !f.named {
-			data := binary.LittleEndian.AppendUint64([]byte{bootEntry}, s.ID)
-			f.named = r.propose(&pb.Entry{Data: binary.LittleEndian.AppendUint64(data, boot)}, nil) == nil
+			f.named = r.propose(newBootEntry(s.ID, boot), nil) == nil
 			return f.named
 		}
 		if !s.Voter && f.proven && r.now-f.replied <= 1 && f.upTo+r.keepEntries/8 >= r.hard.Commit && r.leading() {

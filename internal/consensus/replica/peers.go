@@ -20,6 +20,11 @@ type peer struct {
 	heard     int64  // when, from that boot
 	last      Header // the latest from that boot
 	proven    bool   // once true, true for the rest of that boot
+
+	disconnected bool      // its stream has closed since it was last heard
+	farewell     *Farewell // of that boot, if it has been stopped on purpose
+	testimony    *Farewell // what this node can tell that boot of the one before
+	testified    *Farewell // what that boot has told this one
 }
 
 func (r *Replica) peer(id uint64) *peer {
@@ -42,7 +47,7 @@ func (r *Replica) addPeer(id uint64) *peer {
 }
 
 func (r *Replica) reachable(p *peer) bool {
-	return p.boot != 0 && r.now-p.heard <= silenceTicks
+	return p.boot != 0 && p.farewell == nil && r.now-p.heard <= silenceTicks
 }
 
 // member finds a node's address. The operator's list comes first, so that a
@@ -86,6 +91,7 @@ func (r *Replica) admit(e Envelope) *peer {
 		}
 	}
 	p.heard, p.last, p.proven = r.now, e.Header, p.proven || e.Proven
+	p.disconnected = false
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}
@@ -94,7 +100,7 @@ func (r *Replica) admit(e Envelope) *peer {
 
 // acceptBoot forgets all that the peer's previous boot said or was owed.
 func (r *Replica) acceptBoot(p *peer, boot uint64) {
-	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1}
+	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1, testimony: r.testimonyFor(p, boot)}
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}
@@ -107,14 +113,23 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 // Disconnected reports that a peer's stream has ended, as it does at once when
 // its process dies. It only hastens an election; a false alarm does no harm.
 func (r *Replica) Disconnected(id uint64) {
+	if p := r.peer(id); p != nil {
+		p.disconnected = true
+	}
 	r.suspect(id, "its connection closed")
 	r.settle()
 }
 
 func (r *Replica) greetPeers() {
+	if r.departure != nil {
+		return
+	}
 	for _, p := range r.peers {
 		if !r.roll.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
 			r.host.Send(r.member(p.id), r.envelope(p, p.boot, nil))
+		}
+		if p.testimony != nil && !p.proven {
+			r.notify(p, Notice{Testimony: p.testimony})
 		}
 	}
 }
@@ -131,7 +146,7 @@ func (r *Replica) isListed(id uint64) bool {
 
 // send addresses m to the boot that it was made for.
 func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
-	if boot != 0 && boot == to.boot {
+	if boot != 0 && boot == to.boot && r.departure == nil {
 		r.host.Send(r.member(to.id), r.envelope(to, boot, m))
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,19 @@ func payload(e *pb.Entry) ([]byte, bool) {
 		return nil, false
 	}
 	return e.Data[1:], true
+}
+
+func newBootEntry(id, boot uint64) *pb.Entry {
+	data := binary.LittleEndian.AppendUint64([]byte{bootEntry}, id)
+	return &pb.Entry{Data: binary.LittleEndian.AppendUint64(data, boot)}
+}
+
+// parseBootEntry returns the node and boot that an entry names, if it is of that kind.
+func parseBootEntry(e *pb.Entry) (id, boot uint64, ok bool) {
+	if e.GetType() != pb.EntryNormal || len(e.Data) != 17 || e.Data[0] != bootEntry {
+		return 0, 0, false
+	}
+	return binary.LittleEndian.Uint64(e.Data[1:]), binary.LittleEndian.Uint64(e.Data[9:]), true
 }
 
 // A NotLeaderError says that a proposal was not made, and never will take
@@ -59,6 +73,8 @@ func (r *Replica) Propose(data []byte, done func(result any, err error)) error {
 
 func (r *Replica) mayPropose() error {
 	switch {
+	case r.departure != nil:
+		return &NotLeaderError{}
 	case r.reign == nil && r.leader != 0:
 		return &NotLeaderError{Leader: r.member(r.leader)}
 	case r.localTrouble() != nil:

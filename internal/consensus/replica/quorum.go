@@ -33,60 +33,46 @@ func (r *Replica) quorum(claimOf func(id uint64) claim) uint64 {
 	return majority
 }
 
+func majorityOf(voters int) int { return voters/2 + 1 }
+
 // objectors returns the nodes that cast doubt on who "every voter" is.
 //
-// An old disk also has an old membership, perhaps this node alone. So a node
-// that the operator lists, but that has no vote in this log, must have been
-// heard; and no node without a vote may know of a commit that this log lacks.
+// An old disk also has an old membership, perhaps this node alone. So no node
+// without a vote may know of a commit that this log lacks, and those that the
+// operator lists are waited for if their silence could hide a later membership.
 func (r *Replica) objectors() (ids []uint64) {
+	waitForListed := r.now < silenceTicks || r.membershipInDoubt()
 	for _, p := range r.peers {
 		if r.isVoter(p.id) || r.roll.isRemoved(p.id) {
 			continue
 		}
-		if p.boot == 0 && r.isListed(p.id) || !r.holds(p.last.Commit, p.last.CommitTerm) {
+		awaited := waitForListed && p.boot == 0 && r.isListed(p.id)
+		if awaited || !r.holds(p.last.Commit, p.last.CommitTerm) {
 			ids = append(ids, p.id)
 		}
 	}
 	return ids
 }
 
-// A proof takes a boot through its stages, in order.
-type proof struct {
-	stage stage
-	fetch attempt
-}
-
-type stage int
-
-const (
-	unnamed stage = iota // no applied entry names this boot
-	named                // one does; retained objects are being fetched
-	whole                // they are here; the mark is being written
-	proven
-)
-
-func (r *Replica) proven() bool { return r.proof.stage == proven }
-
-// noteRoll looks for this boot in a roll that has just been applied.
-func (r *Replica) noteRoll(applied roll) {
-	if r.proof.stage == unnamed && applied.Boots[r.id] == r.boot {
-		r.proof.stage = named
-	}
-}
-
-func (r *Replica) runProof() {
-	if r.proof.stage != named || !r.proof.fetch.begin(r.now) {
-		return
-	}
-	f := Fetch{Kind: FetchRetained}
+// membershipInDoubt reports whether the operator's list could be the true
+// membership, with all of this log's voters unaware of it.
+//
+// The first change after this log's membership was stored by a majority of its
+// voters. For none to remember, all of those must have been rolled back, and
+// they must be a minority of the cluster as it then became. One more node, such
+// as one that was added and never started, is too few for that. A voter that is
+// no longer listed may have left, and then its disk vouches for nothing.
+func (r *Replica) membershipInDoubt() bool {
+	voters := 0
 	for _, s := range r.seats() {
-		if s.ID != r.id && s.Voter {
-			f.From = append(f.From, r.member(s.ID))
+		if !s.Voter {
+			continue
 		}
+		if !r.isListed(s.ID) {
+			return true
+		}
+		voters++
 	}
-	r.host.Fetch(f, r.later(func(err error) {
-		if r.proof.fetch.end(r.now, err) {
-			r.proof.stage, r.disk.dirty = whole, true
-		}
-	}))
+	listed := len(r.listed)
+	return majorityOf(voters) <= listed-majorityOf(listed)
 }

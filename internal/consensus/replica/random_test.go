@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"runtime"
@@ -11,8 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 var (
@@ -128,7 +125,6 @@ func chaos(w *world) {
 	for _, n := range w.members() {
 		n.start()
 	}
-	w.after(limit/2, w.wipeStuckLeader)
 	w.commit(limit)
 	w.await(2*limit, "the operator to finish", replaced)
 	w.heal(limit)
@@ -143,29 +139,6 @@ func (w *world) provenMajorityIsUp() bool {
 		}
 	}
 	return up > len(w.newestSeats)/2
-}
-
-// wipeStuckLeader is the operator's remedy for the one wait that doesn't end by
-// itself: every member is needed, and the unproven leader has lost the only copy
-// of an uncommitted entry's object.
-func (w *world) wipeStuckLeader() {
-	for _, n := range w.members() {
-		r := n.replica
-		if r == nil || r.proven() || !n.rolledBack || w.provenMajorityIsUp() {
-			continue
-		}
-		if slices.ContainsFunc(r.entriesFrom(w.newestCommit+1), func(e *pb.Entry) bool {
-			data, named := payload(e)
-			return named && !slices.ContainsFunc(w.members(), func(o *node) bool { return o.objects[binary.LittleEndian.Uint64(data)] })
-		}) {
-			if r.reign == nil { // it keeps giving way and being elected again
-				w.after(tick, w.wipeStuckLeader)
-				return
-			}
-			n.wipe()
-			n.start()
-		}
-	}
 }
 
 // load proposes on whoever thinks that it leads, reads anywhere, and takes backups.
@@ -250,7 +223,16 @@ func (w *world) fault(minority int) {
 			}
 		}
 	}
-	switch roll := w.random.IntN(100); {
+	switch roll := w.random.IntN(116); {
+	case roll >= 112:
+		n.vouch()
+	case roll >= 100:
+		n.stop(func() {
+			if w.chance(0.6) {
+				n.reboot()
+			}
+			restart(n)
+		})
 	case roll < 8:
 		n.crash()
 		restart(n)
@@ -265,10 +247,10 @@ func (w *world) fault(minority int) {
 	case roll < 38 && len(others) < minority:
 		switch {
 		case w.chance(0.1): // only the objects
-			n.reboot()
+			pick(w, n.crash, n.reboot)()
 			n.rollBack(backup{disk: n.disk})
 		case len(n.backups) > 0 && w.chance(0.6):
-			n.rollBack(pick(w, n.backups...))
+			n.rollBack(pick(w, pick(w, n.backups...), n.backups[len(n.backups)-1]))
 		default:
 			n.wipe()
 		}

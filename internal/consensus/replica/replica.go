@@ -8,7 +8,9 @@
 //     majority of proven voters, or every voter (quorum.go, election.go, leader.go).
 //   - Entries and snapshots reach raft only once their objects are here (fetch.go).
 //   - Nothing is promised to a peer before it is on disk and, if this node is
-//     proven, in the mark (save.go).
+//     proven, in the mark (save.go, mark.go).
+//
+// proof.go says how a boot comes to be proven.
 package replica
 
 import (
@@ -48,7 +50,7 @@ type Config struct {
 	Boot    uint64   // random and not zero; it also seeds the election timer
 	Members []Member // as the operator lists them
 	Disk    Image
-	Marked  bool // whether the mark matched Disk
+	Evidence
 	// KeepEntries is how many applied entries stay in the log for laggards.
 	KeepEntries uint64
 }
@@ -73,6 +75,7 @@ type Replica struct {
 	peers      []*peer // in order of ID
 	dismissed  bool    // a peer said that this node has been removed
 	proof      proof
+	departure  *departure // nil until Leave is called
 	election   election
 	reign      *reign // nil unless this node leads
 	gate       gate
@@ -93,8 +96,10 @@ func New(cfg Config, host Host) (*Replica, error) {
 		// out, so the first write replaces it all.
 		disk: disk{rewrite: true, saved: cfg.Disk.Position(), commit: cfg.Disk.Commit},
 	}
+	r.proof = newProof(cfg.Disk, cfg.Evidence)
 	if cfg.Marked {
-		r.proof.stage = proven
+		r.proof.marked = true
+		r.proof.logCurrent = len(cfg.Witnesses) == 0
 	}
 	if snapshot := cfg.Disk.Snapshot; snapshot != nil {
 		if _, _, err := decodeSnapshot(snapshot); err != nil {
@@ -127,6 +132,10 @@ func New(cfg Config, host Host) (*Replica, error) {
 // Tick advances the replica's time.
 func (r *Replica) Tick() {
 	r.now++
+	if r.departure != nil {
+		r.sayFarewell()
+		return
+	}
 	if r.reign != nil {
 		r.tickLeader()
 	} else {
@@ -139,7 +148,16 @@ func (r *Replica) Tick() {
 
 // Receive takes an envelope from an authenticated peer.
 func (r *Replica) Receive(e Envelope) {
-	if p := r.admit(e); p != nil && e.Message != nil {
+	if r.departure != nil {
+		r.receiveWhileLeaving(e)
+		return
+	}
+	switch p := r.admit(e); {
+	case p == nil:
+	case e.Notice != nil:
+		r.takeNotice(p, *e.Notice)
+	case e.Message != nil:
+		r.noteAccepted(p) // greetings are sent to any boot, but messages are not
 		r.route(p, e.Proven, e.Message)
 	}
 	r.settle()
@@ -235,6 +253,10 @@ func (r *Replica) changeRole() {
 
 // settle starts whatever work has become possible. Every entry point ends with it.
 func (r *Replica) settle() {
+	if r.departure != nil {
+		r.runDeparture()
+		return
+	}
 	r.drain()
 	for again := true; again; {
 		again = r.runMachine() || r.govern() || r.campaignAlone()

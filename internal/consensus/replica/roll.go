@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -86,17 +85,17 @@ func (l roll) with(s seat) []seat {
 
 // after returns the roll as an entry leaves it.
 func (l roll) after(e *pb.Entry) roll {
-	switch {
-	case e.GetType() == pb.EntryConfChange:
+	switch id, boot, namesBoot := parseBootEntry(e); {
+	case isMembershipChange(e):
 		var change pb.ConfChange
 		must(proto.Unmarshal(e.Data, &change))
 		next := roll{Boots: l.Boots}
 		must(json.Unmarshal(change.Context, &next))
 		return next
-	case len(e.Data) == 17 && e.Data[0] == bootEntry:
+	case namesBoot:
 		boots := map[uint64]uint64{}
 		maps.Copy(boots, l.Boots)
-		boots[binary.LittleEndian.Uint64(e.Data[1:])] = binary.LittleEndian.Uint64(e.Data[9:])
+		boots[id] = boot
 		l.Boots = boots
 	}
 	return l

@@ -12,9 +12,10 @@ import (
 // {From, To}, then writes, then sets it to {To, To}.
 type Write struct {
 	Image
-	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
-	Marked   bool
-	From, To Position // the disk's, before and after
+	Whole     bool // Image replaces what the disk holds, atomically; otherwise it is added
+	Marked    bool
+	From, To  Position // the disk's, before and after
+	Witnesses []uint64 // for the mark
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -33,6 +34,7 @@ type disk struct {
 type reply struct {
 	message *pb.Message
 	boot    uint64
+	proven  bool // whether this node was, when it decided on the reply
 }
 
 var errHungDisk = errors.New("write the log: one write has taken over ten seconds")
@@ -62,7 +64,7 @@ func (r *Replica) queueWrite(m *pb.Message) {
 		if p := r.peer(response.GetTo()); p == nil {
 			d.replies = append(d.replies, reply{message: response})
 		} else if r.diskTrouble() == nil { // or they would pile up
-			d.replies = append(d.replies, reply{response, p.boot})
+			d.replies = append(d.replies, reply{message: response, boot: p.boot, proven: r.proven()})
 		}
 	}
 }
@@ -88,19 +90,7 @@ func (r *Replica) runDisk() {
 	if !d.begin(r.now) {
 		return
 	}
-	last := r.lastIndex()
-	w := Write{
-		Image: Image{HardState: r.hard}, Whole: d.rewrite, Marked: r.proof.stage >= whole,
-		From: d.saved, To: Position{r.hard.Term, r.hard.Vote, last, value(r.log.Term(last))},
-	}
-	if w.Whole {
-		if snapshot := value(r.log.Snapshot()); !raft.IsEmptySnap(snapshot) {
-			w.Snapshot = snapshot
-		}
-		w.Entries = r.entriesFrom(r.machine.snapshotIndex + 1)
-	} else if d.from != 0 {
-		w.Entries = r.entriesFrom(d.from)
-	}
+	w := r.nextWrite()
 	replies := d.replies
 	d.dirty, d.rewrite, d.from, d.replies = false, false, 0, nil
 
@@ -115,18 +105,46 @@ func (r *Replica) runDisk() {
 			return
 		}
 		d.saved, d.commit = w.To, w.Commit
+		if r.departure != nil {
+			return
+		}
 		r.deliver(replies)
-		if w.Marked && !r.proven() {
-			r.proof.stage = proven
+		if w.Marked && !r.proof.marked {
+			r.proof.marked = true
 			r.greetPeers()
 		}
 	}))
+}
+
+// nextWrite returns the write that brings the disk up to date.
+func (r *Replica) nextWrite() Write {
+	end := r.endAt(r.lastIndex())
+	w := Write{
+		Image:     Image{HardState: r.hard},
+		Whole:     r.disk.rewrite,
+		Marked:    r.proof.marked || r.proof.logCurrent,
+		From:      r.disk.saved,
+		To:        Position{Term: r.hard.Term, Vote: r.hard.Vote, LastIndex: end.Index, LastTerm: end.Term},
+		Witnesses: r.proof.evidence.Witnesses,
+	}
+	if w.Whole {
+		snapshot := value(r.log.Snapshot())
+		if !raft.IsEmptySnap(snapshot) {
+			w.Snapshot = snapshot
+		}
+		w.Entries = r.entriesFrom(r.machine.snapshotIndex + 1)
+	} else if r.disk.from != 0 {
+		w.Entries = r.entriesFrom(r.disk.from)
+	}
+	return w
 }
 
 // deliver sends replies whose promises are now on disk.
 func (r *Replica) deliver(replies []reply) {
 	for _, re := range replies {
 		switch m := re.message; {
+		case m.GetTo() != r.id && isVoteResponse(m):
+			r.sendVote(re)
 		case m.GetTo() != r.id:
 			if p := r.peer(m.GetTo()); p != nil {
 				r.send(p, re.boot, m)

@@ -291,8 +291,12 @@ func TestRestartsResume(t *testing.T) {
 
 func TestMarkCoversTermAndVote(t *testing.T) {
 	disk := Image{HardState: HardState{Term: 3, Vote: 2}, Entries: []*pb.Entry{{Index: new(uint64(1)), Term: new(uint64(2))}}}
-	mark := Mark{disk.Position(), disk.Position()}
-	if !mark.Matches(disk) {
+	mark := Mark{From: disk.Position(), To: disk.Position()}
+	matches := func(m Mark, disk Image) bool {
+		evidence, _ := m.Check(disk)
+		return evidence.Marked
+	}
+	if !matches(mark, disk) {
 		t.Error("a disk does not match its own mark")
 	}
 	for _, older := range []Image{
@@ -301,8 +305,11 @@ func TestMarkCoversTermAndVote(t *testing.T) {
 		{HardState: disk.HardState},
 		{},
 	} {
-		if mark.Matches(older) || (Mark{}).Matches(older) {
+		if matches(mark, older) || matches(Mark{}, older) {
 			t.Errorf("%+v passes for current", older.Position())
+		}
+		if _, kept := mark.Check(older); kept != nil && matches(*kept, disk) {
+			t.Errorf("the mark outlived a start on %+v", older.Position())
 		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"container/heap"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -133,8 +134,8 @@ func (w *world) await(limit time.Duration, what string, done func() bool) {
 		var states string
 		for _, n := range w.nodes {
 			if r := n.replica; r != nil {
-				states += fmt.Sprintf("\n  %d: %v of %d, %+v, last %d, applied %d, stage %d, voters %v: %s",
-					n.ID, r.role, r.leader, r.hard, r.lastIndex(), r.machine.applied, r.proof.stage, r.roll.confState().Voters, r.Status().Waiting)
+				states += fmt.Sprintf("\n  %d: %v of %d, %+v, last %d, applied %d, proven %t, voters %v: %s",
+					n.ID, r.role, r.leader, r.hard, r.lastIndex(), r.machine.applied, r.proven(), r.roll.confState().Voters, r.Status().Waiting)
 			}
 		}
 		violated("stall: waited %v for %s%s", limit, what, states)
@@ -159,6 +160,10 @@ func (w *world) deliver(to uint64, e Envelope) {
 		w.logf("%d>%d %v term %d index %d+%d commit %d reject %t proven %t",
 			e.From, to, m.GetType(), m.GetTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject(), e.Proven)
 	}
+	if e.Notice != nil {
+		e = value(ParseEnvelope(e.Append(nil)))
+		w.logf("%d>%d notice %s", e.From, to, value(json.Marshal(e.Notice)))
+	}
 	n.call(n.replica, func() { n.replica.Receive(e) })
 }
 
@@ -181,6 +186,9 @@ func (w *world) calm() {
 	for _, n := range w.nodes {
 		n.troubles = troubles{}
 		n.resume()
+		if n.replica != nil && n.replica.departure != nil {
+			n.crash() // so that it can be started again
+		}
 	}
 }
 

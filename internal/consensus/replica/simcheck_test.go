@@ -1,5 +1,7 @@
 package replica
 
+import "encoding/binary"
+
 // A history is what has happened anywhere in a world, which no node may contradict.
 type history struct {
 	terms   map[uint64]uint64 // of committed entries, by index
@@ -99,6 +101,11 @@ func (n *node) check(seatsBefore []seat) {
 		}
 	}
 	if r.proven() && !r.Replaying() && r.machine.err == nil && !n.stock {
+		if n.rolledBack {
+			for _, data := range r.Unapplied() {
+				n.requireObject("is proven with the unapplied", binary.LittleEndian.Uint64(data))
+			}
+		}
 		n.rolledBack = false
 		if k := len(n.state.Retained); k > 0 {
 			n.requireObject("is proven with", n.state.Retained[0].Object)

@@ -61,18 +61,21 @@ func (n *node) start() {
 	if n.replica != nil {
 		return
 	}
-	marked := n.mark != nil && n.mark.Matches(n.disk)
-	if !marked {
-		n.mark = nil
+	var evidence Evidence
+	if n.mark != nil {
+		evidence, n.mark = n.mark.Check(n.disk)
 	}
-	if n.owedProof && !marked && !n.stock {
+	if n.stock {
+		evidence = Evidence{Marked: true}
+	}
+	if n.owedProof && !evidence.Marked {
 		violated("node %d only crashed, but its mark does not match", n.ID)
 	}
-	n.logf("start %d: marked %t, at %+v", n.ID, marked, n.disk.Position())
+	n.logf("start %d: %+v, at %+v", n.ID, evidence, n.disk.Position())
 	n.state, n.checked = state{}, 0
 	r := value(New(Config{
 		ID: n.ID, Boot: n.random.Uint64() | 1, Members: n.listed, Disk: n.disk,
-		Marked: marked || n.stock, KeepEntries: 16,
+		Evidence: evidence, KeepEntries: 16,
 	}, n))
 	n.replica = r
 	period := tick - tick/20 + n.upTo(tick/10)
@@ -97,7 +100,9 @@ func (n *node) call(r *Replica, f func()) {
 	default:
 		seats := r.seats()
 		f()
-		n.check(seats)
+		if n.replica == r {
+			n.check(seats)
+		}
 	}
 }
 
@@ -131,6 +136,35 @@ func (n *node) crash() {
 	}
 	n.replica, n.writing, n.paused, n.backlog = nil, nil, false, nil
 	n.stops++
+}
+
+// stop ends the process on purpose, and then calls then. It backs the disk up, as
+// an operator might: no backup is more dangerous to a witness than that one.
+func (n *node) stop(then func()) {
+	r := n.replica
+	n.call(r, func() {
+		n.logf("stop %d", n.ID)
+		r.Leave(func() {
+			n.soon(0, func() {
+				n.crash()
+				n.backUp()
+				then()
+			})
+		})
+	})
+}
+
+// vouch is an honest admin: the disk was not rolled back, and no node that is
+// cut off is still running as a witness of its last stop.
+func (n *node) vouch() {
+	witnessed := slices.ContainsFunc(n.nodes, func(o *node) bool {
+		return o.replica != nil && o.replica.peer(n.ID) != nil && o.replica.peer(n.ID).farewell != nil
+	})
+	if n.replica == nil || n.paused || n.rolledBack || witnessed {
+		return
+	}
+	n.logf("vouch for %d", n.ID)
+	n.call(n.replica, func() { _ = n.replica.Vouch() })
 }
 
 // reboot cuts the power, which takes the mark and what was not synced.
@@ -208,7 +242,7 @@ func (n *node) Save(w Write, done func(error)) {
 		}
 	}
 	if w.Marked {
-		n.mark = &Mark{w.From, w.To}
+		n.mark = &Mark{From: w.From, To: w.To, Witnesses: w.Witnesses}
 	}
 	n.writing = &w
 	n.soon(2*time.Millisecond+n.slowDisk, func() {
@@ -223,7 +257,7 @@ func (n *node) Save(w Write, done func(error)) {
 		n.write(w)
 		n.synced = n.disk
 		if w.Marked {
-			n.mark = &Mark{w.To, w.To}
+			n.mark = &Mark{From: w.To, To: w.To, Witnesses: w.Witnesses}
 		}
 		done(nil)
 	})
@@ -269,7 +303,7 @@ func (n *node) Fetch(f Fetch, done func(error)) func() {
 	n.fetches++
 	wanted := n.state
 	switch f.Kind {
-	case FetchEntry:
+	case FetchEntry, FetchLogged:
 		wanted = state{Retained: []version{{Object: binary.LittleEndian.Uint64(f.Data)}}}
 	case FetchSnapshot:
 		wanted = state{}
@@ -294,6 +328,8 @@ func (n *node) Fetch(f Fetch, done func(error)) func() {
 		switch {
 		case complete:
 			done(nil)
+		case f.Kind == FetchLogged && n.reachesAll(f.From):
+			done(ErrLost)
 		case f.Kind == FetchEntry && n.chance(0.9):
 			n.soon(3*tick, try)
 		default:
@@ -302,6 +338,15 @@ func (n *node) Fetch(f Fetch, done func(error)) func() {
 	}
 	n.soon(time.Millisecond+n.slowFetch, try)
 	return func() { cancelled = true }
+}
+
+func (n *node) reachesAll(peers []Member) bool {
+	for _, m := range peers {
+		if n.nodes[m.ID-1].replica == nil || n.cut[[2]uint64{m.ID, n.ID}] {
+			return false
+		}
+	}
+	return len(peers) > 0
 }
 
 func (n *node) copyObject(object uint64) bool {

@@ -22,6 +22,9 @@ type Status struct {
 	// Waiting says in words what keeps this node from being proven or the cluster
 	// from committing. It is empty when all is well.
 	Waiting string
+	// Vouchable lists the voters that are up but not proven, if the cluster waits
+	// for a missing node only because of that. See [Replica.Vouch].
+	Vouchable []Member
 	// LastLoss says in words why the last leader stopped being this node's.
 	LastLoss string
 }
@@ -39,7 +42,7 @@ type MemberStatus struct {
 // Status reports what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{
-		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven() && r.machine.applied >= r.replayGoal,
+		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(),
 		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.roll.Removed,
 	}
@@ -51,6 +54,9 @@ func (r *Replica) Status() Status {
 		s.Members = append(s.Members, r.memberStatus(seat))
 	}
 	s.Waiting = r.waiting(s)
+	if r.leader == 0 {
+		s.Vouchable = r.vouchable(s.Members)
+	}
 	return s
 }
 
@@ -76,6 +82,10 @@ func (r *Replica) waiting(s Status) string {
 	if err := r.localTrouble(); err != nil {
 		return fmt.Sprintf("this node can't %v", err)
 	}
+	if r.leader == 0 && r.election.regressed {
+		return "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
+			"put the current disks back, or run slipway recover"
+	}
 	if r.leader == 0 || r.reign != nil {
 		if why := r.missingQuorum(s.Members); why != "" {
 			return why
@@ -84,11 +94,13 @@ func (r *Replica) waiting(s Status) string {
 	switch {
 	case r.gate.err != nil:
 		return fmt.Sprintf("this node can't fetch the leader's objects: %v", r.gate.err)
-	case r.proof.fetch.err != nil:
-		return fmt.Sprintf("this node can't fetch the retained objects: %v", r.proof.fetch.err)
+	case r.proof.checkEntry.err != nil:
+		return fmt.Sprintf("this node can't fetch the objects of an entry in its log: %v", r.proof.checkEntry.err)
+	case r.proof.checkStore.err != nil:
+		return fmt.Sprintf("this node can't fetch the retained objects: %v", r.proof.checkStore.err)
 	case r.leader == 0:
 		return "electing a leader"
-	case r.proof.stage == named, r.gate.held.GetSnapshot() != nil:
+	case r.proof.logCurrent && !r.proof.storeWhole, r.gate.held.GetSnapshot() != nil:
 		return "fetching the objects of the retained versions"
 	case !s.Proven:
 		return "catching up with the log, to be proven"
@@ -132,6 +144,30 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 		return fmt.Sprintf("waiting for %s: it has no vote in this node's log, but that log may be old", strings.Join(missing, " and "))
 	}
 	return ""
+}
+
+func (r *Replica) vouchable(members []MemberStatus) []Member {
+	var unproven []Member
+	var voters, up int
+	for _, m := range members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		if m.Reachable {
+			up++
+		}
+		// A vouch does nothing for a node that is only refilling its store.
+		if m.Reachable && !m.Proven && (m.ID != r.id || !r.proof.logCurrent) {
+			unproven = append(unproven, m.Member)
+		}
+	}
+	everyoneWillDo := up == voters && len(r.objectors()) == 0
+	provenWillDo := up-len(unproven) >= majorityOf(voters)
+	if everyoneWillDo || provenWillDo || up < majorityOf(voters) {
+		return nil
+	}
+	return unproven
 }
 
 func describe(m Member) string { return fmt.Sprintf("node %d at %s", m.ID, m.Addr) }

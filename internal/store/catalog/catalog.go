@@ -95,12 +95,15 @@ func (c *Catalog) Under(prefix string) map[string][]byte {
 
 // Set durably gives a key a value; an empty one deletes it. After an error the
 // key keeps its old value, though a crash may yet bring out the new one.
-func (c *Catalog) Set(key string, value []byte) error { return c.set(key, value, true) }
+func (c *Catalog) Set(key string, value []byte) error { return c.SetAll(map[string][]byte{key: value}) }
+
+// SetAll is Set for many keys, with one sync. A crash may bring out only some of them.
+func (c *Catalog) SetAll(values map[string][]byte) error { return c.set(values, true) }
 
 // SetLazily is Set, except that a power cut before the next Set or Sync may undo it.
-func (c *Catalog) SetLazily(key string, value []byte) error { return c.set(key, value, false) }
+func (c *Catalog) SetLazily(key string, value []byte) error { return c.set(map[string][]byte{key: value}, false) }
 
-func (c *Catalog) set(key string, value []byte, sync bool) error {
+func (c *Catalog) set(values map[string][]byte, sync bool) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.log == nil || c.end > 2*c.Size()+slack {
@@ -108,7 +111,7 @@ func (c *Catalog) set(key string, value []byte, sync bool) error {
 			return err
 		}
 	}
-	lines := appendLines(nil, key, value)
+	lines := encode(values)
 	_, err := c.log.WriteAt(lines, c.end)
 	if err == nil && sync {
 		err = c.log.Sync()
@@ -119,7 +122,9 @@ func (c *Catalog) set(key string, value []byte, sync bool) error {
 	c.end += int64(len(lines))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.assign(key, bytes.Clone(value))
+	for key, value := range values {
+		c.assign(key, bytes.Clone(value))
+	}
 	return nil
 }
 
@@ -151,10 +156,7 @@ func (c *Catalog) Close() error {
 }
 
 func (c *Catalog) rewrite() error {
-	var data []byte
-	for _, key := range slices.Sorted(maps.Keys(c.values)) {
-		data = appendLines(data, key, c.values[key])
-	}
+	data := encode(c.values)
 	if err := c.abandonLog(); err != nil {
 		return err
 	}
@@ -187,6 +189,18 @@ func (c *Catalog) assign(key string, value []byte) {
 
 func linesSize(key string, value []byte) int64 {
 	return 2 * int64(base64.StdEncoding.EncodedLen(2+len(key)+len(value)+disk.ChecksumSize)+2)
+}
+
+func encode(values map[string][]byte) []byte {
+	var size int64
+	for key, value := range values {
+		size += linesSize(key, value)
+	}
+	lines := make([]byte, 0, size)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		lines = appendLines(lines, key, values[key])
+	}
+	return lines
 }
 
 // appendLines gives each copy two newlines of its own, so that no single byte

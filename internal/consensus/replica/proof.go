@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// ErrLost is how a [FetchLogged] fails when this node lacks one of the entry's
+// objects and every other voter has answered that it does too.
+var ErrLost = errors.New("no member has its objects")
+
+// A proof tracks whether this boot may count towards a majority.
+//
+// Raft is safe because a node keeps its promises: its vote, and the entries that
+// it acknowledged. Here an acknowledgement also promises the entry's objects. A
+// node may start on a disk that has forgotten any of these, so each boot has to
+// show two things, in either order:
+//
+//   - Its log is current: it holds every promise of earlier boots that can still
+//     matter. Any one of these shows it: a matching mark; the testimony of the
+//     witnesses of a planned stop; the admin's word; or applying an entry that
+//     names this boot, since that entry was committed after all those promises.
+//   - Its store is whole: it holds the objects of the entries in that log, and of
+//     every retained version. Nothing is taken on trust here, since a store can be
+//     lost apart from its log. The check costs little if nothing is missing.
+//
+// All of the booleans only ever go from false to true.
+type proof struct {
+	evidence Evidence
+	found    Position // of the disk, at the start
+
+	// logCurrent is the first condition.
+	logCurrent bool
+	// marked says that a mark follows this boot's writes. A node waits for that
+	// before it counts, so that a crash of a proven node never costs its proof.
+	marked bool
+	// storeWhole is the second condition. It is checked against the applied state,
+	// so the check waits for the log: a stale state names objects that are gone.
+	storeWhole bool
+
+	// unchecked are the entries that were on disk at the start, are not known to be
+	// committed, and whose objects have yet to be found. They are in log order.
+	unchecked   []*pb.Entry
+	checkEntry  attempt // of unchecked[0]
+	cancelCheck func()
+	checkStore  attempt
+}
+
+func newProof(disk Image, evidence Evidence) proof {
+	p := proof{evidence: evidence, found: disk.Position()}
+	for _, e := range disk.Entries {
+		if _, isCommand := payload(e); isCommand && e.GetIndex() > disk.Commit {
+			p.unchecked = append(p.unchecked, e)
+		}
+	}
+	return p
+}
+
+func (r *Replica) proven() bool {
+	return r.proof.logCurrent && r.proof.marked && r.proof.storeWhole
+}
+
+// trustLog records that the log is current, and has the mark say so.
+func (r *Replica) trustLog() {
+	if r.proof.logCurrent {
+		return
+	}
+	r.proof.logCurrent = true
+	r.proof.evidence = Evidence{}
+	r.disk.dirty = true
+}
+
+// noteRoll looks for this boot in a roll that has just been applied.
+func (r *Replica) noteRoll(applied roll) {
+	if applied.Boots[r.id] == r.boot {
+		r.trustLog()
+	}
+}
+
+// Vouch takes the admin's word that the disk has not been replaced or restored
+// since this node was last proven. It refuses if the node can tell otherwise.
+func (r *Replica) Vouch() error {
+	defer r.settle()
+	switch {
+	case r.proof.logCurrent:
+		return nil
+	case r.proof.found.LastIndex == 0:
+		return fail.As(fail.ErrUsage, "this node started with an empty log, so it may have forgotten acknowledged publishes")
+	case r.proof.evidence.Altered:
+		return fail.As(fail.ErrUsage, "this node's log is not as it left it, so it may have forgotten acknowledged publishes")
+	}
+	r.trustLog()
+	return nil
+}
+
+// runProof starts the next check of the store, if one is due.
+func (r *Replica) runProof() {
+	p := &r.proof
+	if p.storeWhole || r.machine.applied < r.replayGoal {
+		return
+	}
+	r.dropDecidedEntries()
+	switch {
+	case len(p.unchecked) > 0:
+		r.checkLoggedEntry()
+	case p.logCurrent:
+		r.checkRetained()
+	}
+}
+
+// dropDecidedEntries stops checking the entries that a leader has overwritten,
+// and those that have been applied, which checkRetained covers.
+func (r *Replica) dropDecidedEntries() {
+	p := &r.proof
+	for len(p.unchecked) > 0 {
+		e := p.unchecked[0]
+		if e.GetIndex() > r.machine.applied && r.holds(e.GetIndex(), e.GetTerm()) {
+			return
+		}
+		if p.checkEntry.running {
+			p.cancelCheck()
+		}
+		p.checkEntry = attempt{}
+		p.unchecked = p.unchecked[1:]
+	}
+}
+
+func (r *Replica) checkLoggedEntry() {
+	p := &r.proof
+	if !p.checkEntry.begin(r.now) {
+		return
+	}
+	e := p.unchecked[0]
+	data, _ := payload(e)
+	f := Fetch{Kind: FetchLogged, From: r.otherVoters(), Index: e.GetIndex(), Data: data}
+	p.cancelCheck = r.host.Fetch(f, r.later(func(err error) {
+		if len(p.unchecked) == 0 || p.unchecked[0] != e {
+			return // it was dropped meanwhile
+		}
+		if p.checkEntry.end(r.now, err) {
+			p.unchecked = p.unchecked[1:]
+		}
+	}))
+}
+
+func (r *Replica) checkRetained() {
+	p := &r.proof
+	if !p.checkStore.begin(r.now) {
+		return
+	}
+	r.host.Fetch(Fetch{Kind: FetchRetained, From: r.otherVoters()}, r.later(func(err error) {
+		p.storeWhole = p.checkStore.end(r.now, err)
+		if r.proven() {
+			r.greetPeers()
+		}
+	}))
+}
+
+// lostEntry returns the index of an entry in this log that can never commit,
+// because no member has its objects. It returns zero if none is known.
+//
+// Such an entry was never acknowledged: that takes a majority with the objects,
+// and only a minority may lose them. A node that holds one must not lead, and
+// votes as if its log ended before it. That is as safe as an empty disk, for the
+// node is not proven, and losing objects has already put it in that minority.
+func (r *Replica) lostEntry() uint64 {
+	p := &r.proof
+	if !errors.Is(p.checkEntry.err, ErrLost) {
+		return 0
+	}
+	e := p.unchecked[0]
+	if e.GetIndex() <= r.hard.Commit || !r.holds(e.GetIndex(), e.GetTerm()) {
+		return 0
+	}
+	return e.GetIndex()
+}
+
+func (r *Replica) otherVoters() (voters []Member) {
+	for _, s := range r.seats() {
+		if s.Voter && s.ID != r.id {
+			voters = append(voters, r.member(s.ID))
+		}
+	}
+	return voters
+}

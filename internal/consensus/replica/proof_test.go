@@ -1,0 +1,311 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// stopAndWait makes a planned stop, whose disk becomes the node's last backup.
+func (n *node) stopAndWait() {
+	n.stop(func() {})
+	n.await(2*second, "a planned stop", func() bool { return n.replica == nil })
+}
+
+func (n *node) restoreLastBackup() {
+	n.reboot()
+	n.rollBack(n.backups[len(n.backups)-1])
+	n.start()
+}
+
+func (w *world) expectUnproven(n *node) {
+	w.wait(10 * second)
+	if n.replica.proven() {
+		violated("node %d is proven", n.ID)
+	}
+}
+
+// loseMinority kills as many followers as the cluster can spare, and returns
+// those and the rest.
+func (w *world) loseMinority() (alive, dead []*node) {
+	nodes := w.found()
+	alive = nodes[:majorityOf(len(nodes))]
+	dead = nodes[len(alive):]
+	for _, n := range dead {
+		n.crash()
+	}
+	w.wait(2 * second)
+	w.commit(second)
+	w.wait(tick)
+	return alive, dead
+}
+
+func forSizes(t *testing.T, script func(*world)) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) { run(t, size, false, script) })
+	}
+}
+
+func TestAMarkDoesNotProveTheStore(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		patient := n[1]
+		patient.rollBack(backup{disk: patient.disk})
+		patient.stuckFetch = true
+		patient.start()
+		w.expectUnproven(patient)
+
+		// It needs no quorum to refill its store, only a peer that has the objects.
+		n[0].crash()
+		patient.stuckFetch = false
+		w.commit(5 * second)
+	})
+}
+
+func TestAnEntryWhoseOnlyCopyIsLostBlocksNobody(t *testing.T) {
+	forSizes(t, func(w *world) {
+		n := w.found()
+		w.isolate(n[0])
+		n[0].propose()
+		w.wait(tick)
+		for _, each := range n {
+			each.reboot()
+		}
+		n[0].rollBack(backup{disk: n[0].disk})
+		w.heal(5 * second)
+	})
+}
+
+func TestPlannedRebootsResumeWithABareMajority(t *testing.T) {
+	forSizes(t, func(w *world) {
+		alive, _ := w.loseMinority()
+		for _, n := range slices.Concat(alive, alive) {
+			n.stopAndWait()
+			n.reboot()
+			w.wait(w.upTo(60 * second))
+			n.start()
+			w.commit(5 * second)
+		}
+	})
+}
+
+func TestPlannedStopsKeepTheirMarks(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		for _, each := range n { // the whole cluster: any majority may come back
+			each.stopAndWait()
+		}
+		n[0].start()
+		n[1].start()
+		w.commit(5 * second)
+
+		n[0].stopAndWait() // its witness restarts too
+		n[1].stopAndWait()
+		n[0].start()
+		n[1].start()
+		w.commit(5 * second)
+	})
+}
+
+func TestWitnessesDoNotProveAnotherDisk(t *testing.T) {
+	forSizes(t, func(w *world) {
+		alive, _ := w.loseMinority()
+		n := alive[1]
+		n.backUp()
+		older := n.backups[0]
+		w.commit(second)
+		n.stopAndWait()
+		n.reboot()
+		n.rollBack(older)
+		n.start()
+		w.expectUnproven(n)
+		w.heal(5 * second)
+	})
+}
+
+func TestAWitnessTestifiesOnce(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		alive, dead := w.loseMinority()
+		witness, n := alive[0], alive[1]
+		n.stopAndWait()
+		n.reboot()
+		n.start()
+		w.await(5*second, "its proof", n.replica.proven)
+
+		w.isolate(witness)
+		dead[0].start()
+		w.commit(10 * second)
+		dead[0].crash()
+		n.restoreLastBackup()
+		clear(w.cut)
+		w.expectUnproven(n)
+		w.heal(5 * second)
+	})
+}
+
+// The node's own mark must not prove it behind its witness's back.
+func TestAWitnessThatIsCutOffStaysRight(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		alive, dead := w.loseMinority()
+		witness, n := alive[0], alive[1]
+		n.stopAndWait()
+		w.isolate(witness)
+		n.start()
+		dead[0].start()
+		w.expectUnproven(n)
+		w.heal(5 * second)
+	})
+}
+
+// Of five nodes, the log can prove a boot that neither witness has heard.
+func TestAWitnessThatHoldsALaterProofIsSilent(t *testing.T) {
+	run(t, 5, false, func(w *world) {
+		alive, dead := w.loseMinority()
+		n, witnesses := alive[2], alive[:2]
+		n.stopAndWait()
+		n.reboot()
+		w.isolate(n, dead[0], dead[1])
+		dead[0].start()
+		dead[1].start()
+		for _, a := range witnesses {
+			for _, b := range dead {
+				delete(w.cut, [2]uint64{a.ID, b.ID})
+				delete(w.cut, [2]uint64{b.ID, a.ID})
+			}
+		}
+		w.wait(3 * second) // the leader's term ends if it must
+		w.commit(10 * second)
+		w.wait(second)
+		w.withhold(func(from, _ *node, kind pb.MessageType) bool { return kind == pb.MsgPreVote && from != dead[0] })
+		w.leader().call(w.leader().replica, w.leader().replica.Yield)
+		w.await(20*second, "an outsider to lead", func() bool { return w.leader() == dead[0] })
+		n.start()
+		w.await(5*second, "its proof", n.replica.proven)
+
+		w.isolate(witnesses...)
+		w.commit(5 * second)
+		dead[0].crash()
+		dead[1].crash()
+		n.restoreLastBackup()
+		w.calm()
+		w.expectUnproven(n)
+		w.heal(10 * second)
+	})
+}
+
+func TestAVouchEndsTheWaitAfterAPowerCut(t *testing.T) {
+	forSizes(t, func(w *world) {
+		alive, _ := w.loseMinority()
+		for _, n := range alive {
+			n.reboot()
+			n.start()
+		}
+		w.expectUnproven(alive[0])
+		if got := alive[0].replica.Status().Vouchable; len(got) != len(alive) {
+			violated("the status offers a vouch for %v", got)
+		}
+		for _, n := range alive {
+			n.vouch()
+		}
+		w.commit(5 * second)
+		w.heal(5 * second)
+	})
+}
+
+func TestAVouchIsRefusedForADiskKnownToBeOld(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()[1]
+		n.backUp()
+		w.commit(second)
+		w.wait(tick)
+		w.isolate(n)
+		refuses := func(what string) {
+			n.start()
+			if n.replica.Vouch() == nil {
+				violated("vouched for %s", what)
+			}
+			n.crash()
+		}
+		n.rollBack(n.backups[0])
+		refuses("a disk that is behind its mark")
+		refuses("the same, at the next start")
+		n.reboot()
+		n.wipe()
+		refuses("an empty disk")
+	})
+}
+
+func TestAMajorityThatKnowsItsDisksAreOldElectsNobody(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			run(t, size, true, func(w *world) {
+				nodes := w.found()
+				for _, n := range nodes {
+					n.backUp()
+				}
+				w.commit(second)
+				w.wait(tick)
+				for _, n := range nodes {
+					n.crash()
+					n.backUp()
+					n.rollBack(n.backups[0])
+				}
+				for range 2 { // a restart of the processes changes nothing
+					for _, n := range nodes {
+						n.crash()
+						n.start()
+					}
+					w.wait(10 * second)
+					w.expectWaiting(nodes[0], "slipway recover")
+				}
+				for _, n := range nodes {
+					n.rollBack(n.backups[1])
+				}
+				w.heal(5 * second)
+			})
+		})
+	}
+}
+
+func TestAMemberThatNeverStartedBlocksNobody(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			run(t, size, false, func(w *world) {
+				nodes := w.found()
+				must(nodes[0].replica.AddMember(w.addNode().Member, nil))
+				w.commit(second)
+				for _, n := range nodes {
+					n.reboot()
+					n.start()
+				}
+				w.commit(5 * second)
+			})
+		})
+	}
+}
+
+// Three became five behind a laggard's back, and two of the five were rolled back.
+func TestTwoSilentNewcomersAreWaitedFor(t *testing.T) {
+	run(t, 3, true, func(w *world) {
+		n := w.found()
+		n[0].backUp()
+		n[1].backUp()
+		n[2].crash()
+		for range 2 {
+			joiner := w.addNode()
+			joiner.start()
+			must(n[0].replica.AddMember(joiner.Member, nil))
+			w.await(5*second, "its vote", func() bool { return n[0].replica.isVoter(joiner.ID) })
+		}
+		w.commit(second)
+		w.isolate(n...)
+		n[0].restoreLastBackup()
+		n[1].restoreLastBackup()
+		n[2].start()
+		w.wait(10 * second)
+		w.expectWaiting(n[2], "waiting for node 4")
+		w.heal(10 * second)
+	})
+}

@@ -1,0 +1,145 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer"
+)
+
+// At every start the log has the store checked, by FetchLogged and FetchRetained,
+// before the node may count or answer. With a sound store neither touches the
+// network or writes to the disk, so they pass with the peers down or the disk full.
+
+func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
+	r.peers.prefer(peers...)
+	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
+		return err
+	}
+	// The trees are pinned, so a full disk loses nothing. It must not keep the node
+	// from counting, since only the log can expire versions and make room.
+	if err := r.reconcile(); err != nil && !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	if len(peers) == 0 {
+		return nil
+	}
+	return r.refill(ctx, peers)
+}
+
+// refill fetches what the store has lost of the versions that it lists.
+func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
+	defer r.leases.drop(catchUp)
+	defer r.leases.use(catchUp)()
+	for _, version := range slices.Backward(r.store.Incomplete()) {
+		root, retained := r.root(version)
+		if !retained {
+			continue
+		}
+		if err := r.fetchAndPin(ctx, root.Tree, 0); err != nil {
+			return fmt.Errorf("fetch version %d again: %w", version, err)
+		}
+	}
+	before := r.store.Stats().Damaged
+	if before == 0 {
+		return nil
+	}
+	damaged, _ := r.store.Damaged()
+	err := transfer.Mend(ctx, r.store, r.poolOf(peers), damaged, r.log)
+	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
+	if err != nil && refusals(err) <= len(peers)/2 {
+		return fmt.Errorf("replace damaged objects: %w", err)
+	}
+	// A damaged object may be garbage, so those that the peers lack hold nothing up.
+	left := r.store.Stats().Damaged
+	if left > 0 && (err == nil || left < before) {
+		return errors.New("more of them are damaged")
+	}
+	return nil
+}
+
+func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, data []byte) error {
+	command, err := state.DecodeCommand(data)
+	if err != nil {
+		return err
+	}
+	tree := command.Tree()
+	if tree.IsZero() || len(peers) == 0 {
+		return nil // a sole member commits the entry in any case, and FetchRetained then checks it
+	}
+	upload := uploadName(command.By, command.Publish.ID)
+	defer r.leases.drop(upload)
+	defer r.leases.use(upload)()
+	pool := r.poolOf(peers)
+	err = r.fetchTree(ctx, tree, pool, 0)
+	if err == nil && r.store.Stats().Damaged > 0 {
+		err = r.mendTree(ctx, tree, pool)
+	}
+	if refusals(err) == len(peers) {
+		return fmt.Errorf("%w: %w", consensus.ErrLost, err)
+	}
+	if err != nil {
+		return err
+	}
+	return r.pins.pinUntil(0, tree)
+}
+
+// mendTree replaces the damaged objects of a sealed tree. Only a walk through all
+// of its nodes can tell those from damaged garbage.
+func (r *replica) mendTree(ctx context.Context, tree object.ID, pool *fetch.Pool) error {
+	for id, err := range manifest.NewNodes(ctx, r.store.Nodes(), object.ID{}, tree) {
+		if err != nil {
+			return err
+		}
+		node, err := r.store.Nodes().Load(ctx, id)
+		if err != nil {
+			return err
+		}
+		var damaged []object.ID
+		for child := range node.Refs() {
+			sound, err := r.store.Has(child.ID)
+			if err != nil {
+				return err
+			}
+			if !sound {
+				damaged = append(damaged, child.ID)
+			}
+		}
+		if len(damaged) == 0 {
+			continue
+		}
+		if err := transfer.Mend(ctx, r.store, pool, damaged, r.log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// poolOf returns a pool of just these voters. A member that is still joining
+// proves nothing by lacking an object.
+func (r *replica) poolOf(voters []consensus.Member) *fetch.Pool {
+	var sources []fetch.Source
+	for _, m := range voters {
+		sources = append(sources, r.peers.source(m))
+	}
+	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.log})
+	pool.SetSources(sources)
+	return pool
+}
+
+// refusals returns how many sources answered that they lack what a fetch failed to get.
+func refusals(err error) int {
+	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
+	if !ok {
+		return 0
+	}
+	return incomplete.Refusals
+}
