@@ -23,8 +23,8 @@ log after every such promise. The model lost nothing under that rule in over 3 m
 three times in a million, so they are scripted here. The first three scripts, and the plain case above, also run with the rule
 off, and must then lose an entry.
 
-**The price:** when a majority of machines reboot together, publishing waits for every member, and a member that never returns
-means `recover`. Restarts of the process alone cost nothing, thanks to the mark.
+**The price:** when a majority of machines reboot together, publishing waits for every member, or for the admin's word. Restarts of the
+process alone cost nothing, thanks to the mark. [Later changes](restart-proofs.md) extended the proof to the store, and added witnesses.
 
 ## Building it on a real library
 
