@@ -12,6 +12,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [collector](collector.md) | Reference counts, or mark and sweep? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
+| | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
