@@ -92,7 +92,8 @@ func (d *directory) Stat() (fs.FileInfo, error) { return Info{d.item}, nil }
 func (d *directory) Read([]byte) (int, error)   { return 0, pathError("read", d.item.Path, errIsDir) }
 
 func (d *directory) Close() error {
-	if d.err = fs.ErrClosed; d.stop != nil {
+	d.err = fs.ErrClosed
+	if d.stop != nil {
 		d.stop()
 	}
 	return nil
@@ -106,7 +107,9 @@ func (d *directory) ReadDir(n int) (list []fs.DirEntry, err error) {
 		entry, err, more := d.next()
 		if !more && n > 0 && len(list) == 0 {
 			return nil, io.EOF
-		} else if d.err = err; !more || err != nil {
+		}
+		d.err = err
+		if !more || err != nil {
 			break
 		}
 		list = append(list, fs.FileInfoToDirEntry(Info{manifest.Item{Path: path.Join(d.item.Path, entry.Name), Entry: entry}}))

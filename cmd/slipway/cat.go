@@ -38,12 +38,14 @@ func newCatCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if item.Path = path; item.Kind != manifest.File {
+				item.Path = path
+				if item.Kind != manifest.File {
 					return fmt.Errorf("%q is a folder", args[i])
 				}
 				file := s.Open(ctx, item)
 				_, err = file.CopyTo(cmd.OutOrStdout(), 0)
-				if _ = file.Close(); err != nil {
+				_ = file.Close()
+				if err != nil {
 					return fmt.Errorf("%q: %w", path, err)
 				}
 			}

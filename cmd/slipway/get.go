@@ -70,7 +70,8 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 				return fmt.Sprintf("%d paths written, %s received", done.Load(), units.Bytes(s.Received()))
 			})
 			err := s.Download(ctx, dir, s.Select(ctx, selection), hooks)
-			if stop(); err != nil {
+			stop()
+			if err != nil {
 				return err
 			}
 			return printVersion(cmd, s, nil)

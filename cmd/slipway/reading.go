@@ -42,8 +42,10 @@ func addReadFlags(cmd *cobra.Command) *readFlags {
 
 // chosen returns the version that the user named, if any.
 func (f *readFlags) chosen(cmd *cobra.Command) (version uint64, named bool, err error) {
-	text, source := f.version, "--version"
-	if named = cmd.Flags().Changed("version"); !named {
+	text := f.version
+	source := "--version"
+	named = cmd.Flags().Changed("version")
+	if !named {
 		source = "SLIPWAY_VERSION"
 		text, named = os.LookupEnv(source)
 	}

@@ -87,7 +87,7 @@ func checkValues(path string, text []byte, settings reflect.Type) error {
 	var parser unstable.Parser
 	for parser.Reset(text); settings.Kind() == reflect.Struct && parser.NextExpression(); {
 		setting := parser.Expression()
-		if setting.Kind != unstable.KeyValue || setting.Value().Kind != unstable.Integer && setting.Value().Kind != unstable.String {
+		if setting.Kind != unstable.KeyValue || (setting.Value().Kind != unstable.Integer && setting.Value().Kind != unstable.String) {
 			continue
 		}
 		keys := setting.Key()

@@ -138,7 +138,8 @@ func mode(e manifest.Entry) uint32 {
 }
 
 func (f *fileSystem) attr(number uint64, e manifest.Entry) fuse.Attr {
-	size, stamp := uint64(len(e.Target)), uint64(e.Stamp)
+	size := uint64(len(e.Target))
+	stamp := uint64(e.Stamp)
 	if e.Kind == manifest.File {
 		size = e.Size
 	}
@@ -150,7 +151,8 @@ func (f *fileSystem) attr(number uint64, e manifest.Entry) fuse.Attr {
 }
 
 func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entry) fuse.Status {
-	out.NodeId, out.Attr = number, f.attr(number, e)
+	out.NodeId = number
+	out.Attr = f.attr(number, e)
 	out.SetAttrTimeout(immutable)
 	out.SetEntryTimeout(immutable)
 	if number&rankMask == 0 {
@@ -254,7 +256,9 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 }
 
 func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	out.Bsize, out.Frsize, out.NameLen = 4096, 4096, manifest.MaxName
+	out.Bsize = 4096
+	out.Frsize = 4096
+	out.NameLen = manifest.MaxName
 	return fuse.OK
 }
 

@@ -60,7 +60,8 @@ func (l *lister) noteList(dir inode) {
 	if lists == walkingLists { // so listing ahead never leads to more
 		return
 	}
-	if l.lists.Add(here, lists+1); lists+1 < walkingLists {
+	l.lists.Add(here, lists+1)
+	if lists+1 < walkingLists {
 		return
 	}
 	ahead := uint64(fewBlocks)
@@ -130,7 +131,9 @@ func ListAhead(in io.Reader) {
 		path, err := paths.ReadString(0)
 		if err != nil {
 			return
-		} else if path = path[:len(path)-1]; path != "" {
+		}
+		path = path[:len(path)-1]
+		if path != "" {
 			batch = append(batch, path)
 			continue
 		}

@@ -48,7 +48,8 @@ func (r ranks) visit(dir ranked, from, to uint64, deep bool, each func(ranked) e
 			if rank+e.Count >= from {
 				err = each(ranked{*e, rank})
 			}
-			if rank++; err == nil && deep && e.Kind == manifest.Dir && rank < to && rank+e.Count > from {
+			rank++
+			if err == nil && deep && e.Kind == manifest.Dir && rank < to && rank+e.Count > from {
 				err = descend(e.Tree, rank)
 			}
 			rank += e.Count
@@ -75,7 +76,9 @@ func (r ranks) at(root ranked, rank uint64) (found ranked, err error) {
 
 // child returns the entry called name in dir, or an Absent one.
 func (r ranks) child(dir ranked, name string) (ranked, error) {
-	for id, rank := dir.Tree, dir.rank+1; !id.IsZero(); {
+	id := dir.Tree
+	rank := dir.rank + 1
+	for !id.IsZero() {
 		node, err := r.nodes.Load(r.ctx, id)
 		if err != nil {
 			return ranked{}, err

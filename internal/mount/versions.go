@@ -53,7 +53,8 @@ func (v *versions) latest(ctx context.Context) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		v.newest, v.pinnedAt = v.adopt(s).Root().Version, time.Now()
+		v.newest = v.adopt(s).Root().Version
+		v.pinnedAt = time.Now()
 	}
 	return v.newest, nil
 }

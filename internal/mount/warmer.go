@@ -84,7 +84,9 @@ func (w *warmer) store(ctx context.Context, dir inode, from uint64, deep bool) e
 	var size uint64
 	err := dir.ranks.visit(dir.ranked, from, from+blockRanks, deep, func(e ranked) error {
 		if e.Kind == manifest.File && e.Size > 0 && e.Tree.IsZero() && size+e.Size <= blockBytes {
-			files, entries, size = append(files, e), append(entries, e.Entry), size+e.Size
+			files = append(files, e)
+			entries = append(entries, e.Entry)
+			size += e.Size
 		}
 		return nil
 	})

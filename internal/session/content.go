@@ -60,7 +60,8 @@ func (s *Session) pieces(ctx context.Context, sp span) ([]piece, error) {
 		if err != nil {
 			return nil, err
 		}
-		if pieces = append(pieces, piece{Chunk: chunk, cacheable: cacheable(sp.file)}); chunk.Offset+chunk.Size >= sp.to {
+		pieces = append(pieces, piece{Chunk: chunk, cacheable: cacheable(sp.file)})
+		if chunk.Offset+chunk.Size >= sp.to {
 			break
 		}
 	}
@@ -151,17 +152,23 @@ type run []piece
 // plan sorts pieces into those to be fetched and runs.
 func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
 	s.findCached(pieces)
-	start, room := 0, uint64(0)
+	start := 0
+	room := uint64(0)
 	for i := range pieces {
 		p := &pieces[i]
-		if p.index = i; uint64(p.cached.length) != p.Size {
-			remote, room = append(remote, *p), 0
+		p.index = i
+		if uint64(p.cached.length) != p.Size {
+			remote = append(remote, *p)
+			room = 0
 			continue
 		}
 		if p.Size > room {
-			runs, start, room = append(runs, nil), i, object.MaxSize
+			runs = append(runs, nil)
+			start = i
+			room = object.MaxSize
 		}
-		runs[len(runs)-1], room = pieces[start:i+1], room-p.Size
+		runs[len(runs)-1] = pieces[start : i+1]
+		room -= p.Size
 	}
 	return remote, runs
 }
@@ -195,7 +202,8 @@ func (s *Session) readRun(ctx context.Context, r run, buffer []byte) error {
 	start := 0
 	for _, p := range r {
 		content := buffer[start:][:p.Size]
-		if s.reader.cache.read(p.ID, p.cached, content); object.Sum(content) != p.ID {
+		s.reader.cache.read(p.ID, p.cached, content)
+		if object.Sum(content) != p.ID {
 			p.index = start
 			lost = append(lost, p)
 		}
@@ -216,7 +224,8 @@ func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int
 	uses := make(map[object.ID][]piece, len(pieces))
 	var distinct []piece
 	for _, p := range pieces {
-		if uses[p.ID] = append(uses[p.ID], p); len(uses[p.ID]) == 1 {
+		uses[p.ID] = append(uses[p.ID], p)
+		if len(uses[p.ID]) == 1 {
 			distinct = append(distinct, p)
 		}
 	}
@@ -254,9 +263,11 @@ func (s *Session) cutRequests(pieces []piece) (requests [][]object.ID) {
 	share := (total + uint64(conns) - 1) / uint64(conns)
 	for _, p := range pieces {
 		if len(requests) == 0 || size >= share || size+p.Size > requestBytes || len(requests[len(requests)-1]) == fetch.MaxBatch {
-			requests, size = append(requests, nil), 0
+			requests = append(requests, nil)
+			size = 0
 		}
-		requests[len(requests)-1], size = append(requests[len(requests)-1], p.ID), size+p.Size
+		requests[len(requests)-1] = append(requests[len(requests)-1], p.ID)
+		size += p.Size
 	}
 	return requests
 }

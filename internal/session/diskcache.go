@@ -59,7 +59,8 @@ func (c *diskCache) open() *os.File {
 func (c *diskCache) close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed = true; c.file == nil {
+	c.closed = true
+	if c.file == nil {
 		return nil
 	}
 	return c.file.Close()
@@ -95,7 +96,8 @@ func (c *diskCache) probe(key object.ID) (found slot, offset int64, ok bool) {
 			return s, start + int64(i), true
 		}
 		if i == 0 || s.position+s.length < oldest.position+oldest.length {
-			oldest, offset = s, start+int64(i)
+			oldest = s
+			offset = start + int64(i)
 		}
 	}
 	return slot{}, offset, false

@@ -100,8 +100,10 @@ func cut(items iter.Seq2[manifest.Item, error], emit func(*batch) error) error {
 				}
 				b = &batch{finished: make(chan struct{})}
 			}
-			b.parts, b.size = append(b.parts, part{out, from, to}), b.size+to-from
-			if from = to; from == out.length {
+			b.parts = append(b.parts, part{out, from, to})
+			b.size += to - from
+			from = to
+			if from == out.length {
 				break
 			}
 		}
@@ -144,7 +146,8 @@ func (d *download) write(ctx context.Context, b *batch) error {
 		}
 		for _, piece := range more {
 			if piece.Offset >= p.from { // else the part before has it
-				pieces, owners = append(pieces, piece), append(owners, p.output)
+				pieces = append(pieces, piece)
+				owners = append(owners, p.output)
 			}
 		}
 	}

@@ -88,7 +88,8 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 		return err
 	}
 	defer f.session.hold.end()
-	from, to := uint64(offset), min(uint64(offset)+length, f.item.Size)
+	from := uint64(offset)
+	to := min(uint64(offset)+length, f.item.Size)
 	if from >= to {
 		return nil
 	}
@@ -110,11 +111,13 @@ func (f *File) join(offset, end uint64) (st *stream, streams int) {
 	} else {
 		i = slices.IndexFunc(f.streams, func(st *stream) bool { return st.readers == 0 })
 		if i < 0 && len(f.streams) < maxStreams {
-			i, f.streams = len(f.streams), append(f.streams, f.newStream(keptBehind))
+			i = len(f.streams)
+			f.streams = append(f.streams, f.newStream(keptBehind))
 		}
 		i = max(i, 0)
 		st = f.streams[i]
-		st.from, st.to = offset, end
+		st.from = offset
+		st.to = end
 	}
 	st.readers++
 	f.streams = append(slices.Delete(f.streams, i, i+1), st) // the longest unused come first
@@ -125,7 +128,9 @@ func (f *File) join(offset, end uint64) (st *stream, streams int) {
 func (f *File) leave(st *stream) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if st.readers--; len(st.window) > 0 {
-		st.from, st.to = st.window[0].offset, st.next
+	st.readers--
+	if len(st.window) > 0 {
+		st.from = st.window[0].offset
+		st.to = st.next
 	}
 }

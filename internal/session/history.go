@@ -23,11 +23,13 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 			return
 		}
 		keys := s.reader.state.chain().Latest()
-		for next, found := keys.Before(s.root.Version), true; next > 0 && found; {
+		next := keys.Before(s.root.Version)
+		for found := true; found && next > 0; {
 			var replies [rootsAtOnce]reply[trust.SignedRoot]
 			var asking sync.WaitGroup
-			for i := 0; i < rootsAtOnce && next > 0; i, next = i+1, keys.Before(next) {
+			for i := 0; i < rootsAtOnce && next > 0; i++ {
 				version := next
+				next = keys.Before(next)
 				asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, version) })
 			}
 			asking.Wait()
@@ -36,7 +38,8 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 				if r.err == nil && r.value.Version == 0 {
 					continue
 				}
-				if found = true; !yield(r.value, r.err) || r.err != nil {
+				found = true
+				if !yield(r.value, r.err) || r.err != nil {
 					return
 				}
 			}

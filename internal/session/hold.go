@@ -33,7 +33,9 @@ type hold struct {
 }
 
 func (h *hold) start(s *Session, newestAt time.Time) {
-	h.session, h.period, h.lastUsed = s, s.root.Retention, time.Now()
+	h.session = s
+	h.period = s.root.Retention
+	h.lastUsed = time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.timer = time.AfterFunc(h.quietFor(newestAt), h.tick)
@@ -94,7 +96,8 @@ func (h *hold) touch(ctx context.Context) error {
 func (h *hold) tick() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.lapsed = h.busy == 0 && time.Since(h.lastUsed) > h.period/4; !h.lapsed && h.err == nil {
+	h.lapsed = h.busy == 0 && time.Since(h.lastUsed) > h.period/4
+	if !h.lapsed && h.err == nil {
 		h.renew()
 	}
 }
@@ -104,7 +107,8 @@ func (h *hold) renew() <-chan struct{} {
 	if h.renewal != nil {
 		return h.renewal
 	}
-	renewal, started := make(chan struct{}), time.Now()
+	renewal := make(chan struct{})
+	started := time.Now()
 	h.renewal = renewal
 	if !h.session.reader.inBackground(func(ctx context.Context) {
 		newestAt, err := h.session.renewHold(ctx)
@@ -117,7 +121,8 @@ func (h *hold) renew() <-chan struct{} {
 			const shortestPause = 10 * time.Millisecond
 			h.timer.Reset(max(h.quietFor(newestAt), retention.RenewEvery(h.period)-time.Since(started), shortestPause))
 		}
-		h.lapsed, h.renewal = false, nil
+		h.lapsed = false
+		h.renewal = nil
 		close(renewal)
 	}) {
 		h.err = fs.ErrClosed
@@ -130,7 +135,8 @@ func (h *hold) renew() <-chan struct{} {
 // both. The origin is spared if the mirror proves the version still the newest,
 // as of the time returned. The only error is that the version has expired.
 func (s *Session) renewHold(ctx context.Context) (newestAt time.Time, err error) {
-	r, version := s.reader, s.root.Version
+	r := s.reader
+	version := s.root.Version
 	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedgeDelay))
 	o, err := r.askHead(probe, s.holder, false)
 	cancel()

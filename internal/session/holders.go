@@ -40,7 +40,8 @@ func (s *Session) namedHolders(ctx context.Context) []server {
 // A stock tool may check nothing, so it is sent to a mirror that the signed list
 // doesn't name only if no other server gave the version, and then after the origin.
 func (s *Session) listedHolders(ctx context.Context) []server {
-	r, set := s.reader, s.servers
+	r := s.reader
+	set := s.servers
 	ctx, cancel := context.WithTimeout(ctx, 2*s.patience)
 	defer cancel()
 	if list, _ := r.mirrorList(); list.retired {

@@ -33,8 +33,11 @@ func (w *listingRun) step(dir string, atHand bool) (top string, width int) {
 	defer w.mu.Unlock()
 	parent, _ := splitPath(dir)
 	follows := w.begun && manifest.ComparePaths(w.last, dir) < 0 && manifest.Within(w.last, parent) && manifest.Within(parent, w.top)
-	if w.begun, w.last = true, dir; !follows {
-		w.top, w.width = dir, 1
+	w.begun = true
+	w.last = dir
+	if !follows {
+		w.top = dir
+		w.width = 1
 	} else if !atHand {
 		w.width = min(w.width*widening, MaxWarmWidth)
 		return w.top, w.width
@@ -48,7 +51,8 @@ func (s *Session) prefetchListings(ctx context.Context, dir manifest.Item) {
 	if width == 0 {
 		return
 	}
-	tree, next := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}, []object.ID{dir.Tree}
+	tree := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}
+	next := []object.ID{dir.Tree}
 	for path := dir.Path; path != top; {
 		var name string
 		path, name = splitPath(path)

@@ -59,7 +59,7 @@ func (s *Session) lstat(ctx context.Context, path string) (manifest.Entry, error
 	if err == nil {
 		entry, err = s.Tree().Child(ctx, parent, name)
 	}
-	if _, absent := errors.AsType[*manifest.NoPathError](err); absent || err == nil && entry.Kind == manifest.Absent {
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent || (err == nil && entry.Kind == manifest.Absent) {
 		err = &manifest.NoPathError{Path: path, Reason: "no such file or directory"}
 	}
 	return entry, err
@@ -76,7 +76,8 @@ func (s *Session) Prefetch(ctx context.Context, paths []string) error {
 		}
 		for _, path := range batch {
 			if _, e, _ := s.Tree().Resolve(ctx, path); e.Kind == manifest.File && e.Size <= room {
-				files, room = append(files, e), room-e.Size
+				files = append(files, e)
+				room -= e.Size
 			}
 		}
 	}
@@ -177,7 +178,8 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 	const attempts = 2
 	var failed server
 	for range attempts {
-		if paths = s.trace(ctx, s.root.Tree, paths).stuck; len(paths) == 0 {
+		paths = s.trace(ctx, s.root.Tree, paths).stuck
+		if len(paths) == 0 {
 			break
 		}
 		sources := s.reader.pool.Sources()
@@ -188,9 +190,11 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 		if same(c, failed) {
 			break
 		}
-		l, open := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}, int(s.conns.Load())
+		l := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}
+		open := int(s.conns.Load())
 		if !same(c, sources[0].(server)) && depth == wire.Content {
-			l.Depth, open = wire.Lists, 1 // content is for the first source to give
+			l.Depth = wire.Lists
+			open = 1 // content is for the first source to give
 		}
 		if len(paths) >= manyPaths {
 			open = maxConns
@@ -237,7 +241,8 @@ func (m *memory) trace(ctx context.Context, tree object.ID, paths []string) *tra
 	for _, path := range paths {
 		_, _, err := manifest.Tree{Nodes: t, Root: tree}.Resolve(ctx, path)
 		if id, ok := errors.AsType[notAtHand](err); ok {
-			t.stuck, t.lacking = append(t.stuck, path), append(t.lacking, object.ID(id))
+			t.stuck = append(t.stuck, path)
+			t.lacking = append(t.lacking, object.ID(id))
 		}
 	}
 	return t
@@ -246,7 +251,8 @@ func (m *memory) trace(ctx context.Context, tree object.ID, paths []string) *tra
 func (t *trail) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	node, err := t.atHand.Load(ctx, id)
 	if err == nil && !t.seen[id] {
-		t.seen[id], t.passed = true, append(t.passed, id)
+		t.seen[id] = true
+		t.passed = append(t.passed, id)
 	}
 	return node, err
 }

@@ -66,7 +66,8 @@ func (r *recent) Get(_ context.Context, id object.ID) (object.Object, error) {
 
 func (r *recent) add(o object.Object) {
 	const bookkeeping = 256
-	o.Codec, o.Data = object.Raw, o.Plain // lets the compressed copy go
+	o.Codec = object.Raw
+	o.Data = o.Plain // lets the compressed copy go
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.objects.Contains(o.ID) {

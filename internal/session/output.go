@@ -64,9 +64,11 @@ func (c *cursor) leave() {
 	_ = unix.Close(c.fd)
 	if last := len(c.above) - 1; last >= 0 {
 		c.path, _ = splitPath(c.path)
-		c.fd, c.above = c.above[last], c.above[:last]
+		c.fd = c.above[last]
+		c.above = c.above[:last]
 	} else {
-		c.path, c.fd = "", int(c.top.Fd())
+		c.path = ""
+		c.fd = int(c.top.Fd())
 	}
 }
 
@@ -81,7 +83,8 @@ func (c *cursor) enter(dir string) error {
 		const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
 		fd, err := unix.Openat(c.fd, name, flags, 0)
 		if errors.Is(err, unix.ENOENT) {
-			if err = unix.Mkdirat(c.fd, name, 0o777); err == nil || errors.Is(err, unix.EEXIST) {
+			err = unix.Mkdirat(c.fd, name, 0o777)
+			if err == nil || errors.Is(err, unix.EEXIST) {
 				fd, err = unix.Openat(c.fd, name, flags, 0)
 			}
 		}
@@ -98,7 +101,8 @@ func (c *cursor) enter(dir string) error {
 			_ = unix.Close(c.above[0])
 			c.above = c.above[1:]
 		}
-		c.path, c.fd = path, fd
+		c.path = path
+		c.fd = fd
 	}
 	return nil
 }
@@ -163,10 +167,13 @@ func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) err
 	if err == nil && out.temp == "" {
 		err = d.start(at, out)
 	}
-	for n := 0; err == nil && len(data) > 0; data, offset = data[n:], offset+uint64(n) {
+	for err == nil && len(data) > 0 {
+		var n int
 		if n, err = unix.Pwrite(out.fd, data, int64(offset)); err != nil {
 			break
 		}
+		data = data[n:]
+		offset += uint64(n)
 		out.written += uint64(n)
 	}
 	if err != nil || out.written < out.length {
@@ -215,7 +222,8 @@ func (d *download) finish(at *cursor, out *output, name string) error {
 
 func (out *output) closeFile() error {
 	fd := out.fd
-	if out.fd = noFD; fd == noFD {
+	out.fd = noFD
+	if fd == noFD {
 		return nil
 	}
 	return unix.Close(fd)

@@ -78,13 +78,15 @@ func planRound(pending []pendingNode, nodes int) (now, later, shared []pendingNo
 	for ; len(pending) > 0 && len(now) < nodes && entries < roundEntries; pending = pending[1:] {
 		l := pending[0]
 		if len(pending) > 1 && pending[1].id == l.id && pending[1].dir == l.dir && pending[1].older != l.older {
-			shared, pending = append(shared, pending[:2]...), pending[1:]
+			shared = append(shared, pending[:2]...)
+			pending = pending[1:]
 			continue
 		}
 		if other, ok := last[!l.older]; ok && other.covers(l) {
 			later = append(later, l)
 		} else {
-			now, entries = append(now, l), entries+min(l.count, typicalFanout)
+			now = append(now, l)
+			entries += min(l.count, typicalFanout)
 		}
 		last[l.older] = l
 	}
@@ -129,7 +131,8 @@ func (s *Session) startPrefetcher(ctx context.Context, recursive bool, pending .
 	go func() {
 		defer finish()
 		for nodes := p.room(); len(pending) > 0 && nodes > 0; nodes = p.room() {
-			if pending = p.round(ctx, pending, nodes); len(pending) == 0 {
+			pending = p.round(ctx, pending, nodes)
+			if len(pending) == 0 {
 				return
 			}
 		}
@@ -139,7 +142,8 @@ func (s *Session) startPrefetcher(ctx context.Context, recursive bool, pending .
 
 func (p *prefetcher) expect(pending []pendingNode, change int) {
 	for _, l := range pending {
-		if p.expected[l.id] += change; p.expected[l.id] == 0 {
+		p.expected[l.id] += change
+		if p.expected[l.id] == 0 {
 			delete(p.expected, l.id)
 		}
 	}
@@ -222,9 +226,11 @@ func (p *prefetcher) take(id object.ID) *manifest.Node {
 	if held == nil {
 		return nil
 	}
-	if held.uses--; held.uses == 0 {
+	held.uses--
+	if held.uses == 0 {
 		delete(p.held, id)
-		if p.entries -= weight(held.Node); p.entries < heldEntries {
+		p.entries -= weight(held.Node)
+		if p.entries < heldEntries {
 			p.changed.Broadcast()
 		}
 	}

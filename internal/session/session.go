@@ -131,7 +131,8 @@ func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.O
 			return err
 		}
 		if !retried {
-			remote, err = incomplete.IDs, s.findAnotherHolder(ctx, err)
+			remote = incomplete.IDs
+			err = s.findAnotherHolder(ctx, err)
 		}
 		if err != nil {
 			return fmt.Errorf("version %d: %w", s.root.Version, err)

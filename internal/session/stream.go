@@ -107,7 +107,8 @@ func (st *stream) reset() {
 	for _, a := range st.window {
 		a.release()
 	}
-	st.window, st.unread = nil, nil
+	st.window = nil
+	st.unread = nil
 }
 
 // await returns the arrival that holds offset, for a reader that wants length bytes.
@@ -115,7 +116,9 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 	if len(st.window) == 0 || offset < st.window[0].offset || offset > st.next+keptBehind {
 		st.reset()
 		st.fetching, st.abandon = context.WithCancel(st.ctx)
-		st.next, st.listed, st.ahead = offset, 0, min(length, st.limit)
+		st.next = offset
+		st.listed = 0
+		st.ahead = min(length, st.limit)
 		if offset == 0 {
 			st.ahead = max(st.ahead, minAhead)
 			if cacheable(st.item.Entry) && len(st.session.reader.cachedList(st.item.Path)) > 0 {
@@ -131,20 +134,29 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 			return nil, err
 		}
 	}
-	for ; st.window[0].end+st.behind <= offset; st.window[0], st.window = nil, st.window[1:] {
-		st.window[0].release()
+	for st.window[0].end+st.behind <= offset {
+		takeFirst(&st.window).release()
 	}
-	for ; len(st.unread) > 0 && st.unread[0].offset < offset+cachedAhead; st.unread[0], st.unread = nil, st.unread[1:] {
-		st.unread[0].begin(st.fetching, st.session)
+	for len(st.unread) > 0 && st.unread[0].offset < offset+cachedAhead {
+		takeFirst(&st.unread).begin(st.fetching, st.session)
 	}
 	a := st.window[sort.Search(len(st.window), func(i int) bool { return st.window[i].end > offset })]
 	<-a.ready
 	return a, a.err
 }
 
+// takeFirst removes the first arrival from a queue, leaving no reference to its data.
+func takeFirst(queue *[]*arrival) *arrival {
+	first := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return first
+}
+
 // extend starts to fetch the chunks from the window's end up to an offset.
 func (st *stream) extend(to uint64) error {
-	s, ctx := st.session, st.fetching
+	s := st.session
+	ctx := st.fetching
 	if to > st.listed {
 		st.listed = to + listsAhead*st.ahead
 		if err := s.loadLists(ctx, []span{{st.item.Entry, st.next, st.listed}}); err != nil {
@@ -165,13 +177,18 @@ func (st *stream) extend(to uint64) error {
 		var a *arrival
 		if len(runs) > 0 && runs[0][0].index == i {
 			r := runs[0]
-			a, runs, i = newArrival(r[0], r[len(r)-1]), runs[1:], i+len(r)
-			a.run, st.unread = r, append(st.unread, a)
+			a = newArrival(r[0], r[len(r)-1])
+			runs = runs[1:]
+			i += len(r)
+			a.run = r
+			st.unread = append(st.unread, a)
 		} else {
 			a = newArrival(pieces[i], pieces[i])
-			due[i], i = a, i+1
+			due[i] = a
+			i++
 		}
-		st.window, st.next = append(st.window, a), a.end
+		st.window = append(st.window, a)
+		st.next = a.end
 	}
 	go func() { due.fail(s.fetchPieces(ctx, remote, due.fill)) }()
 	return nil
@@ -182,7 +199,8 @@ type arrivals []*arrival
 
 func (due arrivals) fill(i int, o object.Object) error {
 	a := due[i]
-	due[i], a.data = nil, o.Plain
+	due[i] = nil
+	a.data = o.Plain
 	close(a.ready)
 	return nil
 }

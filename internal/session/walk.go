@@ -74,7 +74,8 @@ func (s *Session) expand(ctx context.Context, items []manifest.Item, themselves 
 					continue
 				}
 				for item, err := range (manifest.Tree{Nodes: nodes, Root: top.Tree}).Walk(ctx, "") {
-					if item.Path = manifest.Join(top.Path, item.Path); !yield(item, err) || err != nil {
+					item.Path = manifest.Join(top.Path, item.Path)
+					if !yield(item, err) || err != nil {
 						return
 					}
 				}
@@ -163,7 +164,8 @@ func (p *Paths) batches(yield func([]string, error) bool) {
 			yield(nil, err)
 			return
 		}
-		if batch = append(batch, strings.ReplaceAll(string(pair.Key), "\x00", "/")); len(batch) == pathsAtOnce {
+		batch = append(batch, strings.ReplaceAll(string(pair.Key), "\x00", "/"))
+		if len(batch) == pathsAtOnce {
 			if !yield(batch, nil) {
 				return
 			}
