@@ -40,6 +40,11 @@ func addBinaryFlag(cmd *cobra.Command, binary *string) {
 	cmd.Flags().StringVar(binary, "binary", "slipway", "the slipway `program` to measure")
 }
 
+func addPackagesFlags(cmd *cobra.Command, o *lag.Packages) {
+	cmd.Flags().StringVar(&o.File, "packages", "", "a plain Debian Packages `file`: every publish also changes three stanzas of it, as Packages.gz")
+	cmd.Flags().StringVar(&o.Compress, "compress", "gzip -9n", "the `command` that compresses it")
+}
+
 func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	cmd.Flags().IntVar(&o.PerHour, "sessions", load.StandardRate, "client sessions an hour")
 	cmd.Flags().BoolVar(&o.OwnChoice, "own-choice", false, "let clients choose from the signed list of mirrors")
@@ -78,21 +83,33 @@ func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fl
 	mirrors := cmd.Flags().Int("mirrors", 600, "mirrors in the fleet")
 	distant := cmd.Flags().Bool("distant", false, "put round trips of 10 to 150 ms between fast mirrors, and up to 300 ms to slow ones")
 	uneven := cmd.Flags().Int("uneven", 0, "give each mirror one rate for both directions together, from `MBIT` to 2.4 times that")
+	internet := cmd.Flags().Bool("internet", false, "build the Internet fleet: regions, with delay and loss between them")
+	var conditions fleet.Internet
+	cmd.Flags().Float64Var(&conditions.Loss, "loss", 1, "with --internet, multiply every loss rate by this")
+	cmd.Flags().StringVar(&conditions.Congestion, "congestion", "cubic", "with --internet, every host's congestion control; reno stands in for cubic where that isn't allowed")
+	busy := cmd.Flags().Bool("busy", false, "drop each mirror's uplink to a tenth in one 10 s spell out of ten")
+	cmd.MarkFlagsMutuallyExclusive("internet", "distant", "uneven")
+	cmd.MarkFlagsMutuallyExclusive("busy", "uneven")
 	memory := units.Bytes(60e9)
 	cmd.Flags().Var(&memory, "memory", "the size of the tmpfs that holds all data")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *mirrors < 1 {
-			return errors.New("--mirrors must be at least 1")
+		if *mirrors < 1 || conditions.Loss < 0 {
+			return errors.New("--mirrors must be at least 1, and --loss can't be negative")
 		}
 		ctx := cmd.Context()
 		return network.Isolate(ctx, memory, func(hub *network.Hub, scratch string) error {
 			return reporting(cmd, *out, func(out string, report *fleet.Report) error {
 				o := fleet.Options{Mirrors: *mirrors, Distant: *distant, Uneven: *uneven, Tree: tree(), Schedule: *schedule, Scratch: scratch, Out: out, Progress: cmd.ErrOrStderr()}
+				o.Busy = *busy
+				if *internet {
+					o.Internet = &conditions
+				}
 				report.Seed = o.Tree.Seed
 				site, err := fleet.NewSite(ctx, hub, o)
 				if err != nil {
 					return err
 				}
+				report.Congestion = site.Congestion
 				return system(ctx, site, report)
 			})
 		})

@@ -18,15 +18,17 @@ func newFleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Measure lag on the standard shaped fleet, on this machine (as root)",
 		Example: `  slipway-lab fleet --binary ./slipway --mirrors 60 --count 10
+  slipway-lab fleet --binary ./slipway --internet --mirrors 60 --sessions 8000 --count 10
   slipway-lab fleet --binary ./slipway --kill-every 5
   slipway-lab fleet --binary ./slipway --change small --interval 1s --count 120
   slipway-lab fleet --binary ./slipway --mirrors 40 --files 50000 --bytes 500MB --stagger 20s --count 1`,
 		Args: cobra.NoArgs,
 	}
 	addBinaryFlag(cmd, &o.Binary)
+	addPackagesFlags(cmd, &o.Packages)
 	addLoadFlags(cmd, &o.Clients)
 	flags := cmd.Flags()
-	flags.DurationVar(&o.Poll, "poll", 40*time.Millisecond, "the reader's pause between looks at a mirror that is behind")
+	flags.DurationVar(&o.Poll, "poll", 40*time.Millisecond, "the reader's pause between looks at a mirror that is behind, without --internet")
 	flags.IntVar(&o.Origins, "origins", 3, "origin nodes")
 	flags.DurationVar(&o.Retention, "retention", 20*time.Second, "how long superseded versions are kept")
 	flags.BoolVar(&o.Seeding.Unshaped, "seed-unshaped", false, "shape the links after seeding, not before")
@@ -34,6 +36,7 @@ func newFleetCommand() *cobra.Command {
 	flags.DurationVar(&o.Seeding.Stagger, "stagger", 0, "spread the mirrors' starts over this time")
 	flags.IntVar(&o.Strikes.Every, "kill-every", 0, "kill the origin's leader and a tenth of the relays during every `N`th publish")
 	flags.DurationVar(&o.Strikes.Within, "kill-within", time.Second, "the span after a publish is due in which they die")
+	flags.IntVar(&o.Tricklers, "tricklers", 0, "put this many gigabit relays behind a proxy that trickles their content")
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")

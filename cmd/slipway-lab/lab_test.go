@@ -9,10 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/testcluster"
 )
@@ -104,5 +106,26 @@ func TestCommands(t *testing.T) {
 		if slowest := r.Lag.Groups[0].Max; slowest < 0.75 || r.Cost.Copies < 0.99 {
 			t.Errorf("10 MB crossed 100 Mbit/s in %v, with %.2f copies leaving the origin", slowest, r.Cost.Copies)
 		}
+
+		if _, err := os.Stat("/dev/net/tun"); err != nil {
+			t.Skip("the Internet fleet needs TUN devices")
+		}
+		// Nothing reaches asia in less than a round trip and a half.
+		wantFar := func(out string) {
+			r := report(t, out)
+			wantServed(t, r, 4)
+			i := slices.IndexFunc(r.Lag.Groups, func(g lag.Group) bool { return g.Name == "  in asia" })
+			if i < 0 || r.Lag.Groups[i].P50 < 0.2 {
+				t.Errorf("%s: asia is missing or near: %v", out, r.Lag.Groups)
+			}
+		}
+		const internet = " --internet --loss 0 --seed 1 --mirrors 5 --files 50 --index 10kB --change small --count 1 --warm-up 0"
+		shell(t, "slipway-lab fleet --sessions 3600 --out internet"+internet)
+		wantFar("internet")
+		if exec.Command("/usr/bin/python3", "-c", "import libtorrent").Run() != nil {
+			t.Skip("the swarm needs python3-libtorrent")
+		}
+		shell(t, "slipway-lab peer swarm --out swarm"+internet)
+		wantFar("swarm")
 	})
 }

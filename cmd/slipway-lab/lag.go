@@ -26,6 +26,7 @@ func newLagCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addBinaryFlag(cmd, &system.Publisher.Binary)
+	addPackagesFlags(cmd, &system.Packages)
 	addRepoFlag(cmd, &repoFile)
 	cmd.Flags().StringVar(&system.Publisher.Key, "key", os.Getenv("SLIPWAY_KEY"), "a publisher's credential `file`")
 	watchOrigin := cmd.Flags().Bool("watch-origin", true, "read the watchers of the origin's nodes too")

@@ -7,13 +7,14 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/peers"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/swarm"
 )
 
 func init() { register(newPeerCommand) }
 
 func newPeerCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "peer", Short: "Measure lag for another tool, in tiers on the standard shaped fleet (as root)"}
-	fanOut := cmd.PersistentFlags().Int("fan-out", 4, "mirrors that each node feeds; 0 for no tiers")
+	cmd := &cobra.Command{Use: "peer", Short: "Measure lag for another tool, on a shaped fleet on this machine (as root)"}
+	fanOut := cmd.PersistentFlags().Int("fan-out", 4, "mirrors that each node of rsync or ostree feeds; 0 for no tiers")
 
 	rsync := &cobra.Command{Use: "rsync", Short: "Push the changed paths down the tiers", Args: cobra.NoArgs}
 	flags := rsync.Flags().StringSlice("flags", []string{"--whole-file"}, "rsync's own `flags` for each push")
@@ -24,6 +25,12 @@ func newPeerCommand() *cobra.Command {
 	runOnSite(ostree, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
 		return peers.Run(ctx, site, report, peers.OSTree{}, *fanOut)
 	})
-	cmd.AddCommand(rsync, ostree)
+	torrent := &cobra.Command{Use: "swarm", Short: "Spread each change among the fast mirrors with libtorrent", Args: cobra.NoArgs}
+	var python string
+	addPythonFlag(torrent, &python)
+	runOnSite(torrent, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
+		return swarm.Run(ctx, site, report, python)
+	})
+	cmd.AddCommand(rsync, ostree, torrent)
 	return cmd
 }

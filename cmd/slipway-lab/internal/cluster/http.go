@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 )
 
@@ -22,6 +23,9 @@ func Get(ctx context.Context, client *http.Client, url string, headers ...string
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusNotFound {
+		return body, fmt.Errorf("GET %s: %s: %w", url, response.Status, fs.ErrNotExist)
+	}
 	if err == nil && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
 		err = fmt.Errorf("GET %s: %s", url, response.Status)
 	}

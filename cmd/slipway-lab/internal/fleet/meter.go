@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -30,8 +31,12 @@ type Cost struct {
 	// OriginBytes is all that left the origin's link, for mirrors and clients.
 	OriginBytes uint64 `json:"origin_bytes"`
 	// Copies is OriginBytes over the changes' payload.
-	Copies float64    `json:"origin_copies"`
-	Roles  []RoleCost `json:"roles"`
+	Copies float64 `json:"origin_copies"`
+	// Received is what a fast mirror's link carried to it for each publish, at the median and at most.
+	MedianReceived uint64     `json:"median_received_bytes"`
+	MaxReceived    uint64     `json:"max_received_bytes"`
+	Payload        uint64     `json:"mean_payload_bytes"`
+	Roles          []RoleCost `json:"roles"`
 	// MeanCores and PeakCores are the whole machine's, the peak over half a
 	// second. A peak near the number of cores means that the lag measures the CPU.
 	MeanCores float64 `json:"machine_mean_cores"`
@@ -57,8 +62,10 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 		}
 		start, before := time.Now(), usage(roles)
 		sentBefore, firstErr := s.Origin.Sent()
+		receivedBefore, beforeErr := s.received()
 		machineErr := cost.watchMachine(ctx, s.Scratch)
 		sentAfter, lastErr := s.Origin.Sent()
+		received, afterErr := s.received()
 
 		cost.Seconds, cost.OriginBytes, cost.Roles = time.Since(start).Seconds(), sentAfter-sentBefore, usage(roles)
 		for i := range cost.Roles {
@@ -69,8 +76,29 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 			payload += p.Size()
 		}
 		cost.Copies = float64(cost.OriginBytes) / float64(payload)
-		return errors.Join(firstErr, machineErr, lastErr)
+		publishes := uint64(len(r.Counted()))
+		for i := range received {
+			received[i] = (received[i] - receivedBefore[i]) / publishes
+		}
+		slices.Sort(received)
+		cost.MedianReceived = received[len(received)/2]
+		cost.MaxReceived = slices.Max(received)
+		cost.Payload = uint64(payload) / publishes
+		return errors.Join(firstErr, beforeErr, machineErr, lastErr, afterErr)
 	}
+}
+
+// received returns each fast mirror's count of bytes, or all mirrors' if none is fast.
+func (s *Site) received() (counts []uint64, err error) {
+	anyFast := slices.ContainsFunc(s.Roster, roster.Mirror.Fast)
+	for i, m := range s.Roster {
+		if m.Fast() || !anyFast {
+			count, countErr := s.Hosts[i].Received()
+			counts = append(counts, count)
+			err = errors.Join(err, countErr)
+		}
+	}
+	return counts, err
 }
 
 func usage(roles []Role) (costs []RoleCost) {
@@ -122,6 +150,8 @@ func (c *Cost) watchMachine(ctx context.Context, scratch string) error {
 
 func (c Cost) String() string {
 	text := fmt.Sprintf("origin sent %v in %.0f s: %.2f copies of each change\n", units.Bytes(c.OriginBytes), c.Seconds, c.Copies)
+	text += fmt.Sprintf("a fast mirror received %d kB a publish, or %.2f copies, at the median; %.2f copies at most\n",
+		c.MedianReceived/1000, float64(c.MedianReceived)/float64(c.Payload), float64(c.MaxReceived)/float64(c.Payload))
 	for _, r := range c.Roles {
 		text += fmt.Sprintf("%s (%d): %.2f cores in all; peak RSS %d MiB at the median, %d MiB at most\n",
 			r.Name, r.Processes, r.CPUSeconds/c.Seconds, r.MedianRSS>>20, r.MaxRSS>>20)

@@ -13,13 +13,15 @@ import (
 
 // Report is the outcome of a run. It has only the parts that were measured.
 type Report struct {
-	Command []string      `json:"command"`
-	Seed    uint64        `json:"seed"`
-	Seeding *Seeded       `json:"seeding,omitempty"`
-	Lag     *lag.Report   `json:"lag,omitempty"`
-	Loads   []load.Report `json:"loads,omitempty"` // one for each region
-	Hosts   *lag.Hosts    `json:"hosts,omitempty"`
-	Cost    *Cost         `json:"cost,omitempty"`
+	Command []string `json:"command"`
+	Seed    uint64   `json:"seed"`
+	// Congestion is the congestion control of the Internet fleet on one machine.
+	Congestion string        `json:"congestion,omitempty"`
+	Seeding    *Seeded       `json:"seeding,omitempty"`
+	Lag        *lag.Report   `json:"lag,omitempty"`
+	Loads      []load.Report `json:"loads,omitempty"` // one for each region
+	Hosts      *lag.Hosts    `json:"hosts,omitempty"`
+	Cost       *Cost         `json:"cost,omitempty"`
 }
 
 // Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost
@@ -27,6 +29,9 @@ type Report struct {
 func (s *Site) Measure(ctx context.Context, report *Report, system lag.System, roles []Role, sideshows ...lag.Sideshow) error {
 	var cost Cost
 	record := lag.NewRecord(s.Schedule, s.Tree, s.Roster)
+	if s.Busy {
+		sideshows = append(sideshows, s.keepBusy)
+	}
 	err := record.Run(ctx, system, s.Progress, append(sideshows, s.meter(&cost, roles))...)
 	if cost.Seconds > 0 {
 		report.Lag, report.Cost = new(record.Report()), &cost
@@ -63,6 +68,9 @@ func (r Report) String() (text string) {
 	}
 	if r.Cost != nil {
 		text += r.Cost.String()
+	}
+	if r.Congestion != "" {
+		text += "every host ran " + r.Congestion + "\n"
 	}
 	return text
 }

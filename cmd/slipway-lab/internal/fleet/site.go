@@ -32,8 +32,10 @@ const (
 // Options is what a run needs, whichever system it measures.
 type Options struct {
 	Mirrors  int
-	Distant  bool // each mirror is a random distance from the hub
-	Uneven   int  // if set, the slowest rate of a [roster.Uneven] fleet, in place of the standard one
+	Distant  bool      // each mirror is a random distance from the hub
+	Uneven   int       // if set, the slowest rate of a [roster.Uneven] fleet, in place of the standard one
+	Internet *Internet // if set, the fleet is the Internet fleet
+	Busy     bool      // each mirror's uplink has slow spells
 	Tree     standin.State
 	Schedule lag.Schedule
 	Scratch  string    // a tmpfs, for all data
@@ -42,13 +44,17 @@ type Options struct {
 }
 
 // Site is a fleet's hosts. The origin's nodes and the publisher share one, and
-// so one link. The lab's readers are in the hub, behind no link of their own.
+// so one link. Outside the Internet fleet, the lab's readers are in the hub, behind no link of their own.
 type Site struct {
 	Options
 	Origin *network.Host
 	Roster []roster.Mirror
 	Hosts  []*network.Host // parallel to Roster
 	Logs   string
+
+	// These are set only for the Internet fleet.
+	Clients    map[roster.Region]*network.Host
+	Congestion string // the congestion control in force
 }
 
 // NewSite makes the hosts, with their links still unshaped.
@@ -57,6 +63,9 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 		Logs: filepath.Join(o.Out, "logs")}
 	if o.Uneven > 0 {
 		s.Roster = roster.Uneven(o.Mirrors, o.Uneven, o.Tree.Seed)
+	}
+	if o.Internet != nil {
+		s.Roster = roster.Internet(o.Mirrors, o.Tree.Seed)
 	}
 	fmt.Fprintf(o.Progress, "seed %d; to look inside: nsenter -t %s -n -m -p, with data in %s\n", o.Tree.Seed, hub.PID, o.Scratch)
 	var err error
@@ -69,6 +78,9 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 		}
 		return err
 	})
+	if err == nil && o.Internet != nil {
+		err = s.joinInternet(ctx, hub)
+	}
 	return s, errors.Join(err, os.MkdirAll(s.Logs, 0o755), os.WriteFile(filepath.Join(o.Out, "mirrors.txt"), roster.Format(s.Roster), 0o644))
 }
 
@@ -106,6 +118,6 @@ func (s *Site) Shape(ctx context.Context) error {
 		if s.Uneven > 0 {
 			return s.Hosts[i].ShapeTogether(ctx, down)
 		}
-		return s.Hosts[i].Shape(ctx, down, down/2)
+		return s.Hosts[i].Shape(ctx, down, s.Roster[i].Uplink())
 	}))
 }

@@ -61,7 +61,7 @@ func (h *Hosts) String() string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "median (most)\thosts\tcopies in\tcopies out\tCPU s a publish\thost's peak cores\tRSS MiB\topen files")
+	fmt.Fprintln(table, "median (most)\thosts\tkB in a publish\tcopies in\tcopies out\tCPU s a publish\thost's peak cores\tRSS MiB\topen files")
 	for _, role := range slices.Backward(slices.Sorted(maps.Keys(roles))) {
 		column := func(decimals int, of func(Host) float64) string {
 			var values []float64
@@ -71,7 +71,8 @@ func (h *Hosts) String() string {
 			slices.Sort(values)
 			return fmt.Sprintf("%.*f (%.*f)", decimals, values[len(values)/2], decimals, values[len(values)-1])
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", role, len(roles[role]),
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", role, len(roles[role]),
+			column(0, func(host Host) float64 { return float64(host.Received) / 1e3 / float64(h.Publishes) }),
 			column(2, func(host Host) float64 { return h.copies(host.Received) }),
 			column(2, func(host Host) float64 { return h.copies(host.Sent) }),
 			column(2, func(host Host) float64 { return host.CPU / float64(h.Publishes) }),

@@ -27,10 +27,8 @@ type Publish struct {
 type Progress struct {
 	mu      sync.Mutex
 	times   []time.Time   // by publish
-	changed chan struct{} // closed when times grows
+	changed chan struct{} // closed when times grows; nil until someone looks
 }
-
-func newProgress() *Progress { return &Progress{changed: make(chan struct{})} }
 
 // Reach notes that the server has offered the first count publishes, or a later
 // one in their place, since the given time.
@@ -40,8 +38,10 @@ func (p *Progress) Reach(count int, at time.Time) {
 	for len(p.times) < count {
 		p.times = append(p.times, at)
 	}
-	close(p.changed)
-	p.changed = make(chan struct{})
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
+	}
 }
 
 // Count returns how many publishes the server has reached.
@@ -68,6 +68,9 @@ func (p *Progress) Await(ctx context.Context, count int) bool {
 func (p *Progress) snapshot() ([]time.Time, <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.changed == nil {
+		p.changed = make(chan struct{})
+	}
 	return p.times, p.changed
 }
 
@@ -89,10 +92,10 @@ type outage struct{ from, to time.Time }
 
 // NewRecord plans a run that starts from the given tree.
 func NewRecord(s Schedule, state standin.State, mirrors []roster.Mirror) *Record {
-	r := &Record{Schedule: s, Mirrors: mirrors, Publishes: s.plan(state), Origin: newProgress(),
+	r := &Record{Schedule: s, Mirrors: mirrors, Publishes: s.Plan(state), Origin: new(Progress),
 		outages: map[int][]outage{}, struck: map[int]bool{}}
 	for range mirrors {
-		r.Served = append(r.Served, newProgress())
+		r.Served = append(r.Served, new(Progress))
 	}
 	return r
 }

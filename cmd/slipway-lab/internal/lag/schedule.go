@@ -31,8 +31,8 @@ type Schedule struct {
 // StandardInterval is the time between publishes in the headline measurement.
 const StandardInterval = 6 * time.Second
 
-// plan returns the publishes, due at offsets from the zero time.
-func (s Schedule) plan(state standin.State) (publishes []Publish) {
+// Plan returns the publishes, due at offsets from the zero time.
+func (s Schedule) Plan(state standin.State) (publishes []Publish) {
 	var due time.Time
 	add := func(kind standin.Kind) {
 		change := state.Next(kind)
@@ -95,7 +95,7 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 	for _, sideshow := range sideshows {
 		group.Go(func() error { return sideshow(running, r) })
 	}
-	prepared := newProgress()
+	prepared := new(Progress)
 	prepared.Reach(ahead, start)
 	group.Go(func() error {
 		for n := ahead; n < len(r.Publishes) && r.Origin.Await(running, n-ahead+1); n++ {

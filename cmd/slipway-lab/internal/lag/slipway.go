@@ -28,6 +28,7 @@ type Slipway struct {
 	Publisher cluster.CLI
 	Dir       string // where changes wait, as tar files
 	Head      uint64 // the version that the next change builds on
+	Packages  Packages
 	// Poll is the reader's pause between looks at a mirror that is behind. It
 	// grows to 3% of the lag so far, which bounds both the cost and the error.
 	Poll time.Duration
@@ -39,11 +40,15 @@ func (s *Slipway) tarPath(p Publish) string {
 
 // Prepare writes the change as a tar file.
 func (s *Slipway) Prepare(ctx context.Context, p Publish) error {
+	packages, err := s.Packages.files(ctx, p)
+	if err != nil {
+		return err
+	}
 	f, err := os.Create(s.tarPath(p))
 	if err != nil {
 		return err
 	}
-	return errors.Join(standin.WriteTar(ctx, f, slices.Values(p.Files())), f.Close())
+	return errors.Join(standin.WriteTar(ctx, f, slices.Values(append(packages, p.Files()...))), f.Close())
 }
 
 // Publish runs the publish command, and again while its exit code says to.

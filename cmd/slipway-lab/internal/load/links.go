@@ -10,6 +10,8 @@ import (
 
 // links holds one session's connections, so that it can lose a server.
 type links struct {
+	connect func(ctx context.Context, network, address string) (net.Conn, error)
+
 	mu     sync.Mutex
 	open   []*link
 	lost   string // the address that now refuses
@@ -29,7 +31,7 @@ func (l *link) Read(b []byte) (int, error) {
 }
 
 func (l *links) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	conn, err := l.connect(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

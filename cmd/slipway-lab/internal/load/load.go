@@ -13,6 +13,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,7 +43,9 @@ type Options struct {
 	For     time.Duration // the schedule's length, unless it is zero
 	Seed    uint64
 	Dir     string // for the clients' memories
-	Out     string // the folder for sessions.csv
+	Out     string // the folder for sessions.csv, or sessions-REGION.csv
+	// Dial connects from the clients' host, if that is not this one.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OwnChoice leaves the choice of mirrors to the client package.
 	OwnChoice bool
 }
@@ -70,7 +73,14 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	if err != nil || o.PerHour <= 0 {
 		return Report{}, err
 	}
-	file, err := os.Create(filepath.Join(o.Out, "sessions.csv"))
+	name := "sessions.csv"
+	if o.Region != "" {
+		name = "sessions-" + o.Region.String() + ".csv"
+	}
+	if o.Dial == nil {
+		o.Dial = new(net.Dialer).DialContext
+	}
+	file, err := os.Create(filepath.Join(o.Out, name))
 	if err != nil {
 		return Report{}, err
 	}

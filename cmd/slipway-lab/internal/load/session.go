@@ -25,7 +25,7 @@ var (
 
 // session reads the index, then files that it names, on new connections.
 func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) error {
-	links := new(links)
+	links := &links{connect: r.Dial}
 	defer func() { result.Bytes = links.close() }()
 	options := client.Options{StateDir: u.state, HTTPClient: &http.Client{Transport: &http.Transport{
 		DialContext: links.dial, MaxIdleConnsPerHost: 8,

@@ -65,23 +65,13 @@ func openTunnel(name string) (*os.File, error) {
 
 // carry passes on each packet after a delay, until from is closed.
 func carry(from, to *os.File, delay time.Duration) {
-	type packet struct {
-		due  time.Time
-		data []byte
-	}
-	inFlight := make(chan packet, 1<<17) // 1.5 s of 1 Gbit/s
-	defer close(inFlight)
-	go func() {
-		for p := range inFlight {
-			time.Sleep(time.Until(p.due))
-			_, _ = to.Write(p.data) // a device that is down drops it
-		}
-	}()
+	line := newDelayLine(delay, func(p []byte) { _, _ = to.Write(p) }) // a device that is down drops it
+	defer line.close()
 	for buffer := make([]byte, 1<<17); ; {
 		n, err := from.Read(buffer)
 		if err != nil {
 			return
 		}
-		inFlight <- packet{time.Now().Add(delay), bytes.Clone(buffer[:n])}
+		line.add(bytes.Clone(buffer[:n]))
 	}
 }

@@ -118,6 +118,15 @@ func (h *Host) Do(fn func() error) error {
 	})
 }
 
+// Dial connects from the host to an IP address and port.
+func (h *Host) Dial(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	err = h.Do(func() (err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		return err
+	})
+	return conn, err
+}
+
 // away lets fn move its thread to another namespace, and brings the thread back.
 // The thread must live on, since its children die with it.
 func (hub *Hub) away(fn func() error) error {
@@ -132,7 +141,12 @@ func (hub *Hub) away(fn func() error) error {
 
 // Shape limits the host's link in each direction.
 func (h *Host) Shape(ctx context.Context, down, up units.Rate) error {
-	return errors.Join(batch(ctx, nil, "tc", tokenBucket(h.port, down)), batch(ctx, h.Do, "tc", tokenBucket("eth0", up)))
+	return errors.Join(batch(ctx, nil, "tc", tokenBucket(h.port, down)), h.LimitUplink(ctx, up))
+}
+
+// LimitUplink limits what the host sends.
+func (h *Host) LimitUplink(ctx context.Context, rate units.Rate) error {
+	return LimitDevice(ctx, h.Do, "eth0", rate)
 }
 
 // tokenBucket allows a burst of 12 ms and queues 50 ms. From 50 Mbit/s up that

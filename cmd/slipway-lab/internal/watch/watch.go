@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -24,8 +26,9 @@ import (
 
 // These bound the time from one look at the server to the next.
 const (
-	shortestPause = 5 * time.Millisecond
-	longestPause  = 250 * time.Millisecond
+	shortestPause  = 5 * time.Millisecond
+	pauseWhileDown = 50 * time.Millisecond
+	longestPause   = 250 * time.Millisecond
 )
 
 // Event is a version's first right answer, or else a wrong answer.
@@ -51,13 +54,17 @@ type Watcher struct {
 // Run watches until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	running.Go(func() { w.follow(ctx) })
+	running.Go(func() { Follow(ctx, nil, w.Server, w.note) })
 	running.Go(func() { w.meter(ctx) })
 	running.Wait()
 }
 
-func (w *Watcher) follow(ctx context.Context) {
-	transport := &http.Transport{DisableCompression: true}
+// Dial makes a connection. The nil Dial makes it from this host.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Follow notes a server's events until ctx ends.
+func Follow(ctx context.Context, dial Dial, server string, note func(Event)) {
+	transport := &http.Transport{DialContext: dial, DisableCompression: true}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: 10 * time.Second}
 
@@ -65,27 +72,28 @@ func (w *Watcher) follow(ctx context.Context) {
 	var checked Event  // the last version that gave right or wrong bytes
 	for delay.For(ctx, shortestPause) {
 		if offered == checked.Version {
-			awaitNewer(ctx, client, w.Server, offered)
+			awaitNewer(ctx, client, server, offered)
 		}
-		latest, err := cluster.Latest(ctx, client, w.Server)
+		latest, err := cluster.Latest(ctx, client, server)
 		if err != nil {
+			delay.For(ctx, pauseWhileDown)
 			continue
 		}
 		if latest < offered {
-			w.note(Event{At: time.Now(), Version: latest, Wrong: fmt.Sprintf("went back from version %d to %d", offered, latest)})
+			note(Event{At: time.Now(), Version: latest, Wrong: fmt.Sprintf("went back from version %d to %d", offered, latest)})
 		}
 		offered = latest
 		if latest == checked.Version {
 			continue
 		}
-		tree, err := check(ctx, client, w.Server, latest, checked.Tree)
+		tree, err := check(ctx, client, server, latest, checked.Tree)
 		switch {
 		case err == nil:
 			checked = Event{At: time.Now(), Version: latest, Tree: tree}
-			w.note(checked)
+			note(checked)
 		case errors.Is(err, ErrWrongBytes):
 			checked = Event{At: time.Now(), Version: latest, Wrong: err.Error()}
-			w.note(checked)
+			note(checked)
 		}
 	}
 }
@@ -116,7 +124,22 @@ func check(ctx context.Context, client *http.Client, server string, version uint
 			return standin.State{}, err
 		}
 	}
-	return tree, nil
+	return tree, checkPackages(ctx, client, fmt.Sprintf("%s/v/%d/", server, version))
+}
+
+// checkPackages probes a version's real index, if it has one.
+func checkPackages(ctx context.Context, client *http.Client, folder string) error {
+	tail, err := cluster.Get(ctx, client, folder+standin.TailPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	got, err := cluster.Get(ctx, client, folder+standin.PackagesPath, "Range", fmt.Sprint("bytes=-", len(tail)))
+	if err == nil && !bytes.Equal(got, tail) {
+		return fmt.Errorf("%s: %w at the end", folder+standin.PackagesPath, ErrWrongBytes)
+	}
+	return err
 }
 
 // Probe reads a random range of one of the files from a version. It reads one packet's

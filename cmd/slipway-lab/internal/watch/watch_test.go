@@ -35,7 +35,7 @@ func (o *offer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	content, ok := files[r.URL.Path]
 	if !ok {
-		w.WriteHeader(http.StatusConflict)
+		w.WriteHeader(http.StatusNotFound)
 		return
 	}
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))

@@ -1,0 +1,97 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+)
+
+// Internet says how the Internet fleet differs from its definition, if at all.
+type Internet struct {
+	Loss       float64 // what every loss rate is multiplied by
+	Congestion string  // every host's congestion control
+}
+
+// joinInternet adds a host for each region's clients, and puts delay and loss between all hosts.
+func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) error {
+	places := map[netip.Addr]roster.Mirror{s.Origin.Addr: {Region: roster.Origin}}
+	for i, m := range s.Roster {
+		places[s.Hosts[i].Addr] = m
+	}
+	hosts := append(slices.Clone(s.Hosts), s.Origin)
+	s.Clients = map[roster.Region]*network.Host{}
+	for _, region := range roster.Regions {
+		host, err := hub.AddHost(ctx, len(hosts))
+		if err != nil {
+			return err
+		}
+		s.Clients[region] = host
+		places[host.Addr] = roster.Mirror{Region: region}
+		hosts = append(hosts, host)
+	}
+
+	internet, err := network.NewInternet(ctx, func(from, to netip.Addr) (time.Duration, float64) {
+		a := places[from]
+		b := places[to]
+		path := roster.Between(a.Region, b.Region)
+		return (path.RoundTrip + a.Detour() + b.Detour()) / 2, path.Loss * s.Internet.Loss
+	})
+	if err != nil {
+		return err
+	}
+	s.Congestion = s.Internet.Congestion
+	// A namespace may choose only from the machine's net.ipv4.tcp_allowed_congestion_control.
+	err = s.Origin.SetCongestionControl(s.Congestion)
+	if s.Congestion == "cubic" && (errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist)) {
+		s.Congestion = "reno"
+	}
+	for _, host := range hosts {
+		if err := host.SetCongestionControl(s.Congestion); err != nil {
+			return fmt.Errorf("choose %s: %w", s.Congestion, err)
+		}
+		if err := internet.Join(ctx, host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Beside returns a system whose reader of each mirror sits on that mirror's host.
+func (s *Site) Beside(publisher lag.Publisher) lag.System {
+	beside := lag.Beside{Publisher: publisher}
+	for _, host := range s.Hosts {
+		beside.Dials = append(beside.Dials, host.Dial)
+	}
+	return beside
+}
+
+// DropSlow takes the slow mirrors out of the site.
+func (s *Site) DropSlow() {
+	for i := len(s.Roster) - 1; i >= 0; i-- {
+		if !s.Roster[i].Fast() {
+			s.Roster = slices.Delete(s.Roster, i, i+1)
+			s.Hosts = slices.Delete(s.Hosts, i, i+1)
+		}
+	}
+}
+
+// keepBusy is a sideshow that makes every mirror's host a busy one.
+func (s *Site) keepBusy(ctx context.Context, _ *lag.Record) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, host := range s.Hosts {
+		random := rand.New(rand.NewPCG(s.Tree.Seed, uint64(i)))
+		group.Go(func() error { return network.Busy(ctx, random, s.Roster[i].Uplink(), host.LimitUplink) })
+	}
+	return group.Wait()
+}
