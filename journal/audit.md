@@ -21,6 +21,7 @@ entry not yet committed, and so many machines have restarted that every member i
 and nobody can fetch from it. It could drop the entry by itself, but a node that discards log entries on its own judgement is a new way
 to lose an acknowledged one. So the cluster waits and says why, and the operator empties that node's folder. The simulator now does
 the same, in just that state, and holds the cluster to the usual limit. Seeds 1 to 5,000 of each size pass, with 250,000 faults.
+The stall was [ended later](restart-proofs.md#an-entry-whose-only-copy-is-lost).
 
 ## Tests that were changed later
 

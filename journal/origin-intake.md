@@ -117,7 +117,8 @@ If `member remove` succeeds but its reply never comes, a second run finds no suc
 The package's tests mostly wait for elections, so they now run five at a time even on two cores. Under the race detector on a busy machine that took them from 118 s to 61 s.
 Ten more runs, two at a time on two cores, had no failure.
 
-## The stall that needs an operator stays
+## The stall that needed an operator
 
 An unproven leader that has lost the only copy of an uncommitted entry's objects could drop the entry once every other voter has said that it lacks them. But the library can't shorten a leader's log, so the node would have to
 rewrite its own file and boot again, on the word of a failed fetch. That is neither simple nor plainly safe, as [the audit](audit.md) found.
+It was later [ended by changing the node's vote](restart-proofs.md#an-entry-whose-only-copy-is-lost), and not its log.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	markFormat      = "slipway mark 2" // a replica.Mark, as JSON
+	markFormat      = "slipway mark 2" // a storedMark, as JSON
 	firstMarkFormat = "slipway mark 1" // only its two positions, in binary
 )
 
@@ -24,8 +25,16 @@ const (
 // the process but can't be rolled back with the disk. It is never synced, and
 // absence is always safe: what must never happen is that a stale mark stays.
 type markFile struct {
-	path string
-	file *os.File // nil until the first set
+	path        string
+	machineBoot string
+	file        *os.File // nil until the first set
+}
+
+type storedMark struct {
+	replica.Mark
+	// MachineBoot is the kernel's boot id. With it a mark ends at a reboot even
+	// if its directory is on a disk, and may have been rolled back with the log.
+	MachineBoot string `json:"machine_boot"`
 }
 
 // openMark finds the mark of one node and log directory.
@@ -50,7 +59,9 @@ func openMark(cfg Config) (*markFile, error) {
 		return nil, err
 	}
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", cfg.Cluster, cfg.ID, logDir))
-	return &markFile{path: filepath.Join(dir, fmt.Sprintf("node%d-%x.mark", cfg.ID, key[:12]))}, nil
+	name := fmt.Sprintf("node%d-%x.mark", cfg.ID, key[:12])
+	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has it
+	return &markFile{path: filepath.Join(dir, name), machineBoot: string(bytes.TrimSpace(machineBoot))}, nil
 }
 
 // check compares the mark with the disk. Unless they match, it is of no more use as a proof.
@@ -73,8 +84,9 @@ func (m *markFile) read() (mark replica.Mark, found bool) {
 	body, _, _ := cutRecord(rest)
 	switch string(format) {
 	case markFormat:
-		err := json.Unmarshal(body, &mark)
-		return mark, err == nil
+		var stored storedMark
+		err := json.Unmarshal(body, &stored)
+		return stored.Mark, err == nil && stored.MachineBoot == m.machineBoot
 	case firstMarkFormat:
 		var positions [2]replica.Position
 		_, err := binary.Decode(body, binary.LittleEndian, &positions)
@@ -85,7 +97,7 @@ func (m *markFile) read() (mark replica.Mark, found bool) {
 
 // set replaces the mark, or failing that erases it.
 func (m *markFile) set(mark replica.Mark) error {
-	body, err := json.Marshal(mark)
+	body, err := json.Marshal(storedMark{Mark: mark, MachineBoot: m.machineBoot})
 	if err == nil && m.file == nil {
 		m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}

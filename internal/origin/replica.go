@@ -93,7 +93,7 @@ func (r *replica) Snapshot() ([]byte, error) {
 }
 
 func (r *replica) Restore(index uint64, snapshot []byte) error {
-	restored, err := state.Restore(r.first, snapshot)
+	restored, err := state.Restore(r.first, snapshot, r.store.Versions()...)
 	if err == nil {
 		r.change(index, func() { r.state = restored })
 	}
@@ -110,8 +110,11 @@ func (r *replica) change(index uint64, edit func()) {
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
 	changed := keys != r.state.Chain() || len(made) > 0 || len(expired) > 0
+	head := r.state.Head().Version
 	r.mu.Unlock()
-	if changed {
+	// A store that is ahead of the state shows that the log is being replayed. The
+	// entry that catches up with it, or the node's proof, reconciles them all at once.
+	if stored, _ := r.store.Newest(); changed && stored.Version <= head {
 		_ = r.reconcile() // it is kept in r.trouble
 	}
 }

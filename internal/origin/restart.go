@@ -46,5 +46,5 @@ func waitingFor(status consensus.Status) string {
 	for _, m := range status.Vouchable {
 		commands = append(commands, `"slipway member vouch `+fromPeer(m).Address+`"`)
 	}
-	return status.Waiting + "; if what is missing is down, and no disk has been replaced or restored, run " + strings.Join(commands, " and ")
+	return status.Waiting + "; if these nodes have their own disks, neither replaced nor restored, and no missing member is running, run " + strings.Join(commands, " and ")
 }

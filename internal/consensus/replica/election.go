@@ -73,7 +73,10 @@ func (r *Replica) tickElection() {
 	if r.leader == 0 && r.role != raft.StateCandidate {
 		r.learnCommits()
 	}
-	if r.now < r.election.due || r.now < r.election.restUntil || r.diskTrouble() != nil || r.lostEntry() != 0 {
+	if r.now < r.election.due || r.now < r.election.restUntil {
+		return
+	}
+	if r.listening() || r.diskTrouble() != nil || r.lostEntry() != 0 {
 		return
 	}
 	if r.election.due != 0 || r.random.IntN(2) == 0 { // nodes that start together don't stand together
@@ -97,9 +100,19 @@ func (r *Replica) learnCommits() {
 	}
 }
 
+// listenTicks is long enough to be greeted by any node that is up and knows of this one.
+const listenTicks = 5
+
+// listening reports whether this node has only just started, on a disk that may
+// be old. Its log and the operator's list may both be from when it was the sole
+// voter, so it gives any later members time to object.
+func (r *Replica) listening() bool {
+	return r.now < listenTicks && !r.proof.logCurrent && len(r.otherVoters()) == 0
+}
+
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.diskTrouble() != nil {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskTrouble() != nil {
 		return false
 	}
 	must(r.raft.Campaign())

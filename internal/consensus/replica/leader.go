@@ -81,6 +81,7 @@ func (r *Replica) countable(f *follower) uint64 {
 
 // releaseClaims tells raft of the acknowledgements that have come to count.
 func (r *Replica) releaseClaims() {
+	r.reign.follower(r.id).proven = r.proven() // the others say so in every reply
 	for _, s := range r.seats() {
 		f := r.reign.follower(s.ID)
 		if f.passed == f.upTo {

@@ -152,11 +152,25 @@ func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
 }
 
 func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
-	return Envelope{Addr: r.member(r.id).Addr, Message: m, Header: Header{
-		From: r.id, FromBoot: r.boot, ToBoot: boot, Challenge: to.challenge, Echo: to.last.Challenge,
-		Term: r.hard.Term, Commit: r.hard.Commit, CommitTerm: value(r.log.Term(r.hard.Commit)),
-		Snapshot: r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
-		Proven:   r.proven(), Leads: r.reign != nil, Failing: r.diskTrouble() != nil,
-		Starved: r.gate.err != nil && r.now-r.gate.since < starvedTicks,
-	}}
+	h := r.header()
+	h.ToBoot = boot
+	h.Challenge = to.challenge
+	h.Echo = to.last.Challenge
+	return Envelope{Header: h, Addr: r.member(r.id).Addr, Message: m}
+}
+
+// header returns the part of a header that is the same for every receiver.
+func (r *Replica) header() Header {
+	return Header{
+		From:       r.id,
+		FromBoot:   r.boot,
+		Term:       r.hard.Term,
+		Commit:     r.hard.Commit,
+		CommitTerm: value(r.log.Term(r.hard.Commit)),
+		Snapshot:   r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
+		Proven:     r.proven(),
+		Leads:      r.reign != nil,
+		Failing:    r.diskTrouble() != nil,
+		Starved:    r.gate.err != nil && r.now-r.gate.since < starvedTicks,
+	}
 }

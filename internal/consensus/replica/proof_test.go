@@ -309,3 +309,52 @@ func TestTwoSilentNewcomersAreWaitedFor(t *testing.T) {
 		w.heal(10 * second)
 	})
 }
+
+// The founder of a cluster of one gets a new disk, and still has its first config.
+func TestAFounderWithAStaleListHearsTheOthersFirst(t *testing.T) {
+	run(t, 1, false, func(w *world) {
+		founder := w.found()[0]
+		for range 2 {
+			joiner := w.addNode()
+			joiner.start()
+			must(founder.replica.AddMember(joiner.Member, nil))
+			w.await(5*second, "its vote", func() bool { return founder.replica.isVoter(joiner.ID) })
+		}
+		w.commit(second)
+		founder.reboot()
+		founder.wipe()
+		listed := w.listed
+		w.listed = listed[:1]
+		founder.start()
+		w.listed = listed
+		w.heal(10 * second)
+	})
+}
+
+// Every member is a quorum, but one of them has hours of fetching ahead.
+func TestAVouchSparesTheWaitForANewDisk(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		for range 40 { // so that the log is compacted
+			w.commit(second)
+			w.wait(tick)
+		}
+		for _, each := range n {
+			each.reboot()
+		}
+		n[2].wipe()
+		n[2].stuckFetch = true
+		for _, each := range n {
+			each.start()
+		}
+		w.expectUnproven(n[0])
+		for _, each := range n {
+			if got := each.replica.Status().Vouchable; len(got) != 2 || slices.Contains(got, n[2].Member) {
+				violated("node %d offers a vouch for %v", each.ID, got)
+			}
+		}
+		n[0].vouch()
+		n[1].vouch()
+		w.commit(5 * second)
+	})
+}

@@ -54,7 +54,8 @@ func (r *Replica) Status() Status {
 		s.Members = append(s.Members, r.memberStatus(seat))
 	}
 	s.Waiting = r.waiting(s)
-	if r.leader == 0 {
+	// A follower may be cut off from nodes that its leader hears.
+	if r.leader == 0 || !r.proven() {
 		s.Vouchable = r.vouchable(s.Members)
 	}
 	return s
@@ -146,28 +147,39 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 	return ""
 }
 
+// vouchable returns the voters for whom a vouch would make a proven majority.
+// It returns none if there is one already, or if every voter will soon be a quorum.
 func (r *Replica) vouchable(members []MemberStatus) []Member {
-	var unproven []Member
-	var voters, up int
+	var candidates []Member
+	var voters, proven, prompt int
 	for _, m := range members {
 		if !m.Voter {
 			continue
 		}
 		voters++
-		if m.Reachable {
-			up++
+		h := r.header()
+		if p := r.peer(m.ID); p != nil {
+			h = p.last
 		}
-		// A vouch does nothing for a node that is only refilling its store.
-		if m.Reachable && !m.Proven && (m.ID != r.id || !r.proof.logCurrent) {
-			unproven = append(unproven, m.Member)
+		// Fetching a snapshot's objects can take hours.
+		if !m.Reachable || h.Failing || h.Snapshot != 0 {
+			continue
+		}
+		prompt++
+		knownOld := h.Commit == 0 || (m.ID == r.id && r.proof.evidence.Altered)
+		switch {
+		case m.Proven, m.ID == r.id && r.proof.logCurrent:
+			proven++
+		case !knownOld:
+			candidates = append(candidates, m.Member)
 		}
 	}
-	everyoneWillDo := up == voters && len(r.objectors()) == 0
-	provenWillDo := up-len(unproven) >= majorityOf(voters)
-	if everyoneWillDo || provenWillDo || up < majorityOf(voters) {
+	everyoneWillDo := prompt == voters && len(r.objectors()) == 0
+	majority := majorityOf(voters)
+	if everyoneWillDo || proven >= majority || proven+len(candidates) < majority {
 		return nil
 	}
-	return unproven
+	return candidates
 }
 
 func describe(m Member) string { return fmt.Sprintf("node %d at %s", m.ID, m.Addr) }

@@ -61,8 +61,9 @@ func (s *State) Snapshot() ([]byte, error) {
 	return json.Marshal(&snap)
 }
 
-// Restore undoes Snapshot. The chain holds the first key list.
-func Restore(chain *trust.Chain, data []byte) (*State, error) {
+// Restore undoes Snapshot. The chain holds the first key list. Any roots that the
+// caller has at hand, oldest first, are shared and not parsed again.
+func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*State, error) {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
 	if err = errors.Join(err, checkFormat(snap.Format)); err != nil {
@@ -77,15 +78,31 @@ func Restore(chain *trust.Chain, data []byte) (*State, error) {
 			return nil, fmt.Errorf("snapshot: %w", err)
 		}
 	}
-	for _, note := range snap.Roots {
-		root, err := trust.ParseRoot([]byte(note))
-		if err != nil {
-			return nil, fmt.Errorf("snapshot: %w", err)
-		}
-		s.roots = append(s.roots, root)
+	if s.roots, err = parseRoots(snap.Roots, parsed); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
 	}
 	s.Requests.reindex()
 	return s, nil
+}
+
+func parseRoots(notes []string, parsed []trust.SignedRoot) ([]trust.SignedRoot, error) {
+	roots := make([]trust.SignedRoot, 0, len(notes))
+	for _, note := range notes {
+		if len(parsed) > 0 && string(parsed[0].Note) == note {
+			roots = append(roots, parsed[0])
+			parsed = parsed[1:]
+			continue
+		}
+		root, err := trust.ParseRoot([]byte(note))
+		if err != nil {
+			return nil, err
+		}
+		roots = append(roots, root)
+		for len(parsed) > 0 && parsed[0].Version <= root.Version {
+			parsed = parsed[1:]
+		}
+	}
+	return roots, nil
 }
 
 // A Result is what a command came to.
