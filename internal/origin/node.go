@@ -138,6 +138,8 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	} else if err != nil {
 		return err
 	}
+	ctx, stop := afterLeaving(ctx, raft)
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
 	n.checker, n.compressors.New = newChecker(objects), func() any { return new(object.Compressor) }

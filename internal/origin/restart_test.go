@@ -121,6 +121,21 @@ func TestNodesThatCanTellTheirDisksAreOldUseNoNumberAgain(t *testing.T) {
 	}
 }
 
+func TestPlannedRebootsResumeWithOneNodeDead(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Nodes[2].Stop()
+		for _, n := range c.Nodes[:2] {
+			n.AwaitVersion(c.Publish(files{"before": n.Address}))
+			n.Shutdown()
+			n.Reboot()
+			time.Sleep(time.Minute)
+			n.Start()
+			version := c.Publish(files{"after": n.Address})
+			wantFiles(t, n, version, files{"before": n.Address, "after": n.Address})
+		}
+	})
+}
+
 func TestAVouchResumesPublishingAfterAPowerCut(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		publisher := c.Client(c.Grant(credential.Publisher, "p"))
