@@ -69,6 +69,7 @@ Flags override it.`,
 		},
 	}
 	addMirrorFlags(cmd.Flags(), new(mirror.Config))
+	addServingFlags(cmd.Flags())
 	cmd.Flags().StringVar(&configFile, "config", "", "read settings from this TOML `file`")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say how much disk a copy needs, and change nothing")
 	return cmd
@@ -104,7 +105,7 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 	})
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
 	c.Key = cmp.Or(shared.key, c.Key, os.Getenv("SLIPWAY_KEY"))
-	return c, err
+	return c, errors.Join(err, applyServingFlags(given, &c.Settings))
 }
 
 // exactValue spells out a flag's value, where String may round it.

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/harborline/slipway/internal/mirror"
@@ -21,7 +22,7 @@ func TestMirrorFlagsOverrideTheFileAndTheFileTheEnvironment(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := mirror.Config{Repo: "/file.toml", Key: "/environment.key", Data: "flag", Listen: ":1", UploadLimit: 1e6, DiskLimit: 1234567891}
-	if got, err := mirrorSettings(file, flags); got != want || err != nil {
+	if got, err := mirrorSettings(file, flags); !reflect.DeepEqual(got, want) || err != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

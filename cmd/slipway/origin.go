@@ -30,6 +30,9 @@ The same command restarts a node, whether its disk is current, old or empty.`,
 			if err != nil {
 				return err
 			}
+			if err := applyServingFlags(cmd.Flags(), &settings.Settings); err != nil {
+				return err
+			}
 			listeners, err := origin.Listen(cmp.Or(listen, settings.Address()))
 			if err != nil {
 				return err
@@ -43,6 +46,7 @@ The same command restarts a node, whether its disk is current, old or empty.`,
 		},
 	}
 	addNodeFlags(cmd, &configFile, &dir)
+	addServingFlags(cmd.Flags())
 	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on, if not the node's public one")
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	DiskLimit     units.Bytes `toml:"disk_limit"`
 	Seed          string      `toml:"seed"`
 	Once          bool        `toml:"once"`
+	serve.Settings
 }
 
 // LoadConfig reads a config file. Its relative paths start from the file's own
@@ -40,6 +42,7 @@ func LoadConfig(path string) (Config, error) {
 			*setting = filepath.Join(filepath.Dir(path), *setting)
 		}
 	}
+	c.ResolvePaths(path)
 	return c, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -23,7 +24,7 @@ func TestConfigMistakesAreNamedByLine(t *testing.T) {
 		}
 	}
 	check(t, os.WriteFile(path, []byte("\ufeffdata = \"copy\"\r\n\r\nupload_limit = \"8Mbit\"\r\n"), 0o644))
-	if c, err := LoadConfig(path); err != nil || c != (Config{Data: filepath.Join(filepath.Dir(path), "copy"), UploadLimit: 1e6}) {
+	if c, err := LoadConfig(path); err != nil || !reflect.DeepEqual(c, Config{Data: filepath.Join(filepath.Dir(path), "copy"), UploadLimit: 1e6}) {
 		t.Errorf("read %+v, %v", c, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -26,15 +27,16 @@ const (
 
 // Config is the content of one node's origin-N.toml. It holds secrets.
 type Config struct {
-	Format      int              `toml:"format"`
-	ID          uint64           `toml:"id" comment:"Which of the members this node is."`
-	Cluster     string           `toml:"cluster" comment:"Nodes ignore peers and disks of other clusters. Recovery starts a new one."`
-	Retention   units.Duration   `toml:"retention" comment:"How long new versions stay readable once superseded. Keep it equal on all nodes."`
-	UploadLimit units.Rate       `toml:"upload_limit,omitempty" comment:"The most to send to readers and mirrors. The rest of the link is left to the other nodes."`
-	OnlineKey   string           `toml:"online_key,omitempty" comment:"Secret. The first online key, read only when the cluster is founded."`
-	Credential  string           `toml:"credential,multiline" comment:"Secret. What this node shows on its TLS port."`
-	Members     []control.Member `toml:"member" comment:"The nodes to contact when the disk is empty. Otherwise the log says who they are."`
-	Repo        config.Repo      `toml:"repo"`
+	Format      int            `toml:"format"`
+	ID          uint64         `toml:"id" comment:"Which of the members this node is."`
+	Cluster     string         `toml:"cluster" comment:"Nodes ignore peers and disks of other clusters. Recovery starts a new one."`
+	Retention   units.Duration `toml:"retention" comment:"How long new versions stay readable once superseded. Keep it equal on all nodes."`
+	UploadLimit units.Rate     `toml:"upload_limit,omitempty" comment:"The most to send to readers and mirrors. The rest of the link is left to the other nodes."`
+	serve.Settings
+	OnlineKey  string           `toml:"online_key,omitempty" comment:"Secret. The first online key, read only when the cluster is founded."`
+	Credential string           `toml:"credential,multiline" comment:"Secret. What this node shows on its TLS port."`
+	Members    []control.Member `toml:"member" comment:"The nodes to contact when the disk is empty. Otherwise the log says who they are."`
+	Repo       config.Repo      `toml:"repo"`
 }
 
 // LoadConfig reads and checks a node's config file.
@@ -46,6 +48,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := c.Validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	c.ResolvePaths(path)
 	return c, nil
 }
 

@@ -147,11 +147,11 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	defer n.background.Wait()
 	n.observe()
 	n.loadFence()
-	n.toPeers = serve.New(serve.Config{Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry()})
 	public := serve.New(serve.Config{
 		Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry(),
-		PublicURL: "http://" + c.Address(), Fleet: n.fleetView, UploadLimit: c.UploadLimit,
+		PublicURL: "http://" + c.Address(), Fleet: n.fleetView, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
+	n.toPeers = public.ForPeers()
 
 	group.Go(func() error { return serve.Run(ctx, o.Public, public) })
 	group.Go(func() error { return n.serveControl(ctx, o.Control, asServer) })

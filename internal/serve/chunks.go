@@ -3,6 +3,7 @@ package serve
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -34,6 +35,47 @@ func (s *Server) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (objec
 		return o, fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, o.Size, c.Size)
 	}
 	return o, nil
+}
+
+// noteRead caches a verified chunk if it was last read so recently that it would
+// have been there still. A download larger than the cache so displaces nothing.
+func (s *Server) noteRead(chunk object.Object) {
+	now := s.chunkBytesRead.Add(uint64(chunk.Size))
+	key := keyOf(chunk.ID, keptLastRead)
+	if last, ok := s.cache.get(key); ok && now-binary.LittleEndian.Uint64(last) < uint64(s.cache.room())*3/4 {
+		s.cache.put(keyOf(chunk.ID, keptChunk), chunk.Plain)
+	} else {
+		s.cache.put(key, binary.LittleEndian.AppendUint64(nil, now))
+	}
+}
+
+// sendCached writes a part of the file that lies in one chunk for as long as the
+// cache has it, and returns the offset at which it stopped.
+func (s *Server) sendCached(out *bufio.Writer, chunk manifest.Chunk, part extent) (uint64, error) {
+	for part.from < part.to {
+		if out.Available() == 0 {
+			if err := out.Flush(); err != nil {
+				return 0, err
+			}
+		}
+		plain, ok := s.cache.get(keyOf(chunk.ID, keptChunk))
+		if !ok {
+			break
+		}
+		data := plain[part.from-chunk.Offset : part.to-chunk.Offset]
+		// A write that waits for the client keeps the whole chunk in memory.
+		if len(data) > out.Available() && s.limits.spare(s.limits.memory, int64(len(plain))) {
+			defer s.limits.memory.Release(int64(len(plain)))
+			_, err := out.Write(data)
+			return part.to, err
+		}
+		n, err := out.Write(data[:min(len(data), out.Available())]) // only copies
+		if err != nil {
+			return 0, err
+		}
+		part.from += uint64(n)
+	}
+	return part.from, nil
 }
 
 // earlyChunk is a chunk that is being verified before its turn.
@@ -83,7 +125,8 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 	shorten := func(length int) error {
 		for ; len(queue) > length; queue = queue[1:] {
 			early := queue[0]
-			if <-early.done; early.err != nil {
+			<-early.done
+			if early.err != nil {
 				return early.err
 			}
 			if _, err := out.Write(early.data); err != nil {
@@ -94,9 +137,9 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 		return nil
 	}
 	send := func(chunk manifest.Chunk, part extent) (err error) {
-		if !framed && s.hasPiece(chunk, part.from) {
+		if _, cached := s.cache.get(keyOf(chunk.ID, keptChunk)); cached && !framed {
 			if err = shorten(0); err == nil {
-				part.from, err = s.sendPieces(out, chunk, part)
+				part.from, err = s.sendCached(out, chunk, part)
 			}
 			if err != nil || part.from == part.to {
 				return err

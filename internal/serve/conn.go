@@ -1,96 +1,136 @@
 package serve
 
 import (
-	"bufio"
+	"context"
 	"errors"
+	"math/bits"
 	"net"
-	"net/http"
+	"net/netip"
 	"os"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// conn paces what is sent, and fails a write only when the client has stopped
-// taking bytes.
+// conn is a connection to the public port. It paces what is sent, and fails a
+// write only when the client has stopped taking bytes.
 type conn struct {
 	net.Conn
 	limits *limits
 	uplink *uplink
-	class  atomic.Int32 // the trafficClass of the current response
-	closed atomic.Bool
-	armed  time.Time // when the write deadline was last set
+	peer   netip.Addr // the host at the other end, which may be a proxy
+	head   headReader
 
-	listener *listener
-	// finish is called by the lane that has the connection at its end.
-	finish func()
-	// pending was read by one lane, and is for the other.
-	pending []byte
-	// run counts the reads in a row that net/http has answered, and setbacks the
-	// visits in a row to the express lane that were too short to pay.
-	run, setbacks int
+	// sending is set before a handler runs, and cleared after its response has gone.
+	sending sending
+	// These belong to the goroutine that serves the connection.
+	armed       time.Time // when the write deadline was last set
+	unsentLimit int       // as last set on the socket
+
+	written atomic.Uint64
+	// noted says that the connection is among uplink.recent.
+	noted   atomic.Bool
+	closed  chan struct{}
+	closing sync.Once
 }
 
-func (c *conn) Read(p []byte) (int, error) {
-	if len(c.pending) == 0 {
-		return c.Conn.Read(p)
+// sending describes the response under way. It is zero for one that was not admitted.
+type sending struct {
+	host  *host
+	class trafficClass
+	bytes int // so far
+}
+
+func newConn(socket net.Conn, l *limits, u *uplink) *conn {
+	return &conn{
+		Conn: socket, limits: l, uplink: u, closed: make(chan struct{}),
+		peer: hostOf(addressOf(socket.RemoteAddr().String())),
+		head: headReader{socket: socket, memory: l.heads},
 	}
-	n := copy(p, c.pending)
-	c.pending = c.pending[n:]
-	return n, nil
-}
-
-// unread puts back what in has read from c and not used.
-func (c *conn) unread(in *bufio.Reader) {
-	ahead, _ := in.Peek(in.Buffered())
-	c.pending = slices.Concat(ahead, c.pending)
 }
 
 type connKey struct{}
 
-// sendAs sets the class of a request's response, until reset is called.
-func sendAs(r *http.Request, class trafficClass) (reset func()) {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok {
-		return func() {}
-	}
-	c.class.Store(int32(class))
-	return func() { c.class.Store(int32(clients)) }
+// connOf returns a request's connection, or nil if it didn't come through [Run].
+func connOf(ctx context.Context) *conn {
+	c, _ := ctx.Value(connKey{}).(*conn)
+	return c
 }
 
-func (c *conn) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		if c.closed.Load() {
-			return written, net.ErrClosed
-		}
-		allowed := c.uplink.admit(trafficClass(c.class.Load()), len(p)-written)
-		var n int
-		n, err = c.writePatiently(p[written : written+allowed])
-		written += n
+// classOf returns the class of a request's response.
+func classOf(ctx context.Context) trafficClass {
+	if c := connOf(ctx); c != nil {
+		return c.sending.class
 	}
-	return written, err
+	return replicating
+}
+
+// endResponse is called once net/http has sent a response's last byte.
+func (c *conn) endResponse() {
+	c.sending = sending{}
+	c.head.release()
+	c.limits.conns.end(c, time.Now())
+}
+
+func (c *conn) Read(p []byte) (int, error) { return c.head.Read(p) }
+
+func (c *conn) Write(p []byte) (written int, err error) {
+	for written < len(p) {
+		allowed, err := c.uplink.admit(c, len(p)-written)
+		if err != nil {
+			return written, err
+		}
+		n, err := c.writePatiently(p[written : written+allowed])
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // writePatiently tries again after each writeCheck, because the kernel wakes a
 // writer only when much of its buffer is free, which takes a slow reader minutes.
 func (c *conn) writePatiently(p []byte) (written int, err error) {
-	for silence := time.Duration(0); ; {
+	var silence time.Duration
+	for {
 		now := time.Now()
 		if now.Sub(c.armed) > writeCheck/50 { // moving a timer is dear beside a small write
 			c.armed = now
 			_ = c.Conn.SetWriteDeadline(now.Add(writeCheck)) // a dead connection fails the write
 		}
+		c.fitUnsent(len(p))
 		n, err := c.Conn.Write(p[written:])
 		written += n
-		c.uplink.meter.add(now, n)
+		c.sending.bytes += n
+		c.written.Add(uint64(n))
+		c.uplink.noteWrite(c, n)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
-		if silence += writeCheck; n > 0 {
+		silence += writeCheck
+		if n > 0 {
 			silence = 0
-		} else if silence >= writePatience || c.limits.crowded() {
+		} else if silence >= writePatience || c.limits.conns.crowded() {
 			return written, err
 		}
+	}
+}
+
+// The kernel would take megabytes for each socket. They count against a cap on
+// the server's memory, and can no longer be held back for more urgent traffic.
+// So busy connections share a limit on what is written and not yet sent.
+const (
+	allUnsent = 8 << 20
+	minUnsent = 4 << 10
+)
+
+// fitUnsent gives the socket its share of allUnsent before a write.
+func (c *conn) fitUnsent(write int) {
+	limit := max(allUnsent>>bits.Len(uint(c.limits.conns.allBusy())), minUnsent)
+	if limit != c.unsentLimit && c.written.Load()+uint64(write) > minUnsent {
+		c.unsentLimit = limit
+		limitUnsent(c.Conn, limit)
 	}
 }
 
@@ -106,6 +146,15 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) Close() error {
-	c.closed.Store(true)
+	c.closing.Do(func() { close(c.closed) })
+	c.limits.conns.remove(c)
 	return c.Conn.Close()
+}
+
+// reset closes the connection and has the kernel drop what it has yet to send.
+func (c *conn) reset() {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	_ = c.Close()
 }

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,21 +15,27 @@ import (
 // smallFile is the largest file whose bytes are cached.
 const smallFile = minGzip - 1
 
-// The cache holds what has been verified, by hash, so versions share it.
+// keptKind says what the cache keeps under an ID. It holds what has been
+// verified, by hash, so versions share it.
+type keptKind uint8
+
 const (
 	// keptNode is a folder's node, packed.
-	keptNode = iota
+	keptNode keptKind = iota
 	// keptFolder is the top node's ID, by the hash of a tree's ID and a real path in it.
 	keptFolder
 	// keptFile is a small file's bytes, if it is one, and then any file's traits.
 	keptFile
 	// keptFrame is a small file under zstd.
 	keptFrame
+	// keptChunk is the plain bytes of a large file's chunk.
+	keptChunk
 	// keptLastRead is chunkBytesRead as of a chunk's last reading from the store.
 	keptLastRead
-	// keptPiece and those above it are a chunk's pieces, and likewise keptDeflated.
-	keptPiece
-	keptDeflated = byte(keptPiece + object.MaxSize/pieceSize + 1)
+	// keptDeflated is a piece of a chunk, deflated.
+	keptDeflated
+	// keptSearched is the version up to which none has a file, by the hash of its path.
+	keptSearched
 )
 
 // A file's traits follow from its first chunk.
@@ -66,8 +71,8 @@ func (f folders) Load(ctx context.Context, id object.ID) (*manifest.Node, error)
 
 func (f folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
 	key := keyOf(id, keptNode)
-	if f.cache.view(key, func(node []byte) { step = manifest.Packed(node).Search(name) }) {
-		return step, nil
+	if node, ok := f.cache.get(key); ok {
+		return manifest.Packed(node).Search(name), nil
 	}
 	err = f.miss(ctx, func(scratch []byte) error {
 		o, err := readInto(ctx, f.Store, id, scratch)
@@ -125,8 +130,8 @@ func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string
 // starts from the nearest remembered one that is up to so many levels above.
 func (s *Server) folder(ctx context.Context, tree manifest.Tree, path string, levels int) (dir manifest.Entry, err error) {
 	key := keyOf(object.Sum(append(append(make([]byte, 0, 256), tree.Root[:]...), path...)), keptFolder)
-	if s.cache.view(key, func(id []byte) { dir.Kind, dir.Tree = manifest.Dir, object.ID(id) }) {
-		return dir, nil
+	if id, ok := s.cache.get(key); ok {
+		return manifest.Entry{Kind: manifest.Dir, Tree: object.ID(id)}, nil
 	}
 	if parent, name := splitPath(path); parent == "" || levels == 0 {
 		dir, err = tree.Find(ctx, path)
@@ -144,33 +149,39 @@ func splitPath(path string) (parent, name string) {
 	return path[:max(slash, 0)], path[slash+1:]
 }
 
-// open resolves a path, and reads the content too if it leads to a file. A small
-// one is appended to what room returns, which is not asked while open may yet wait.
-func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string, room func() []byte) (c content, err error) {
+// open resolves a path, and reads the content too if it leads to a file.
+func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (c content, err error) {
 	if c.file, err = s.resolve(ctx, root, path); err != nil || c.file.Kind != manifest.File {
 		return c, err
 	}
 	key := keyOf(c.file.Sum, keptFile)
-	var buf []byte
-	if !s.cache.view(key, func(kept []byte) { buf = append(room(), kept...) }) {
-		if err := s.miss(ctx, func(scratch []byte) (err error) {
-			buf, err = s.readContent(ctx, c.file, room(), scratch)
+	kept, ok := s.cache.get(key)
+	if !ok {
+		err := s.miss(ctx, func(scratch []byte) error {
+			read, err := s.readContent(ctx, c.file, scratch)
+			if err == nil {
+				kept = s.cache.put(key, read)
+			}
 			return err
-		}); err != nil {
+		})
+		if err != nil {
 			return c, err
 		}
-		s.cache.put(key, buf)
 	}
-	traits := buf[len(buf)-1]
-	c.text, c.compressible, c.plain = traits&isText != 0, traits&isCompressible != 0, buf[:len(buf)-1]
+	traits := kept[len(kept)-1]
+	c.text = traits&isText != 0
+	c.compressible = traits&isCompressible != 0
+	c.plain = kept[:len(kept)-1]
 	c.small = uint64(len(c.plain)) == c.file.Size && c.file.Tree.IsZero()
 	if c.small && len(c.plain) > len(scratchpad{}) {
-		// It may be held twice, for as long as the client likes. With no memory
-		// free for that, it is sent as a large file is.
-		if cost := 2 * int64(len(c.plain)); s.limits.smallFiles.TryAcquire(cost) {
+		// It and its zstd frame may outlast their places in the cache, for as long as
+		// the client likes. With no memory free for that, it is sent as a large file is.
+		cost := 2 * int64(len(c.plain))
+		if s.limits.smallFiles.TryAcquire(cost) {
 			c.reserved = cost
 		} else {
-			c.small, c.plain = false, nil
+			c.small = false
+			c.plain = nil
 		}
 	}
 	return c, nil
@@ -182,9 +193,10 @@ func (s *Server) close(c *content) {
 	}
 }
 
-// readContent appends what the cache keeps of a file.
-func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst, scratch []byte) ([]byte, error) {
+// readContent returns what the cache keeps of a file.
+func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch []byte) ([]byte, error) {
 	var first object.Object
+	var kept []byte
 	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
 		if err != nil {
 			return nil, err
@@ -195,7 +207,7 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst, scra
 		break
 	}
 	if first.ID == file.Sum && first.Size <= smallFile {
-		dst = append(dst, first.Plain...)
+		kept = first.Plain
 	}
 	var traits byte
 	if strings.HasPrefix(http.DetectContentType(first.Plain), "text/") {
@@ -204,19 +216,18 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, dst, scra
 	if first.Codec != object.Raw {
 		traits |= isCompressible
 	}
-	return append(dst, traits), nil
+	return append(kept, traits), nil
 }
 
 // smallFrame returns a small file under zstd.
-func (s *Server) smallFrame(ctx context.Context, file manifest.Entry) (frame []byte, err error) {
+func (s *Server) smallFrame(ctx context.Context, file manifest.Entry) ([]byte, error) {
 	key := keyOf(file.Sum, keptFrame)
-	if s.cache.view(key, func(kept []byte) { frame = bytes.Clone(kept) }) {
+	if frame, ok := s.cache.get(key); ok {
 		return frame, nil
 	}
 	o, err := s.chunk(ctx, manifest.Chunk{ID: file.Sum, Size: file.Size}, nil)
-	if err == nil {
-		frame = zstdFrame(o)
-		s.cache.put(key, frame)
+	if err != nil {
+		return nil, err
 	}
-	return frame, err
+	return s.cache.put(key, zstdFrame(o)), nil
 }

@@ -44,14 +44,19 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 		}
 		var o object.Object
 		for from := uint64(0); from < chunk.Size; from += deflatePiece {
-			key, to := keyOf(chunk.ID, keptDeflated+byte(from/deflatePiece)), min(from+deflatePiece, chunk.Size)
-			if piece.Reset(); !s.cache.view(key, func(kept []byte) { piece.Write(kept) }) {
+			to := min(from+deflatePiece, chunk.Size)
+			key := cacheKey{chunk.ID, keptDeflated, uint8(from / deflatePiece)}
+			piece.Reset()
+			if kept, ok := s.cache.get(key); ok {
+				piece.Write(kept)
+			} else {
 				if o.Plain == nil {
 					if o, err = s.chunk(ctx, chunk, buffer[:]); err != nil {
 						return err
 					}
 				}
-				if deflate(&piece, o.Plain[from:to]); file.Size < uint64(s.cache.limit.Load()) { // a larger one would displace itself
+				deflate(&piece, o.Plain[from:to])
+				if file.Size < 2*cacheBytes { // a larger one would displace itself
 					s.cache.put(key, piece.Bytes())
 				}
 			}

@@ -67,7 +67,6 @@ func (s *Server) watch(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	defer sendAs(r, announcements)()
 	ctx, cancel := s.untilStopping(r)
 	defer cancel()
 	announcement, nodes := s.Board.Watch(ctx, watch)

@@ -38,12 +38,6 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 		return nil
 	}
 	h.Set("Etag", c.etag()) // until a compressor has been found
-	if !c.small {
-		if !s.limits.downloads.TryAcquire(1) {
-			return errBusy
-		}
-		defer s.limits.downloads.Release(1)
-	}
 	if partial {
 		return body.serveRanges(w, parts)
 	}

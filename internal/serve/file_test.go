@@ -119,7 +119,7 @@ func TestAStampAheadOfTheClockRaisesTheDate(t *testing.T) {
 	s := newSite(t)
 	s.head.Version = 100_000_000 // which is stamped centuries from now
 	first, second := s.publish(files{"a": "1"}).Version, s.publish(files{"a": "2"}).Version
-	for range 2 * expressAfter {
+	for range 2 {
 		s.wantBody(s.do(fmt.Sprintf("/v/%d/a", first)), 200, "1", "Last-Modified: "+date(int64(first)), "Date: "+date(int64(first)))
 	}
 	s.wantBody(s.do(fmt.Sprintf("/v/%d/a", second), "If-Modified-Since: "+date(int64(first))), 200, "2")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -241,7 +242,7 @@ func (s *site) wantBody(got response, code int, body string, headers ...string) 
 }
 
 func noise(size int) string {
-	return string(must(io.ReadAll(io.LimitReader(wire.Noise(), int64(size)))))
+	return string(must(io.ReadAll(io.LimitReader(rand.NewChaCha8([32]byte{}), int64(size)))))
 }
 
 func indexText(lines int) string {

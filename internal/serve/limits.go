@@ -12,8 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/harborline/slipway/internal/object"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -22,9 +21,9 @@ const (
 	// bodyStep of its body.
 	readPatience = 20 * time.Second
 	bodyStep     = 4 << 10
-	// idlePatience is how long a connection is kept between requests. It is above
-	// the usual 90 s of clients, so that they hang up first.
-	idlePatience = 2 * time.Minute
+	// idlePatience is how long a connection is kept between requests while there
+	// is room. Mirrors keep theirs ready from one publish to the next.
+	idlePatience = 15 * time.Minute
 	// writePatience is how long a client may take nothing of a response, and
 	// writeCheck how long while connections are running out.
 	writePatience = time.Minute
@@ -33,61 +32,100 @@ const (
 	maxAwaitsEach = 256
 )
 
-// limits are the resources that all requests share. With a mirror's 2,048
-// connections, content in hand takes at most 44 MiB beyond a
-// 16 KiB buffer each, and request bodies 16 MiB.
+// A mirror keeps within mirrorFiles open files, or the host's limit if that is
+// lower. What its connections leave is for its store and its own requests. An
+// origin node leaves half, for its control port too.
+const (
+	mirrorFiles       = 1024
+	originConnections = 8192
+)
+
+func defaultConnections(origin bool) int {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
+	if origin {
+		return int(min(files.Cur/2, originConnections))
+	}
+	return int(min(files.Cur, mirrorFiles) * 11 / 16)
+}
+
+// maxPages is how many status pages may be built or sent at a time.
+const maxPages = 16
+
+// limits are the resources that all requests share. On a mirror, content in hand
+// takes at most 34 MiB beyond a 16 KiB buffer for each response, and requests 20 MiB.
 type limits struct {
+	conns *connTable
+
 	memory      *semaphore.Weighted // bytes of content being sent
 	smallFiles  *semaphore.Weighted // bytes of small files being sent, but for the smallest
 	buffers     *semaphore.Weighted // pooled buffers that batches may hold while they write
-	loads       *semaphore.Weighted // objects being read, before they count against memory
 	misses      *semaphore.Weighted // nodes and files being read for the cache
-	downloads   *semaphore.Weighted // of large files, which leave connections for all else
 	pages       *semaphore.Weighted // status pages being built or sent
-	bodies      *semaphore.Weighted // bytes of requests
+	heads       *semaphore.Weighted // bytes of large request heads
+	bodies      *semaphore.Weighted // bytes of large request bodies
 	awaits      *semaphore.Weighted // goroutines waiting for an object
 	earlyChunks *semaphore.Weighted // chunks read ahead
 	gzippers    *semaphore.Weighted // each takes about a MiB, and can fill a core
+	lookBacks   *semaphore.Weighted // searches through all retained versions
+	// loads are objects being read, before they count against memory. Each class
+	// has its own, so that relaying never queues for the disk behind readers.
+	loads [trafficClasses]*semaphore.Weighted
 
-	maxConnections int64
-	connections    atomic.Int64
-	writing        atomic.Int64 // responses that have a buffer
+	writing atomic.Int64 // responses that have a buffer
 }
 
-func newLimits(connections int) *limits {
-	n := int64(connections)
-	return &limits{
-		memory:         semaphore.NewWeighted(n * 4 << 10),
-		smallFiles:     semaphore.NewWeighted(n * 4 << 10),
-		buffers:        semaphore.NewWeighted(n / 64),
-		loads:          semaphore.NewWeighted(8),
-		misses:         semaphore.NewWeighted(32),
-		downloads:      semaphore.NewWeighted(n / 2),
-		pages:          semaphore.NewWeighted(16),
-		bodies:         semaphore.NewWeighted(max(n*8<<10, 4*object.MaxSize)),
-		awaits:         semaphore.NewWeighted(2 * n),
-		earlyChunks:    semaphore.NewWeighted(4 * readAhead),
-		gzippers:       semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
-		maxConnections: n,
+func newLimits(connections int, origin bool) *limits {
+	scale := int64(1)
+	if origin {
+		scale = 4
 	}
+	bodies := scale * 16 << 20
+	l := &limits{
+		conns:       newConnTable(connections, bodies/2),
+		memory:      semaphore.NewWeighted(scale * 8 << 20),
+		smallFiles:  semaphore.NewWeighted(scale * 2 << 20),
+		buffers:     semaphore.NewWeighted(scale * 32),
+		misses:      semaphore.NewWeighted(32),
+		pages:       semaphore.NewWeighted(maxPages),
+		heads:       semaphore.NewWeighted(scale * 4 << 20),
+		bodies:      semaphore.NewWeighted(bodies),
+		awaits:      semaphore.NewWeighted(scale * 4096),
+		earlyChunks: semaphore.NewWeighted(4 * readAhead),
+		gzippers:    semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
+		lookBacks:   semaphore.NewWeighted(2),
+	}
+	for class := range l.loads {
+		l.loads[class] = semaphore.NewWeighted(8)
+	}
+	return l
 }
-
-// crowded reports whether connections are running out.
-func (l *limits) crowded() bool { return l.connections.Load() > l.maxConnections*7/8 }
 
 var errBusy = unavailable{errors.New("the server is busy")}
 
-// headCost returns what a request's head counts against limits.bodies while it is
-// answered, which for nearly all is nothing.
-func headCost(r *http.Request) int64 {
-	const perField = 64
-	size := 2 * len(r.RequestURI) // raw and decoded
-	for name, values := range r.Header {
-		for _, value := range values {
-			size += perField + len(name) + len(value)
+// acquireShare takes n of a resource, and n of the share of it that the request's
+// host may hold. It waits a little for them.
+func acquireShare(ctx context.Context, n int64, all *semaphore.Weighted, shareOf func(*host) *semaphore.Weighted) (release func(), err error) {
+	pools := []*semaphore.Weighted{all}
+	if c := connOf(ctx); c != nil {
+		pools = []*semaphore.Weighted{shareOf(c.sending.host), all}
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeCheck)
+	defer cancel()
+	var held []*semaphore.Weighted
+	release = func() {
+		for _, pool := range held {
+			pool.Release(n)
 		}
 	}
-	return int64(max(0, 2*(size-bodyStep))) // reading it left as much garbage
+	for _, pool := range pools {
+		if pool.Acquire(ctx, n) != nil {
+			release()
+			return nil, errBusy
+		}
+		held = append(held, pool)
+	}
+	return release, nil
 }
 
 // readBody returns a request's body, which counts against the server's memory
@@ -97,15 +135,13 @@ func (l *limits) readBody(w *reply, r *http.Request, limit int) (body []byte, re
 		return nil, nil, err
 	}
 	// A body is held twice, raw and parsed. Most are small and never queue.
-	cost := 2 * max(0, r.ContentLength-bodyStep)
-	if cost > 0 {
-		ctx, cancel := context.WithTimeout(r.Context(), writeCheck)
-		defer cancel()
-		if l.bodies.Acquire(ctx, cost) != nil {
-			return nil, nil, errBusy
+	release = func() {}
+	if cost := 2 * (r.ContentLength - bodyStep); cost > 0 {
+		release, err = acquireShare(r.Context(), cost, l.bodies, func(h *host) *semaphore.Weighted { return h.bodies })
+		if err != nil {
+			return nil, nil, err
 		}
 	}
-	release = func() { l.bodies.Release(cost) }
 	into := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
 	if err := copyBody(into, w, r); err != nil {
 		release()

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +17,6 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testnet"
-	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -34,39 +30,11 @@ func eventually(t *testing.T, reached func() bool) {
 	}
 }
 
-func TestConnectionsPastTheLimitAreSentElsewhere(t *testing.T) {
-	const limit = 8
-	// A connection whose request is being answered is never closed to make room.
-	entered, leave := make(chan struct{}), make(chan struct{})
-	s := newSite(t, func(c *Config) { c.MaxConnections = limit }, onHold(func(uint64) { entered <- struct{}{}; <-leave }))
-	s.publish(files{"a": "1"})
-	dial := func() net.Conn { return must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))) }
-	var readers []net.Conn
-	for i := range limit {
-		readers = append(readers, dial())
-		fmt.Fprint(readers[i], "GET /v/1/a HTTP/1.1\r\nHost: test\r\n\r\n")
-		<-entered
-	}
-	extra := dial()
-	defer extra.Close()
-	resp, err := http.ReadResponse(bufio.NewReader(extra), nil)
-	check(err)
-	if check(resp.Body.Close()); resp.StatusCode != http.StatusServiceUnavailable || resp.ContentLength != 0 {
-		t.Errorf("got %s with %d bytes", resp.Status, resp.ContentLength)
-	}
-	close(leave)
-	for _, c := range readers {
-		check(c.Close())
-	}
-	eventually(t, func() bool { return s.server.limits.connections.Load() == 0 })
-	s.want(s.do("/status"), 200)
-}
-
 func TestStoppingEndsLongPolls(t *testing.T) {
 	s := newSite(t)
 	ended := make(chan error)
 	go func() { _, err := s.client.Watch(t.Context(), wire.Watch{}); ended <- err }()
-	eventually(t, func() bool { return s.server.limits.connections.Load() == 1 })
+	eventually(t, func() bool { return s.server.limits.conns.allBusy() == 1 })
 	s.stop()
 	if err := <-ended; !errors.Is(err, fail.ErrUnavailable) {
 		t.Errorf("got %v", err)
@@ -78,10 +46,12 @@ func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 		testnet.Bubble(t, func(t *testing.T) {
 			near, far := net.Pipe()
 			defer far.Close()
-			c := &conn{Conn: near, limits: newLimits(8), uplink: newUplink(0)}
+			l := newLimits(8, false)
+			c := newConn(near, l, newUplink(l.conns, 0, false))
+			defer c.uplink.stop()
 			pause, patience := writePatience-writeCheck-time.Second, writePatience
 			if crowded {
-				c.limits.connections.Store(8)
+				l.conns.busy[reading].Store(8)
 				pause, patience = writeCheck-time.Second, writeCheck
 			}
 			const taken = 100
@@ -98,48 +68,6 @@ func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRelayingLeavesClientsHalfOfTheUploadLimit(t *testing.T) {
-	testnet.Bubble(t, func(t *testing.T) {
-		const limit, seconds = 1_000_000, 10
-		u := newUplink(limit)
-		var sent [trafficClasses]atomic.Int64
-		var writers sync.WaitGroup
-		end := time.Now().Add(seconds * time.Second)
-		for class, connections := range map[trafficClass]int{relaying: 50, clients: 1} {
-			for range connections {
-				writers.Go(func() {
-					near, far := net.Pipe()
-					defer far.Close()
-					go func() { _, _ = io.Copy(io.Discard, far) }()
-					c := &conn{Conn: near, limits: newLimits(8), uplink: u}
-					c.class.Store(int32(class))
-					for must(c.Write(make([]byte, 10_000))); time.Now().Before(end); must(c.Write(make([]byte, 10_000))) {
-						sent[class].Add(10_000)
-					}
-				})
-			}
-		}
-		var peak units.Rate
-		for range seconds {
-			time.Sleep(time.Second)
-			_, last := u.meter.read(time.Now())
-			peak = max(peak, last)
-		}
-		writers.Wait()
-		for _, class := range []trafficClass{clients, relaying} {
-			if share := float64(sent[class].Load()) / (limit * seconds); share < 0.49 || share > 0.51 {
-				t.Errorf("class %d got %.3f of the limit", class, share)
-			}
-		}
-		if total, _ := u.meter.read(time.Now()); peak < limit || peak > limit*1.03 || total < limit*seconds {
-			t.Errorf("measured %d bytes, at up to %v", total, peak)
-		}
-		if _, last := u.meter.read(time.Now().Add(time.Hour)); last != 0 {
-			t.Errorf("an hour later, measured %v", last)
-		}
-	})
 }
 
 func TestResponsesNeverWaitForMemory(t *testing.T) {
@@ -175,9 +103,6 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 		t.Errorf("the batch held %d bytes", verified)
 	}
 
-	check(l.downloads.Acquire(t.Context(), l.maxConnections/2))
-	s.wantBody(s.do("/v/1/large"), 503, "", "Slipway-Reason: the server is busy")
-
 	reads := 0
 	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func([]byte) ([]byte, error) {
 		reads++
@@ -195,16 +120,14 @@ func TestSmallFilesAreHeldOnlyWithinTheirMemory(t *testing.T) {
 	s.publish(files{"f": content})
 	var open []string
 	for range s.server.MaxConnections {
-		c := must(s.server.open(t.Context(), s.head, "f", func() []byte { return nil }))
+		c := must(s.server.open(t.Context(), s.head, "f"))
 		defer s.server.close(&c)
 		open = append(open, string(c.plain))
 	}
 	if held := len(strings.Join(open, "")); held == 0 || held > 4<<20 {
 		t.Errorf("the responses hold %d bytes", held)
 	}
-	for range 2 * expressAfter {
-		s.wantBody(s.do("/v/1/f"), 200, content)
-	}
+	s.wantBody(s.do("/v/1/f"), 200, content)
 	s.wantBody(s.do("/v/1/f", "Range: bytes=5-9"), 206, content[5:10])
 }
 
@@ -212,18 +135,9 @@ func TestACrowdOfDownloadsGetsExactBytes(t *testing.T) {
 	s := newSite(t)
 	content := indexText(1000) + noise(600_000)
 	s.publish(files{"f": content})
-	s.server.limits.writing.Add(int64(s.server.MaxConnections / 2))
+	s.server.limits.writing.Add(int64(s.server.MaxConnections))
 	for range 3 { // from the store, and then the cache
 		s.wantBody(s.do("/v/1/f"), 200, content)
 	}
 }
 
-func TestOnlyLargeHeadsAreRefusedWhenTheirMemoryIsTaken(t *testing.T) {
-	s := newSite(t)
-	s.publish(files{"f": "content"})
-	padding := "X-Padding: " + strings.Repeat("x", 30_000)
-	s.wantBody(s.do("/v/1/f", padding), 200, "content")
-	check(s.server.limits.bodies.Acquire(t.Context(), int64(s.server.MaxConnections)*8<<10))
-	s.want(s.do("/v/1/f", padding), 503)
-	s.wantBody(s.do("/v/1/f"), 200, "content")
-}

@@ -20,7 +20,9 @@ import (
 // reading it afresh for each: slow clients then cost CPU in proportion to their
 // own speed, and hold nobody up.
 
-// The first few responses get wide buffers, and any beyond them narrow ones.
+// wideResponses get wide buffers, and any beyond them narrow ones.
+const wideResponses = 64
+
 var (
 	wideWriters   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
 	narrowWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
@@ -30,7 +32,7 @@ var (
 // system call each. If write fails, what is still buffered is dropped.
 func (l *limits) buffered(w io.Writer, write func(*bufio.Writer) error) error {
 	writers := &wideWriters
-	if l.writing.Add(1) > l.maxConnections/32 {
+	if l.writing.Add(1) > wideResponses {
 		writers = &narrowWriters
 	}
 	defer l.writing.Add(-1)
@@ -46,7 +48,7 @@ func (l *limits) buffered(w io.Writer, write func(*bufio.Writer) error) error {
 // spare takes some of a resource that makes a response cheaper, if it is free.
 // Among very many responses it would help only a few, and their buffers need the memory.
 func (l *limits) spare(resource *semaphore.Weighted, n int64) bool {
-	return l.writing.Load() <= l.maxConnections/4 && resource.TryAcquire(n)
+	return l.writing.Load() <= int64(l.conns.size/2) && resource.TryAcquire(n)
 }
 
 var errContentChanged = errors.New("the stored form changed while it was being sent")
@@ -56,13 +58,14 @@ var errContentChanged = errors.New("the stored form changed while it was being s
 func (l *limits) send(ctx context.Context, out *bufio.Writer, load func(buf []byte) ([]byte, error)) error {
 	var sent int
 	var firstSum uint32
+	loads := l.loads[classOf(ctx)]
 	// take copies all that is unsent to memory of its own if there is any free,
 	// and otherwise as much as fits to out's buffer.
 	take := func() (kept []byte, finished bool, err error) {
-		if err := l.loads.Acquire(ctx, 1); err != nil {
+		if err := loads.Acquire(ctx, 1); err != nil {
 			return nil, false, err
 		}
-		defer l.loads.Release(1)
+		defer loads.Release(1)
 		buffer := object.BorrowBuffer()
 		defer buffer.Return()
 		data, err := load(buffer[:])

@@ -19,8 +19,6 @@ import (
 type metrics struct {
 	requests   *prometheus.CounterVec
 	delay      *prometheus.HistogramVec
-	reads      map[int]prometheus.Counter // requests by status, and delay, for the express lane
-	readDelay  prometheus.Observer
 	cutOff     prometheus.Counter
 	turnedAway prometheus.Counter
 	handler    http.Handler
@@ -30,7 +28,7 @@ type metrics struct {
 func newMetrics(s *Server) *metrics {
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
 	auto := promauto.With(s.Registry)
-	m := &metrics{
+	return &metrics{
 		requests: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "slipway_http_requests_total", Help: "Requests answered.",
 		}, []string{"route", "code"}),
@@ -42,21 +40,11 @@ func newMetrics(s *Server) *metrics {
 			Name: "slipway_http_cut_off_total", Help: "Responses left unfinished, because the client left or the store failed.",
 		}),
 		turnedAway: auto.NewCounter(prometheus.CounterOpts{
-			Name: "slipway_http_turned_away_total", Help: "Connections refused at the limit.",
+			Name: "slipway_http_turned_away_total", Help: "Requests refused or cut off at the limit on connections.",
 		}),
 		handler:  promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
 		logFault: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	m.reads, m.readDelay = map[int]prometheus.Counter{}, m.delay.WithLabelValues("read")
-	for _, status := range []int{http.StatusOK, http.StatusNotModified, http.StatusNotFound} {
-		m.reads[status] = m.requests.WithLabelValues("read", strconv.Itoa(status))
-	}
-	return m
-}
-
-func (m *metrics) observeRead(status int, delay time.Duration) {
-	m.reads[status].Inc()
-	m.readDelay.Observe(delay.Seconds())
 }
 
 func (m *metrics) observe(route string, w *reply, cutOff bool) {
@@ -104,7 +92,8 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 	out.add("store_versions", "Versions retained.", float64(st.Retained))
 	out.add("store_damaged_objects", "Objects that failed a check and await repair.", float64(st.Damaged))
 	out.add("http_sent_bytes_total", "Bytes sent, headers included.", float64(st.SentBytes))
-	out.add("http_connections", "Open connections.", float64(s.limits.connections.Load()))
+	out.add("http_connections", "Open connections.", float64(s.limits.conns.len()))
+	out.add("link_full", "1 if the uplink is full, and readers are being slowed.", flag(st.LinkFull))
 	for _, m := range st.Members {
 		if m.Address == st.Name {
 			out.add("origin_leading", "1 if this node leads.", flag(m.Leader))

@@ -50,9 +50,6 @@ func (s *Server) objects(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	if wait > 0 {
-		defer sendAs(r, relaying)()
-	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}

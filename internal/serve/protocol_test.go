@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,7 +54,6 @@ func TestSignedDocumentsComeBackAsSigned(t *testing.T) {
 	if !head.MirrorsAt.Equal(now) {
 		t.Errorf("the mirror list's time is %v", head.MirrorsAt)
 	}
-	check(s.client.Probe(ctx, wire.MaxProbe, wire.MaxProbe, io.Discard))
 }
 
 func TestAnAnnouncementCarriesTheNewNodes(t *testing.T) {
@@ -165,7 +163,6 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"/objects?wait=-1s", "", 400},
 		{"/objects", strings.Repeat("x", (wire.MaxBatch+1)*wire.IDSize), 413},
 		{"/lookup", "short", 400},
-		{"/probe?reply=999999999", "", 400},
 	} {
 		s.want(send(must(http.NewRequest(http.MethodPost, s.url+test.path, strings.NewReader(test.body)))), test.code)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -17,12 +18,16 @@ type reply struct {
 	http.ResponseWriter
 	// conditions are the headers of a request whose preconditions have yet to be weighed.
 	conditions http.Header
-	settled    bool // they were, and have taken the body's place
+	settled    bool       // they were, and have taken the body's place
+	client     netip.Addr // behind any trusted proxies
 	status     int
+	bodyBytes  int64
 	begun      bool
 	last       bool // the connection is to end with it
 	asked      time.Time
 	delay      time.Duration // until the reply began
+	// replication is the uplink to tell of the bytes of a reply to another origin node.
+	replication *uplink
 }
 
 // Header values that many responses share. net/http doesn't change them.
@@ -37,10 +42,16 @@ var (
 func (w *reply) WriteHeader(status int) { w.status = status }
 
 func (w *reply) Write(p []byte) (int, error) {
-	if w.begin(); w.settled {
+	w.begin()
+	if w.settled {
 		return len(p), nil
 	}
-	return w.ResponseWriter.Write(p)
+	n, err := w.ResponseWriter.Write(p)
+	w.bodyBytes += int64(n)
+	if w.replication != nil {
+		w.replication.count(replicating, n)
+	}
+	return n, err
 }
 
 // settle answers with 304 or 412 if the preconditions call for it, and reports
@@ -48,11 +59,13 @@ func (w *reply) Write(p []byte) (int, error) {
 // is costly asks sooner, once it has set its validators.
 func (w *reply) settle() bool {
 	conditions, h := w.conditions, w.Header()
-	if w.conditions = nil; conditions == nil || w.status != http.StatusOK {
+	w.conditions = nil
+	if conditions == nil || w.status != http.StatusOK {
 		return false
 	}
 	modified, _ := oneDate(h["Last-Modified"])
-	if w.status = weighConditions(conditions, h.Get("Etag"), modified); w.status == http.StatusOK {
+	w.status = weighConditions(conditions, h.Get("Etag"), modified)
+	if w.status == http.StatusOK {
 		return false
 	}
 	for _, name := range [...]string{"Content-Encoding", "Content-Length", "Content-Type", "Last-Modified"} {
@@ -66,7 +79,8 @@ func (w *reply) settle() bool {
 }
 
 func (w *reply) begin() {
-	if w.settle(); w.begun {
+	w.settle()
+	if w.begun {
 		return
 	}
 	h := w.Header()
@@ -78,7 +92,8 @@ func (w *reply) begin() {
 	if w.last {
 		h.Set("Connection", "close")
 	}
-	w.begun, w.delay = true, time.Since(w.asked)
+	w.begun = true
+	w.delay = time.Since(w.asked)
 	w.ResponseWriter.WriteHeader(w.status)
 }
 

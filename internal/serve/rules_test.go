@@ -113,7 +113,7 @@ func TestDoubtfulFramingEndsTheConnection(t *testing.T) {
 		line + " Host: x\r\n\r\n":                400,
 		line + "Host: x\r\nAccept: a\rb\r\n\r\n": 400,
 	} {
-		for _, before := range []int{0, 2 * expressAfter} {
+		for _, before := range []int{0, 2} {
 			c := must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://")))
 			must(io.WriteString(c, strings.Repeat(plain, before)+request+plain))
 			var codes []int

@@ -3,13 +3,14 @@
 // programs, the status pages and the metrics. docs/http-api.md is the reference.
 //
 // Invariants:
-//   - No URL gives a file without naming its version.
+//   - No URL gives a file without naming its version, but for [Settings.Unpinned].
 //   - A file's bytes are hashed before they are sent. A response that can't be
 //     finished is cut off, never completed.
 //   - A response holds its version until it ends, so expiry can't cut it short.
 //   - Only a verified manifest gives a 404, and no error may be cached.
 //   - Memory is bounded whatever clients do, and only a transfer that has
-//     stopped moving is cut.
+//     stopped moving, or whose host has more than its share, is cut.
+//   - On a full link replication goes first, then relaying, then readers.
 package serve
 
 import (
@@ -18,11 +19,13 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -76,9 +79,9 @@ type Config struct {
 	PublicURL string
 	// UploadLimit caps everything that Run sends. Zero means no cap.
 	UploadLimit units.Rate
-	// MaxConnections also sizes the memory that responses may hold. It defaults
-	// to 2,048, or 16,384 with a Fleet.
+	// MaxConnections defaults to what fits the limit on open files.
 	MaxConnections int
+	Settings
 }
 
 // Server is the HTTP reader. Run adds the limits on connections and time.
@@ -90,6 +93,10 @@ type Server struct {
 	uplink  *uplink
 	metrics *metrics
 	fleet   fleetCache
+	visits  *lru.Cache[object.ID, visit]
+	// public is set on a server for other origin nodes, and shares its link.
+	public    *Server
+	accessLog *os.File // or nil
 	// chunkBytesRead counts the bytes of large files that the cache didn't have.
 	chunkBytesRead atomic.Uint64
 	// stopping ends long polls when Run is told to stop.
@@ -102,11 +109,12 @@ func New(c Config) *Server {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
-	if c.Fleet != nil {
-		c.MaxConnections = cmp.Or(c.MaxConnections, 16384)
-	}
-	c.MaxConnections = cmp.Or(c.MaxConnections, 2048)
-	s := &Server{Config: c, cache: newCache(), limits: newLimits(c.MaxConnections), uplink: newUplink(c.UploadLimit)}
+	origin := c.Fleet != nil
+	c.MaxConnections = cmp.Or(c.MaxConnections, defaultConnections(origin))
+	s := &Server{Config: c, limits: newLimits(c.MaxConnections, origin)}
+	s.cache = newCache(s.limits.cacheRoom)
+	s.uplink = newUplink(s.limits.conns, c.UploadLimit, origin)
+	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
 	if public, err := url.Parse(c.PublicURL); err == nil {
 		s.prefix = public.Path
 	}
@@ -115,37 +123,47 @@ func New(c Config) *Server {
 	return s
 }
 
+// ForPeers returns a handler for the other origin nodes. It has memory of its
+// own, which the public can't take, and what it sends goes before all that s does.
+func (s *Server) ForPeers() *Server {
+	peers := New(Config{Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
+	peers.public = s
+	return peers
+}
+
 // route is one kind of request.
 type route struct {
 	// path is matched whole, or as a prefix if it ends in a slash.
 	path   string
 	name   string // in metrics
 	method string // GET implies HEAD
-	// handle gets what follows path, percent-decoded once.
+	class  trafficClass
+	// handle gets what follows path, percent-decoded once. To stream, it writes and
+	// calls [reply.flush].
 	handle func(s *Server, w *reply, r *http.Request, rest string) error
 }
 
 var routes = []route{
-	{"/v/", "read", http.MethodGet, (*Server).read},
-	{wire.PathObjects, "objects", http.MethodPost, (*Server).objects},
-	{wire.PathLookup, "lookup", http.MethodPost, (*Server).lookup},
-	{wire.PathProbe, "probe", http.MethodPost, (*Server).probe},
-	{wire.PathWatch, "watch", http.MethodGet, (*Server).watch},
-	{wire.PathHead, "head", http.MethodGet, (*Server).head},
-	{wire.PathObject, "object", http.MethodGet, (*Server).object},
-	{wire.PathRoot, "root", http.MethodGet, (*Server).root},
-	{wire.PathKeyList, "keys", http.MethodGet, (*Server).keyList},
-	{wire.PathHeartbeat, "heartbeat", http.MethodGet, (*Server).heartbeat},
-	{wire.PathMirrors, "mirrors", http.MethodGet, (*Server).mirrors},
-	{"/latest", "latest", http.MethodGet, (*Server).latest},
-	{"/latest/", "unpinned", http.MethodGet, (*Server).unpinned},
-	{wire.PathStatus, "status", http.MethodGet, (*Server).statusJSON},
-	{wire.PathFleet, "fleet", http.MethodGet, (*Server).fleetJSON},
-	{"/healthz", "healthz", http.MethodGet, (*Server).healthz},
-	{"/metrics", "metrics", http.MethodGet, (*Server).scrape},
-	{"/", "page", http.MethodGet, (*Server).homePage},
-	{"/versions", "page", http.MethodGet, (*Server).versionsPage},
-	{"/changes/", "page", http.MethodGet, (*Server).changesPage},
+	{"/v/", "read", http.MethodGet, reading, (*Server).read},
+	{wire.PathObjects, "objects", http.MethodPost, reading, (*Server).objects},
+	{wire.PathLookup, "lookup", http.MethodPost, reading, (*Server).lookup},
+	{wire.PathWatch, "watch", http.MethodGet, announcing, (*Server).watch},
+	{wire.PathHead, "head", http.MethodGet, reading, (*Server).head},
+	{wire.PathObject, "object", http.MethodGet, reading, (*Server).object},
+	{wire.PathRoot, "root", http.MethodGet, reading, (*Server).root},
+	{wire.PathKeyList, "keys", http.MethodGet, reading, (*Server).keyList},
+	{wire.PathHeartbeat, "heartbeat", http.MethodGet, reading, (*Server).heartbeat},
+	{wire.PathMirrors, "mirrors", http.MethodGet, reading, (*Server).mirrors},
+	{"/latest", "latest", http.MethodGet, reading, (*Server).latest},
+	{"/latest/", "latest", http.MethodGet, reading, (*Server).latestPath},
+	{"/robots.txt", "robots", http.MethodGet, reading, (*Server).robots},
+	{wire.PathStatus, "status", http.MethodGet, reading, (*Server).statusJSON},
+	{wire.PathFleet, "fleet", http.MethodGet, reading, (*Server).fleetJSON},
+	{"/healthz", "healthz", http.MethodGet, reading, (*Server).healthz},
+	{"/metrics", "metrics", http.MethodGet, reading, (*Server).scrape},
+	{"/", "page", http.MethodGet, reading, (*Server).homePage},
+	{"/versions", "page", http.MethodGet, reading, (*Server).versionsPage},
+	{"/changes/", "page", http.MethodGet, reading, (*Server).changesPage},
 }
 
 var noRoute = route{name: "other"}
@@ -157,41 +175,68 @@ var knownMethods = strings.Fields("GET HEAD POST PUT DELETE CONNECT OPTIONS TRAC
 func findRoute(path string) (*route, string) {
 	for i := range routes {
 		rt := &routes[i]
-		if rest, ok := strings.CutPrefix(path, rt.path); ok && (rest == "" || len(rt.path) > 1 && strings.HasSuffix(rt.path, "/")) {
+		isPrefix := len(rt.path) > 1 && strings.HasSuffix(rt.path, "/")
+		if rest, ok := strings.CutPrefix(path, rt.path); ok && (rest == "" || isPrefix) {
 			return rt, rest
 		}
 	}
 	return &noRoute, ""
 }
 
-// ServeHTTP answers one request.
-func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
-	rt, rest := findRoute(r.URL.Path)
-	if rt == &noRoute && s.prefix != "" {
-		// A proxy in front may or may not have taken the public prefix off.
-		if path, ok := strings.CutPrefix(r.URL.Path, s.prefix); ok {
-			rt, rest = findRoute(path)
+// route returns what answers a URL's path. The API's paths come before aliases.
+func (s *Server) route(path string) (*route, string) {
+	// A proxy in front may or may not have taken the public prefix off.
+	spellings := [...]string{path, strings.TrimPrefix(path, s.prefix)}
+	for _, path := range spellings {
+		if rt, rest := findRoute(path); rt != &noRoute {
+			return rt, rest
 		}
 	}
-	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now()}
+	for _, path := range slices.Backward(spellings[:]) {
+		if treePath, ok := s.findAlias(path); ok {
+			return &aliasRoute, treePath
+		}
+	}
+	return &noRoute, ""
+}
+
+// classFor says how urgent a request is. Clients and mirrors both ask for
+// objects, but only a mirror is ready to wait for them.
+func (rt *route) classFor(r *http.Request) trafficClass {
+	if rt.path == wire.PathObjects && r.URL.Query().Has("wait") {
+		return relaying
+	}
+	return rt.class
+}
+
+// ServeHTTP answers one request.
+func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	rt, rest := s.route(r.URL.Path)
+	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.clientAddress(r)}
+	if s.public != nil {
+		w.replication = s.public.uplink
+	}
 	// A proxy may have framed such a request otherwise (RFC 9112 §6.1), and net/http
 	// hides the evidence: a length beside chunks, or chunks in HTTP/1.0.
 	w.last = r.TransferEncoding != nil || !r.ProtoAtLeast(1, 1)
 	if rt.method == http.MethodGet && conditional(r.Header) {
 		w.conditions = r.Header
 	}
-	err := s.dispatch(rt, w, r, rest)
+	err := s.admit(w, r, rt.classFor(r))
+	if err == nil {
+		err = s.dispatch(rt, w, r, rest)
+	}
 	cutOff := err != nil && w.begun
 	if err != nil && !w.begun {
 		s.refuse(w, r, err)
 	}
 	w.begin()
 	s.metrics.observe(rt.name, w, cutOff)
+	s.logAccess(w, r)
 	if cutOff {
 		s.Logger.Debug("response cut off", "path", r.URL.Path, "err", err)
 		panic(http.ErrAbortHandler)
 	}
-	s.considerExpress(rt, w, r)
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
@@ -204,12 +249,6 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
-	}
-	if cost := headCost(r); cost > 0 {
-		if !s.limits.bodies.TryAcquire(cost) {
-			return errBusy
-		}
-		defer s.limits.bodies.Release(cost)
 	}
 	return rt.handle(s, w, r, rest)
 }

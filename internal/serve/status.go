@@ -37,7 +37,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 
 	board := s.Board.State()
 	st.Repository = board.Chain.Repository()
-	st.NewestKnown = max(st.Version, board.Newest.Version, board.Heartbeat.Version)
+	st.NewestKnown = max(st.NewestKnown, st.Version, board.Newest.Version, board.Heartbeat.Version)
 	if st.NewestKnown > st.Version && !board.BehindSince.IsZero() {
 		st.LagSeconds = time.Since(board.BehindSince).Seconds()
 	}
@@ -49,8 +49,23 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	}
 	stats := s.Store.Stats()
 	st.Damaged, st.DiskBytes, st.DiskFull = stats.Damaged, uint64(stats.DiskBytes), st.DiskFull || stats.Full
-	st.SentBytes, _ = s.uplink.meter.read(time.Now())
+	st.SentBytes = s.Sent()
+	if problem := s.LinkProblem(); problem != "" {
+		st.LinkFull = true
+		st.Problems = append(st.Problems, problem)
+	}
 	return st, root
+}
+
+// Sent counts the bytes sent since the server was made, headers included.
+func (s *Server) Sent() uint64 { return s.uplink.public() }
+
+// LinkProblem says that the server's link is full, or is empty if it isn't.
+func (s *Server) LinkProblem() string {
+	if s.uplink.fullAt.Load() == 0 {
+		return ""
+	}
+	return "the link is full, so readers are being slowed to let new versions through"
 }
 
 func (s *Server) statusJSON(w *reply, r *http.Request, _ string) error {

@@ -1,116 +1,206 @@
 package serve
 
 import (
-	"fmt"
-	"io"
-	"net/http"
-	"strconv"
+	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
 )
 
-// trafficClass is a group of responses that share a turn at the upload limit.
-type trafficClass int32
+// trafficClass says how urgent a response is. Later classes go first.
+type trafficClass int
 
 const (
-	clients trafficClass = iota
+	reading trafficClass = iota
 	relaying
-	announcements
+	announcing
+	// replicating is what origin nodes send each other. It is counted, never paced.
+	replicating
 	trafficClasses
 )
 
-// uplink paces and measures everything that a server sends.
+// shortResponse is how much of a reader's response needn't wait behind downloads.
+const shortResponse = 8 << 10
+
+// uplink paces and measures everything that a server sends. While the link has
+// room and there is no upload limit, nothing waits.
 //
-// Only one writer of each class waits at the limiter at a time, so busy classes
-// get equal shares however many connections each has, and a lone class gets it
-// all. That keeps relaying from starving the server's own clients.
+// Otherwise writers queue by class, and only the first of each queue waits for
+// the rate limits. So a write is never behind more than one of each other queue,
+// however many connections that has. Every tick, [uplink.review] sets the rates.
 type uplink struct {
-	limiter *rate.Limiter                 // nil if there is no limit
-	turns   [trafficClasses]chan struct{} // each a first-come, first-served lock
-	step    int                           // bytes a turn
-	meter   meter
+	conns *connTable
+	limit units.Rate
+	meter meter
+	sent  [trafficClasses]atomic.Uint64
+
+	queues     [trafficClasses]chan struct{} // each a first-come, first-served lock
+	shortQueue chan struct{}
+
+	all         pacer // the upload limit
+	readerShare pacer // what other classes leave of the upload limit
+	readerPace  pacer // the governor's rate, for the hosts in slowed
+	relayPace   pacer // what replication leaves of a full link
+	slowed      atomic.Pointer[map[netip.Addr]bool]
+	lastRate    atomic.Uint64 // of the public port, in the last tick
+	fullAt      atomic.Uint64 // the link's rate while it is full, or 0
+
+	reviewing atomic.Bool // a review is due
+	recentMu  sync.Mutex
+	recent    []sample // connections written to since the last review
+
+	reviewMu sync.Mutex
+	reviewer reviewer
 }
 
-func newUplink(limit units.Rate) *uplink {
-	u := &uplink{meter: meter{start: time.Now()}}
-	if limit > 0 {
-		for class := range u.turns {
-			u.turns[class] = make(chan struct{}, 1)
-		}
-		u.step = int(min(max(limit/100, 512), 64<<10))
-		// The burst makes up for a sleep that overran.
-		u.limiter = rate.NewLimiter(rate.Limit(limit), max(u.step, int(min(limit/50, 1<<30))))
+// sample is a connection, and the host that it was sending to.
+type sample struct {
+	conn *conn
+	host netip.Addr
+}
+
+// maxSamples is how many connections a review looks at.
+const maxSamples = 64
+
+func newUplink(conns *connTable, limit units.Rate, dedicated bool) *uplink {
+	u := &uplink{conns: conns, limit: limit, shortQueue: make(chan struct{}, 1)}
+	for class := range u.queues {
+		u.queues[class] = make(chan struct{}, 1)
 	}
+	u.all.set(limit)
+	u.meter = meter{u}
+	u.reviewer.governor.dedicated = dedicated
 	return u
 }
 
 // admit waits until some of the wanted bytes may be sent, and says how many.
-func (u *uplink) admit(class trafficClass, want int) int {
-	if u.limiter == nil {
-		return want
+func (u *uplink) admit(c *conn, want int) (int, error) {
+	pacers := u.pacersFor(c.sending, make([]*pacer, 0, 3))
+	if len(pacers) == 0 {
+		return want, nil
 	}
-	n := min(want, u.step)
-	u.turns[class] <- struct{}{}
-	defer func() { <-u.turns[class] }()
-	time.Sleep(u.limiter.ReserveN(time.Now(), n).Delay())
-	return n
+	queues := []chan struct{}{u.queues[c.sending.class]}
+	if c.sending.class == reading && c.sending.bytes+want <= shortResponse {
+		queues[0] = u.shortQueue
+	} else if c.sending.host != nil {
+		queues = []chan struct{}{c.sending.host.turns, queues[0]}
+	}
+	for _, queue := range queues {
+		select {
+		case queue <- struct{}{}:
+			defer func() { <-queue }()
+		case <-c.closed:
+			return 0, net.ErrClosed
+		}
+	}
+	for _, p := range pacers {
+		want = p.cut(want)
+	}
+	for _, p := range pacers {
+		p.wait(want)
+	}
+	return want, nil
 }
 
-// probe answers POST /probe, by which a mirror measures its link.
-func (s *Server) probe(w *reply, r *http.Request, _ string) error {
-	size, err := wire.ParseNumber(r.URL.Query(), "reply")
-	if err != nil || size > wire.MaxProbe {
-		return badRequest(fmt.Errorf("reply must be a number up to %d", wire.MaxProbe))
+// pacersFor appends the limits that now apply to a response.
+func (u *uplink) pacersFor(s sending, pacers []*pacer) []*pacer {
+	add := func(p *pacer) {
+		if p.step.Load() > 0 {
+			pacers = append(pacers, p)
+		}
 	}
-	if err := checkLength(r, wire.MaxProbe); err != nil {
-		return err
+	switch s.class {
+	case reading:
+		if u.slows(s.host) {
+			add(&u.readerPace)
+		}
+		add(&u.readerShare)
+	case relaying:
+		add(&u.relayPace)
 	}
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
-		wire.WidenWindow(c.Conn)
-	}
-	if err := copyBody(io.Discard, w, r); err != nil {
-		return err
-	}
-	defer sendAs(r, relaying)()
-	w.speakProtocol()
-	w.Header().Set("Content-Length", strconv.FormatUint(size, 10))
-	_, err = io.CopyN(w, wire.Noise(), int64(size))
-	return err
+	add(&u.all)
+	return pacers
 }
 
-// meter counts bytes by the second.
-type meter struct {
-	mu         sync.Mutex
-	start      time.Time
-	total      uint64
-	second     int        // since start
-	this, last units.Rate // that second's bytes, and those of the one before
+func (u *uplink) slows(h *host) bool {
+	slowed := u.slowed.Load()
+	if slowed == nil || h == nil {
+		return false
+	}
+	return len(*slowed) >= manyHosts || (*slowed)[h.address]
 }
 
-func (m *meter) add(now time.Time, n int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.advance(now)
-	m.total += uint64(n)
-	m.this += units.Rate(n)
+// noteWrite counts bytes that a connection has taken.
+func (u *uplink) noteWrite(c *conn, n int) {
+	u.count(c.sending.class, n)
+	// A short response's lone packet may be acknowledged late, which says nothing of the link.
+	if c.sending.host == nil || c.sending.bytes <= shortResponse || c.noted.Load() {
+		return
+	}
+	u.recentMu.Lock()
+	defer u.recentMu.Unlock()
+	if len(u.recent) < maxSamples {
+		c.noted.Store(true)
+		u.recent = append(u.recent, sample{c, c.sending.host.address})
+	}
 }
 
-// read returns all the bytes, and the rate of the last whole second.
-func (m *meter) read(now time.Time) (total uint64, last units.Rate) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.advance(now)
-	return m.total, m.last
+func (u *uplink) count(class trafficClass, n int) {
+	u.sent[class].Add(uint64(n))
+	if !u.reviewing.Load() && u.reviewing.CompareAndSwap(false, true) {
+		u.reviewMu.Lock()
+		defer u.reviewMu.Unlock()
+		u.scheduleReview()
+	}
 }
 
-func (m *meter) advance(now time.Time) {
-	second := int(now.Sub(m.start) / time.Second)
-	for m.second = max(m.second, second-2); m.second < second; m.second++ {
-		m.this, m.last = 0, m.this
+// public returns the bytes sent from the public port, headers included.
+func (u *uplink) public() (total uint64) {
+	for class := range replicating {
+		total += u.sent[class].Load()
+	}
+	return total
+}
+
+// pacer is a rate limit that can be changed or lifted. The zero value has none.
+type pacer struct {
+	step    atomic.Int64 // the most bytes in one write, or 0 if there is no limit
+	limiter rate.Limiter
+}
+
+// maxStep is the largest paced write.
+const maxStep = 64 << 10
+
+// set changes the limit. Zero lifts it.
+func (p *pacer) set(limit units.Rate) {
+	if limit == 0 {
+		p.step.Store(0)
+		return
+	}
+	step := min(max(limit/100, 512), maxStep)
+	p.limiter.SetLimit(rate.Limit(limit))
+	p.limiter.SetBurst(int(max(step, min(limit/50, 1<<30)))) // makes up for a sleep that overran
+	p.step.Store(int64(step))
+}
+
+// cut returns how much of a write may go at once.
+func (p *pacer) cut(want int) int {
+	if step := int(p.step.Load()); step > 0 {
+		return min(want, step)
+	}
+	return want
+}
+
+// wait returns when n bytes may be sent.
+func (p *pacer) wait(n int) {
+	now := time.Now()
+	// If the limit has just fallen below this write, the write goes unpaced.
+	if reservation := p.limiter.ReserveN(now, n); reservation.OK() {
+		time.Sleep(reservation.DelayFrom(now))
 	}
 }

@@ -18,6 +18,12 @@ import (
 
 var errNoVersion = unavailable{errors.New("no version is held whole yet")}
 
+const expiredText = `version %d has expired. Pin a newer one, fetch its indexes and try again:
+  apt:     apt-get update
+  dnf:     slipway pin --for dnf (as in your set-up), then dnf makecache
+  pacman:  slipway pin --for pacman (as in your set-up), then pacman -Syu
+  scripts: export SLIPWAY_VERSION=$(slipway pin)`
+
 // parseNumber reads a number in a path. Each has one spelling, so that a cache
 // keeps one copy.
 func parseNumber(text string) (uint64, error) {
@@ -36,7 +42,7 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 	root, release, err = s.Store.AcquireWhole(version)
 	switch {
 	case errors.Is(err, fail.ErrExpired):
-		err = refusal{http.StatusGone, fmt.Sprintf("version %d has expired", version)}
+		err = refusal{http.StatusGone, fmt.Sprintf(expiredText, version)}
 	case errors.Is(err, store.ErrNotHeld):
 		err = refusal{http.StatusConflict, fmt.Sprintf("this server doesn't hold version %d; another may", version)}
 	case errors.Is(err, fail.ErrUnavailable):
@@ -79,38 +85,47 @@ func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.Sign
 // pinned marks a response as part of a version, which never changes.
 func pinned(h http.Header, root trust.SignedRoot) {
 	h[wire.HeaderVersion] = []string{strconv.FormatUint(root.Version, 10)}
-	h["Cache-Control"] = []string{string(appendCacheControl(make([]byte, 0, 64), root))}
+	h["Cache-Control"] = []string{"public, max-age=" + strconv.FormatInt(int64(root.Retention/time.Second), 10) + ", immutable"}
 }
 
-func appendCacheControl(dst []byte, root trust.SignedRoot) []byte {
-	return append(strconv.AppendInt(append(dst, "public, max-age="...), int64(root.Retention/time.Second), 10), ", immutable"...)
+func checkPathLength(path string) error {
+	if len(path) > 2*manifest.MaxPath {
+		return refusal{http.StatusRequestURITooLong, fmt.Sprintf("a path has at most %d bytes", manifest.MaxPath)}
+	}
+	return nil
 }
 
 // read answers /v/N/PATH.
 func (s *Server) read(w *reply, r *http.Request, rest string) error {
 	number, path, _ := strings.Cut(rest, "/")
-	if len(path) > 2*manifest.MaxPath {
-		return refusal{http.StatusRequestURITooLong, fmt.Sprintf("a path has at most %d bytes", manifest.MaxPath)}
+	if err := checkPathLength(path); err != nil {
+		return err
 	}
 	root, release, err := s.acquireNamed(number)
 	if err != nil {
 		return err
 	}
 	defer release()
-	c, err := s.open(r.Context(), root, path, func() []byte { return nil })
+	pinned(w.Header(), root)
+	return s.sendPath(w, r, root, path)
+}
+
+// sendPath sends the file or the listing that a path leads to.
+func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path string) error {
+	c, err := s.open(r.Context(), root, path)
 	if err != nil {
 		return err
 	}
 	defer s.close(&c)
-	pinned(w.Header(), root)
-	switch {
-	case c.file.Kind == manifest.File:
+	if c.file.Kind == manifest.File {
 		return s.file(w, r, &c)
-	case strings.HasSuffix(rest, "/"):
+	}
+	_, name := splitPath(r.URL.Path)
+	if name == "" {
 		return s.listing(w, r, root, path, c.file)
 	}
 	// A relative address keeps whatever prefix a proxy has taken off.
-	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(rest[strings.LastIndexByte(rest, '/')+1:])+"/")
+	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(name)+"/")
 }
 
 func redirect(w *reply, status int, location string) error {
@@ -129,9 +144,9 @@ func (s *Server) latest(w *reply, r *http.Request, _ string) error {
 	return w.send(plainText, fmt.Appendln(nil, root.Version))
 }
 
-// unpinned answers /latest/PATH. Redirecting a download would let it mix
+// latestPath answers /latest/PATH. Redirecting a download would let it mix
 // versions unnoticed, so only a person looking at a folder is sent on.
-func (s *Server) unpinned(w *reply, r *http.Request, path string) error {
+func (s *Server) latestPath(w *reply, r *http.Request, path string) error {
 	root, release, err := s.acquireLatest(r.Context(), false)
 	if err != nil {
 		return err
@@ -152,6 +167,20 @@ func (s *Server) baseURL(r *http.Request) string {
 		return s.PublicURL
 	}
 	return "http://" + r.Host
+}
+
+// robotsText keeps crawlers out, since their reads would extend every version's
+// retention. wget obeys it too, and is a documented way to copy a folder.
+const robotsText = `User-agent: Wget
+Disallow:
+
+User-agent: *
+Allow: /$
+Disallow: /
+`
+
+func (s *Server) robots(w *reply, _ *http.Request, _ string) error {
+	return w.send(plainText, []byte(robotsText))
 }
 
 func (s *Server) healthz(w *reply, r *http.Request, _ string) error {

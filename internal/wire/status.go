@@ -30,6 +30,8 @@ type Status struct {
 	Oldest      uint64    `json:"oldest"` // the oldest version retained
 	Retained    int       `json:"retained"`
 	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
+	// LinkFull says that the uplink is full, and readers are being slowed.
+	LinkFull bool `json:"link_full,omitempty"`
 	// Damaged counts the objects that failed a check and await repair.
 	Damaged   int    `json:"damaged"`
 	DiskBytes uint64 `json:"disk_bytes"`

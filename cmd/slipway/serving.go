@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding"
+
+	"github.com/spf13/pflag"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
+)
+
+// addServingFlags adds the flags that mirrors and origin nodes share.
+func addServingFlags(flags *pflag.FlagSet) {
+	flags.StringArray("unpinned", nil, "also serve a folder of the newest version at a URL with no version, as `URLPATH=TREEPATH`; reads there can mix versions")
+	flags.StringArray("trusted-proxy", nil, "believe X-Forwarded-For from this `address` or range, as well as from loopback")
+	flags.String("access-log", "", "append a line for each request to this `file`, or - for standard output")
+}
+
+// applyServingFlags replaces the settings for which flags were given.
+func applyServingFlags(flags *pflag.FlagSet, s *serve.Settings) error {
+	if flags.Changed("access-log") {
+		s.AccessLog = flags.Lookup("access-log").Value.String()
+	}
+	if err := parseRepeated(flags, "unpinned", &s.Unpinned); err != nil {
+		return err
+	}
+	return parseRepeated(flags, "trusted-proxy", &s.TrustedProxies)
+}
+
+// parseRepeated sets list to a repeated flag's values, if it was given.
+func parseRepeated[T any, P interface {
+	*T
+	encoding.TextUnmarshaler
+}](flags *pflag.FlagSet, name string, list *[]T) error {
+	if !flags.Changed(name) {
+		return nil
+	}
+	texts := flags.Lookup(name).Value.(pflag.SliceValue).GetSlice()
+	*list = make([]T, len(texts))
+	for i, text := range texts {
+		if err := P(&(*list)[i]).UnmarshalText([]byte(text)); err != nil {
+			return fail.As(fail.ErrUsage, "--%s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// deliveryWindow is the time over which a full link's rate is measured.
+const deliveryWindow = 5 * tick
+
+// reviewer is what one review of the uplink leaves for the next.
+type reviewer struct {
+	governor governor
+	timer    *time.Timer
+	stopped  bool
+
+	at   time.Time
+	sent [trafficClasses]uint64
+
+	// deliveredBytes had been acknowledged at deliveredAt, which is zero unless
+	// the governor is watching.
+	deliveredAt    time.Time
+	deliveredBytes int64
+	delivered      units.Rate
+}
+
+// scheduleReview is called with reviewMu held.
+func (u *uplink) scheduleReview() {
+	if !u.reviewer.stopped {
+		u.reviewer.at = time.Now()
+		u.reviewer.timer = time.AfterFunc(tick, u.review)
+	}
+}
+
+// stop ends the reviews.
+func (u *uplink) stop() {
+	u.reviewMu.Lock()
+	defer u.reviewMu.Unlock()
+	u.reviewer.stopped = true
+	if u.reviewer.timer != nil {
+		u.reviewer.timer.Stop()
+	}
+}
+
+// review measures the last tick and sets the rates for the next. Reviews stop
+// while nothing is sent, so an idle server has no timer.
+func (u *uplink) review() {
+	u.reviewMu.Lock()
+	defer u.reviewMu.Unlock()
+	r, now := &u.reviewer, time.Now()
+
+	var rates [trafficClasses]units.Rate
+	active := false
+	for class := range rates {
+		sent := u.sent[class].Load()
+		active = active || sent > r.sent[class]
+		rates[class] = units.Rate(float64(sent-r.sent[class]) / now.Sub(r.at).Seconds())
+		r.sent[class] = sent
+	}
+	publicAhead := rates[relaying] + rates[announcing]
+
+	waits := u.sampleWaits()
+	u.readerPace.set(r.governor.observe(observation{
+		readers:   int(u.conns.busy[reading].Load()),
+		sampled:   len(waits) > 0,
+		queued:    waits.queuedHosts(),
+		delivered: u.measureDelivery(now),
+		ahead:     publicAhead + rates[replicating],
+	}))
+	hosts, link := r.governor.hosts, r.governor.link
+	u.slowed.Store(&hosts)
+	u.fullAt.Store(uint64(link))
+	u.lastRate.Store(uint64(publicAhead + rates[reading]))
+	u.readerShare.set(yield(u.limit, publicAhead))
+	u.relayPace.set(yield(link, rates[replicating]))
+
+	if active || link > 0 {
+		u.scheduleReview()
+	} else {
+		u.reviewing.Store(false)
+	}
+}
+
+// yield is [leftOver], or no limit if nothing is ahead.
+func yield(link, ahead units.Rate) units.Rate {
+	if ahead == 0 {
+		return 0
+	}
+	return leftOver(link, ahead)
+}
+
+// sampleWaits measures the connections that were written to in the last tick.
+func (u *uplink) sampleWaits() queueSamples {
+	u.recentMu.Lock()
+	recent := u.recent
+	u.recent = nil
+	u.recentMu.Unlock()
+
+	crowd := u.conns.busy[reading].Load() >= minCrowd
+	waits := queueSamples{}
+	for _, s := range recent {
+		s.conn.noted.Store(false)
+		if !crowd {
+			continue
+		}
+		if state, ok := readTCPState(s.conn.Conn); ok {
+			waits[s.host] = append(waits[s.host], state.queueing())
+		}
+	}
+	return waits
+}
+
+// measureDelivery returns the rate at which bytes have lately reached their
+// receivers, or 0 if that isn't known. The rate of writes won't do, since a new
+// crowd's sockets take megabytes at once.
+func (u *uplink) measureDelivery(now time.Time) units.Rate {
+	r := &u.reviewer
+	if !r.governor.watching() {
+		r.deliveredAt = time.Time{}
+		r.delivered = 0
+		return 0
+	}
+	if now.Sub(r.deliveredAt) < deliveryWindow {
+		return r.delivered
+	}
+	bytes := int64(u.public() + u.sent[replicating].Load())
+	for _, c := range u.conns.all() {
+		if state, ok := readTCPState(c.Conn); ok {
+			bytes -= int64(c.written.Load() - state.acknowledged)
+		}
+	}
+	if !r.deliveredAt.IsZero() {
+		r.delivered = units.Rate(float64(max(bytes-r.deliveredBytes, 0)) / now.Sub(r.deliveredAt).Seconds())
+	}
+	r.deliveredAt = now
+	r.deliveredBytes = bytes
+	return r.delivered
+}

@@ -1,0 +1,46 @@
+package serve
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// withSocket calls use with a connection's descriptor, if it has one and is open.
+func withSocket(c net.Conn, use func(fd int)) {
+	if socket, ok := c.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
+// limitUnsent makes writes wait while the kernel has that many bytes yet to send.
+// Bytes in flight don't count, so a long path is no slower for it.
+func limitUnsent(c net.Conn, bytes int) {
+	withSocket(c, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // any TCP socket takes it
+	})
+}
+
+// readTCPState returns what the kernel knows of a connection.
+func readTCPState(c net.Conn) (state tcpState, ok bool) {
+	withSocket(c, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		ok = true
+		state = tcpState{
+			acknowledged: info.Bytes_acked,
+			inFlight:     info.Unacked > 0,
+			smoothedRTT:  time.Duration(info.Rtt) * time.Microsecond,
+			minRTT:       time.Duration(info.Min_rtt) * time.Microsecond,
+			sinceSent:    time.Duration(info.Last_data_sent) * time.Millisecond,
+			sinceAck:     time.Duration(info.Last_ack_recv) * time.Millisecond,
+		}
+	})
+	return state, ok
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package serve
+
+import "net"
+
+// Only on Linux does a server find out that its link is full.
+
+func limitUnsent(net.Conn, int) {}
+
+func readTCPState(net.Conn) (tcpState, bool) { return tcpState{}, false }

@@ -1,0 +1,176 @@
+package serve
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// aliasRoute serves [Settings.Unpinned]. Its handler gets a path in the tree.
+var aliasRoute = route{name: "unpinned", method: http.MethodGet, handle: (*Server).readUnpinned}
+
+// findAlias returns the path in the tree for which a URL's path stands.
+func (s *Server) findAlias(urlPath string) (treePath string, ok bool) {
+	var best Alias
+	for _, a := range s.Unpinned {
+		if strings.HasPrefix(urlPath+"/", a.urlPath) && len(a.urlPath) > len(best.urlPath) {
+			best = a
+		}
+	}
+	if best.urlPath == "" {
+		return "", false
+	}
+	return strings.TrimPrefix(best.treePath+urlPath[len(best.urlPath)-1:], "/"), true
+}
+
+// A visit is a run of requests on one client's connection. It reads one version,
+// so that a tool's indexes match the signed file that lists them.
+type visit struct {
+	version     uint64
+	first       object.ID // the hash of its first path; asking for that again begins a new visit
+	began, last time.Time
+}
+
+const (
+	// visitPause is the longest pause in a visit, in which apt checks a signature.
+	visitPause = 15 * time.Second
+	// visitLength bounds how stale a proxy's ever-busy connection can be.
+	visitLength = 10 * time.Minute
+	maxVisits   = 4096
+)
+
+// headerConnection lets a proxy name the client's connection.
+const headerConnection = "Slipway-Connection"
+
+// visitKey names a client's connection in a fixed number of bytes.
+func visitKey(w *reply, r *http.Request) object.ID {
+	connection := r.Header.Get(headerConnection)
+	if connection == "" {
+		connection = r.RemoteAddr
+	}
+	return object.Sum([]byte(w.client.String() + " " + connection))
+}
+
+// readUnpinned answers from the visit's version, or else from the newest
+// retained one that has a file at the path.
+func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
+	if err := checkPathLength(path); err != nil {
+		return err
+	}
+	newest, release, err := s.acquireLatest(r.Context(), false)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	key, pathSum := visitKey(w, r), object.Sum([]byte(path))
+	v, ok := s.visits.Get(key)
+	if !ok || v.first == pathSum || w.asked.Sub(v.last) > visitPause || w.asked.Sub(v.began) > visitLength {
+		v = visit{version: newest.Version, first: pathSum, began: w.asked}
+	}
+	defer func() {
+		v.last = time.Now()
+		s.visits.Add(key, v)
+	}()
+
+	version := v.version
+	if held, err := s.hasPath(r.Context(), version, path); err != nil {
+		return err
+	} else if !held {
+		if version, err = s.lookBack(r.Context(), newest.Version, path); err != nil {
+			return err
+		}
+	}
+	root, release, err := s.acquire(version)
+	if err != nil {
+		return unavailable{err} // it has expired this very moment
+	}
+	defer release()
+	if s.mightSplice(r, root, path) {
+		return refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+	}
+	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
+	w.Header().Set("Cache-Control", "no-cache")
+	return s.sendPath(w, r, root, path)
+}
+
+// entryIn returns what a path leads to in a version, which is absent if the
+// server no longer has the version.
+func (s *Server) entryIn(ctx context.Context, version uint64, path string) (manifest.Entry, error) {
+	root, release, err := s.acquire(version)
+	if _, gone := errors.AsType[refusal](err); gone {
+		return manifest.Entry{}, nil
+	} else if err != nil {
+		return manifest.Entry{}, err
+	}
+	defer release()
+	entry, err := s.resolve(ctx, root, path)
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+		return manifest.Entry{}, nil
+	}
+	return entry, err
+}
+
+func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool, error) {
+	entry, err := s.entryIn(ctx, version, path)
+	return entry.Kind != manifest.Absent, err
+}
+
+// lookBack returns the newest retained version that has a file at the path, or
+// else the newest of all. Stock tools keep asking for the same absent files, so
+// it remembers up to which version it has searched in vain.
+func (s *Server) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
+	if err := s.limits.lookBacks.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.limits.lookBacks.Release(1)
+	key := keyOf(object.Sum([]byte(path)), keptSearched)
+	var searched uint64
+	if kept, ok := s.cache.get(key); ok {
+		searched = binary.LittleEndian.Uint64(kept)
+	}
+	for _, root := range slices.Backward(s.Store.Versions()) {
+		if root.Version > newest {
+			continue
+		}
+		if root.Version <= searched {
+			break
+		}
+		entry, err := s.entryIn(ctx, root.Version, path)
+		if err != nil || entry.Kind == manifest.File {
+			return root.Version, err
+		}
+	}
+	s.cache.put(key, binary.LittleEndian.AppendUint64(nil, newest))
+	return newest, nil
+}
+
+// mightSplice reports whether a request resumes a file without saying which
+// content it began with, when a retained version had other content at that path.
+func (s *Server) mightSplice(r *http.Request, root trust.SignedRoot, path string) bool {
+	span := r.Header.Get("Range")
+	if span == "" || strings.HasPrefix(span, "bytes=0-") || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
+		return false
+	}
+	file, err := s.resolve(r.Context(), root, path)
+	if err != nil {
+		return false // the caller will meet it again
+	}
+	for _, earlier := range slices.Backward(s.Store.Versions()) {
+		if earlier.Stamp < file.Stamp {
+			old, err := s.entryIn(r.Context(), earlier.Version, path)
+			return err != nil || (old.Kind == manifest.File && old.Sum != file.Sum)
+		}
+	}
+	return false
+}

@@ -1,0 +1,116 @@
+package serve
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func withAliases(texts ...string) func(*Config) {
+	return func(c *Config) {
+		c.Unpinned = make([]Alias, len(texts))
+		for i, text := range texts {
+			check(c.Unpinned[i].UnmarshalText([]byte(text)))
+		}
+	}
+}
+
+// fresh is do on a connection of its own.
+func (s *site) fresh(request string, headers ...string) response {
+	plainClient.CloseIdleConnections()
+	return s.do(request, headers...)
+}
+
+func TestNoURLIsUnpinnedByDefault(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"apt/Release": "1"})
+	s.want(s.do("/apt/Release"), 404)
+}
+
+func TestAnAliasServesTheNewestVersionThatHasTheFile(t *testing.T) {
+	s := newSite(t, withAliases("/debian=apt", "/debian/extra/=/other/", "/=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
+	s.want(s.do("/debian/Release"), 503)
+	s.publish(files{"apt/Release": "1", "apt/old": "first", "other/x": "x"})
+	s.want(s.fresh("/debian/later"), 404)
+	s.publish(files{"apt/Release": "2", "apt/old": "second", "apt/later": "later"})
+	s.publish(files{"apt/Release": "3", "apt/old": deleted, "apt/later": deleted})
+
+	s.wantBody(s.fresh("/debian/Release"), 200, "3", "Cache-Control: no-cache", "Slipway-Version: 3")
+	s.wantBody(s.fresh("/debian/old"), 200, "second", "Slipway-Version: 2")
+	s.wantBody(s.fresh("/debian/later"), 200, "later")
+	s.wantBody(s.fresh("/pub/debian/.//Release"), 200, "3")
+	s.wantBody(s.fresh("/debian/extra/x"), 200, "x")
+	s.wantBody(s.fresh("/other/x"), 200, "x")
+	s.wantBody(s.fresh("/latest"), 200, "3\n")
+	s.want(s.fresh("/debian"), 301, "Location: ./debian/")
+	s.want(s.fresh("/debianx/Release"), 404)
+	s.want(s.fresh("/debian/Release", "If-None-Match: "+etag("3")), 304)
+	if listing := s.want(s.fresh("/debian/"), 200).body; !strings.Contains(listing, "Release") || strings.Contains(listing, "later") {
+		t.Errorf("the listing is %s", listing)
+	}
+	if _, held := s.held.Load(uint64(2)); held {
+		t.Error("a read that names no version extended one")
+	}
+	check(s.store.Expire(2))
+	s.wantBody(s.fresh("/debian/old"), 200, "first")
+	s.want(s.fresh("/debian/later"), 404)
+}
+
+func TestAConnectionReadsOneVersionUntilItStartsAgain(t *testing.T) {
+	s := newSite(t, withAliases("/debian=apt"))
+	s.publish(files{"apt/Release": "1", "apt/Packages": "1"})
+	s.wantBody(s.do("/debian/Release"), 200, "1")
+	s.wantBody(s.do("/debian/Release", "Slipway-Connection: 7"), 200, "1")
+	s.publish(files{"apt/Release": "2", "apt/Packages": "2", "apt/new": "new"})
+	s.wantBody(s.do("/debian/Packages"), 200, "1")
+	s.wantBody(s.do("/debian/new"), 200, "new")
+	s.wantBody(s.do("/debian/Release"), 200, "2")
+	s.wantBody(s.do("/debian/Packages"), 200, "2")
+
+	// A proxy connects afresh for each request, and names its client's connection.
+	s.wantBody(s.fresh("/debian/Packages", "Slipway-Connection: 7"), 200, "1")
+	s.wantBody(s.fresh("/debian/Packages", "Slipway-Connection: 8"), 200, "2")
+	s.wantBody(s.fresh("/debian/Packages", "Slipway-Connection: 7", "X-Forwarded-For: 192.0.2.1"), 200, "2")
+	check(s.store.Expire(1))
+	s.wantBody(s.fresh("/debian/Packages", "Slipway-Connection: 7"), 200, "2")
+}
+
+func TestAChangedFileIsResumedOnlyWithAValidator(t *testing.T) {
+	s := newSite(t, withAliases("/d=/"))
+	s.publish(files{"index": "old index", "steady": "steady"})
+	s.publish(files{"index": "new index", "added": "added"})
+	s.want(s.fresh("/d/index", "Range: bytes=4-"), 412)
+	s.wantBody(s.fresh("/d/index", "Range: bytes=0-2"), 206, "new")
+	s.wantBody(s.fresh("/d/index", "Range: bytes=4-", "If-Range: "+date(2)), 206, "index")
+	s.wantBody(s.fresh("/d/index", "Range: bytes=4-", "If-Range: "+date(1)), 200, "new index")
+	s.wantBody(s.fresh("/d/steady", "Range: bytes=4-"), 206, "dy")
+	s.wantBody(s.fresh("/d/added", "Range: bytes=4-"), 206, "d")
+}
+
+func TestBadSettingsAreRefused(t *testing.T) {
+	for _, text := range []string{"", "/debian", "debian=apt", "/v=apt", "/latest/x=apt", "/debian=../apt"} {
+		if new(Alias).UnmarshalText([]byte(text)) == nil {
+			t.Errorf("%q was taken for an alias", text)
+		}
+	}
+	for text, valid := range map[string]bool{"10.0.0.0/8": true, "::1": true, "proxy": false, "10.0.0.1:80": false, "": false} {
+		if err := new(Network).UnmarshalText([]byte(text)); (err == nil) != valid {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestTheAccessLogNamesTheClientAndKeepsItsTextInOneField(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "access.log")
+	s := newSite(t, func(c *Config) { c.AccessLog = file })
+	s.publish(files{"a b": "content"})
+	s.want(s.do("/v/1/a%20b", "X-Forwarded-For: 192.0.2.1", "User-Agent: apt\t\"é\\"), http.StatusOK)
+	s.stop()
+	want := regexp.MustCompile(`^192\.0\.2\.1 - - \[\d\d/\w+/\d+:\S+ \S+\] "GET /v/1/a%20b HTTP/1\.1" 200 7 "-" "apt\\x09\\x22\\xC3\\xA9\\x5C"\n$`)
+	if got := must(os.ReadFile(file)); !want.Match(got) {
+		t.Errorf("got %q", got)
+	}
+}
