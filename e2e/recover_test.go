@@ -22,8 +22,8 @@ func TestRecoveryHidesNoVersionAndCostsNoWorkingCopyItsFiles(t *testing.T) {
 	if got := s.sh("slipway log | cut -d' ' -f1"); got != "1000000001\n1" {
 		t.Errorf("the log has %q", got)
 	}
-	if out := s.sh("slipway publish tree"); !strings.Contains(out, "has been recovered") {
-		t.Errorf("publishing said only %q", out)
+	if out := s.sh("touch tree/new; slipway publish tree || echo $?; rm tree/new"); !strings.HasSuffix(out, "\"index\"\n  \"lost\"\n3") {
+		t.Errorf("publishing said %q", out)
 	}
 	for _, dir := range []string{"tree", "reader"} {
 		if out := s.sh("slipway checkout %s || echo $?; diff -r wanted %[1]s", dir); !strings.HasSuffix(out, "\"index\"\n  \"lost\"\n3") {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -24,7 +23,8 @@ type publishOptions struct {
 	prefix, pathsFrom, tar string
 	nul                    bool
 	base                   uint64
-	delete                 []string
+	delete, exclude        []string
+	checkCommand           string
 }
 
 func newPublishCommand() *cobra.Command {
@@ -37,7 +37,10 @@ and prints the version's number once that is saved. A path that someone else has
 changed meanwhile is a conflict, and then nothing is published.
 
 A tar, or TREE with --base, is a change with no working copy. It may overwrite
-and delete only paths unchanged since version --base, and otherwise only adds.`,
+and delete only paths unchanged since version --base, and otherwise only adds.
+With --sync it also deletes whatever the source lacks.
+
+A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 		Example: `  slipway publish tree -m "curl 8.9"
   git diff -z --name-only --no-renames HEAD~ | slipway publish . --paths-from - -0
   slipway publish --tar build.tar --base "$(slipway pin --origin)" --delete old.deb`,
@@ -49,10 +52,16 @@ and delete only paths unchanged since version --base, and otherwise only adds.`,
 	flags.StringVar(&o.prefix, "prefix", "", "the repository's `folder` that paths are relative to (default: the one TREE was used with, or the root)")
 	flags.StringVar(&o.pathsFrom, "paths-from", "", "look only at the paths in this `file`, deleted ones too (- is standard input)")
 	flags.BoolVarP(&o.nul, "null", "0", false, "the paths are NUL-separated")
-	flags.StringVar(&o.tar, "tar", "", "publish this uncompressed tar `file` (- is standard input)")
+	flags.StringVar(&o.tar, "tar", "", "publish this tar `file` (- is standard input)")
 	flags.Uint64Var(&o.base, "base", 0, "the `version` that the change was made against")
 	flags.StringArrayVar(&o.delete, "delete", nil, "delete this `path`, in a change with no working copy (repeatable)")
+	flags.BoolVar(&o.request.Sync, "sync", false, "make the prefix equal to the source, with no working copy (needs --base)")
+	flags.StringArrayVar(&o.exclude, "exclude", nil, "leave out the paths that match this gitignore `pattern` (repeatable)")
+	flags.BoolVar(&o.request.KeepTimes, "keep-times", false, "keep the source's modification times, in folders that are new to the repository")
+	flags.StringVar(&o.checkCommand, "check", "", "publish only if this shell `command` passes; it runs in TREE")
 	cmd.MarkFlagsMutuallyExclusive("tar", "paths-from")
+	cmd.MarkFlagsMutuallyExclusive("sync", "paths-from")
+	cmd.MarkFlagsMutuallyExclusive("sync", "delete")
 	return cmd
 }
 
@@ -69,6 +78,8 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 		return fail.As(fail.ErrUsage, "--paths-from needs TREE")
 	case o.nul && !given("paths-from"):
 		return fail.As(fail.ErrUsage, "-0 needs --paths-from")
+	case o.request.Sync && !given("base"):
+		return fail.As(fail.ErrUsage, "--sync needs --base N, the version that the source is to replace")
 	case deletes && hasTree && !given("base"):
 		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or give --base N")
 	case deletes && !given("base") && !o.request.Overwrite:
@@ -90,10 +101,18 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	if slices.Contains(deletions, "") && (prefix == nil || *prefix == "") {
-		return fail.As(fail.ErrUsage, "--delete cannot name the root")
+		return fail.As(fail.ErrUsage, "--delete cannot name the root; to replace all of it, give --sync")
+	}
+	exclude, err := pathlist.NewRules(o.exclude)
+	if err != nil {
+		return err
+	}
+	check, err := commandFlag(cmd, "check", o.checkCommand)
+	if err != nil {
+		return err
 	}
 	for _, tree := range args {
-		if err := checkNothingPrivateIn(tree); err != nil {
+		if err := checkStateOutside(tree); err != nil {
 			return err
 		}
 	}
@@ -112,7 +131,10 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	o.request.Base = o.base
 	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error {
-		p.Prefix, p.Delete = prefix, deletions
+		p.Prefix = prefix
+		p.Delete = deletions
+		p.Exclude = exclude
+		p.Check = check
 		switch {
 		case o.tar != "":
 			return p.Tar(ctx, input)
@@ -125,14 +147,13 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	})
 }
 
-// checkNothingPrivateIn comes before the state folder is made.
-func checkNothingPrivateIn(tree string) error {
-	key, keyErr := keyPath()
-	state, stateErr := session.StateDir(stateDir())
-	if err := cmp.Or(keyErr, stateErr); err != nil {
+// checkStateOutside comes before the state folder is made.
+func checkStateOutside(tree string) error {
+	state, err := session.StateDir(stateDir())
+	if err != nil {
 		return err
 	}
-	return cmp.Or(workcopy.CheckOutside(tree, "the credential", key), workcopy.CheckOutside(tree, "the state folder", state))
+	return workcopy.CheckOutside(tree, "the state folder", state)
 }
 
 // prefixFlag is nil when --prefix was not given.

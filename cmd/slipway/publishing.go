@@ -39,6 +39,7 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.DryRun, "dry-run", false, "list the changes and check for conflicts, but publish nothing")
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
+	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
 }
 
 // publish runs work with a publisher that reports to the user.

@@ -52,6 +52,9 @@ type Entry struct {
 	Target string // of a symlink
 }
 
+// StampOf returns the stamp nearest to a Unix time. Zero is no stamp at all.
+func StampOf(unix int64) int64 { return max(unix, 1) }
+
 // Item is an entry with its path from the root.
 type Item struct {
 	Path string

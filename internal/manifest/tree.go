@@ -55,6 +55,13 @@ func (t Tree) Find(ctx context.Context, path string) (e Entry, err error) {
 	return e, err
 }
 
+// Folder returns the top node of the directory at path. It is zero if that is
+// empty, or if the path holds no directory.
+func (t Tree) Folder(ctx context.Context, path string) (object.ID, error) {
+	e, err := t.Find(ctx, path)
+	return e.subtree(), err
+}
+
 // Child returns the entry called name in dir, or an Absent one.
 func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) {
 	for id, height := dir.subtree(), anyHeight; !id.IsZero(); {

@@ -1,4 +1,5 @@
-// Package pathlist reads the paths that users give, one by one or as a list.
+// Package pathlist reads the paths that users give: one by one, as a list, or as
+// patterns to leave out.
 // Every path it returns is clean, relative and within the format's limits;
 // the root is "".
 package pathlist

@@ -102,11 +102,13 @@ func (c *conveyor) hash(sink manifest.Sink, into *members, tally *workcopy.Tally
 			return err
 		}
 		for _, m := range j.members {
-			if exec := m.Exec; m.Kind == manifest.File {
-				if m.Entry, err = manifest.StreamFile(io.LimitReader(content, int64(m.Size)), sink); err != nil {
+			if m.Kind == manifest.File {
+				file, err := buildPublic(m.path, io.LimitReader(content, int64(m.Size)), sink)
+				if err != nil {
 					return err
 				}
-				m.Exec = exec
+				m.Sum = file.Sum
+				m.Tree = file.Tree
 			}
 			if err := into.add(m); err != nil {
 				return err

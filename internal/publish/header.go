@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 )
 
 const tarBlock = 512
@@ -56,7 +57,7 @@ func (s *tarStream) skip(peeked int) {
 	s.offset += int64(peeked)
 }
 
-// readPlainHeader fills in a member's kind, name, mode, size and link, if this
+// readPlainHeader fills in a member's kind, name, mode, size, time and link, if this
 // block of a POSIX or GNU tar says all about them.
 func readPlainHeader(b *[tarBlock]byte, h *tar.Header) bool {
 	text := func(field []byte) string {
@@ -64,15 +65,17 @@ func readPlainHeader(b *[tarBlock]byte, h *tar.Header) bool {
 		return string(field)
 	}
 	mode, size, sum, prefix := octal(b[100:108]), octal(b[124:136]), octal(b[148:155]), b[345:500]
+	modified := octal(b[136:148])
 	posix, gnu := string(b[257:265]) == "ustar\x0000", string(b[257:265]) == "ustar  \x00"
 	switch kind := b[156]; {
 	case kind != tar.TypeReg && (size != 0 || kind != tar.TypeDir && kind != tar.TypeSymlink && kind != tar.TypeLink),
 		!posix && (!gnu || prefix[0] != 0 || prefix[12] != 0), // GNU has two times there
 		b[508] != 0, // star's mark
-		min(mode, size) < 0, b[155] != ' ', sum != byteSum(b[:])-byteSum(b[148:156])+8*' ':
+		min(mode, size, modified) < 0, b[155] != ' ', sum != byteSum(b[:])-byteSum(b[148:156])+8*' ':
 		return false
 	}
 	h.Typeflag, h.Name, h.Mode, h.Size, h.Linkname = b[156], text(b[:100]), mode, size, text(b[157:257])
+	h.ModTime = time.Unix(modified, 0)
 	if prefix[0] != 0 {
 		h.Name = text(prefix) + "/" + h.Name
 	}

@@ -59,12 +59,11 @@ func FuzzPlainHeader(f *testing.F) {
 			return
 		}
 		clear(block[108:124])
-		clear(block[136:148])
 		clear(block[329:345])
 		seal()
 		want, err := tar.NewReader(bytes.NewReader(block[:])).Next()
 		check(t, err)
-		if got.Typeflag != want.Typeflag || got.Name != want.Name || got.Mode != want.Mode || got.Size != want.Size || got.Linkname != want.Linkname {
+		if got.Typeflag != want.Typeflag || got.Name != want.Name || got.Mode != want.Mode || got.Size != want.Size || got.Linkname != want.Linkname || !got.ModTime.Equal(want.ModTime) {
 			t.Fatalf("got %+v, want %+v", got, want)
 		}
 	})

@@ -75,8 +75,8 @@ func (s *members) each(visit func(m member, linkedFrom string) error) error {
 	return nil
 }
 
-// resolve adds the last member of each path to into.
-func (s *members) resolve(into *workcopy.Edits) error {
+// resolve visits the last member of each path, in tree order.
+func (s *members) resolve(visit func(member) error) error {
 	for depth := 1; s.hasLinks.Load(); depth++ {
 		next := newMembers(s.scratch)
 		defer next.close()
@@ -91,7 +91,7 @@ func (s *members) resolve(into *workcopy.Edits) error {
 		if last.path == "" {
 			return nil
 		}
-		return into.Add(manifest.Change{Path: last.path, New: last.Entry})
+		return visit(last)
 	}
 	err := s.each(func(m member, _ string) (err error) {
 		switch {
@@ -123,7 +123,7 @@ func (s *members) followLinks(into *members, lastRound bool) error {
 			}
 			return into.add(m)
 		case target.path != m.path || m.path == "" || target.Kind == manifest.Dir:
-			return fmt.Errorf("tar member %q is a hard link to %q, which is no earlier file in the tar", link.path, m.path)
+			return fmt.Errorf("tar member %q is a hard link to %q, which is no earlier file in the tar, or is excluded", link.path, m.path)
 		case target.Kind == manifest.Absent && lastRound:
 			return fmt.Errorf("tar member %q ends a chain of over %d hard links", link.path, maxLinkDepth)
 		case target.Kind == manifest.Absent:

@@ -28,6 +28,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
@@ -62,6 +63,10 @@ type Publisher struct {
 	Prefix *string
 	// Delete names paths to delete, in a publish with no working copy.
 	Delete []string
+	// Exclude, unless nil, leaves paths out, and so do the source's ignore files.
+	Exclude *pathlist.Rules
+	// Check, if set, must pass once the source has been read.
+	Check Command
 
 	// Preview gets the changes of a dry run that would succeed.
 	Preview func(iter.Seq2[manifest.Change, error]) error
@@ -69,14 +74,32 @@ type Publisher struct {
 	Report func(control.Outcome) error
 
 	Progress Progress
+
+	// intent, if set, is how a retry recognises this request. Other requests are
+	// known by their changes, but a revert's differ once it has landed.
+	intent string
 }
+
+// A Command is something that the user wants run in a directory.
+type Command func(ctx context.Context, dir string) error
 
 type (
 	changes = iter.Seq2[manifest.Change, error]
-	// A source reads everything that is to be published. It takes one sink
-	// for each of its goroutines. It is called again when the leader changes.
-	source func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error
+	// A source reads everything that is to be published. It is called again
+	// when the leader changes.
+	source func(ctx context.Context, in input) error
 )
+
+// An input takes what a source reads.
+type input struct {
+	edits *workcopy.Edits
+	// newSink makes a place for the objects that one goroutine reads.
+	newSink func() manifest.Sink
+	// ticket waits for the origin to open the request.
+	ticket func() (control.Ticket, error)
+}
+
+func discard() manifest.Sink { return manifest.Discard }
 
 // A memory keeps a request on disk for as long as its outcome is unknown.
 type memory interface {
@@ -87,15 +110,9 @@ type memory interface {
 	forget(edits *workcopy.Edits, applied bool) error
 }
 
-// Revert undoes a version's changes.
-func (p *Publisher) Revert(ctx context.Context, version uint64) error {
-	p.Request.Revert = version
-	return p.DeleteOnly(ctx)
-}
-
 // DeleteOnly publishes a change that brings no files.
 func (p *Publisher) DeleteOnly(ctx context.Context) error {
-	return p.runOnce(ctx, func(context.Context, func() manifest.Sink, *workcopy.Edits) error { return nil })
+	return p.runOnce(ctx, func(ctx context.Context, _ input) error { return p.check(ctx, ".") })
 }
 
 func (p *Publisher) run(ctx context.Context, read source, m memory) error {
@@ -154,20 +171,28 @@ func (p *Publisher) prepare(attempt context.Context, read source, m memory, edit
 	})
 	work.Go(func() error {
 		if p.Request.DryRun {
-			return read(ctx, func() manifest.Sink { return manifest.Discard }, edits)
+			return read(ctx, input{edits, discard, begin})
+		}
+		remember := func() error {
+			ticket, err := begin()
+			if err == nil {
+				earlier, err = m.remember(ctx, ticket, edits)
+			}
+			return err
+		}
+		if p.intent != "" { // a retry must learn that it is one before it reads
+			if err := remember(); err != nil || earlier != nil {
+				return err
+			}
 		}
 		uploads := newUploader(ctx, attempt, work, p.Origin, begin, &p.Progress.sent)
-		if err := read(ctx, uploads.newLane, edits); err != nil {
+		if err := read(ctx, input{edits, uploads.newLane, begin}); err != nil {
 			return err
 		}
-		if err := uploads.flush(); err != nil {
+		if err := uploads.flush(); err != nil || p.intent != "" {
 			return err
 		}
-		ticket, err := begin()
-		if err == nil {
-			earlier, err = m.remember(ctx, ticket, edits)
-		}
-		return err
+		return remember()
 	})
 	err := work.Wait()
 	return ticket, earlier, err
@@ -177,7 +202,11 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 	p.Progress.committing.Store(true)
 	request := p.Request
 	request.ID = ticket.ID
-	outcome, err := p.Origin.Publish(ctx, request, p.changes(edits))
+	var body changes
+	if request.Revert == 0 {
+		body = p.changes(edits)
+	}
+	outcome, err := p.Origin.Publish(ctx, request, body)
 	if errors.Is(err, control.ErrIncomplete) {
 		// The leader before this one may have taken the request.
 		settled, landed, settleErr := p.Origin.Settle(ctx, ticket.ID)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -41,12 +42,16 @@ type receiptMemory struct {
 
 // runOnce publishes a source that has no record.
 func (p *Publisher) runOnce(ctx context.Context, read source) error {
-	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {
+	m, err := p.newReceiptMemory()
+	if err != nil {
 		return err
 	}
-	m := &receiptMemory{Publisher: p}
 	defer m.unlock()
 	return p.run(ctx, read, m)
+}
+
+func (p *Publisher) newReceiptMemory() (*receiptMemory, error) {
+	return &receiptMemory{Publisher: p}, durable.MkdirAll(p.StateDir, 0o700)
 }
 
 func (m *receiptMemory) remember(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
@@ -75,16 +80,20 @@ func (m *receiptMemory) remember(ctx context.Context, ticket control.Ticket, edi
 	return nil, m.own.Lock()
 }
 
-// digest leaves out the message and the base, which a script works out afresh
-// when it retries.
+// digest leaves out the message, the base and the files' times, which a script
+// works out afresh when it retries.
 func (m *receiptMemory) digest(edits *workcopy.Edits) (object.ID, error) {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%d %q\n", m.Request.Revert, m.Request.Name)
+	fmt.Fprintf(hash, "%s %q\n", cmp.Or(m.intent, "0"), m.Request.Name)
+	if m.Request.Sync {
+		fmt.Fprintf(hash, "sync %q\n", m.Request.Scope)
+	}
 	var encoded []byte
 	for change, err := range m.changes(edits) {
 		if err != nil {
 			return object.ID{}, err
 		}
+		change.New.Stamp = 0
 		encoded = manifest.AppendChange(encoded[:0], change)
 		hash.Write(encoded)
 	}

@@ -100,7 +100,7 @@ func (u *user) tar(archive []byte, options ...option) (control.Outcome, error) {
 }
 
 func (u *user) revert(version uint64, options ...option) (control.Outcome, error) {
-	return u.run(options, func(p *Publisher) error { return p.Revert(u.t.Context(), version) })
+	return u.run(options, func(p *Publisher) error { return p.Revert(u.t.Context(), Reversal{Version: version}) })
 }
 
 func (u *user) checkout(v *flakyVersion, discard ...string) error {

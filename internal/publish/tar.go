@@ -19,21 +19,49 @@ import (
 
 var errCutOff = errors.New("the tar is cut off")
 
-// Tar publishes the members of an uncompressed tar. Of several with one name,
-// the last counts.
-func (p *Publisher) Tar(ctx context.Context, input io.Reader) error {
-	rewind := replayable(input)
-	return p.runOnce(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
-		members := newMembers(p.StateDir)
-		defer members.close()
-		if err := readTar(ctx, rewind(), newSink, members, &p.Progress.read); err != nil {
+// GNU tar's own kinds of member.
+const (
+	typeVolumeLabel = 'V'
+	typeDumpDir     = 'D' // a directory in an incremental archive, with a list of its names as content
+)
+
+// Tar publishes the members of a tar. Of several with one name, the last counts.
+func (p *Publisher) Tar(ctx context.Context, archive io.Reader) error {
+	rewind := replayable(archive)
+	return p.runOnce(ctx, func(ctx context.Context, in input) error {
+		filter, err := p.unpack(ctx, rewind(), in)
+		if err != nil {
 			return err
 		}
-		return members.resolve(into)
+		if err := p.check(ctx, "."); err != nil {
+			return err
+		}
+		return p.completeSync(ctx, in, filter)
 	})
 }
 
-func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
+// unpack adds a tar's members to the input, and returns the filter that they passed.
+func (p *Publisher) unpack(ctx context.Context, archive io.Reader, in input) (*pathlist.Filter, error) {
+	members := newMembers(p.StateDir)
+	defer members.close()
+	exclusions := newTarExclusions(p.Exclude)
+	if err := readTar(ctx, archive, exclusions, in.newSink, members, &p.Progress.read); err != nil {
+		return nil, err
+	}
+	filter := exclusions.filter()
+	return filter, members.resolve(func(m member) error {
+		excluded, err := filter.Excludes(m.path, m.Kind == manifest.Dir)
+		if excluded || err != nil {
+			return err
+		}
+		if !p.Request.KeepTimes {
+			m.Stamp = 0
+		}
+		return in.edits.Add(manifest.Change{Path: m.path, New: m.Entry})
+	})
+}
+
+func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	belt := newConveyor(ctx)
 	for range workcopy.Workers() {
@@ -44,7 +72,10 @@ func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, int
 	split := make(chan error, 1)
 	go func() {
 		defer close(belt.jobs)
-		err := splitTar(bufio.NewReaderSize(r, 128<<10), belt)
+		plain, err := decompress(r)
+		if err == nil {
+			err = splitTar(plain, exclusions, belt)
+		}
 		if err == nil {
 			err = belt.flush()
 		}
@@ -58,7 +89,7 @@ func readTar(ctx context.Context, r io.Reader, newSink func() manifest.Sink, int
 }
 
 // splitTar puts each member on the conveyor.
-func splitTar(r *bufio.Reader, belt *conveyor) error {
+func splitTar(r *bufio.Reader, exclusions *tarExclusions, belt *conveyor) error {
 	archive := &tarStream{source: r}
 	var previous string
 	for seq := uint64(0); ; seq++ {
@@ -69,15 +100,12 @@ func splitTar(r *bufio.Reader, belt *conveyor) error {
 		case err != nil && seq > 0:
 			return fmt.Errorf("%w after %.300q", err, previous)
 		case errors.Is(err, tar.ErrHeader), errors.Is(err, errCutOff):
-			return fmt.Errorf("%w at its start; if it is compressed, pipe it through its decompressor to --tar -", err)
+			return fmt.Errorf("%w at its start; if it is compressed by other than gzip, bzip2, xz or zstd, pipe it through its decompressor to --tar -", err)
 		case err != nil:
 			return err
 		}
 		previous = header.Name
-		m, err := describe(header)
-		if m.seq = seq; err == nil && m.path != "" {
-			err = belt.add(m, content)
-		}
+		err = takeMember(header, seq, content, exclusions, belt)
 		if rest, ok := content.(*tar.Reader); ok && err == nil {
 			_, err = io.Copy(io.Discard, rest) // refuses a sparse file with data to spare
 		}
@@ -87,6 +115,25 @@ func splitTar(r *bufio.Reader, belt *conveyor) error {
 			return fmt.Errorf("tar member %.300q: %w", header.Name, err)
 		}
 	}
+}
+
+// takeMember reads one member's content, and puts it on the conveyor unless it is left out.
+func takeMember(header *tar.Header, seq uint64, content io.Reader, exclusions *tarExclusions, belt *conveyor) error {
+	m, err := describe(header)
+	m.seq = seq
+	switch {
+	case m.path == "":
+		return err
+	case exclusions.skips(m):
+		_, err := io.CopyN(io.Discard, content, int64(m.Size))
+		return err
+	case err != nil:
+		return err
+	}
+	if content, err = exclusions.note(m, content); err != nil {
+		return err
+	}
+	return belt.add(m, content)
 }
 
 // checkPadding refuses data after the end marker, which would go unpublished.
@@ -106,18 +153,19 @@ func checkPadding(r *bufio.Reader) error {
 // describe turns a header into a member, short of a file's content. The path
 // is empty for one that adds nothing.
 func describe(h *tar.Header) (m member, err error) {
-	if h.Typeflag == tar.TypeXGlobalHeader {
+	if h.Typeflag == tar.TypeXGlobalHeader || h.Typeflag == typeVolumeLabel {
 		return m, nil
 	}
 	if m.path, err = pathlist.Clean(h.Name); err != nil {
-		return m, err
+		return member{}, err
 	}
+	m.Stamp = manifest.StampOf(h.ModTime.Unix())
 	kind := h.Typeflag
 	if kind == tar.TypeReg && h.Size == 0 && strings.HasSuffix(h.Name, "/") { // as old archives mark a directory
 		kind = tar.TypeDir
 	}
 	switch kind {
-	case tar.TypeDir:
+	case tar.TypeDir, typeDumpDir:
 		m.Kind = manifest.Dir
 		return m, nil
 	case tar.TypeReg, tar.TypeCont, tar.TypeGNUSparse:

@@ -59,14 +59,10 @@ func symlink(target string) string {
 var dir = show(manifest.Entry{Kind: manifest.Dir})
 
 func unpack(t testing.TB, scratch string, archive []byte) (map[string]string, error) {
-	members, edits := newMembers(scratch), workcopy.NewEdits(scratch)
-	defer members.close()
+	edits := workcopy.NewEdits(scratch)
 	defer edits.Close()
-	newSink := func() manifest.Sink { return manifest.Discard }
-	if err := readTar(context.Background(), bytes.NewReader(archive), newSink, members, new(workcopy.Tally)); err != nil {
-		return nil, err
-	}
-	if err := members.resolve(edits); err != nil {
+	p := &Publisher{StateDir: scratch}
+	if _, err := p.unpack(context.Background(), bytes.NewReader(archive), input{edits: edits, newSink: discard}); err != nil {
 		return nil, err
 	}
 	got, previous := map[string]string{}, ""
@@ -143,8 +139,8 @@ func TestTarRefusalsNameTheMember(t *testing.T) {
 		`"p": is a pipe`:                               header(tar.Header{Name: "p", Typeflag: tar.TypeFifo}),
 		`"null": is a device`:                          header(tar.Header{Name: "null", Typeflag: tar.TypeChar}),
 		`"huge": holds 1099511627777 bytes`:            header(tar.Header{Name: "huge", Typeflag: tar.TypeReg, Size: 1<<40 + 1}),
-		`is compressed`:                                []byte("\x1f\x8b\x08\x00\x00"),
-		`its start; if it is compressed`:               append([]byte("BZh91AY&SY"), make([]byte, 600)...),
+		`gzip`:                                         []byte("\x1f\x8b\x08\x00\x00"),
+		`its start; if it is compressed`:               append([]byte("LZIP"), make([]byte, 600)...),
 		`invalid tar header at its start`:              bytes.Repeat([]byte("text"), 200),
 	} {
 		if _, err := unpack(t, t.TempDir(), archive); err == nil || !strings.Contains(err.Error(), want) {

@@ -3,13 +3,12 @@ package publish
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
@@ -33,7 +32,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	}
 	defer wc.Close()
 
-	m := &copyMemory{Copy: wc, log: p.Logger, named: p.Request.Name != ""}
+	m := &copyMemory{Copy: wc, named: p.Request.Name != ""}
 	if err := wc.Resume(ctx, func(ctx context.Context, request string) (bool, error) {
 		outcome, applied, err := p.Settle(ctx, request)
 		if applied && outcome.Made {
@@ -43,23 +42,14 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	}); err != nil {
 		return err
 	}
-	return p.run(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
-		var unknown atomic.Uint64
-		var example string
-		err := wc.Scan(ctx, workcopy.Scan{Only: only, NewSink: newSink, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
-			if unknown.Add(1) == 1 {
-				example = path
-			}
-			return checkSpelling(tree, path)
-		}})
-		if err == nil && example != "" {
-			p.Logger.Warn("listed paths are neither in the tree nor in its record", "count", unknown.Load(), "example", example)
-		}
-		if err != nil || p.Request.AllowMassDelete {
-			return err
-		}
-		return wc.GuardMassDelete(into)
-	}, m)
+	s := &copySource{Publisher: p, memory: m, tree: tree, only: only}
+	if wc.Recorded() {
+		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, m)
+	}
+	if paths == nil {
+		s.warnIfPublishedBefore()
+	}
+	return p.run(ctx, s.read, m)
 }
 
 // Settle decides an earlier run's request, and reports whether its changes applied.
@@ -89,11 +79,65 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	} else if only != nil {
 		defer only.Close()
 	}
-	return p.runOnce(ctx, func(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) error {
-		return workcopy.Scan{Only: only, NewSink: newSink, Into: into, Tally: &p.Progress.read, Unknown: func(path string) error {
-			return errors.Join(checkSpelling(tree, path), into.Add(manifest.Change{Path: path}))
-		}}.Unrecorded(ctx, tree)
+	return p.runOnce(ctx, func(ctx context.Context, in input) error {
+		err := p.scanAndCheck(ctx, tree, in, func(scan workcopy.Scan) error {
+			scan.Only = only
+			scan.Unknown = func(path string) error { return deleteUnknown(tree, path, scan.Into) }
+			return scan.Unrecorded(ctx, tree)
+		})
+		if err != nil {
+			return err
+		}
+		return p.completeSync(ctx, in, workcopy.Filter(tree, p.Exclude))
 	})
+}
+
+func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
+	return workcopy.Scan{
+		NewSink: newSink, Build: buildPublic, Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
+		Into: into, Tally: &p.Progress.read,
+	}
+}
+
+// scanAndCheck scans a tree and runs the check in it. It then scans again, so
+// that what passed the check is what is published.
+func (p *Publisher) scanAndCheck(ctx context.Context, tree string, in input, scan func(workcopy.Scan) error) error {
+	if err := scan(p.newScan(in.newSink, in.edits)); err != nil || p.Check == nil {
+		return err
+	}
+	if err := p.check(ctx, tree); err != nil {
+		return err
+	}
+	again := workcopy.NewEdits(p.StateDir)
+	defer again.Close()
+	if err := scan(p.newScan(discard, again)); err != nil {
+		return err
+	}
+	changed, err := workcopy.FirstDifference(in.edits, again)
+	if changed != "" {
+		return fmt.Errorf("nothing was published, because %q changed while --check ran", changed)
+	}
+	return err
+}
+
+func (p *Publisher) check(ctx context.Context, dir string) error {
+	if p.Check == nil {
+		return nil
+	}
+	if err := p.Check(ctx, dir); err != nil {
+		return fmt.Errorf("nothing was published, because --check failed: %w", err)
+	}
+	return nil
+}
+
+// deleteUnknown takes a listed path that is neither on disk nor in a record for
+// a deletion. If the repository has it, and no base says that the publisher knew
+// so, that is a conflict and not a deletion left out.
+func deleteUnknown(tree, path string, into *workcopy.Edits) error {
+	if err := checkSpelling(tree, path); err != nil {
+		return err
+	}
+	return into.Add(manifest.Change{Path: path})
 }
 
 func (p *Publisher) copyAt(tree string) workcopy.Options {
@@ -139,41 +183,4 @@ func checkSpelling(tree, path string) error {
 		}
 	}
 	return nil
-}
-
-// copyMemory keeps a request with the working copy that it came from.
-type copyMemory struct {
-	*workcopy.Copy
-	log     *slog.Logger
-	earlier *control.Outcome // of an interrupted run that turned out to have landed
-	named   bool
-	saved   bool
-}
-
-func (m *copyMemory) remember(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	if recoveries, err := m.Recoveries(ticket.Version); err != nil {
-		return nil, err
-	} else if recoveries > 0 {
-		m.log.Warn("the origin has been recovered, and may lack what this tree published before; publish it with --base, then check it out")
-	}
-	if m.saved = !edits.Empty(); m.saved {
-		if err := m.Sending(ticket, edits); err != nil {
-			return nil, err
-		}
-	}
-	if edits.Changed() || m.named {
-		return nil, nil
-	}
-	return m.earlier, nil
-}
-
-func (m *copyMemory) forget(edits *workcopy.Edits, applied bool) error {
-	saved := m.saved
-	switch m.saved = false; {
-	case !saved:
-		return nil
-	case applied:
-		return m.Landed(edits)
-	}
-	return m.Abandon()
 }

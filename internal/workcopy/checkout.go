@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -66,7 +67,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.enter(results, &base{version, top.Tree}); err != nil || recoveries == 0 {
 		return err
 	}
-	return c.label(version)
+	return c.SetEpoch(version)
 }
 
 // forgetIfEmptied drops the record of a tree that has been wiped, which is a
@@ -107,8 +108,13 @@ func (c *Copy) plan(ctx context.Context, v Version, tree object.ID, discard []st
 		return nil, err
 	}
 	defer local.Close()
+	rules, err := pathlist.NewRules(nil)
+	if err != nil {
+		return nil, err
+	}
 	steps := c.NewEdits()
-	if err := reconcile(align(incoming, local), discard, steps.add); err != nil {
+	pairs := sparingExcluded(align(incoming, local), Filter(c.tree, rules))
+	if err := reconcile(pairs, discard, steps.add); err != nil {
 		steps.Close()
 		return nil, err
 	}

@@ -13,6 +13,7 @@
 //     before the file was read.
 //   - After a recovery the disk may hold the only copy of a published file, so
 //     the first checkout replaces and deletes only what it is told to discard.
+//   - A record belongs to a directory, and follows a symlink that is repointed.
 //   - No symlink in the tree is followed.
 package workcopy
 
@@ -50,7 +51,7 @@ type label struct {
 	Format int          `json:"format"`
 	Tree   control.Path `json:"tree"`
 	Prefix control.Path `json:"prefix"`
-	// Epoch is the one in which the record was begun or last checked out. A later
+	// Epoch is the one in which the record was begun, or last compared with a version. A later
 	// recovery may have lost changes that the record takes as published.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
@@ -88,7 +89,10 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 	if c.lock, err = Lock(ctx, filepath.Join(home, "lock"), o.Patience); err != nil {
 		return nil, fmt.Errorf("working copy %q: %w", o.Tree, err)
 	}
-	if c.prefix, err = choosePrefix(home, o); err != nil {
+	if err = followName(ctx, o, tree, home); err == nil {
+		c.prefix, err = choosePrefix(home, o)
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -102,10 +106,13 @@ func (c *Copy) Close() {
 	_ = c.lock.Close() // exiting unlocks it too
 }
 
+// Recorded reports whether the copy has been published or checked out before.
+func (c *Copy) Recorded() bool { return exists(c.file(recordName)) }
+
 func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
 
-// label marks the record as belonging to the epoch of a version.
-func (c *Copy) label(version uint64) error {
+// SetEpoch marks the record as belonging to the epoch of a version.
+func (c *Copy) SetEpoch(version uint64) error {
 	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
 		return err
 	}
@@ -114,16 +121,16 @@ func (c *Copy) label(version uint64) error {
 
 // begin labels a copy that is about to get its first record.
 func (c *Copy) begin(version uint64) error {
-	if exists(c.file(recordName)) {
+	if c.Recorded() {
 		return nil
 	}
-	return c.label(version)
+	return c.SetEpoch(version)
 }
 
 // Recoveries counts the origin's recoveries from the copy's last checkout to a
 // version. It is negative for a version from before one.
 func (c *Copy) Recoveries(version uint64) (int, error) {
-	if !exists(c.file(recordName)) {
+	if !c.Recorded() {
 		return 0, nil
 	}
 	var l label
@@ -160,7 +167,7 @@ func exists(path string) bool {
 // GuardMassDelete refuses edits that delete over half of the recorded files
 // and symlinks. It reads no more of the record than twice what they delete.
 func (c *Copy) GuardMassDelete(edits *Edits) error {
-	deleted := edits.deleted.Load()
+	deleted := edits.deleted.Load() - edits.renames.Count()
 	if deleted == 0 {
 		return nil
 	}

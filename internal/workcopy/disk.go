@@ -1,10 +1,8 @@
 package workcopy
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"path/filepath"
 	"strings"
@@ -14,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 )
 
 // A fingerprint is a file's change time, modification time, inode and size.
@@ -61,6 +60,7 @@ type folder struct {
 	path  string
 	fd    int // negative for a folder that is not on disk, which holds nothing
 	users atomic.Int32
+	rules *pathlist.Rules // what a scan leaves out here
 }
 
 func openRoot(root string) (*folder, error) {
@@ -162,62 +162,12 @@ func (f *folder) stat(name string) (known, error) {
 	if err != nil {
 		return k, f.errorf(name, "cannot be read: %w", err)
 	}
+	k.modified = st.Mtim.Nano() / 1e9
 	return k, nil
 }
 
 // OnlyKinds explains the refusal of a special file.
 const OnlyKinds = "a tree holds only files, symlinks and directories"
-
-// read completes what stat said of a file, and passes its objects to sink. It
-// fails unless the file stayed as it was from the stat to the end of the read.
-func (f *folder) read(ctx context.Context, file known, sink manifest.Sink, progress *atomic.Uint64) (known, error) {
-	settled := file.seen.settle()
-	// O_NONBLOCK is for a pipe that has taken the file's place.
-	fd, err := unix.Openat(f.fd, file.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return known{}, f.errorf(file.Name, "cannot be read: %w", err)
-	}
-	defer unix.Close(fd)
-	e, err := manifest.StreamFile(io.LimitReader(fileReader{ctx, f, file.Name, fd, progress}, int64(file.Size)), sink)
-	if err != nil {
-		return known{}, err
-	}
-	var after unix.Stat_t
-	if err := unix.Fstat(fd, &after); err != nil {
-		return known{}, f.errorf(file.Name, "cannot be read: %w", err)
-	}
-	if fingerprintOf(&after) != file.seen || e.Size != file.Size {
-		return known{}, f.errorf(file.Name, "changed while it was being read")
-	}
-	e.Exec = file.Exec
-	return known{e, settled}, nil
-}
-
-// fileReader spares each of millions of files the system calls of an os.File.
-type fileReader struct {
-	ctx  context.Context
-	in   *folder
-	name string
-	fd   int
-	read *atomic.Uint64
-}
-
-func (r fileReader) Read(p []byte) (int, error) {
-	if err := context.Cause(r.ctx); err != nil {
-		return 0, err
-	}
-	switch n, err := unix.Read(r.fd, p); {
-	case errors.Is(err, unix.EINTR):
-		return 0, nil
-	case err != nil:
-		return 0, r.in.errorf(r.name, "cannot be read: %w", err)
-	case n == 0:
-		return 0, io.EOF
-	default:
-		r.read.Add(uint64(n))
-		return n, nil
-	}
-}
 
 // vouchesFor reports whether a file that stat has just described is k, unchanged.
 func (k known) vouchesFor(file known) bool {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/spill"
@@ -26,8 +27,10 @@ func (e Edit) touched() bool { return e.New.Kind == manifest.File && e.Old.Same(
 // Edits collects edits in any order, from any goroutine, and gives them back
 // in tree order. It holds a bounded number of them in memory.
 type Edits struct {
-	sorter                  *spill.Sorter
-	edits, changes, deleted atomic.Uint64
+	sorter         *spill.Sorter
+	edits, changes atomic.Uint64
+	added, deleted atomic.Uint64 // files and symlinks
+	renames        control.HashRenames
 }
 
 // NewEdits returns an empty set that overflows into unnamed files in scratch.
@@ -44,9 +47,13 @@ func (s *Edits) add(e Edit) error {
 	if !e.touched() {
 		s.changes.Add(1)
 	}
-	if e.New.Kind == manifest.Absent && e.Old.Kind != manifest.Dir {
+	if e.Old.Kind == manifest.Absent && isLeaf(e.New) {
+		s.added.Add(1)
+	}
+	if e.New.Kind == manifest.Absent && isLeaf(e.Old) {
 		s.deleted.Add(1)
 	}
+	s.renames.Note(e.Change)
 	var key, value [256]byte
 	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendKnown(value[:0], e.New, e.seen), e.Old))
 }
@@ -56,6 +63,9 @@ func (s *Edits) Empty() bool { return s.edits.Load() == 0 }
 
 // Changed reports whether there is anything for the origin to take.
 func (s *Edits) Changed() bool { return s.changes.Load() > 0 }
+
+// Added counts the new files and symlinks.
+func (s *Edits) Added() uint64 { return s.added.Load() }
 
 // Changes yields the changes, with their paths put under prefix.
 func (s *Edits) Changes(prefix string) iter.Seq2[manifest.Change, error] {
@@ -124,6 +134,8 @@ func KeyPath(key []byte) string {
 type known struct {
 	manifest.Entry
 	seen fingerprint
+	// modified is the Unix time that stat gave. The record doesn't keep it.
+	modified int64
 }
 
 func appendKnown(dst []byte, e manifest.Entry, seen fingerprint) []byte {

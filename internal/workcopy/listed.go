@@ -57,10 +57,12 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool, _ error) {
 	now, err := dir.stat(old.Name)
 	switch {
+	case dir.excludes(old, now):
+		return false, nil
 	case err != nil:
 		return false, err
 	case now.Kind == manifest.Dir:
-		sub, err := dir.open(old.Name)
+		sub, err := dir.enter(old.Name)
 		if err != nil {
 			return false, err
 		}
@@ -85,6 +87,8 @@ func (w *worker) visitListed(dir *folder, entries []known) error {
 	for _, old := range entries {
 		now, err := dir.stat(old.Name)
 		switch {
+		case dir.excludes(old, now):
+			continue
 		case err != nil:
 		case old.Kind == manifest.Absent && now.Kind == manifest.Absent && w.Unknown != nil:
 			err = w.Unknown(manifest.Join(dir.path, old.Name))

@@ -25,7 +25,12 @@ func locate(o Options) (tree, home string, err error) {
 		return "", "", err
 	}
 	tree, err = realPath(o.Tree)
-	return tree, filepath.Join(o.StateDir, "copies", ShortHash(o.Repo.RootKey+"\x00"+tree)), err
+	return tree, o.stateFor("copies", tree), err
+}
+
+// stateFor names what a part of the state folder holds about a path.
+func (o Options) stateFor(part, path string) string {
+	return filepath.Join(o.StateDir, part, ShortHash(o.Repo.RootKey+"\x00"+path))
 }
 
 // CheckOutside refuses a tree that holds something which must not be published.
@@ -53,19 +58,30 @@ func realPath(path string) (string, error) {
 
 // Prefix checks a tree's place, and returns the folder that it stands for.
 func Prefix(o Options) (string, error) {
-	_, home, err := locate(o)
+	tree, home, err := locate(o)
 	if err != nil {
 		return "", err
+	}
+	used, err := usedPrefixes(home)
+	if err != nil {
+		return "", err
+	}
+	if len(used) == 0 {
+		_, former, err := formerTarget(o, tree)
+		if err != nil {
+			return "", err
+		}
+		home = o.stateFor("copies", former)
 	}
 	return choosePrefix(home, o)
 }
 
-func choosePrefix(home string, o Options) (string, error) {
+// usedPrefixes returns the prefixes for which a tree has a record.
+func usedPrefixes(home string) (used []string, _ error) {
 	copies, err := os.ReadDir(home)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return nil, err
 	}
-	var used []string
 	for _, entry := range copies {
 		dir := filepath.Join(home, entry.Name())
 		if !exists(filepath.Join(dir, recordName)) && !exists(filepath.Join(dir, pendingName)) {
@@ -73,14 +89,21 @@ func choosePrefix(home string, o Options) (string, error) {
 		}
 		var l label
 		if err := durable.ReadJSON(filepath.Join(dir, labelName), &l); err != nil {
-			return "", err
+			return nil, err
 		}
 		if l.Format != formatVersion {
-			return "", fmt.Errorf("the record in %s has format %d, which this slipway cannot read", dir, l.Format)
+			return nil, fmt.Errorf("the record in %s has format %d, which this slipway cannot read", dir, l.Format)
 		}
 		used = append(used, string(l.Prefix))
 	}
+	return used, nil
+}
+
+func choosePrefix(home string, o Options) (string, error) {
+	used, err := usedPrefixes(home)
 	switch {
+	case err != nil:
+		return "", err
 	case o.Prefix != nil:
 		return *o.Prefix, nil
 	case len(used) == 0 || slices.Contains(used, ""):

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 )
 
 const (
@@ -52,8 +53,15 @@ type Scan struct {
 	Unknown func(path string) error
 	// NewSink, if set, gives each worker a place for the objects of the files it reads.
 	NewSink func() manifest.Sink
-	Into    *Edits
-	Tally   *Tally
+	// Build, if set, takes the place of [manifest.StreamFile], and may refuse a file.
+	Build Builder
+	// Exclude, unless nil, leaves paths out, and so do the tree's ignore files.
+	// What the record has at such a path stays as it is.
+	Exclude *pathlist.Rules
+	// KeepTimes stamps each new entry with its modification time.
+	KeepTimes bool
+	Into      *Edits
+	Tally     *Tally
 
 	// obstacles has a non-directory above one of Only's paths scanned too.
 	obstacles bool
@@ -90,13 +98,17 @@ type task struct {
 type worker struct {
 	*crew
 	record *cursor
-	sink   manifest.Sink
+	files  fileHasher
 	buffer [8 << 10]byte // about batchSize directory entries
 }
 
 func (s Scan) run(parent context.Context, tree string, rec record) error {
 	root, err := openRoot(tree)
 	if err != nil {
+		return err
+	}
+	if root.rules, err = root.readIgnoreFile(s.Exclude); err != nil {
+		root.release()
 		return err
 	}
 	c := &crew{Scan: s, tasks: make(chan task, 4*Workers())}
@@ -120,9 +132,12 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 }
 
 func (c *crew) work(rec record) {
-	w := &worker{crew: c, record: rec.cursor(), sink: manifest.Discard}
+	w := &worker{crew: c, record: rec.cursor(), files: discardingHasher(&c.Tally.Bytes)}
 	if c.NewSink != nil {
-		w.sink = c.NewSink()
+		w.files.sink = c.NewSink()
+	}
+	if c.Build != nil {
+		w.files.build = c.Build
 	}
 	for t := range c.tasks {
 		if err := t.do(w); err != nil || w.record.err != nil {
@@ -221,7 +236,10 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 
 func (w *worker) visitName(dir *folder, old *excerpted, beneath excerpt) error {
 	now, err := dir.stat(old.Name)
-	if err != nil || old.vouchesFor(now) {
+	if old.vouchesFor(now) || dir.excludes(old.known, now) {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	return w.compare(dir, old.known, now, beneath, old.omitted)
@@ -248,7 +266,7 @@ func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted b
 	case err != nil:
 	case now.Kind == manifest.Dir:
 		return w.share(dir, func(w *worker) error {
-			sub, err := dir.open(name)
+			sub, err := dir.enter(name)
 			if err != nil {
 				return err
 			}
@@ -267,11 +285,10 @@ func (w *worker) shareFile(dir *folder, old, file known) error {
 }
 
 func (w *worker) readFile(dir *folder, old, file known) error {
-	now, err := dir.read(w.ctx, file, w.sink, &w.Tally.Bytes)
+	now, err := w.files.read(w.ctx, dir, file)
 	if err != nil {
 		return err
 	}
-	now.Name = file.Name
 	return w.note(dir, old, now)
 }
 
@@ -283,6 +300,9 @@ func (w *worker) note(dir *folder, old, now known) error {
 	path := manifest.Join(dir.path, now.Name)
 	if err := manifest.CheckPath(path); err != nil {
 		return err
+	}
+	if w.KeepTimes {
+		now.Stamp = manifest.StampOf(now.modified)
 	}
 	return w.Into.add(Edit{manifest.Change{Path: path, Old: old.Entry, New: now.Entry}, now.seen})
 }

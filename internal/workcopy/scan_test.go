@@ -244,3 +244,22 @@ func FuzzParseEdit(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileThatIsLinkedOrTouchedWhileReadIsReadAgain(t *testing.T) {
+	for name, disturb := range map[string]func(outside string) error{
+		"linked":  func(outside string) error { return os.Link("busy", outside) },
+		"touched": func(string) error { return os.Chtimes("busy", time.Unix(1, 0), time.Unix(1, 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := open(t, "busy")
+			outside := filepath.Join(t.TempDir(), "link")
+			edits, err := scan(t, c, Scan{NewSink: func() manifest.Sink {
+				return manifest.PutFunc(func(object.Object) error { return disturb(outside) })
+			}})
+			check(t, err)
+			if edits.Added() != 1 {
+				t.Errorf("found %d files", edits.Added())
+			}
+		})
+	}
+}

@@ -81,11 +81,11 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 // checkUnedited looks once more, at the last moment, at what a step overwrites.
 func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) error {
 	now, err := dir.stat(name)
-	if err != nil || (known{step.Old, step.seen}).vouchesFor(now) {
+	if err != nil || (known{Entry: step.Old, seen: step.seen}).vouchesFor(now) {
 		return err
 	}
 	if now.Kind == manifest.File {
-		if now, err = dir.read(ctx, now, manifest.Discard, new(atomic.Uint64)); err != nil {
+		if now, err = discardingHasher(new(atomic.Uint64)).read(ctx, dir, now); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,143 @@
+package pathlist
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// IgnoreFile lists patterns to leave out of the directory that it is in.
+const IgnoreFile = ".slipwayignore"
+
+// volumeDebris is excluded unless a pattern says otherwise. The top of an ext4
+// volume has this directory, for the fragments that fsck finds.
+const volumeDebris = "/lost+found/"
+
+// Rules say which paths a publish leaves out. As in git, the last pattern that
+// matches decides, a deeper file overrides those above it, and the command line
+// overrides them all. Rules are immutable, and nil excludes nothing.
+type Rules struct{ patterns, overrides []pattern }
+
+// NewRules returns the rules that hold before any ignore file is read.
+func NewRules(commandLine []string) (*Rules, error) {
+	debris, err := compilePattern("", volumeDebris)
+	if err != nil {
+		return nil, err
+	}
+	r := &Rules{patterns: []pattern{debris}}
+	for _, text := range commandLine {
+		p, err := compilePattern("", text)
+		if err != nil {
+			return nil, fail.As(fail.ErrUsage, "--exclude %q: %w", text, err)
+		}
+		r.overrides = append(r.overrides, p)
+	}
+	return r, nil
+}
+
+// CommandLine returns just the rules that no ignore file can override.
+func (r *Rules) CommandLine() *Rules {
+	if r == nil {
+		return nil
+	}
+	return &Rules{overrides: r.overrides}
+}
+
+// With returns the rules that hold inside dir, given its ignore file.
+func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
+	if r == nil {
+		return nil, nil
+	}
+	name := manifest.Join(dir, IgnoreFile)
+	text, err := io.ReadAll(io.LimitReader(config.Text(file), config.MaxSize+1))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%q: %w", name, err)
+	case len(text) > config.MaxSize:
+		return nil, fail.As(fail.ErrUsage, "%q is over 1 MiB", name)
+	case bytes.IndexByte(text, 0) >= 0:
+		return nil, fail.As(fail.ErrUsage, "%q holds a NUL byte: save it as UTF-8", name)
+	}
+	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides}
+	for i, line := range strings.Split(lineEnds.Replace(string(text)), "\n") {
+		if strings.TrimSpace(line) == "" || line[0] == '#' {
+			continue
+		}
+		p, err := compilePattern(dir, line)
+		if err != nil {
+			return nil, fail.As(fail.ErrUsage, "%q, line %d: %w", name, i+1, err)
+		}
+		inside.patterns = append(inside.patterns, p)
+	}
+	return inside, nil
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// Excludes judges one name in dir. The caller must have judged dir already.
+func (r *Rules) Excludes(dir, name string, isDir bool) bool {
+	if r == nil {
+		return false
+	}
+	for _, patterns := range [][]pattern{r.overrides, r.patterns} {
+		for _, p := range slices.Backward(patterns) {
+			if p.matches(dir, name, isDir) {
+				return !p.negated
+			}
+		}
+	}
+	return false
+}
+
+// A Filter judges whole paths. It is quickest when they come in tree order.
+type Filter struct {
+	Rules *Rules
+	// Enter, if set, adds dir's ignore file, if it has one, to the rules.
+	Enter func(dir string, rules *Rules) (*Rules, error)
+
+	trail []level // from the root to the last path's directory
+}
+
+type level struct {
+	dir      string
+	rules    *Rules
+	excluded bool
+}
+
+// Excludes reports whether the rules leave out p or a directory above it.
+func (f *Filter) Excludes(p string, isDir bool) (bool, error) {
+	dir, name := path.Split(p)
+	parent, err := f.level(strings.TrimSuffix(dir, "/"))
+	return parent.excluded || parent.rules.Excludes(parent.dir, name, isDir), err
+}
+
+// level makes the trail end at dir, and returns that end.
+func (f *Filter) level(dir string) (_ level, err error) {
+	for len(f.trail) > 0 && !manifest.Within(dir, f.trail[len(f.trail)-1].dir) {
+		f.trail = f.trail[:len(f.trail)-1]
+	}
+	if last := len(f.trail) - 1; last >= 0 && f.trail[last].dir == dir {
+		return f.trail[last], nil
+	}
+	next := level{dir: dir, rules: f.Rules}
+	if dir != "" {
+		if next.excluded, err = f.Excludes(dir, true); err != nil {
+			return level{}, err
+		}
+		next.rules = f.trail[len(f.trail)-1].rules
+	}
+	if !next.excluded && f.Enter != nil {
+		if next.rules, err = f.Enter(dir, next.rules); err != nil {
+			return level{}, err
+		}
+	}
+	f.trail = append(f.trail, next)
+	return next, nil
+}

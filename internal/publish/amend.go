@@ -1,0 +1,84 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// amend checks out the result of a revert in a temporary folder, runs the user's
+// command there, and adds what the command changed to the input.
+func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, in input) error {
+	result := &unpublished{Session: head, nodes: map[object.ID][]byte{}}
+	applied, err := head.Tree().Apply(ctx, reverse.Changes(u.prefix), manifest.ApplyOptions{
+		Stamp: time.Now().Unix(), Overwrite: u.overwrite, Put: result.put,
+	})
+	if err != nil {
+		return err
+	}
+	result.top = applied.Root.Tree
+
+	scratch, err := os.MkdirTemp("", "slipway-revert-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	options := workcopy.Options{
+		Repo: u.Repo, StateDir: filepath.Join(scratch, "state"), Tree: filepath.Join(scratch, "tree"),
+		Prefix: new(manifest.Join(u.prefix, u.AmendIn)),
+	}
+	if err := os.Mkdir(options.Tree, 0o777); err != nil {
+		return err
+	}
+	wc, err := workcopy.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer wc.Close()
+	if err := wc.Checkout(ctx, result, nil, &u.Progress.read); err != nil {
+		return fmt.Errorf("copy the result for --run: %w", err)
+	}
+
+	if err := u.Amend(ctx, options.Tree); err != nil {
+		return fmt.Errorf("nothing was published, because --run failed: %w", err)
+	}
+	amendments := wc.NewEdits()
+	defer amendments.Close()
+	if err := wc.Scan(ctx, u.newScan(in.newSink, amendments)); err != nil {
+		return err
+	}
+	return addAll(in.edits, u.AmendIn, amendments.Changes(""))
+}
+
+// unpublished is a [workcopy.Version] that differs from a session's by some
+// manifest nodes that only this process has.
+type unpublished struct {
+	*session.Session
+	top   object.ID
+	nodes map[object.ID][]byte
+}
+
+func (v *unpublished) put(node object.Object) error {
+	v.nodes[node.ID] = node.Plain
+	return nil
+}
+
+func (v *unpublished) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	if encoded, ok := v.nodes[id]; ok {
+		return manifest.Decode(encoded)
+	}
+	return v.Session.Load(ctx, id)
+}
+
+func (v *unpublished) Tree() manifest.Tree { return manifest.Tree{Nodes: v, Root: v.top} }
+
+func (v *unpublished) DiffTrees(ctx context.Context, from, to object.ID) changes {
+	return manifest.Diff(ctx, v, from, to)
+}

@@ -1,0 +1,92 @@
+package publish
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/bzip2"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+)
+
+const (
+	tarBuffer = 128 << 10
+	// maxWindow is the most that the zstd command decodes without being told to.
+	maxWindow = 128 << 20
+)
+
+// A codec is a compressor that tar programs run by an option.
+type codec struct {
+	name, magic string
+	open        func(io.Reader) (io.Reader, error)
+	// noStream is the decoder's error for bytes that follow a whole stream but begin no other.
+	noStream error
+}
+
+var codecs = []codec{
+	{"gzip", "\x1f\x8b", func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
+	{"bzip2", "BZh", func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
+	{"xz", "\xfd7zXZ\x00", func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
+	{"zstd", "\x28\xb5\x2f\xfd", func(r io.Reader) (io.Reader, error) {
+		return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
+	}, zstd.ErrMagicMismatch},
+}
+
+// decompress returns the plain bytes of a tar that may be compressed.
+func decompress(archive io.Reader) (*bufio.Reader, error) {
+	raw := bufio.NewReaderSize(archive, tarBuffer)
+	start, err := raw.Peek(tarBlock)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if _, err := tar.NewReader(bytes.NewReader(start)).Next(); err == nil { // a first name may look like a magic number
+		return raw, nil
+	}
+	for _, c := range codecs {
+		if !bytes.HasPrefix(start, []byte(c.magic)) {
+			continue
+		}
+		// Into a pipe, bsdtar pads the compressed stream with zeros. These few more
+		// keep a decoder from taking a short padding for a header that is cut off.
+		padded := bufio.NewReader(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
+		plain, err := c.open(padded)
+		if err != nil {
+			return nil, c.damaged(err)
+		}
+		return bufio.NewReaderSize(&decoder{codec: c, plain: plain, rest: padded}, tarBuffer), nil
+	}
+	return raw, nil
+}
+
+func (c codec) damaged(err error) error {
+	return fmt.Errorf("the tar's %s stream is cut off or damaged: %w", c.name, err)
+}
+
+// A decoder reads compressed streams up to the padding that follows them.
+type decoder struct {
+	codec
+	plain io.Reader
+	rest  *bufio.Reader // what plain reads from
+	end   error
+}
+
+func (d *decoder) Read(p []byte) (int, error) {
+	if d.end != nil {
+		return 0, d.end
+	}
+	n, err := d.plain.Read(p)
+	switch {
+	case err == nil:
+	case errors.Is(err, io.EOF), errors.Is(err, d.noStream):
+		d.end = cmp.Or(checkPadding(d.rest), io.EOF)
+	default:
+		d.end = d.damaged(err)
+	}
+	return n, d.end
+}

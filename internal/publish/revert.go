@@ -1,0 +1,172 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// A Reversal says what to undo, beneath the publisher's prefix.
+type Reversal struct {
+	Version uint64
+	// Since undoes all that came after Version, instead of Version itself.
+	Since bool
+	// Amend, if set, runs in a copy of the result, and what it changes there is published too.
+	Amend Command
+	// AmendIn is the one folder to copy for Amend, relative to the prefix.
+	AmendIn string
+}
+
+// Revert undoes changes in a new version.
+func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
+	p.Request.AllowMassDelete = true // a revert names what it undoes, so it is no accident
+	p.intent = strconv.FormatUint(r.Version, 10)
+	prefix := ""
+	if p.Prefix != nil {
+		prefix = *p.Prefix
+	}
+	if r.Since || prefix != "" {
+		p.intent += fmt.Sprintf(" %v %q", r.Since, prefix)
+	}
+	m, err := p.newReceiptMemory()
+	if err != nil {
+		return err
+	}
+	defer m.unlock()
+
+	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix, overwrite: p.Request.Overwrite}
+	if r.Since || r.Amend != nil {
+		p.Request.Overwrite = false // at the origin, a conflict is a publish that came meanwhile and went unseen
+		return p.run(ctx, p.basedOnHead(undo.read), m)
+	}
+	plain := func(ctx context.Context, in input) error {
+		if prefix == "" {
+			p.Request.Revert = r.Version // the origin works out the changes
+		}
+		if prefix == "" && !p.Request.DryRun {
+			return nil
+		}
+		return undo.read(ctx, in)
+	}
+	overwriting := func(ctx context.Context, in input) error {
+		p.Request.Revert = 0
+		undo.checkRest = true
+		return undo.read(ctx, in)
+	}
+	return p.overwriteSafely(ctx, plain, overwriting, m)
+}
+
+// An undoing works out a revert's changes on the publisher's side.
+type undoing struct {
+	*Publisher
+	Reversal
+	prefix    string
+	overwrite bool
+	// checkRest refuses to restore part of a set whose other files have gone or changed.
+	checkRest bool
+}
+
+func (u *undoing) read(ctx context.Context, in input) error {
+	ticket, err := in.ticket()
+	if err != nil {
+		return err
+	}
+	if repeated, err := u.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+		return err // the request will get the earlier one's outcome
+	}
+	named, err := u.Reader.At(ctx, u.Version)
+	if err != nil {
+		return err
+	}
+	defer named.Close()
+	head, err := u.Reader.At(ctx, ticket.Version)
+	if err != nil {
+		return err
+	}
+	defer head.Close()
+
+	from, to := head.Root().Tree, named.Root().Tree
+	if !u.Since {
+		from = named.Root().Tree
+		if to, err = parentTree(ctx, named); err != nil {
+			return err
+		}
+	}
+	reverse := workcopy.NewEdits(u.StateDir)
+	defer reverse.Close()
+	if err := u.diff(ctx, named, from, to, reverse); err != nil {
+		return err
+	}
+	if u.checkRest {
+		if err := u.refuseMixture(ctx, named, head, reverse); err != nil {
+			return err
+		}
+	}
+	if u.Amend != nil { // of two changes to a path the first counts, so these come first
+		if err := u.amend(ctx, head, reverse, in); err != nil {
+			return err
+		}
+	}
+	return addAll(in.edits, "", reverse.Changes(""))
+}
+
+// idHasLanded asks whether an earlier request with this one's name has landed.
+// Working that revert out again would only meet its own changes as conflicts.
+func (u *undoing) idHasLanded(ctx context.Context, id string) (bool, error) {
+	if u.Request.Name == "" {
+		return false, nil
+	}
+	outcome, err := u.Origin.Publish(ctx, control.Request{ID: id, Name: u.Request.Name, DryRun: true}, nil)
+	return outcome.Repeated, err
+}
+
+// diff adds the changes between two trees that lie beneath the prefix.
+func (u *undoing) diff(ctx context.Context, s *session.Session, from, to object.ID, into *workcopy.Edits) error {
+	var folders [2]object.ID
+	for i, root := range []object.ID{from, to} {
+		entry, err := manifest.Tree{Nodes: s, Root: root}.Find(ctx, u.prefix)
+		if err != nil {
+			return err
+		}
+		if entry.Kind != manifest.Dir && entry.Kind != manifest.Absent {
+			return fail.As(fail.ErrUsage, "the prefix %q is a %s, not a folder", u.prefix, entry.Kind)
+		}
+		folders[i] = entry.Tree
+	}
+	return addAll(into, "", s.DiffTrees(ctx, folders[0], folders[1]))
+}
+
+func (u *undoing) refuseMixture(ctx context.Context, undone, head *session.Session, reverse *workcopy.Edits) error {
+	later := workcopy.NewEdits(u.StateDir)
+	defer later.Close()
+	if err := u.diff(ctx, undone, undone.Root().Tree, head.Root().Tree, later); err != nil {
+		return err
+	}
+	return workcopy.Refuse(later.Without(reverse), takesAway,
+		"nothing was published, because what --overwrite would restore may name these paths, which later versions deleted or changed; "+
+			"undo those too with --to, or regenerate the indexes with --run")
+}
+
+// parentTree returns the tree of the version before a session's.
+func parentTree(ctx context.Context, s *session.Session) (object.ID, error) {
+	child := s.Root()
+	if child.Parent.IsZero() {
+		return object.ID{}, nil
+	}
+	for root, err := range s.History(ctx) {
+		if err != nil || root.ID() == child.Parent {
+			return root.Tree, err
+		}
+		if root.Version < child.Version {
+			break
+		}
+	}
+	return object.ID{}, fail.As(fail.ErrExpired, "version %d can't be reverted: the one before it has expired", child.Version)
+}

@@ -1,0 +1,81 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+func TestARetriedRevertUndoesNothingMore(t *testing.T) {
+	t.Parallel()
+	for name, reversal := range map[string]Reversal{
+		"plain":   {Version: 2},
+		"to":      {Version: 1, Since: true},
+		"amended": {Version: 2, Amend: func(context.Context, string) error { return nil }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			u, other := r.user(t), r.user(t)
+			publish := func(member string) {
+				_, err := other.tar(makeTar(t, member), func(p *Publisher) { p.Request.Overwrite = true })
+				check(t, err)
+			}
+			revert := func(options ...option) (control.Outcome, error) {
+				return u.run(options, func(p *Publisher) error { return p.Revert(t.Context(), reversal) })
+			}
+			publish("f=1")
+			publish("f=2")
+			if _, err := revert(failing(loseReply)); !errors.Is(err, fail.ErrUnknownOutcome) {
+				t.Fatal(err)
+			}
+			publish("f=4")
+			got, err := revert()
+			if err != nil || got.Version != 3 || !maps.Equal(u.head(), tree{"f": file("4")}) {
+				t.Errorf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
+			}
+		})
+	}
+}
+
+// overtaken lets another publish land just before a publisher's second request.
+type overtaken struct {
+	Origin
+	requests int
+	overtake func()
+}
+
+func (o *overtaken) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
+	o.requests++
+	if o.requests == 2 {
+		o.overtake()
+	}
+	return o.Origin.Publish(ctx, request, changes)
+}
+
+func TestAnOverwriteWinsOnlyOverWhatItHasCompared(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	u.write("index", "a")
+	u.write("a", "a")
+	_, err := u.publish(nil)
+	check(t, err)
+	overwrite := func(p *Publisher) { p.Request.Overwrite = true }
+	_, err = other.tar(makeTar(t, "index=theirs"), overwrite)
+	check(t, err)
+
+	u.write("index", "a, again")
+	_, err = u.publish(nil, overwrite, func(p *Publisher) {
+		p.Origin = &overtaken{Origin: p.Origin, overtake: func() {
+			_, err := other.tar(makeTar(t, "index=nothing"), overwrite, func(p *Publisher) { p.Delete = []string{"a"} })
+			check(t, err)
+		}}
+	})
+	if !errors.Is(err, fail.ErrConflict) || !maps.Equal(u.head(), tree{"index": file("nothing")}) {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}

@@ -1,0 +1,38 @@
+package publish
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// screened is how much of each file is searched for secrets. A key or a config
+// is a few kilobytes, and this leaves room for a plain archive of several.
+const screened = 256 << 10
+
+var screens = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, screened) }}
+
+// buildPublic is a [workcopy.Builder] that refuses a file with a Slipway secret
+// in it, before any of the file reaches the sink.
+func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+	screen := screens.Get().(*bufio.Reader)
+	defer screens.Put(screen)
+	screen.Reset(content)
+	head, err := screen.Peek(screened)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return manifest.Entry{}, err
+	}
+	if secret := credential.FindSecret(head); secret != "" {
+		return manifest.Entry{}, fail.As(fail.ErrUsage, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it", path, secret)
+	}
+	if err != nil { // that was the whole file
+		return manifest.StreamFile(bytes.NewReader(head), sink)
+	}
+	return manifest.StreamFile(screen, sink)
+}

@@ -1,0 +1,101 @@
+package workcopy
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// Drift returns the changes from the record to a version, but for excluded
+// paths. They are what others have done since, or what a recovery has lost.
+func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (_ *Edits, err error) {
+	top, err := v.Tree().Folder(ctx, c.prefix)
+	if err != nil {
+		return nil, err
+	}
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return nil, err
+	}
+	defer rec.close()
+	incoming, err := c.incoming(ctx, rec, v, top)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Close()
+
+	drift := c.NewEdits()
+	filter := Filter(c.tree, exclude)
+	for e, err := range incoming.all {
+		excluded := false
+		if err == nil {
+			excluded, err = filter.Excludes(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
+		}
+		if err == nil && !excluded {
+			err = drift.add(e)
+		}
+		if err != nil {
+			drift.Close()
+			return nil, err
+		}
+	}
+	return drift, nil
+}
+
+// Without yields the changes whose paths the other set doesn't change.
+func (s *Edits) Without(other *Edits) iter.Seq2[manifest.Change, error] {
+	return func(yield func(manifest.Change, error) bool) {
+		for pair, err := range align(s, other) {
+			if err != nil {
+				yield(manifest.Change{}, err)
+				return
+			}
+			if pair.left.changes() && !pair.right.changes() && !yield(pair.left.Change, nil) {
+				return
+			}
+		}
+	}
+}
+
+// changes reports whether there is an edit, and one for the origin to take.
+func (e *Edit) changes() bool { return e != nil && !e.touched() }
+
+// FirstDifference returns a path that two scans of one tree disagree about, or "".
+func FirstDifference(a, b *Edits) (string, error) {
+	for pair, err := range align(a, b) {
+		left, right := pair.left, pair.right
+		switch {
+		case err != nil:
+			return "", err
+		case left.changes() && (!right.changes() || !left.New.Same(right.New)):
+			return left.Path, nil
+		case right.changes() && !left.changes():
+			return right.Path, nil
+		}
+	}
+	return "", nil
+}
+
+// Refuse returns a [fail.ErrConflict] that names the changes that matter, if any do.
+func Refuse(changes iter.Seq2[manifest.Change, error], matters func(manifest.Change) bool, advice string, args ...any) error {
+	var found conflicts
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		if matters(c) {
+			found.add(c.Path)
+		}
+	}
+	if found.total == 0 {
+		return nil
+	}
+	return fail.As(ErrRefused, "%w", found.err(fmt.Sprintf(advice, args...)))
+}
+
+// ErrRefused marks the conflicts that [Refuse] finds, which trying again won't mend.
+var ErrRefused = fail.As(fail.ErrConflict, "refused")

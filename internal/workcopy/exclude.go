@@ -1,0 +1,86 @@
+package workcopy
+
+import (
+	"errors"
+	"iter"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// enter opens a subdirectory for a scan, with the rules that hold in it.
+func (f *folder) enter(name string) (*folder, error) {
+	sub, err := f.open(name)
+	if err != nil {
+		return nil, err
+	}
+	if sub.rules, err = sub.readIgnoreFile(f.rules); err != nil {
+		sub.release()
+		return nil, err
+	}
+	return sub, nil
+}
+
+// readIgnoreFile adds the folder's ignore file, if it has one, to the rules.
+func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) {
+	if rules == nil || f.fd < 0 {
+		return rules, nil
+	}
+	fd, err := unix.Openat(f.fd, pathlist.IgnoreFile, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	switch {
+	case errors.Is(err, unix.ENOENT):
+		return rules, nil
+	case errors.Is(err, unix.ELOOP):
+		return nil, f.errorf(pathlist.IgnoreFile, "is a symlink; make it a file")
+	case err != nil:
+		return nil, f.errorf(pathlist.IgnoreFile, "cannot be read: %w", err)
+	}
+	file := os.NewFile(uintptr(fd), pathlist.IgnoreFile)
+	defer file.Close()
+	return rules.With(f.path, file)
+}
+
+// excludes reports whether a scan leaves out a name, given its record and its stat.
+func (f *folder) excludes(old, now known) bool {
+	kind := now.Kind
+	if kind == manifest.Absent {
+		kind = old.Kind
+	}
+	return f.rules.Excludes(f.path, now.Name, kind == manifest.Dir)
+}
+
+// Filter returns what a scan of a tree leaves out, whether or not it is on disk.
+func Filter(tree string, rules *pathlist.Rules) *pathlist.Filter {
+	return &pathlist.Filter{Rules: rules, Enter: func(path string, rules *pathlist.Rules) (*pathlist.Rules, error) {
+		root, err := openRoot(tree)
+		if err != nil {
+			return nil, err
+		}
+		defer root.release()
+		dir, err := root.parentOf(manifest.Join(path, pathlist.IgnoreFile))
+		if err != nil {
+			return nil, err
+		}
+		defer dir.release()
+		return dir.readIgnoreFile(rules)
+	}}
+}
+
+// sparingExcluded hides from a checkout the excluded paths that exist only on
+// disk, so that it never discards them: nothing else has a copy.
+func sparingExcluded(pairs iter.Seq2[pairing, error], filter *pathlist.Filter) iter.Seq2[pairing, error] {
+	return func(yield func(pairing, error) bool) {
+		for pair, err := range pairs {
+			excluded := false
+			if incoming, local := pair.left, pair.right; err == nil && incoming == nil && local.Old.Kind == manifest.Absent {
+				excluded, err = filter.Excludes(local.Path, local.New.Kind == manifest.Dir)
+			}
+			if (err != nil || !excluded) && !yield(pair, err) {
+				return
+			}
+		}
+	}
+}
