@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
 // The log is one file of checksummed records: the format's name, the owner, a
@@ -92,7 +93,7 @@ func parseLog(b []byte) (logContents, error) {
 
 // containsRecord reports whether a sound record begins anywhere in b.
 func containsRecord(b []byte) bool {
-	for start := range b {
+	for start := range disk.TrimPadding(b) {
 		if body, _, ok := cutRecord(b[start:]); ok && len(body) > 0 {
 			return true
 		}
@@ -100,12 +101,18 @@ func containsRecord(b []byte) bool {
 	return false
 }
 
+// appendRoom is the disk space that the log keeps ahead of its end. Versions expire
+// through the log, so it must stay writable on a full disk, or nothing would ever
+// make room.
+const appendRoom = 2 << 20
+
 // A logFile is the open log of one node.
 type logFile struct {
-	path  string
-	owner string
-	lock  *flock.Flock
-	file  *os.File // nil until the first whole write
+	path    string
+	owner   string
+	lock    *flock.Flock
+	file    *disk.Log
+	reserve *disk.Reserve // for file systems that copy on write
 }
 
 // openLog locks cfg.Dir and reads its log, whoever that belongs to.
@@ -123,11 +130,18 @@ func openLog(cfg Config, logger *slog.Logger) (*logFile, logContents, error) {
 	} else if !locked {
 		return nil, logContents{}, fmt.Errorf("%s is in use by another process", cfg.Dir)
 	}
+	l.use(disk.OS)
 	contents, err := l.read(logger)
 	if err != nil {
 		return nil, contents, errors.Join(fmt.Errorf("read %s: %w", l.path, err), l.close())
 	}
 	return l, contents, nil
+}
+
+func (l *logFile) use(fs disk.FS) {
+	dir := disk.Dir{FS: fs, Path: filepath.Dir(l.path)}
+	l.file = disk.NewLog(dir, filepath.Base(l.path), 0o600, appendRoom)
+	l.reserve = disk.OpenReserve(dir)
 }
 
 func (l *logFile) read(logger *slog.Logger) (logContents, error) {
@@ -142,30 +156,25 @@ func (l *logFile) read(logger *slog.Logger) (logContents, error) {
 	}
 	contents, err := parseLog(data)
 	if err == nil && len(bytes.Trim(data[len(data)-contents.unread:], "\x00")) > 0 {
-		// The first write replaces the file, so keep the evidence. A link needs no room.
+		// The first write replaces the file, so keep the evidence.
 		kept := l.path + ".damaged"
-		_ = os.Remove(kept)
 		logger.Warn("the log ends in a torn or damaged record; starting from what precedes it",
-			"unread_bytes", contents.unread, "copy", kept, "copy_error", os.Link(l.path, kept))
+			"unread_bytes", contents.unread, "copy", kept, "copy_error", durable.WriteFile(kept, data, 0o600))
 	}
 	return contents, err
 }
 
 // replace swaps the log for one that holds just this image.
 func (l *logFile) replace(image replica.Image) error {
-	if l.file != nil {
-		_ = l.file.Close() // nothing in it matters any more
-		l.file = nil
-	}
 	data := appendRecord(appendText(appendText(nil, logFormat), l.owner), image.Append)
-	err := l.spending(func() error { return durable.WriteFile(l.path, data, 0o600) })
-	if err != nil {
+	if err := l.reserve.Spend(func() error { return l.file.Rewrite(data) }); err != nil {
 		return err
 	}
-	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0); err == nil {
-		l.reserve(int64(len(data)))
-	}
-	return err
+	// Each takes as much room as it can get.
+	l.file.Fits(0)
+	need := int64(len(data)) + appendRoom
+	_ = l.reserve.Fill(need, need+appendRoom/2)
+	return nil
 }
 
 // write carries out w. After an error, the next write must be whole.
@@ -173,16 +182,10 @@ func (l *logFile) write(w replica.Write) error {
 	if w.Whole {
 		return l.replace(w.Image)
 	}
-	if _, err := l.file.Write(appendRecord(nil, w.Append)); err != nil {
+	if err := l.file.Append(appendRecord(nil, w.Append)); err != nil {
 		return err
 	}
 	return l.file.Sync()
 }
 
-func (l *logFile) close() error {
-	var err error
-	if l.file != nil {
-		err = l.file.Close()
-	}
-	return errors.Join(err, l.lock.Unlock())
-}
+func (l *logFile) close() error { return errors.Join(l.file.Close(), l.lock.Unlock()) }

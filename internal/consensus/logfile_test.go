@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
 func entries(first, last, term uint64) (all []*pb.Entry) {
@@ -49,6 +51,7 @@ func sampleLog(t testing.TB) (data []byte, sizes []int, positions []replica.Posi
 		if err != nil {
 			t.Fatal(err)
 		}
+		data = data[:log.file.Len()]
 		sizes, positions = append(sizes, len(data)), append(positions, step.at)
 	}
 	return data, sizes, positions
@@ -59,6 +62,9 @@ func TestTornOrDamagedLogReadsAsAnEarlierOne(t *testing.T) {
 	for offset := range len(data) + 1 {
 		next, _ := slices.BinarySearch(sizes, offset+1)
 		spoiled := map[string][]byte{"cut": data[:offset]}
+		if offset == len(data) || data[offset] != 0 {
+			spoiled["padded"] = append(slices.Clone(data[:offset]), make([]byte, len(data))...)
+		}
 		if offset < len(data) {
 			flipped := slices.Clone(data)
 			flipped[offset] ^= 0x10
@@ -79,16 +85,34 @@ func TestUnknownLogFormatIsRefused(t *testing.T) {
 	}
 }
 
+// deviceFS opens files that a test can then swap for a device.
+type deviceFS struct {
+	disk.FS
+	opened []*struct{ disk.Handle }
+}
+
+func (d *deviceFS) Update(path string, perm fs.FileMode) (disk.Handle, error) {
+	file, err := d.FS.Update(path, perm)
+	d.opened = append(d.opened, &struct{ disk.Handle }{file})
+	return d.opened[len(d.opened)-1], err
+}
+
 func TestAppendReportsAFullDiskAndAFailedSync(t *testing.T) {
-	for device, want := range map[string]error{"/dev/full": syscall.ENOSPC, "/dev/null": syscall.EINVAL} {
-		log := newLog(t)
-		var err error
-		if log.file, err = os.OpenFile(device, os.O_WRONLY, 0); err != nil {
+	for path, want := range map[string]error{"/dev/full": syscall.ENOSPC, "/dev/null": syscall.EINVAL} {
+		log, files := newLog(t), &deviceFS{FS: disk.OS}
+		log.use(files)
+		if _, err := os.Stat(path); err != nil {
 			t.Skip(err)
 		}
+		device, err := disk.OS.Update(path, 0)
+		if err = errors.Join(err, log.replace(replica.Image{})); err != nil {
+			t.Fatal(err)
+		}
+		files.opened[0].Close()
+		files.opened[0].Handle = device
 		w := replica.Write{Image: replica.Image{Entries: entries(1, 1, 1)}}
 		if err := log.write(w); !errors.Is(err, want) {
-			t.Errorf("a log on %s gave %v, want %v", device, err, want)
+			t.Errorf("a log on %s gave %v, want %v", path, err, want)
 		}
 		w.Whole = true
 		if err := log.write(w); err != nil {

@@ -230,15 +230,15 @@ func TestGrowAndReplaceTheFounder(t *testing.T) {
 func TestRecoverFencesTheOldCluster(t *testing.T) {
 	onCluster(t, 3, func(t *testing.T, c *cluster) {
 		survivor, others := c.commit("a", "b")
-		if err := Recover(c.config(survivor), new(list), nil); err == nil {
+		if err := Recover(c.config(survivor), Survivors{}, new(list), nil); err == nil {
 			t.Fatal("recovered a running node")
 		}
 		c.stop(survivor, others[0])
-		if err := Recover(c.config(survivor), new(list), nil); !errors.Is(err, fail.ErrUsage) {
+		if err := Recover(c.config(survivor), Survivors{}, new(list), nil); !errors.Is(err, fail.ErrUsage) {
 			t.Fatalf("recovering under the old name got %v", err)
 		}
 		c.name = "recovered"
-		c.must(Recover(c.config(survivor), new(list), func() ([]byte, error) { return []byte("fresh"), nil }))
+		c.must(Recover(c.config(survivor), Survivors{}, new(list), func(Choice) ([]byte, error) { return []byte("fresh"), nil }))
 		if _, err := Start(c.config(others[0]), new(list)); !errors.Is(err, ErrOtherCluster) {
 			t.Fatalf("an old disk got %v", err)
 		}

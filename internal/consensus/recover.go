@@ -46,18 +46,13 @@ func (n *Node) CopyLog(w io.Writer) error {
 	return err
 }
 
-// Recover is [RecoverFrom] with no log but the node's own.
-func Recover(cfg Config, sm StateMachine, last func() ([]byte, error)) error {
-	return RecoverFrom(cfg, Survivors{}, sm, func(Choice) ([]byte, error) { return last() })
-}
-
-// RecoverFrom makes the stopped node in cfg.Dir the start of a new cluster,
+// Recover makes the stopped node in cfg.Dir the start of a new cluster,
 // cfg.Cluster, of cfg.Members. The others must start empty.
 //
 // It takes the most up-to-date of this node's log and the survivors', and leaves
 // sm with every entry applied, committed or not. Then last is called, and the
 // entry that it returns is applied too. The log is replaced in one step, at the end.
-func RecoverFrom(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]byte, error)) (err error) {
+func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]byte, error)) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
 	}
@@ -70,7 +65,13 @@ func RecoverFrom(cfg Config, old Survivors, sm StateMachine, last func(Choice) (
 		return fail.As(fail.ErrUsage, "%s already belongs to cluster %q: a recovered cluster needs a new name", log.path, cfg.Cluster)
 	}
 	best, choice := old.choose(cfg.ID, own)
-	image, err := replica.Refound(best, cfg.Members, sm, func() ([]byte, error) { return last(choice) })
+	var leftBehind []uint64
+	for _, m := range old.Members {
+		if !slices.ContainsFunc(cfg.Members, func(kept Member) bool { return kept.ID == m.ID }) {
+			leftBehind = append(leftBehind, m.ID)
+		}
+	}
+	image, err := replica.Refound(best, cfg.Members, leftBehind, sm, func() ([]byte, error) { return last(choice) })
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", log.path, err)
 	}

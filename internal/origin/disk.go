@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/store"
@@ -32,7 +30,7 @@ const (
 
 // diskHealth is what a node knows of the disk under its store.
 type diskHealth struct {
-	fs        vfs.FS
+	fs        store.FS
 	probing   atomic.Pointer[time.Time] // since when, if a probe is under way
 	failedAt  atomic.Pointer[time.Time] // when it last failed an upload
 	refusedAt atomic.Pointer[time.Time] // when it failed the last entry's fetch, if it did
@@ -84,8 +82,7 @@ func (n *node) room(context.Context, control.Caller, control.None) (uint64, erro
 	if n.disk.stalled() || within(distrustFor, n.disk.failedAt.Load()) || within(refusalLasts, n.disk.refusedAt.Load()) {
 		return 0, nil
 	}
-	usage, err := n.disk.fs.GetDiskUsage(n.dir)
-	return usage.AvailBytes, err
+	return n.disk.fs.Free(n.dir)
 }
 
 // escalate returns the error of a call for the named upload. If that is the

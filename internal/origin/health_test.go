@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -20,12 +21,12 @@ import (
 func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		var perWrite atomic.Int64
-		s, err := store.Open(t.TempDir(), store.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		s, err := store.Open(t.TempDir(), store.Options{FS: testfs.Wrap(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				time.Sleep(time.Duration(perWrite.Load()))
 			}
 			return nil
-		}))})
+		})))})
 		check(t, err)
 		l, err := openLeases(s, time.Hour)
 		check(t, errors.Join(err, s.Collect(t.Context())))

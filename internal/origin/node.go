@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +45,7 @@ type Options struct {
 	// MarkDir is for tests: see [consensus.Config].
 	MarkDir string
 	// FS is for tests: see [store.Options].
-	FS vfs.FS
+	FS store.FS
 	// Dial is for tests. It connects to the other nodes.
 	Dial Dial
 	Listeners
@@ -128,7 +127,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 		return err
 	}
 
-	r.disk.fs = cmp.Or(o.FS, vfs.Default)
+	r.disk.fs = cmp.Or(o.FS, store.OS)
 
 	logConfig := c.logConfig(o.Dir, o.Logger)
 	logConfig.MarkDir, logConfig.Client, logConfig.Identify = o.MarkDir, peers.http, nodeID
@@ -169,7 +168,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	return nil
 }
 
-func openStore(dir string, fs vfs.FS, log *slog.Logger) (*store.Store, error) {
+func openStore(dir string, fs store.FS, log *slog.Logger) (*store.Store, error) {
 	if err := errors.Join(durable.MkdirAll(dir, 0o700), durable.MkdirAll(filepath.Join(dir, logDirName), 0o700)); err != nil {
 		return nil, err // the log holds the online key
 	}

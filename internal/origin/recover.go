@@ -89,7 +89,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	done.Config.Members = []control.Member{{ID: r.Config.ID, Address: r.Config.Address()}}
 	old := consensus.Survivors{Cluster: r.Config.Cluster, Members: r.Config.logConfig(r.Dir, r.Logger).Members, Logs: r.Logs}
 	replay := &offline{first: first, state: state.New(first)}
-	err = consensus.RecoverFrom(done.Config.logConfig(r.Dir, r.Logger), old, replay, func(choice consensus.Choice) ([]byte, error) {
+	err = consensus.Recover(done.Config.logConfig(r.Dir, r.Logger), old, replay, func(choice consensus.Choice) ([]byte, error) {
 		done.Choice = choice
 		command, err := r.prepare(ctx, objects, board, replay, &done)
 		if err != nil {

@@ -48,13 +48,13 @@ func publisherOf(upload string) string {
 
 // checkShare refuses more of an upload whose publisher has had its share of the disk.
 func (n *node) checkShare(upload string) error {
-	usage, err := n.disk.fs.GetDiskUsage(n.dir)
+	free, err := n.disk.fs.Free(n.dir)
 	if err != nil {
 		return fmt.Errorf("measure the disk: %w", err)
 	}
-	if own, held := n.leases.receive(upload, 0); leftForOthers(own, held) > usage.AvailBytes {
+	if own, held := n.leases.receive(upload, 0); leftForOthers(own, held) > free {
 		return fail.As(store.ErrFull, "no space left for this publisher: its recent uploads take %v, and the last %v are kept for others",
-			units.Bytes(held), units.Bytes(usage.AvailBytes))
+			units.Bytes(held), units.Bytes(free))
 	}
 	return nil
 }

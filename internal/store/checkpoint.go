@@ -185,8 +185,8 @@ func (s *Store) backlog(times int) bool {
 // mergeIndex is never urgent, so large merges wait for room.
 func (s *Store) mergeIndex() {
 	room := int64(math.MaxInt64)
-	if usage, err := s.dir.FS.GetDiskUsage(s.dir.Path); err == nil {
-		room = int64(usage.AvailBytes)
+	if free, err := s.dir.FS.Free(s.dir.Path); err == nil {
+		room = int64(free)
 	}
 	if err := s.index.Merge(room); err != nil && !disk.IsFull(err) {
 		s.log.Warn("store index merge failed", "error", err)

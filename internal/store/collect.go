@@ -55,8 +55,11 @@ func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 		}
 	}
 	err = errors.Join(err, s.compact(ctx))
-	if s.reserve.starved.Load() {
+	if s.starved.Load() {
 		err = errors.Join(err, s.shrinkIndex())
+	}
+	if s.packs.objects.Load() > 0 {
+		_ = s.fillReserve() // before another program takes the room; the next Put reports a failure
 	}
 	return err
 }
@@ -67,7 +70,7 @@ func (s *Store) uncount() error {
 	defer s.mu.Unlock()
 	// A restart may forget what the older leases have relied on, so they keep
 	// everything. But a writer that is waiting for room would wait on its own for ever.
-	if s.horizon() <= s.restarted && !s.reserve.starved.Load() {
+	if s.horizon() <= s.restarted && !s.starved.Load() {
 		return nil
 	}
 	for tree := range s.counted {

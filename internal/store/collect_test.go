@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/testfs"
 )
 
 // send puts only what the store says that it lacks, as a transfer does.
@@ -106,7 +107,7 @@ func TestFreeingCostsWhatExpired(t *testing.T) {
 			content[fmt.Sprintf("%d/%d/%d", i/100, i/10%10, i%10)] = noise(i, 100)
 		}
 		fs := newFaultFS()
-		s := open(t, Options{FS: fs})
+		s := open(t, Options{FS: testfs.Wrap(fs)})
 		defer kill(s)
 		publish(t, s, 1, build(t, content))
 		content["0/0/0"] = nil
@@ -167,10 +168,10 @@ func plainBytes(t fataler, s *Store) (bytes int64) {
 func TestDiskLevelsOff(t *testing.T) {
 	t.Parallel()
 	fs := plainFS()
-	s := open(t, Options{FS: fs, minPack: 256 << 10})
+	s := open(t, Options{FS: testfs.Wrap(fs), minPack: 256 << 10})
 	defer kill(s)
 	// The catalog's size is fixed, and is large only beside so small a tree.
-	size := func() int64 { return fs.used("/") - fs.used("/data/store/catalog") }
+	size := func() int64 { return fs.used("/") - s.catalog.Footprint() }
 	worst, _ := churn(t, s, size, 1000, 4000, 4, 1600)
 	if t.Logf("disk was at most %.2f times the distinct bytes", worst); worst > 1.3 {
 		t.Fail()
@@ -183,7 +184,7 @@ func TestRestartsLeaveFewPacks(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
 	for version := 1; version <= 2*maxSmallPacks; version++ {
-		s := open(t, Options{FS: fs})
+		s := open(t, Options{FS: testfs.Wrap(fs)})
 		publish(t, s, uint64(version), build(t, files{"f": noise(version, 10)}))
 		check(t, errors.Join(s.Collect(ctx), s.Verify(ctx, func(Problem) {}), s.Close()))
 		if packs, runs := storeFiles(t, fs, "packs", ""), storeFiles(t, fs, "index", ".run"); len(packs) > maxSmallPacks || len(runs) > 10 {

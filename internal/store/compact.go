@@ -21,7 +21,7 @@ const (
 
 // compact moves the survivors out of the emptiest packs, and deletes the packs.
 func (s *Store) compact(ctx context.Context) error {
-	full := s.reserve.starved.Load()
+	full := s.starved.Load()
 	var states []packState
 	s.mu.Lock()
 	for _, p := range s.packs.all() {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -219,7 +220,7 @@ func TestFailureOfEveryWrite(t *testing.T) {
 func TestFailedSyncThatLosesAnObject(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
-	s, tr := open(t, Options{FS: fs}), release(t, 1)
+	s, tr := open(t, Options{FS: testfs.Wrap(fs)}), release(t, 1)
 	defer kill(s)
 	check(t, putAll(s, tr))
 	fs.onWrites(func(op, _ string) error {
@@ -236,7 +237,7 @@ func TestFailedSyncThatLosesAnObject(t *testing.T) {
 		t.Fatal("acknowledged a version whose objects were dropped")
 	}
 	publish(t, s, 1, tr)
-	after := open(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
+	after := open(t, Options{FS: testfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}))})
 	defer kill(after)
 	wantOnly(t, after, tr)
 }
@@ -244,7 +245,7 @@ func TestFailedSyncThatLosesAnObject(t *testing.T) {
 func TestSmallCommitSyncsTwice(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
-	s := open(t, Options{FS: fs})
+	s := open(t, Options{FS: testfs.Wrap(fs)})
 	defer kill(s)
 	publish(t, s, 1, release(t, 1))
 	var synced []string
@@ -257,7 +258,7 @@ func TestSmallCommitSyncsTwice(t *testing.T) {
 	check(t, s.Lease("sync"))
 	publish(t, s, 2, release(t, 2))
 	check(t, s.Release("sync"))
-	if got := strings.Join(synced, " "); got != "00000001.pack catalog.new" { // the log keeps the name it was opened by
+	if got := strings.Join(synced, " "); got != "00000001.pack catalog.spare" { // the log keeps the name it was opened by
 		t.Fatalf("synced %s", got)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -26,7 +27,7 @@ func corrupt(t fataler, s *Store, id object.ID) {
 	t.Helper()
 	found, err := s.index.Get(id)
 	check(t, err)
-	rewrite(t, s.dir.FS, s.packDir.Join(pack.Name(found.Pack)), func(b []byte) []byte {
+	rewrite(t, testfs.Unwrap(s.dir.FS), s.packDir.Join(pack.Name(found.Pack)), func(b []byte) []byte {
 		flipMiddle(b[found.Offset:][:found.Length])
 		return b
 	})
@@ -220,7 +221,7 @@ func TestReadErrorsDeleteNothing(t *testing.T) {
 func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
-	s, honest := open(t, Options{FS: fs}), object.New([]byte("honest"))
+	s, honest := open(t, Options{FS: testfs.Wrap(fs)}), object.New([]byte("honest"))
 	check(t, s.Put(honest))
 	forged := honest.Record
 	forged.Data = []byte("forged")
@@ -231,7 +232,7 @@ func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	check(t, errors.Join(s.Put(object.New(frame.Bytes)), s.Close(), fs.RemoveAll("/data/store/index")))
 	rewrite(t, fs, "/data/store/packs/00000001.pack", func(b []byte) []byte { b[outerStart] ^= 1; return b })
 
-	s = open(t, Options{FS: fs})
+	s = open(t, Options{FS: testfs.Wrap(fs)})
 	defer kill(s)
 	if r, err := s.Record(honest.ID, nil); err != nil || string(r.Data) != "honest" {
 		t.Fatalf("got %q, %v", r.Data, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/testfs"
 )
 
 // faultFS is a crashable file system that asks a hook before each operation.
@@ -181,7 +182,7 @@ func (f *faultFile) Sync() error {
 // rewrite changes a file in place, as a failing disk might.
 func rewrite(t fataler, fs vfs.FS, path string, change func([]byte) []byte) {
 	t.Helper()
-	dir := disk.Dir{FS: fs, Path: fs.PathDir(path)}
+	dir := disk.Dir{FS: testfs.Wrap(fs), Path: fs.PathDir(path)}
 	data, err := dir.ReadFile(fs.PathBase(path))
 	check(t, err)
 	size := len(data)

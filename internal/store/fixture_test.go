@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -42,11 +43,13 @@ func wantErr(t fataler, err, kind error) {
 }
 
 // tiny makes packs roll and checkpoints fall due after a few objects.
-func tiny(fs vfs.FS) Options { return Options{FS: fs, MemoryBudget: 16 << 10, minPack: 8 << 10} }
+func tiny(fs vfs.FS) Options {
+	return Options{FS: testfs.Wrap(fs), MemoryBudget: 16 << 10, minPack: 8 << 10}
+}
 
 // roomy starts no background checkpoint in a small test, so that the order of
 // writes is the same in every run.
-func roomy(fs vfs.FS) Options { return Options{FS: fs, minPack: 8 << 10} }
+func roomy(fs vfs.FS) Options { return Options{FS: testfs.Wrap(fs), minPack: 8 << 10} }
 
 func open(t fataler, o Options) *Store {
 	t.Helper()

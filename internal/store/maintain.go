@@ -48,7 +48,7 @@ func (s *Store) keepTidy(ctx context.Context) error {
 	var quiet, lastTick uint32
 	complain := rate.Sometimes{Interval: 10 * time.Minute}
 	for {
-		err := s.collect(ctx, quiet)
+		err := s.expiries.cover(func() error { return s.collect(ctx, quiet) })
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}

@@ -135,6 +135,6 @@ func (s *Store) take(objects *parcel) error {
 			s.adopt(old, stored)
 		}
 	})
-	s.reserve.starved.Store(errors.Is(err, ErrFull))
+	s.starved.Store(errors.Is(err, ErrFull))
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -22,7 +23,7 @@ func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 	t.Parallel()
 	testnet.Bubble(t, func(t *testing.T) {
 		fs := newFaultFS()
-		s, tr := open(t, Options{FS: fs}), release(t, 1)
+		s, tr := open(t, Options{FS: testfs.Wrap(fs)}), release(t, 1)
 		var writes, bytes int
 		fs.onWrites(func(op, name string) error {
 			if op == "write" && strings.HasSuffix(name, ".pack") {
@@ -41,7 +42,7 @@ func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 		}
 		wantOnly(t, s, tr)
 		kill(s)
-		s = open(t, Options{FS: fs})
+		s = open(t, Options{FS: testfs.Wrap(fs)})
 		defer kill(s)
 		wantOnly(t, s, tr)
 	})

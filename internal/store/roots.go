@@ -240,11 +240,16 @@ func (s *Store) Expire(version uint64) error {
 	if err := s.record(s.catalog.Set, versionKey(version), nil); err != nil {
 		return err
 	}
-	defer signal(s.urgent)
-	defer s.unhold(r.versions[i].Tree)
+	tree := r.versions[i].Tree
+	s.expiring.Lock()
+	defer s.expiring.Unlock()
 	r.Lock()
-	defer r.Unlock()
 	r.versions = slices.Delete(r.versions, i, i+1)
+	r.Unlock()
+	s.unhold(tree)
+	s.expiries.add()
+	s.nudge()
+	signal(s.urgent)
 	return nil
 }
 

@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // fill publishes under one lease until the store refuses, and returns the trees
@@ -41,7 +45,7 @@ func TestFullStoreServesAndRecovers(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				fs := plainFS()
-				o := Options{FS: fs, minPack: 64 << 10}
+				o := Options{FS: testfs.Wrap(fs), minPack: 64 << 10}
 				limit(fs, &o)
 				s := open(t, o)
 				taken, refused := fill(t, s)
@@ -99,7 +103,7 @@ func TestDeadPacksGoWithNoRoomForACheckpoint(t *testing.T) {
 func TestFullDiskKeepsItsCapacity(t *testing.T) {
 	t.Parallel()
 	fs := &faultFS{MemFS: vfs.NewMem(), capacity: 400 << 10}
-	s := open(t, Options{FS: fs, minPack: 32 << 10})
+	s := open(t, Options{FS: testfs.Wrap(fs), minPack: 32 << 10})
 	defer kill(s)
 	var held []int64 // each time that it was full
 	for n := 1; len(held) < 10; n++ {
@@ -123,4 +127,52 @@ func TestFullDiskKeepsItsCapacity(t *testing.T) {
 	if slices.Min(held) < held[0]*2/3 {
 		t.Fatalf("the disk was full at these numbers of objects: %v", held)
 	}
+}
+
+// Another program takes every byte as soon as it is free, the reserve included.
+func TestVersionsExpireOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	o := Options{FS: testfs.Wrap(fs), minPack: 64 << 10}
+	s := open(t, o)
+	kept := release(t, 1)
+	publish(t, s, 1, build(t, files{"big": noise(1, 100_000), "bigger": noise(2, 200_000)}))
+	publish(t, s, 2, kept)
+	check(t, fs.Remove("/data/store/reserve"))
+	fs.capacity = fs.used("/")
+	fs.onWrites(func(string, string) error {
+		fs.capacity = min(fs.capacity, fs.used("/"))
+		return nil
+	})
+	for i := range 200 { // as a mirror counts time
+		check(t, s.SetMeta("ledger", []byte(noise(i, 500))))
+		if i%50 == 0 {
+			kill(s)
+			s = open(t, o)
+		}
+	}
+	defer kill(s)
+	check(t, s.Expire(1))
+	_ = s.Collect(ctx) // it has no room for a checkpoint
+	if used := fs.used("/data/store/packs"); used > 150_000 {
+		t.Fatalf("the packs still take %d bytes", used)
+	}
+	wantReadable(t, s, kept)
+}
+
+func TestSettledVersionsLeavesOutOnlyThoseWhoseSpaceIsBack(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		fs := plainFS()
+		s := open(t, roomy(fs))
+		defer kill(s)
+		publish(t, s, 1, build(t, files{"big": noise(1, 100_000), "bigger": noise(2, 200_000)}))
+		publish(t, s, 2, release(t, 1))
+		go s.Maintain(t.Context()) //nolint:errcheck // it returns nil
+		synctest.Wait()
+		check(t, s.Expire(1))
+		versions := s.SettledVersions(t.Context())
+		if used := fs.used("/data/store/packs"); !slices.Equal(versions, []uint64{2}) || used > 50_000 {
+			t.Errorf("versions %v take %d bytes", versions, used)
+		}
+	})
 }

@@ -23,8 +23,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -48,6 +46,12 @@ var (
 	ErrClosed = fail.As(fail.ErrUnavailable, "the store is closed")
 )
 
+// FS is the file system under a store.
+type FS = disk.FS
+
+// OS is the real one.
+var OS = disk.OS
+
 // Options configure a store. The zero value is ready to use.
 type Options struct {
 	// Logger hears of damage and of failed background work.
@@ -57,8 +61,8 @@ type Options struct {
 	// MemoryBudget is shared by the node cache and the index's table. It is
 	// taken only as needed. The default is 32 MiB.
 	MemoryBudget units.Bytes
-	// FS stands in for the real file system in tests.
-	FS vfs.FS
+	// FS is the file system; by default [OS].
+	FS FS
 
 	minPack int64 // overrides minPackSize in tests
 }
@@ -92,11 +96,14 @@ type Store struct {
 	checkpointing  sync.Mutex
 	flushing       atomic.Bool // a background checkpoint has been started
 	syncing        sync.Mutex
-	intake         [8]lane      // for new objects
-	unsyncedIntake atomic.Int64 // bytes put since a caller last asked for a sync
-	survivors      lane         // for objects moved by compaction, which tend to live long
-	reserve        reserve
-	editing        sync.Mutex // orders changes to versions, pins and leases
+	intake         [8]lane       // for new objects
+	unsyncedIntake atomic.Int64  // bytes put since a caller last asked for a sync
+	survivors      lane          // for objects moved by compaction, which tend to live long
+	reserve        *disk.Reserve // for clean-up on a full disk
+	starved        atomic.Bool   // the last new object found no room
+	editing        sync.Mutex    // orders changes to versions, pins and leases
+	expiring       sync.Mutex    // makes one step of dropping a version and calling for its collection
+	expiries       expiries
 	roots          roots
 
 	// mu orders changes to index entries and guards what is derived from them.
@@ -133,7 +140,7 @@ func newStore(dir string, o Options) *Store {
 	s := &Store{
 		options:    o,
 		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		dir:        disk.Dir{FS: cmp.Or(o.FS, vfs.Default), Path: dir},
+		dir:        disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir},
 		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
 		wake:       make(chan struct{}, 1),
 		urgent:     make(chan struct{}, 1),
@@ -155,9 +162,9 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("lock it (is another slipway using it?): %w", err)
 	}
 	s.lock = lock
-	s.reserve.size.Store(s.dir.Allocated(reserveName))
+	s.reserve = disk.OpenReserve(s.dir)
 	var skipped int
-	if s.catalog, skipped, err = catalog.Open(s.dir); err != nil {
+	if s.catalog, skipped, err = catalog.Open(s.dir, s.options.minPack/4); err != nil {
 		return err
 	}
 	if skipped > 0 {
@@ -267,7 +274,7 @@ type Stats struct {
 
 // Stats is cheap.
 func (s *Store) Stats() Stats {
-	stats := Stats{Versions: s.roots.count(), Full: s.reserve.starved.Load()}
+	stats := Stats{Versions: s.roots.count(), Full: s.starved.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats.Objects = s.packs.objects.Load()

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -150,6 +151,6 @@ func (v *verifier) found(p Problem) {
 
 // Exists reports whether dir holds a store, without creating one.
 func Exists(dir string) bool {
-	info, err := vfs.Default.Stat(vfs.Default.PathJoin(dir, packDirName))
+	info, err := os.Stat(filepath.Join(dir, packDirName))
 	return err == nil && info.IsDir()
 }

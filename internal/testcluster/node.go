@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -56,7 +57,7 @@ func (n *Node) Start() {
 	c.t.Helper()
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
-	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: n.FS, Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: testfs.Wrap(n.FS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
 	options.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancelCause(context.Background())

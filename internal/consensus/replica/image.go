@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -87,12 +86,9 @@ type Machine interface {
 
 // Refound makes the first disk of a new cluster from one that survived another.
 // It applies every entry, since any may have been acknowledged, and then the one
-// that last returns, if last is not nil.
-func Refound(disk Image, members []Member, m Machine, last func() ([]byte, error)) (Image, error) {
+// that last returns. The disk may be empty.
+func Refound(disk Image, members []Member, removed []uint64, m Machine, last func() ([]byte, error)) (Image, error) {
 	at := disk.Position()
-	if at.LastIndex == 0 {
-		return Image{}, errors.New("the log is empty")
-	}
 	if disk.Snapshot != nil {
 		_, state, err := decodeSnapshot(disk.Snapshot)
 		if err != nil {
@@ -110,20 +106,18 @@ func Refound(disk Image, members []Member, m Machine, last func() ([]byte, error
 		}
 	}
 	index, term := at.LastIndex+1, at.Term+1
-	if last != nil {
-		data, err := last()
-		if err == nil {
-			_, err = m.Apply(index, data)
-		}
-		if err != nil {
-			return Image{}, fmt.Errorf("apply the last entry: %w", err)
-		}
+	data, err := last()
+	if err != nil {
+		return Image{}, err
+	}
+	if _, err := m.Apply(index, data); err != nil {
+		return Image{}, fmt.Errorf("apply the last entry: %w", err)
 	}
 	state, err := m.Snapshot()
 	if err != nil {
 		return Image{}, fmt.Errorf("take snapshot: %w", err)
 	}
-	l := roll{Seats: foundingSeats(members)}
+	l := roll{Seats: foundingSeats(members), Removed: removed}
 	return Image{HardState: HardState{Term: term, Commit: index}, Snapshot: &pb.Snapshot{
 		Data:     encodeSnapshot(l, state),
 		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: l.confState()},

@@ -4,7 +4,7 @@
 // The file is a log of checksummed lines. Each line is written twice, so that a
 // flipped bit loses nothing, and stands alone, so that a torn write loses only
 // itself. After any failed write the log is rewritten from memory, never
-// appended to.
+// appended to. It is a [disk.Log], so an expiry can be recorded on a full disk.
 package catalog
 
 import (
@@ -28,17 +28,14 @@ const (
 	FileName = "catalog"
 
 	formatKey, format = "format", "1"
-	// slack is how far the log may outgrow twice its content.
-	slack = 1 << 20
 )
 
 // Catalog is safe for concurrent use. Reads never wait for the disk.
 type Catalog struct {
-	dir disk.Dir
+	slack int64
 
 	writing  sync.Mutex
-	log      *disk.File // nil when the next write must start a new log
-	end      int64
+	log      *disk.Log
 	unsynced bool
 
 	mu     sync.RWMutex
@@ -48,8 +45,9 @@ type Catalog struct {
 
 // Open reads the catalog in dir, or starts an empty one. It writes nothing, so
 // it works on a full disk. damaged counts the lines that it had to skip.
-func Open(dir disk.Dir) (c *Catalog, damaged int, err error) {
-	c = &Catalog{dir: dir, values: map[string][]byte{}}
+// The log is rewritten once it outgrows twice its content by slack bytes.
+func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
+	c = &Catalog{slack: slack, log: disk.NewLog(dir, FileName, 0o666, slack/4), values: map[string][]byte{}}
 	c.assign(formatKey, []byte(format))
 	data, err := dir.ReadFile(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -58,7 +56,7 @@ func Open(dir disk.Dir) (c *Catalog, damaged int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	for line := range bytes.FieldsSeq(data) {
+	for line := range bytes.FieldsSeq(disk.TrimPadding(data)) {
 		if key, value, ok := parseLine(line); ok {
 			c.assign(key, value)
 		} else {
@@ -101,25 +99,29 @@ func (c *Catalog) Set(key string, value []byte) error { return c.SetAll(map[stri
 func (c *Catalog) SetAll(values map[string][]byte) error { return c.set(values, true) }
 
 // SetLazily is Set, except that a power cut before the next Set or Sync may undo it.
-func (c *Catalog) SetLazily(key string, value []byte) error { return c.set(map[string][]byte{key: value}, false) }
+func (c *Catalog) SetLazily(key string, value []byte) error {
+	return c.set(map[string][]byte{key: value}, false)
+}
 
 func (c *Catalog) set(values map[string][]byte, sync bool) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.log == nil || c.end > 2*c.Size()+slack {
+	lines := encode(values)
+	if !c.log.IsOpen() || c.log.Len() > 2*c.Size()+c.slack || !c.log.Fits(len(lines)) {
 		if err := c.rewrite(); err != nil {
 			return err
 		}
 	}
-	lines := encode(values)
-	_, err := c.log.WriteAt(lines, c.end)
-	if err == nil && sync {
-		err = c.log.Sync()
+	c.unsynced = true
+	if err := c.log.Append(lines); err != nil {
+		return err
 	}
-	if c.unsynced = err != nil || !sync; err != nil {
-		return errors.Join(err, c.abandonLog())
+	if sync {
+		if err := c.log.Sync(); err != nil {
+			return err
+		}
+		c.unsynced = false
 	}
-	c.end += int64(len(lines))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for key, value := range values {
@@ -135,11 +137,11 @@ func (c *Catalog) Sync() error {
 	switch {
 	case !c.unsynced:
 		return nil
-	case c.log == nil:
+	case !c.log.IsOpen():
 		return c.rewrite()
 	}
 	if err := c.log.Sync(); err != nil {
-		return errors.Join(err, c.abandonLog())
+		return err
 	}
 	c.unsynced = false
 	return nil
@@ -148,32 +150,22 @@ func (c *Catalog) Sync() error {
 // Size returns about how many bytes a rewrite of the log takes.
 func (c *Catalog) Size() int64 { return c.size.Load() }
 
+// Footprint returns the disk space that the catalog takes.
+func (c *Catalog) Footprint() int64 { return c.log.Footprint() }
+
 // Close releases the file without syncing it.
 func (c *Catalog) Close() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	return c.abandonLog()
+	return c.log.Close()
 }
 
 func (c *Catalog) rewrite() error {
-	data := encode(c.values)
-	if err := c.abandonLog(); err != nil {
+	if err := c.log.Rewrite(encode(c.values)); err != nil {
 		return err
 	}
-	log, err := c.dir.Replace(FileName, data)
-	if err != nil {
-		return err
-	}
-	c.log, c.end, c.unsynced = log, int64(len(data)), false
+	c.unsynced = false
 	return nil
-}
-
-func (c *Catalog) abandonLog() error {
-	log := c.log
-	if c.log = nil; log == nil {
-		return nil
-	}
-	return log.Close()
 }
 
 func (c *Catalog) assign(key string, value []byte) {

@@ -10,30 +10,33 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/testfs"
 )
 
-func openWith(t *testing.T, log []byte) (*Catalog, error) {
+const slack = 16 << 10
+
+func openWith(t *testing.T, log []byte) (*Catalog, func() []byte, error) {
 	t.Helper()
-	dir := disk.Dir{FS: vfs.NewMem(), Path: "/"}
+	dir := disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/"}
 	if _, err := dir.Replace(FileName, log); err != nil {
 		t.Fatal(err)
 	}
-	c, _, err := Open(dir)
-	return c, err
+	c, _, err := Open(dir, slack)
+	return c, func() []byte { data, _ := dir.ReadFile(FileName); return data }, err
 }
 
 func TestAnyOneDamagedByteLosesNothing(t *testing.T) {
-	c, _ := openWith(t, nil)
+	c, read, _ := openWith(t, nil)
 	err := errors.Join(c.Set("k/\xff\n", []byte("old")), c.Set("k/gone", []byte("x")), c.SetLazily("k/gone", nil), c.Set("k/\xff\n", []byte("\x00new\n")))
 	if err != nil {
 		t.Fatal(err)
 	}
-	log, _ := c.dir.ReadFile(FileName)
+	log := read()
 	for i := range log {
 		for _, b := range []byte{log[i] ^ 1, 0, '\n'} {
 			damaged := bytes.Clone(log)
 			damaged[i] = b
-			c, err := openWith(t, damaged)
+			c, _, err := openWith(t, damaged)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -45,20 +48,20 @@ func TestAnyOneDamagedByteLosesNothing(t *testing.T) {
 }
 
 func TestLogStaysBounded(t *testing.T) {
-	c, _ := openWith(t, nil)
+	c, read, _ := openWith(t, nil)
 	for i := range 1000 {
-		if err := c.Set("k", bytes.Repeat([]byte{byte(i)}, 4000)); err != nil {
+		if err := c.Set("k", bytes.Repeat([]byte{byte(i)}, 60)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	log, _ := c.dir.ReadFile(FileName)
-	if again, _ := openWith(t, log); len(log) > 2*slack || !bytes.Equal(again.Get("k"), c.Get("k")) {
+	log := read()
+	if again, _, _ := openWith(t, log); len(log) > 2*slack || !bytes.Equal(again.Get("k"), c.Get("k")) {
 		t.Fatalf("the log has %d bytes, or the wrong value", len(log))
 	}
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
-	if _, err := openWith(t, appendLines(nil, formatKey, []byte("2"))); err == nil || !strings.Contains(err.Error(), `format "2"`) {
+	if _, _, err := openWith(t, appendLines(nil, formatKey, []byte("2"))); err == nil || !strings.Contains(err.Error(), `format "2"`) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -1,25 +1,24 @@
 // Package disk holds the file operations that the parts of a store share. They
-// go through a [vfs.FS], so that tests can fail any write and cut the power.
+// go through an [FS], so that tests can fail any write and cut the power.
 package disk
 
 import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Dir is a directory on a file system.
 type Dir struct {
-	FS   vfs.FS
+	FS   FS
 	Path string
 }
 
 // Join returns the path of a name in the directory.
-func (d Dir) Join(name string) string { return d.FS.PathJoin(d.Path, name) }
+func (d Dir) Join(name string) string { return filepath.Join(d.Path, name) }
 
 // Sub returns a subdirectory.
 func (d Dir) Sub(name string) Dir { return Dir{d.FS, d.Join(name)} }
@@ -29,11 +28,11 @@ func (d Dir) Make() error {
 	if _, err := d.FS.Stat(d.Path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := Dir{d.FS, d.FS.PathDir(d.Path)}
+	parent := Dir{d.FS, filepath.Dir(d.Path)}
 	if err := parent.Make(); err != nil {
 		return err
 	}
-	if err := d.FS.MkdirAll(d.Path, 0o755); err != nil {
+	if err := d.FS.Mkdir(d.Path); err != nil {
 		return err
 	}
 	if err := parent.Sync(); err != nil {
@@ -44,7 +43,7 @@ func (d Dir) Make() error {
 
 // Sync makes the creations, renames and removals in the directory durable.
 func (d Dir) Sync() error {
-	f, err := d.FS.OpenDir(d.Path)
+	f, err := d.FS.Open(d.Path)
 	if err != nil {
 		return err
 	}
@@ -52,8 +51,8 @@ func (d Dir) Sync() error {
 }
 
 // Create makes an empty file, open for reading and writing.
-func (d Dir) Create(name string) (vfs.File, error) {
-	return d.FS.Create(d.Join(name), vfs.WriteCategoryUnspecified)
+func (d Dir) Create(name string) (Handle, error) {
+	return d.FS.Create(d.Join(name))
 }
 
 // Remove deletes a file if it exists.
@@ -64,14 +63,13 @@ func (d Dir) Remove(name string) error {
 	return nil
 }
 
-// Allocated returns the disk space that a file takes, or 0 if that is not known.
-func (d Dir) Allocated(name string) int64 {
-	if info, err := d.FS.Stat(d.Join(name)); err == nil {
-		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-			return stat.Blocks * 512
-		}
+// sizeOf returns a file's length, or 0 if that is not known.
+func (d Dir) sizeOf(name string) int64 {
+	info, err := d.FS.Stat(d.Join(name))
+	if err != nil {
+		return 0
 	}
-	return 0
+	return info.Size()
 }
 
 // ReadFile returns a small file's content.
@@ -128,12 +126,12 @@ type File struct {
 	name string
 
 	mu     sync.RWMutex
-	open   vfs.File
+	open   Handle
 	closed bool
 }
 
 // File wraps an open file. Given nil, it opens the file for reading at first use.
-func (d Dir) File(name string, open vfs.File) *File { return &File{dir: d, name: name, open: open} }
+func (d Dir) File(name string, open Handle) *File { return &File{dir: d, name: name, open: open} }
 
 // ReadAt implements [io.ReaderAt].
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {

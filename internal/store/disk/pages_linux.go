@@ -1,6 +1,11 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 func evict(fd uintptr, from int64) { _ = unix.Fadvise(int(fd), from, 0, unix.FADV_DONTNEED) }
 
@@ -8,3 +13,15 @@ func evict(fd uintptr, from int64) { _ = unix.Fadvise(int(fd), from, 0, unix.FAD
 func startWriting(fd uintptr, from, length int64) {
 	_ = unix.SyncFileRange(int(fd), from, length, unix.SYNC_FILE_RANGE_WRITE)
 }
+
+func (h osHandle) SyncData() error {
+	return os.NewSyscallError("fdatasync "+h.Name(), unix.Fdatasync(int(h.Fd())))
+}
+
+// lock takes a lock that belongs to the open file, and that also conflicts with
+// the process-wide lock which releases up to 0.3.0 take.
+func lock(file *os.File) error {
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+}
+
+func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Frsize) }

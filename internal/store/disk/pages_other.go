@@ -2,6 +2,17 @@
 
 package disk
 
+import (
+	"os"
+	"syscall"
+)
+
 func evict(uintptr, int64) {}
 
 func startWriting(uintptr, int64, int64) {}
+
+func (h osHandle) SyncData() error { return h.Sync() }
+
+func lock(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+
+func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Bsize) }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testfs"
 )
 
 // key gives many IDs the same prefix, so that equal fences span blocks.
@@ -30,7 +31,7 @@ func TestAgainstAMap(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		dir := disk.Dir{FS: vfs.NewMem(), Path: "/index"}
+		dir := disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/index"}
 		x, _, err := Open(dir)
 		check(err)
 		want, saved := map[object.ID]Entry{}, map[object.ID]Entry{}
@@ -89,7 +90,7 @@ func TestAgainstAMap(t *testing.T) {
 }
 
 func TestEveryDamagedByteIsNoticed(t *testing.T) {
-	dir := disk.Dir{FS: vfs.NewMem(), Path: "/index"}
+	dir := disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/index"}
 	x, _, err := Open(dir)
 	if err != nil {
 		t.Fatal(err)
@@ -107,7 +108,7 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	}
 	for name, data := range good {
 		for i := range data {
-			dir := disk.Dir{FS: vfs.NewMem(), Path: "/"}
+			dir := disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/"}
 			data[i] ^= 0x10
 			for name, data := range good {
 				_, _ = dir.Replace(name, data)
