@@ -23,7 +23,8 @@ func (h host) run(work func() error, done func(error)) {
 func (h host) Send(to Member, e replica.Envelope) { h.node.send(to, e) }
 
 func (h host) Save(w replica.Write, done func(error)) {
-	log, mark := h.node.log, h.node.mark
+	log := h.node.log
+	mark := h.node.mark
 	h.run(func() error {
 		if !w.Marked {
 			return log.write(w)

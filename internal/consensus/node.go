@@ -42,7 +42,7 @@ type Node struct {
 
 	mu       sync.Mutex // never held across I/O or a call of the state machine
 	replica  *replica.Replica
-	lanes    map[lane]chan replica.Envelope
+	queues   map[queueKey]chan replica.Envelope
 	status   Status
 	changed  chan struct{}
 	replayed func()
@@ -55,8 +55,13 @@ func Start(cfg Config, sm StateMachine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		id: cfg.ID, cluster: cfg.Cluster, client: cfg.Client, identify: cfg.Identify, logger: cmp.Or(cfg.Logger, slog.Default()),
-		lanes: map[lane]chan replica.Envelope{}, changed: make(chan struct{}),
+		id:       cfg.ID,
+		cluster:  cfg.Cluster,
+		client:   cfg.Client,
+		identify: cfg.Identify,
+		logger:   cmp.Or(cfg.Logger, slog.Default()),
+		queues:   map[queueKey]chan replica.Envelope{},
+		changed:  make(chan struct{}),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	replayed := make(chan struct{})
@@ -92,7 +97,12 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.replica, err = replica.New(replica.Config{
-		ID: cfg.ID, Boot: rand.Uint64() | 1, Members: cfg.Members, Disk: contents.image, Evidence: evidence, KeepEntries: keepEntries,
+		ID:          cfg.ID,
+		Boot:        rand.Uint64() | 1,
+		Members:     cfg.Members,
+		Disk:        contents.image,
+		Evidence:    evidence,
+		KeepEntries: keepEntries,
 	}, host{n, sm})
 	if err == nil {
 		n.publishStatus()
@@ -127,7 +137,9 @@ func (n *Node) Close() (err error) {
 	n.closing.Do(func() {
 		n.mu.Lock()
 		n.stop()
-		n.status.Leading, n.status.Proven, n.status.Waiting = false, false, ErrStopped.Error()
+		n.status.Leading = false
+		n.status.Proven = false
+		n.status.Waiting = ErrStopped.Error()
 		n.announce()
 		n.mu.Unlock()
 		n.workers.Wait()
@@ -154,9 +166,11 @@ func (n *Node) do(f func(*replica.Replica)) bool {
 }
 
 func (n *Node) publishStatus() {
-	before, now := n.status, n.replica.Status()
+	before := n.status
+	now := n.replica.Status()
 	n.status = now
-	before.Commit, before.Applied = now.Commit, now.Applied
+	before.Commit = now.Commit
+	before.Applied = now.Applied
 	if !reflect.DeepEqual(before, now) {
 		n.announce()
 	}

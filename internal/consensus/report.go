@@ -2,8 +2,8 @@ package consensus
 
 import "time"
 
-// patience is how long a wait lasts before it is worth a warning.
-const patience = 5 * time.Second
+// warnAfter is how long a wait lasts before it is worth a warning.
+const warnAfter = 5 * time.Second
 
 // report logs each change of leader, and any wait that lasts. It runs apart from
 // the clock, since a write to the logger may wait for a busy disk.
@@ -18,26 +18,28 @@ func (n *Node) report() {
 			return
 		}
 		n.reportLeader(last, now)
-		switch last = now; {
+		last = now
+		switch {
 		case now.Waiting == warned:
 			quiet = time.Now()
 		case now.Waiting == "":
 			warned = ""
 			n.logger.Info("consensus is back to normal")
-		case time.Since(quiet) > patience:
-			warned, quiet = now.Waiting, time.Now()
+		case time.Since(quiet) > warnAfter:
+			warned = now.Waiting
+			quiet = time.Now()
 			n.logger.Warn("consensus is held up", "reason", now.Waiting)
 		}
 		select {
 		case <-changed:
 		case <-n.ctx.Done():
-		case <-time.After(patience / 10):
+		case <-time.After(warnAfter / 10):
 		}
 	}
 }
 
 func (n *Node) reportLeader(before, now Status) {
-	if len(now.Members) == 1 || before.Leader.ID == now.Leader.ID && before.Term == now.Term {
+	if len(now.Members) == 1 || (before.Leader.ID == now.Leader.ID && before.Term == now.Term) {
 		return
 	}
 	if before.Leader.ID == n.id {

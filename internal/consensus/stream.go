@@ -22,16 +22,16 @@ import (
 // A stream is one POST whose body is envelopes, each after its length. Its
 // response is a byte now and then, which shows that the body is being read.
 const (
-	maxEnvelope   = 256 << 20 // bounds a snapshot
-	pulseInterval = 250 * time.Millisecond
-	streamTimeout = 3 * time.Second
-	redialDelay   = 50 * time.Millisecond
-	laneDepth     = 1024
+	maxEnvelope       = 256 << 20 // bounds a snapshot
+	keepaliveInterval = 250 * time.Millisecond
+	streamTimeout     = 3 * time.Second
+	redialDelay       = 50 * time.Millisecond
+	queueDepth        = 1024
 )
 
-// A lane is a queue of envelopes and the stream that empties it. Snapshots have
+// A queueKey names a queue of envelopes, which one stream empties. Snapshots have
 // their own, so that heartbeats never wait behind one.
-type lane struct {
+type queueKey struct {
 	to        Member
 	snapshots bool
 }
@@ -41,15 +41,15 @@ func isSnapshot(e replica.Envelope) bool { return e.Message.GetSnapshot() != nil
 // send queues an envelope, or drops it if the peer is not keeping up. The
 // caller holds n.mu.
 func (n *Node) send(to Member, e replica.Envelope) {
-	l := lane{to, isSnapshot(e)}
-	queue := n.lanes[l]
+	key := queueKey{to: to, snapshots: isSnapshot(e)}
+	queue := n.queues[key]
 	if queue == nil {
-		queue = make(chan replica.Envelope, laneDepth)
-		if l.snapshots {
+		queue = make(chan replica.Envelope, queueDepth)
+		if key.snapshots {
 			queue = make(chan replica.Envelope, 1)
 		}
-		n.lanes[l] = queue
-		n.workers.Go(func() { n.runLane(to, queue) })
+		n.queues[key] = queue
+		n.workers.Go(func() { n.runQueue(to, queue) })
 	}
 	select {
 	case queue <- e:
@@ -57,7 +57,7 @@ func (n *Node) send(to Member, e replica.Envelope) {
 	}
 }
 
-func (n *Node) runLane(to Member, queue <-chan replica.Envelope) {
+func (n *Node) runQueue(to Member, queue <-chan replica.Envelope) {
 	var reported time.Time
 	for {
 		select {
@@ -131,9 +131,9 @@ func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.En
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 200))
 		return fmt.Errorf("%w: %s: %q", errRefused, resp.Status, bytes.TrimSpace(reason))
 	}
-	for pulse := make([]byte, 64); err == nil; {
+	for keepalive := make([]byte, 64); err == nil; {
 		watchdog.Reset(streamTimeout)
-		_, err = resp.Body.Read(pulse)
+		_, err = resp.Body.Read(keepalive)
 	}
 	return err
 }
@@ -192,7 +192,7 @@ func (n *Node) Handler(peer func(*http.Request) (id uint64, ok bool)) http.Handl
 		case n.ctx.Err() != nil:
 			http.Error(w, ErrStopped.Error(), http.StatusServiceUnavailable)
 		default:
-			n.receive(from, bufio.NewReaderSize(&pulsingReader{body: req.Body, reply: w, control: control}, 32<<10))
+			n.receive(from, bufio.NewReaderSize(&keepaliveReader{body: req.Body, reply: w, control: control}, 32<<10))
 		}
 		_ = control.SetReadDeadline(time.Now()) // or the server would read on to the body's end
 	})
@@ -213,17 +213,17 @@ func (n *Node) receive(from uint64, r io.Reader) {
 	}
 }
 
-// A pulsingReader reads a stream's body, and shows its sender that it does.
-type pulsingReader struct {
-	body    io.Reader
-	reply   io.Writer
-	control *http.ResponseController
-	pulsed  time.Time
+// A keepaliveReader reads a stream's body, and shows its sender that it does.
+type keepaliveReader struct {
+	body          io.Reader
+	reply         io.Writer
+	control       *http.ResponseController
+	lastKeepalive time.Time
 }
 
-func (p *pulsingReader) Read(b []byte) (int, error) {
-	if now := time.Now(); now.Sub(p.pulsed) >= pulseInterval {
-		p.pulsed = now
+func (p *keepaliveReader) Read(b []byte) (int, error) {
+	if now := time.Now(); now.Sub(p.lastKeepalive) >= keepaliveInterval {
+		p.lastKeepalive = now
 		deadline := now.Add(2 * streamTimeout)
 		err := errors.Join(p.control.SetReadDeadline(deadline), p.control.SetWriteDeadline(deadline))
 		_, writeErr := p.reply.Write([]byte{0})

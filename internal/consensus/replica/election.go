@@ -10,7 +10,8 @@ import (
 )
 
 // An election holds the timer and the tally. Raft's own timer is never ticked,
-// because it draws on a random source that can't be seeded.
+// because it draws on a random source that can't be seeded. Its own tally would
+// take any majority, so votes wait here until they are a quorum.
 type election struct {
 	contact   int64 // when the leader was last heard
 	due       int64 // when to ask for votes
@@ -23,9 +24,10 @@ type election struct {
 	regressed bool
 }
 
+// A grant is a vote or a pre-vote for this node.
 type grant struct {
 	message *pb.Message
-	proven  bool
+	proven  bool // whether the voter was, when it voted
 }
 
 // soon returns a random one of the next few ticks.
@@ -38,7 +40,8 @@ func (r *Replica) noteContact(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
-		r.election.contact, r.election.failures = r.now, 0
+		r.election.contact = r.now
+		r.election.failures = 0
 		r.election.regressed = false
 		r.election.due = r.soon() + silenceTicks
 	case pb.MsgVote:
@@ -51,7 +54,7 @@ func (r *Replica) noteContact(m *pb.Message) {
 // suspect stops trusting id as the leader, if it is that. Pre-votes keep this
 // from deposing a leader that a majority still hears.
 func (r *Replica) suspect(id uint64, why string) {
-	if r.reign == nil && id == r.leader && id != 0 {
+	if r.leaderState == nil && id == r.leader && id != 0 {
 		must(r.raft.ForgetLeader())
 		r.drain()
 		r.election.due = r.soon()
@@ -76,13 +79,15 @@ func (r *Replica) tickElection() {
 	if r.now < r.election.due || r.now < r.election.restUntil {
 		return
 	}
-	if r.listening() || r.diskTrouble() != nil || r.lostEntry() != 0 {
+	if r.listening() || r.diskError() != nil || r.lostEntry() != 0 {
 		return
 	}
-	if r.election.due != 0 || r.random.IntN(2) == 0 { // nodes that start together don't stand together
-		r.election.due = r.soon()
-		must(r.raft.Campaign())
+	firstTry := r.election.due == 0
+	if firstTry && r.random.IntN(2) != 0 {
+		return // so that nodes which start together don't stand together
 	}
+	r.election.due = r.soon()
+	must(r.raft.Campaign())
 }
 
 // learnCommits takes peers' word that entries in this log are committed. With
@@ -112,7 +117,7 @@ func (r *Replica) listening() bool {
 
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskTrouble() != nil {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskError() != nil {
 		return false
 	}
 	must(r.raft.Campaign())
@@ -125,19 +130,22 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 	// Raft would repeat a vote. But it never asks twice, so this is a duplicate, or
 	// a candidate that has forgotten the term and may have led it already.
 	repeated := m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term && m.GetFrom() == r.hard.Vote
-	if repeated || r.diskTrouble() != nil {
+	if repeated || r.diskError() != nil {
 		return
 	}
 	end := r.endAt(r.lastIndex())
-	if lost := r.lostEntry(); lost != 0 && !candidateEnd(m).before(r.endAt(lost-1)) {
+	lost := r.lostEntry()
+	if lost != 0 && !candidateEnd(m).before(r.endAt(lost-1)) {
 		// Raft compares whole logs, so it is told that the candidate's is as long.
 		m = proto.CloneOf(m)
 		m.LogTerm = &end.Term
 		m.Index = &end.Index
 	}
-	mine := []uint64{end.Term, end.Index, m.GetFrom()}
-	theirs := []uint64{m.GetLogTerm(), m.GetIndex(), r.id}
-	switch better := slices.Compare(mine, theirs) > 0; {
+
+	// Of two rivals, the better has the longer log, or else the lower ID.
+	theirEnd := candidateEnd(m)
+	better := theirEnd.before(end) || (theirEnd == end && r.id < m.GetFrom())
+	switch {
 	case r.role == raft.StatePreCandidate && !better:
 		r.election.grants = nil // if both went on, they would split the vote
 	case r.role == raft.StateCandidate && better && m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term:
@@ -164,7 +172,7 @@ func (r *Replica) sendVote(vote reply) {
 	}
 	e := r.envelope(p, vote.boot, vote.message)
 	e.Proven = vote.proven
-	r.host.Send(r.member(p.id), e)
+	r.host.Send(r.locate(p.id), e)
 }
 
 // majorityHeldMore reports whether a majority of the voters know that their logs
@@ -193,9 +201,11 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 		r.step(m)
 		return
 	}
-	role, term := raft.StateCandidate, r.hard.Term
+	role := raft.StateCandidate
+	term := r.hard.Term
 	if m.GetType() == pb.MsgPreVoteResp {
-		role, term = raft.StatePreCandidate, term+1
+		role = raft.StatePreCandidate
+		term++
 	}
 	if r.role != role || m.GetTerm() != term {
 		return

@@ -35,9 +35,9 @@ type Header struct {
 	Snapshot           uint64 // the index of the snapshot whose objects the sender is fetching
 	Proven             bool
 	Leads              bool
-	Failing            bool // the sender can't write its log
-	Starved            bool // it has lately failed to fetch the objects of the leader's entries
-	Dismissal          bool // the receiver has been removed
+	DiskFailing        bool // the sender can't write its log
+	FetchFailing       bool // it has lately failed to fetch the objects of the leader's entries
+	Removed            bool // the receiver has been removed
 }
 
 // Append appends the envelope's encoding to dst.

@@ -30,10 +30,17 @@ const (
 )
 
 // The gate keeps the leader's entries and snapshots from raft until their
-// objects are here. Heartbeats and votes go past it.
+// objects are here, so that raft never stores or acknowledges what this node
+// could not serve. Heartbeats and votes go past it, however long a fetch takes.
+//
+// It is in one of three states:
+//   - Open: held is nil, and appends that need no fetch go straight to raft.
+//   - Holding an append, whose first entry is being fetched for. Later appends are
+//     joined to it, so none is lost and none restarts the fetch.
+//   - Holding a snapshot. Appends are dropped, and a newer snapshot replaces it.
+//
+// A new term, or a new boot of the sender, opens it again.
 type gate struct {
-	// held is a snapshot, or an append whose first entry is being fetched for.
-	// Later appends are joined to it, so none is lost and none restarts the fetch.
 	held *pb.Message
 	attempt
 	cancel func()
@@ -101,7 +108,8 @@ func (r *Replica) offerSnapshot(m *pb.Message) {
 // pass steps as much of an append as needs no fetch, and holds the rest. The
 // objects of its first few entries have been fetched.
 func (r *Replica) pass(m *pb.Message, fetched int) {
-	index, term := m.GetIndex(), m.GetLogTerm()
+	index := m.GetIndex()
+	term := m.GetLogTerm()
 	if index < r.hard.Commit || !r.holds(index, term) {
 		r.step(withEntries(m, index, term, nil)) // raft would take none of them
 		return
@@ -118,7 +126,8 @@ func (r *Replica) pass(m *pb.Message, fetched int) {
 		return
 	}
 	if n > 0 {
-		index, term = m.Entries[n-1].GetIndex(), m.Entries[n-1].GetTerm()
+		index = m.Entries[n-1].GetIndex()
+		term = m.Entries[n-1].GetTerm()
 	}
 	r.gate.held = withEntries(m, index, term, m.Entries[n:])
 }
@@ -129,12 +138,14 @@ func (r *Replica) runGate() {
 	if g.held == nil || !g.begin(r.now) {
 		return
 	}
-	f := Fetch{From: []Member{r.member(g.held.GetFrom())}}
+	f := Fetch{From: []Member{r.locate(g.held.GetFrom())}}
 	if snapshot := g.held.Snapshot; snapshot != nil {
-		f.Kind, f.Index = FetchSnapshot, snapshot.GetMetadata().GetIndex()
+		f.Kind = FetchSnapshot
+		f.Index = snapshot.GetMetadata().GetIndex()
 		_, f.Data, _ = decodeSnapshot(snapshot) // it was checked on arrival
 	} else {
-		f.Kind, f.Index = FetchEntry, g.held.GetIndex()+1
+		f.Kind = FetchEntry
+		f.Index = g.held.GetIndex() + 1
 		f.Data, _ = payload(g.held.Entries[0])
 	}
 	serial := g.serial

@@ -10,52 +10,68 @@ import (
 )
 
 const (
-	starvedTicks       = 50  // for which a failed fetch counts against the leader
+	failedFetchTicks   = 50  // for which a failed fetch counts against the leader
 	lostSnapshotTicks  = 30  // before a snapshot that nobody is working on is sent again
 	staleSnapshotTicks = 600 // before the first that is being worked on is replaced by a newer
 )
 
-// A reign is what this node knows as the leader of one term.
-type reign struct {
-	began     int64
-	fit       int64  // when it was last able to take proposals
-	fed       int64  // when a quorum was last able to fetch its objects
-	settled   bool   // it has applied an entry of its own term
-	reseating uint64 // the index of its last change of membership
-	followers map[uint64]*follower
+// A leaderState is what this node knows as the leader of one term.
+type leaderState struct {
+	began int64
+	// lastAble is when it was last able to take proposals.
+	lastAble int64
+	// lastFetchable is when a quorum last had no trouble fetching its entries' objects.
+	lastFetchable int64
+	// caughtUp says that it has applied an entry of its own term, and so all that
+	// earlier leaders committed.
+	caughtUp bool
+	// pendingChange is the index of the last change of membership that it proposed.
+	pendingChange uint64
+	followers     map[uint64]*follower
 }
 
-// A follower is what one boot of a member has told this leader. The leader is
-// its own follower.
+// A follower is what one boot of a member has told this leader, in this term. It
+// is replaced when the member restarts. The leader is its own follower.
 type follower struct {
-	claim          // only replies in this term count, for the index and for being proven
-	passed  uint64 // how much of the claim raft has been told
-	replied int64
-	named   bool // an entry that names this boot has been proposed
+	// claim is the highest index that it has acknowledged, and whether it is proven.
+	claim
+	// passed is how much of that raft has been told. It is never above the claim,
+	// and is below it only while the follower is unproven: see countable.
+	passed  uint64
+	replied int64 // when, to anything
+	named   bool  // an entry that names this boot has been proposed
 
 	snapshotBusy int64 // when it was last sent, or seen to work on, a snapshot
 	snapshotDue  int64 // when a newer snapshot may interrupt it
-	interrupted  int
+	interrupted  int   // how often one has
 }
 
-func (g *reign) follower(id uint64) *follower {
-	if g.followers[id] == nil {
-		g.followers[id] = &follower{replied: g.began}
+// restartSnapshotTimers allows twice as long after each interruption, so that any
+// fetch finishes in the end.
+func (f *follower) restartSnapshotTimers(now int64) {
+	f.snapshotBusy = now
+	f.snapshotDue = now + staleSnapshotTicks<<min(f.interrupted, 10)
+}
+
+func (l *leaderState) follower(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = &follower{replied: l.began}
 	}
-	return g.followers[id]
+	return l.followers[id]
 }
 
 // leading reports whether this node may take proposals and confirm reads.
-func (r *Replica) leading() bool { return r.reign != nil && r.reign.settled && r.proven() }
+func (r *Replica) leading() bool { return r.leaderState != nil && r.leaderState.caughtUp && r.proven() }
 
 // countReply filters the replies to appends and heartbeats.
 func (r *Replica) countReply(wasProven bool, m *pb.Message) {
-	if r.reign == nil || m.GetTerm() != r.hard.Term {
+	if r.leaderState == nil || m.GetTerm() != r.hard.Term {
 		r.step(m) // raft takes nothing from it but the term
 		return
 	}
-	f := r.reign.follower(m.GetFrom())
-	f.replied, f.proven = r.now, f.proven || wasProven
+	f := r.leaderState.follower(m.GetFrom())
+	f.replied = r.now
+	f.proven = f.proven || wasProven
 	m = proto.CloneOf(m)
 	switch {
 	case m.GetType() == pb.MsgHeartbeatResp && !wasProven:
@@ -75,15 +91,15 @@ func (r *Replica) countable(f *follower) uint64 {
 	if f.proven {
 		return f.upTo
 	}
-	agreed := r.quorum(func(id uint64) claim { return r.reign.follower(id).claim })
+	agreed := r.quorum(func(id uint64) claim { return r.leaderState.follower(id).claim })
 	return min(f.upTo, max(agreed, r.hard.Commit))
 }
 
 // releaseClaims tells raft of the acknowledgements that have come to count.
 func (r *Replica) releaseClaims() {
-	r.reign.follower(r.id).proven = r.proven() // the others say so in every reply
+	r.leaderState.follower(r.id).proven = r.proven() // the others say so in every reply
 	for _, s := range r.seats() {
-		f := r.reign.follower(s.ID)
+		f := r.leaderState.follower(s.ID)
 		if f.passed == f.upTo {
 			continue
 		}
@@ -96,48 +112,48 @@ func (r *Replica) releaseClaims() {
 
 // forgetProgress makes raft start afresh with a member that has restarted, and
 // may have less than it acknowledged. Raft lowers its record of that only by
-// removing the member, so it is removed and added back, here alone. A stand-in
+// removing the member, so it is removed and added back, here alone. A placeholder
 // that has nothing holds its place meanwhile, so the quorum never shrinks.
 func (r *Replica) forgetProgress(id uint64) {
-	r.reign.followers[id] = &follower{replied: r.now}
+	r.leaderState.followers[id] = &follower{replied: r.now}
 	s, ok := r.seat(id)
 	if !ok {
 		return
 	}
 	// Raft is not drained before the end, so what it sends meanwhile is harmless:
 	// appends, which a follower checks, but no heartbeat, which it would trust.
-	r.configure(pb.ConfChangeAddNode, standIn)
+	r.configure(pb.ConfChangeAddNode, placeholderID)
 	r.configure(pb.ConfChangeRemoveNode, id)
 	r.configure(s.addition(), id)
-	r.configure(pb.ConfChangeRemoveNode, standIn)
+	r.configure(pb.ConfChangeRemoveNode, placeholderID)
 	r.drain()
 }
 
 func (r *Replica) tickLeader() {
 	if r.leading() && r.machine.err == nil {
-		r.reign.fit = r.now
+		r.leaderState.lastAble = r.now
 	}
-	inTouch := func(p *peer) bool { return r.now-r.reign.follower(p.id).replied <= silenceTicks }
-	if r.hasQuorumOf(func(p *peer) bool { return inTouch(p) && !p.last.Starved }) {
-		r.reign.fed = r.now
+	inTouch := func(p *peer) bool { return r.now-r.leaderState.follower(p.id).replied <= silenceTicks }
+	if r.hasQuorumOf(func(p *peer) bool { return inTouch(p) && !p.last.FetchFailing }) {
+		r.leaderState.lastFetchable = r.now
 	}
 	switch {
 	case !r.hasQuorumOf(inTouch):
 		r.stepDown("no quorum has answered its heartbeats")
-	case r.diskTrouble() != nil:
-		r.giveWay(fmt.Sprint("it can't ", r.diskTrouble()))
+	case r.diskError() != nil:
+		r.yield(fmt.Sprint("it can't ", r.diskError()))
 	case r.lostEntry() != 0:
-		r.giveWay("it has lost the only copy of an entry's objects")
-	case r.now-r.reign.fit > 2*silenceTicks && r.hasSuccessor():
-		r.giveWay("it can't take proposals, and a follower would do better")
-	case r.now-r.reign.fed > starvedTicks+silenceTicks:
+		r.yield("it has lost the only copy of an entry's objects")
+	case r.now-r.leaderState.lastAble > 2*silenceTicks && r.hasSuccessor():
+		r.yield("it can't take proposals, and a follower would do better")
+	case r.now-r.leaderState.lastFetchable > failedFetchTicks+silenceTicks:
 		// It may have lost the only copy of an entry's objects, and then only another
 		// leader can go on. The wait is longer than any one failure counts.
-		r.giveWay("no quorum can fetch an entry's objects")
+		r.yield("no quorum can fetch an entry's objects")
 	}
-	if r.reign != nil {
+	if r.leaderState != nil {
 		r.releaseClaims()
-		r.tendLaggards()
+		r.checkSnapshots()
 		r.raft.Tick()
 	}
 }
@@ -146,10 +162,10 @@ func (r *Replica) tickLeader() {
 func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
 	return r.quorum(func(id uint64) claim {
 		if id == r.id {
-			return claim{1, r.proven()}
+			return claim{upTo: 1, proven: r.proven()}
 		}
 		if p := r.peer(id); test(p) {
-			return claim{1, p.proven}
+			return claim{upTo: 1, proven: p.proven}
 		}
 		return claim{}
 	}) > 0
@@ -159,10 +175,13 @@ func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
 // leader than this one, which has long been unable to take proposals. One that
 // knows of more commits may know that the objects a laggard waits for have expired.
 func (r *Replica) hasSuccessor() bool {
-	unwell := !r.proven() || r.machine.err != nil
+	unable := !r.proven() || r.machine.err != nil
 	for _, p := range r.peers {
-		f := r.reign.follower(p.id)
-		if r.isVoter(p.id) && f.upTo == r.lastIndex() && (unwell && f.proven || p.last.Commit > r.hard.Commit) {
+		f := r.leaderState.follower(p.id)
+		if !r.isVoter(p.id) || f.upTo != r.lastIndex() {
+			continue
+		}
+		if (unable && f.proven) || p.last.Commit > r.hard.Commit {
 			return true
 		}
 	}
@@ -171,36 +190,37 @@ func (r *Replica) hasSuccessor() bool {
 
 // Yield has this node give way, if it leads.
 func (r *Replica) Yield() {
-	if r.reign != nil {
-		r.giveWay("it gave way")
-		r.settle()
+	if r.leaderState != nil {
+		r.yield("it gave way")
+		r.advance()
 	}
 }
 
-// giveWay steps down, and lets the others stand first.
-func (r *Replica) giveWay(why string) {
+// yield steps down, and lets the others stand first.
+func (r *Replica) yield(why string) {
 	r.election.restUntil = r.now + silenceTicks
 	r.stepDown(why)
 }
 
-// stepDown ends this node's reign, unless it is the only voter. Raft has no call
+// stepDown ends this node's leadership, unless it is the only voter. Raft has no call
 // for that, but steps down when it checks its quorum twice with no reply between.
 func (r *Replica) stepDown(why string) {
 	for range 2 {
 		r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
-	r.election.due, r.election.lastLoss = r.soon(), why
+	r.election.due = r.soon()
+	r.election.lastLoss = why
 }
 
-// tendLaggards sees that each follower that needs a snapshot has a useful one.
-func (r *Replica) tendLaggards() {
+// checkSnapshots sees that each follower that needs a snapshot has a useful one.
+func (r *Replica) checkSnapshots() {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == r.id {
 			return
 		}
-		f := r.reign.follower(id)
+		f := r.leaderState.follower(id)
 		if progress.State != tracker.StateSnapshot {
-			f.snapshotBusy, f.snapshotDue = r.now, r.now+staleSnapshotTicks<<min(f.interrupted, 10)
+			f.restartSnapshotTimers(r.now)
 			if progress.Match+1 < r.firstIndex() {
 				// It may be fetching for an entry whose objects are gone. Raft sees
 				// that it needs a snapshot only when it probes.
@@ -213,39 +233,48 @@ func (r *Replica) tendLaggards() {
 		}
 		stale := r.now > f.snapshotDue && progress.PendingSnapshot+1 < r.firstIndex()
 		if stale {
-			f.interrupted++ // patience doubles, so that any fetch finishes in the end
+			f.interrupted++
 		}
 		if stale || r.now-f.snapshotBusy > lostSnapshotTicks {
-			f.snapshotBusy, f.snapshotDue = r.now, r.now+staleSnapshotTicks<<min(f.interrupted, 10)
+			f.restartSnapshotTimers(r.now)
 			r.raft.ReportSnapshot(id, raft.SnapshotFailure)
 		}
 	})
 }
 
-// govern makes the next of the leader's own proposals, if one is due: the
+// proposeUpkeep makes the next of the leader's own proposals, if one is due: the
 // founding membership, a name for each unproven boot, a vote for a new member.
-func (r *Replica) govern() bool {
-	if r.reign == nil || !r.reign.settled || r.diskTrouble() != nil {
+func (r *Replica) proposeUpkeep() bool {
+	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil {
 		return false
 	}
 	if !r.roll.founded() {
-		return r.proposeSeats(r.seats(), nil, nil) == nil
+		return r.proposeMembers(r.seats(), nil, nil) == nil
 	}
 	for _, s := range r.roll.Seats {
-		f := r.reign.follower(s.ID)
-		boot, isProven := r.boot, r.proven()
+		f := r.leaderState.follower(s.ID)
+		boot := r.boot
+		isProven := r.proven()
 		if p := r.peer(s.ID); p != nil {
-			boot, isProven = p.boot, p.proven
+			boot = p.boot
+			isProven = p.proven
 		}
 		if boot != 0 && !isProven && !f.named {
 			f.named = r.propose(newBootEntry(s.ID, boot), nil) == nil
 			return f.named
 		}
-		if !s.Voter && f.proven && r.now-f.replied <= 1 && f.upTo+r.keepEntries/8 >= r.hard.Commit && r.leading() {
-			if r.proposeSeats(r.roll.with(seat{s.Member, true}), r.roll.Removed, nil) == nil {
+		if !s.Voter && r.leading() && r.readyToVote(f) {
+			promoted := r.roll.with(seat{Member: s.Member, Voter: true})
+			if r.proposeMembers(promoted, r.roll.Removed, nil) == nil {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// readyToVote reports whether a new member is proven, responsive and nearly level
+// with the log, so that giving it a vote won't hold up commits.
+func (r *Replica) readyToVote(f *follower) bool {
+	return f.proven && r.now-f.replied <= 1 && f.upTo+r.keepEntries/8 >= r.hard.Commit
 }

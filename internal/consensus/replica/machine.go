@@ -35,11 +35,12 @@ type task struct {
 
 // Compact asks for a snapshot soon, and for the entries up to through to go.
 func (r *Replica) Compact(through uint64) {
-	r.machine.wantSnapshot, r.machine.dropThrough = true, max(r.machine.dropThrough, through)
-	r.settle()
+	r.machine.wantSnapshot = true
+	r.machine.dropThrough = max(r.machine.dropThrough, through)
+	r.advance()
 }
 
-func (r *Replica) localTrouble() error { return cmp.Or(r.diskTrouble(), r.machine.err) }
+func (r *Replica) localError() error { return cmp.Or(r.diskError(), r.machine.err) }
 
 // runMachine starts the next task. It returns true if that is finished already.
 func (r *Replica) runMachine() bool {
@@ -57,29 +58,32 @@ func (r *Replica) runMachine() bool {
 		return false
 	}
 	next := m.queue[0]
-	data, ok := payload(next.entry)
+	data, isCommand := payload(next.entry)
 	switch {
 	case next.entry.GetIndex() > r.disk.commit:
-		// Applying it may free objects. A node that then forgot the commit would
-		// offer laggards the earlier entries, whose objects they could never get.
-	case next.entry != nil && !ok:
+		// Wait until the commit index is on disk. Applying the entry may free objects.
+		// A node that then forgot the commit would offer lagging followers the earlier
+		// entries, whose objects they could never get.
+	case next.entry != nil && !isCommand:
 		r.finishEntry(next.entry, nil)
 		return true
 	case !m.begin(r.now):
-	case ok:
+		// The last try failed only a moment ago.
+	case isCommand:
 		r.host.Apply(next.entry.GetIndex(), data, func(result any, err error) {
 			if r.endTask("apply an entry", err) {
 				r.finishEntry(next.entry, result)
 			}
-			r.settle()
+			r.advance()
 		})
 	default:
 		index := next.snapshot.GetMetadata().GetIndex()
 		restored, state, _ := decodeSnapshot(next.snapshot) // it was checked on arrival
 		r.host.Restore(index, state, r.later(func(err error) {
 			if r.endTask("restore a snapshot", err) {
-				m.queue, m.applied = m.queue[1:], index
-				r.noteRoll(restored)
+				m.queue = m.queue[1:]
+				m.applied = index
+				r.noteMembership(restored)
 				r.abandonOvertaken(index)
 			}
 		}))
@@ -105,19 +109,21 @@ func (r *Replica) abandonOvertaken(index uint64) {
 func (r *Replica) finishEntry(e *pb.Entry, result any) {
 	m := &r.machine
 	m.queue[0] = task{}
-	m.queue, m.applied = m.queue[1:], e.GetIndex()
+	m.queue = m.queue[1:]
+	m.applied = e.GetIndex()
 	m.logBytes += len(e.Data)
 	if e.GetIndex() > m.snapshotIndex { // or a snapshot has brought a later roll
 		r.roll = r.roll.after(e)
-		r.noteRoll(r.roll)
+		r.noteMembership(r.roll)
 		if e.GetType() == pb.EntryConfChange {
-			r.reseat()
+			r.reconfigureRaft()
 			m.wantSnapshot = true // raft refuses a snapshot that doesn't name its receiver
 		}
 	}
 	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(r.id), Entries: []*pb.Entry{e}})
-	if r.reign != nil && e.GetTerm() == r.hard.Term {
-		r.reign.settled, r.election.failures = true, 0
+	if r.leaderState != nil && e.GetTerm() == r.hard.Term {
+		r.leaderState.caughtUp = true
+		r.election.failures = 0
 	}
 	r.finishProposal(e.GetIndex(), result)
 }
@@ -134,7 +140,7 @@ func (r *Replica) snapshotDue() bool {
 func (r *Replica) takeSnapshot() {
 	m := &r.machine
 	r.host.Snapshot(func(state []byte, err error) {
-		defer r.settle()
+		defer r.advance()
 		if !r.endTask("take a snapshot", err) || m.applied < m.snapshotIndex { // the leader's has come meanwhile
 			return
 		}
@@ -142,23 +148,28 @@ func (r *Replica) takeSnapshot() {
 			value(r.log.CreateSnapshot(m.applied, r.roll.confState(), encodeSnapshot(r.roll, state)))
 			r.disk.rewrite = true
 		}
-		if through := min(max(m.dropThrough, r.surplus()), m.applied); through >= r.firstIndex() {
+		if through := min(max(m.dropThrough, r.lastDroppable()), m.applied); through >= r.firstIndex() {
 			must(r.log.Compact(through))
 		}
-		m.snapshotIndex, m.logBytes, m.nextSnapshot = m.applied, 0, r.now+compactTicks
-		m.wantSnapshot, m.dropThrough = false, 0
+		m.snapshotIndex = m.applied
+		m.logBytes = 0
+		m.nextSnapshot = r.now + compactTicks
+		m.wantSnapshot = false
+		m.dropThrough = 0
 	})
 }
 
-// surplus returns the index of the last entry that isn't worth keeping for a laggard.
-func (r *Replica) surplus() uint64 {
+// lastDroppable returns the index of the last entry that isn't worth keeping for a laggard.
+func (r *Replica) lastDroppable() uint64 {
 	var count uint64
 	var size int
 	for _, e := range slices.Backward(r.entriesFrom(0)) {
 		if e.GetIndex() > r.machine.applied {
 			continue
 		}
-		if count, size = count+1, size+len(e.Data); count > r.keepEntries || size > maxLogBytes {
+		count++
+		size += len(e.Data)
+		if count > r.keepEntries || size > maxLogBytes {
 			return e.GetIndex()
 		}
 	}

@@ -11,20 +11,26 @@ import (
 //
 // Boot ids are random, so they can't be ordered by value, and a delayed envelope
 // must not bring back a boot that has ended. A boot is therefore accepted only
-// when it echoes a challenge that was issued after the previous one was accepted.
+// when it echoes a challenge that was issued after the previous one was accepted:
+//
+//  1. The peer sends any envelope from a boot that this node doesn't know.
+//  2. This node drops it, and answers with a greeting that has the challenge.
+//  3. The peer's next envelope echoes that. This node accepts the boot, forgets
+//     all about the one before, and changes the challenge.
 type peer struct {
 	id        uint64
 	addr      string // as it gave it
-	boot      uint64 // zero until one is accepted
 	challenge uint64
-	heard     int64  // when, from that boot
-	last      Header // the latest from that boot
-	proven    bool   // once true, true for the rest of that boot
 
+	// The rest is about the boot that was accepted last.
+	boot         uint64    // zero until there is one
+	heard        int64     // when
+	last         Header    // the latest that it sent
+	proven       bool      // once true, it stays so
 	disconnected bool      // its stream has closed since it was last heard
-	farewell     *Farewell // of that boot, if it has been stopped on purpose
-	testimony    *Farewell // what this node can tell that boot of the one before
-	testified    *Farewell // what that boot has told this one
+	farewell     *Farewell // if it has been stopped on purpose
+	testimony    *Farewell // what this node can tell it of its previous boot
+	testified    *Farewell // what it has told this node of this node's previous boot
 }
 
 func (r *Replica) peer(id uint64) *peer {
@@ -50,9 +56,9 @@ func (r *Replica) reachable(p *peer) bool {
 	return p.boot != 0 && p.farewell == nil && r.now-p.heard <= silenceTicks
 }
 
-// member finds a node's address. The operator's list comes first, so that a
+// locate finds a node's address. The operator's list comes first, so that a
 // node can be moved by editing it.
-func (r *Replica) member(id uint64) Member {
+func (r *Replica) locate(id uint64) Member {
 	if i := slices.IndexFunc(r.listed, func(m Member) bool { return m.ID == id }); i >= 0 {
 		return r.listed[i]
 	}
@@ -74,8 +80,8 @@ func (r *Replica) admit(e Envelope) *peer {
 	p := r.addPeer(e.From)
 	p.addr = e.Addr
 	removed := r.roll.isRemoved(e.From)
-	if e.Dismissal {
-		r.dismissed = r.dismissed || !removed // a removed node has no say
+	if e.Removed {
+		r.toldRemoved = r.toldRemoved || !removed // a removed node has no say
 		return nil
 	}
 	if removed || e.ToBoot != r.boot || e.FromBoot != p.boot {
@@ -84,13 +90,16 @@ func (r *Replica) admit(e Envelope) *peer {
 			r.acceptBoot(p, e.FromBoot)
 		}
 		reply := r.envelope(p, e.FromBoot, nil)
-		reply.Echo, reply.Dismissal = e.Challenge, removed
-		r.host.Send(r.member(p.id), reply)
+		reply.Echo = e.Challenge
+		reply.Removed = removed
+		r.host.Send(r.locate(p.id), reply)
 		if !accept {
 			return nil
 		}
 	}
-	p.heard, p.last, p.proven = r.now, e.Header, p.proven || e.Proven
+	p.heard = r.now
+	p.last = e.Header
+	p.proven = p.proven || e.Proven
 	p.disconnected = false
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
@@ -104,7 +113,7 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}
-	if r.reign != nil {
+	if r.leaderState != nil {
 		r.forgetProgress(p.id)
 	}
 	r.suspect(p.id, "it has restarted")
@@ -117,7 +126,7 @@ func (r *Replica) Disconnected(id uint64) {
 		p.disconnected = true
 	}
 	r.suspect(id, "its connection closed")
-	r.settle()
+	r.advance()
 }
 
 func (r *Replica) greetPeers() {
@@ -126,7 +135,7 @@ func (r *Replica) greetPeers() {
 	}
 	for _, p := range r.peers {
 		if !r.roll.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
-			r.host.Send(r.member(p.id), r.envelope(p, p.boot, nil))
+			r.host.Send(r.locate(p.id), r.envelope(p, p.boot, nil))
 		}
 		if p.testimony != nil && !p.proven {
 			r.notify(p, Notice{Testimony: p.testimony})
@@ -147,7 +156,7 @@ func (r *Replica) isListed(id uint64) bool {
 // send addresses m to the boot that it was made for.
 func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
 	if boot != 0 && boot == to.boot && r.departure == nil {
-		r.host.Send(r.member(to.id), r.envelope(to, boot, m))
+		r.host.Send(r.locate(to.id), r.envelope(to, boot, m))
 	}
 }
 
@@ -156,21 +165,21 @@ func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 	h.ToBoot = boot
 	h.Challenge = to.challenge
 	h.Echo = to.last.Challenge
-	return Envelope{Header: h, Addr: r.member(r.id).Addr, Message: m}
+	return Envelope{Header: h, Addr: r.locate(r.id).Addr, Message: m}
 }
 
 // header returns the part of a header that is the same for every receiver.
 func (r *Replica) header() Header {
 	return Header{
-		From:       r.id,
-		FromBoot:   r.boot,
-		Term:       r.hard.Term,
-		Commit:     r.hard.Commit,
-		CommitTerm: value(r.log.Term(r.hard.Commit)),
-		Snapshot:   r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
-		Proven:     r.proven(),
-		Leads:      r.reign != nil,
-		Failing:    r.diskTrouble() != nil,
-		Starved:    r.gate.err != nil && r.now-r.gate.since < starvedTicks,
+		From:         r.id,
+		FromBoot:     r.boot,
+		Term:         r.hard.Term,
+		Commit:       r.hard.Commit,
+		CommitTerm:   value(r.log.Term(r.hard.Commit)),
+		Snapshot:     r.gate.held.GetSnapshot().GetMetadata().GetIndex(),
+		Proven:       r.proven(),
+		Leads:        r.leaderState != nil,
+		DiskFailing:  r.diskError() != nil,
+		FetchFailing: r.gate.err != nil && r.now-r.gate.since < failedFetchTicks,
 	}
 }

@@ -73,8 +73,8 @@ func (r *Replica) trustLog() {
 	r.disk.dirty = true
 }
 
-// noteRoll looks for this boot in a roll that has just been applied.
-func (r *Replica) noteRoll(applied roll) {
+// noteMembership looks for this boot in a roll that has just been applied.
+func (r *Replica) noteMembership(applied roll) {
 	if applied.Boots[r.id] == r.boot {
 		r.trustLog()
 	}
@@ -83,7 +83,7 @@ func (r *Replica) noteRoll(applied roll) {
 // Vouch takes the admin's word that the disk has not been replaced or restored
 // since this node was last proven. It refuses if the node can tell otherwise.
 func (r *Replica) Vouch() error {
-	defer r.settle()
+	defer r.advance()
 	switch {
 	case r.proof.logCurrent:
 		return nil
@@ -181,7 +181,7 @@ func (r *Replica) lostEntry() uint64 {
 func (r *Replica) otherVoters() (voters []Member) {
 	for _, s := range r.seats() {
 		if s.Voter && s.ID != r.id {
-			voters = append(voters, r.member(s.ID))
+			voters = append(voters, r.locate(s.ID))
 		}
 	}
 	return voters

@@ -64,7 +64,7 @@ type proposal struct {
 // Propose appends data to the log. Unless it returns an error, it calls done
 // once: with what Apply returned, or with a [fail.ErrUnknownOutcome].
 func (r *Replica) Propose(data []byte, done func(result any, err error)) error {
-	defer r.settle()
+	defer r.advance()
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
@@ -75,10 +75,10 @@ func (r *Replica) mayPropose() error {
 	switch {
 	case r.departure != nil:
 		return &NotLeaderError{}
-	case r.reign == nil && r.leader != 0:
-		return &NotLeaderError{Leader: r.member(r.leader)}
-	case r.localTrouble() != nil:
-		return fail.As(fail.ErrUnavailable, "node %d: %w", r.id, r.localTrouble())
+	case r.leaderState == nil && r.leader != 0:
+		return &NotLeaderError{Leader: r.locate(r.leader)}
+	case r.localError() != nil:
+		return fail.As(fail.ErrUnavailable, "node %d: %w", r.id, r.localError())
 	case !r.leading():
 		return &NotLeaderError{}
 	}
@@ -98,7 +98,7 @@ func (r *Replica) propose(e *pb.Entry, done func(any, error)) error {
 
 // finishProposal reports the result of the entry at index, if it is awaited.
 // The entry is the one proposed: those that a new leader could replace are
-// abandoned when this one's reign ends.
+// abandoned when this one stops leading.
 func (r *Replica) finishProposal(index uint64, result any) {
 	if len(r.proposals) > 0 && r.proposals[0].index == index {
 		r.proposals[0].done(result, nil)

@@ -1,6 +1,9 @@
 package replica
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A claim is how far one voter has gone along with something: the index that it
 // has stored, or 1 for a vote.
@@ -11,36 +14,41 @@ type claim struct {
 
 // quorum returns the most that a quorum has claimed: a majority of the voters
 // counting only the proven, or else every voter.
+//
+// Say that three voters have stored up to 9, 7 and 5. If all are proven, that
+// is 7. If only the first is, the proven majority has nothing, and it is 5.
 func (r *Replica) quorum(claimOf func(id uint64) claim) uint64 {
-	counted := make([]uint64, 0, 8)
-	everyone := ^uint64(0)
+	provenClaims := make([]uint64, 0, 8) // with a zero for each unproven voter
+	byEveryone := uint64(math.MaxUint64)
 	for _, s := range r.seats() {
 		if !s.Voter {
 			continue
 		}
 		c := claimOf(s.ID)
-		everyone = min(everyone, c.upTo)
-		if !c.proven {
-			c.upTo = 0
+		byEveryone = min(byEveryone, c.upTo)
+		if c.proven {
+			provenClaims = append(provenClaims, c.upTo)
+		} else {
+			provenClaims = append(provenClaims, 0)
 		}
-		counted = append(counted, c.upTo)
 	}
-	slices.Sort(counted)
-	majority := counted[(len(counted)-1)/2]
-	if everyone > majority && len(r.objectors()) == 0 {
-		return everyone
+	slices.Sort(provenClaims)
+	voters := len(provenClaims)
+	byProvenMajority := provenClaims[voters-majorityOf(voters)]
+	if byEveryone > byProvenMajority && len(r.awaitedNonVoters()) == 0 {
+		return byEveryone
 	}
-	return majority
+	return byProvenMajority
 }
 
 func majorityOf(voters int) int { return voters/2 + 1 }
 
-// objectors returns the nodes that cast doubt on who "every voter" is.
+// awaitedNonVoters returns the nodes that cast doubt on who "every voter" is.
 //
 // An old disk also has an old membership, perhaps this node alone. So no node
 // without a vote may know of a commit that this log lacks, and those that the
 // operator lists are waited for if their silence could hide a later membership.
-func (r *Replica) objectors() (ids []uint64) {
+func (r *Replica) awaitedNonVoters() (ids []uint64) {
 	waitForListed := r.now < silenceTicks || r.membershipInDoubt()
 	for _, p := range r.peers {
 		if r.isVoter(p.id) || r.roll.isRemoved(p.id) {

@@ -41,7 +41,7 @@ func forSeeds(count uint64, size int, script func(*world)) (problems []string, t
 				total.reads += w.reads
 				total.snapshots += w.snapshots
 				total.faults += w.faults
-				total.reseatings += w.reseatings
+				total.replacements += w.replacements
 				mu.Unlock()
 			}
 		})
@@ -63,7 +63,7 @@ func TestRandomHistories(t *testing.T) {
 			problems, total := forSeeds(*seeds, size, chaos)
 			report(t, problems)
 			t.Logf("%d seeds: %d faults, %d acknowledged entries, %d reads, %d snapshots sent, %d members replaced",
-				*seeds, total.faults, total.acknowledged, total.reads, total.snapshots, total.reseatings)
+				*seeds, total.faults, total.acknowledged, total.reads, total.snapshots, total.replacements)
 		})
 	}
 }
@@ -147,7 +147,7 @@ func (w *world) load(gap time.Duration, busy *bool) {
 		return
 	}
 	for _, n := range w.nodes {
-		if n.replica != nil && n.replica.reign != nil {
+		if n.replica != nil && n.replica.leaderState != nil {
 			n.propose()
 		}
 	}
@@ -194,7 +194,7 @@ func (w *world) replaceMembers(busy *bool) (finished func() bool) {
 				w.logf("removed %d", gone.ID)
 				w.listed = slices.DeleteFunc(slices.Clone(w.listed), func(m Member) bool { return m == gone.Member })
 				joiner, leaver = nil, nil
-				w.reseatings++
+				w.replacements++
 				if w.chance(0.5) {
 					w.after(0, gone.crash)
 				}

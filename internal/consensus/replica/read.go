@@ -13,8 +13,8 @@ type reads struct {
 	waiting []*read
 	begun   uint64 // the last number given out
 	asked   uint64 // the last number sent, until it is answered
-	askedAt int64
-	askedOf uint64
+	askedAt int64  // when
+	askedOf uint64 // the leader that it was sent to
 }
 
 type read struct {
@@ -26,7 +26,7 @@ type read struct {
 // Read calls done once this node is proven and has applied all that was
 // committed before the call, unless cancel is called first.
 func (r *Replica) Read(done func()) (cancel func()) {
-	defer r.settle()
+	defer r.advance()
 	r.reads.begun++
 	mine := &read{number: r.reads.begun, done: done}
 	r.reads.waiting = append(r.reads.waiting, mine)
@@ -38,7 +38,8 @@ func (r *Replica) Read(done func()) (cancel func()) {
 // answerReads takes the leader's answer to a question. The question names its
 // boot, because raft may answer after its asker has restarted.
 func (r *Replica) answerReads(state raft.ReadState) {
-	s, question := &r.reads, state.RequestCtx
+	s := &r.reads
+	question := state.RequestCtx
 	if len(question) != 16 || binary.LittleEndian.Uint64(question) != r.boot {
 		return
 	}
@@ -60,9 +61,14 @@ func (r *Replica) runReads() {
 	}
 	unanswered := s.waiting[len(s.waiting)-1].index == 0
 	inFlight := s.asked != 0 && s.askedOf == r.leader && r.now-s.askedAt < 2
-	if unanswered && !inFlight && (r.leading() || r.reign == nil && r.leader != 0) {
-		s.asked, s.askedAt, s.askedOf = s.begun, r.now, r.leader
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.boot), s.asked))
+	following := r.leaderState == nil && r.leader != 0
+	if unanswered && !inFlight && (r.leading() || following) {
+		s.asked = s.begun
+		s.askedAt = r.now
+		s.askedOf = r.leader
+		question := binary.LittleEndian.AppendUint64(nil, r.boot)
+		question = binary.LittleEndian.AppendUint64(question, s.asked)
+		r.raft.ReadIndex(question)
 		r.drain()
 	}
 	for len(s.waiting) > 0 && r.proven() && s.waiting[0].index != 0 && s.waiting[0].index <= r.machine.applied {

@@ -1,16 +1,3 @@
-// Package replica decides everything for one node of the replicated log, with
-// no socket, disk, clock or goroutine. It wraps [raft.RawNode] and keeps the
-// restart rule by choosing which messages raft sees, and when:
-//
-//   - A message is taken only from the sender's newest known boot, and only if it
-//     names this one (peers.go).
-//   - Votes and acknowledgements reach raft only as far as they make a quorum: a
-//     majority of proven voters, or every voter (quorum.go, election.go, leader.go).
-//   - Entries and snapshots reach raft only once their objects are here (fetch.go).
-//   - Nothing is promised to a peer before it is on disk and, if this node is
-//     proven, in the mark (save.go, mark.go).
-//
-// proof.go says how a boot comes to be proven.
 package replica
 
 import (
@@ -57,8 +44,9 @@ type Config struct {
 
 // A Replica is the state of one node during one boot.
 type Replica struct {
-	id, boot    uint64
-	listed      []Member
+	id          uint64
+	boot        uint64
+	listed      []Member // by the operator, who may be ahead of the log or behind it
 	keepEntries uint64
 	host        Host
 	random      *rand.Rand
@@ -67,31 +55,43 @@ type Replica struct {
 	raft *raft.RawNode
 	// log takes entries as soon as raft hands them over, ahead of the disk. Raft
 	// still learns that they are stable only when they are.
-	log        *raft.MemoryStorage
-	hard       HardState
-	role       raft.StateType
-	leader     uint64 // zero when none is known
-	roll       roll
-	peers      []*peer // in order of ID
-	dismissed  bool    // a peer said that this node has been removed
-	proof      proof
-	departure  *departure // nil until Leave is called
-	election   election
-	reign      *reign // nil unless this node leads
-	gate       gate
-	disk       disk
-	machine    machine
-	reads      reads
-	proposals  []proposal // in order of index
-	replayGoal uint64     // the commit index found on disk
+	log *raft.MemoryStorage
+	// hard, role and leader are raft's, as of the last drain.
+	hard   HardState
+	role   raft.StateType
+	leader uint64 // zero when none is known
+
+	// roll is as of the last entry that was applied, or snapshot that was installed.
+	roll        roll
+	peers       []*peer // in order of ID
+	toldRemoved bool    // a peer said that this node has been removed
+	// replayGoal is the commit index that was found on disk. Until that much has
+	// been applied, the state machine is behind where the last boot left it.
+	replayGoal uint64
+
+	proof       proof
+	departure   *departure // nil until Leave is called
+	election    election
+	leaderState *leaderState // nil unless this node leads
+	gate        gate
+	disk        disk
+	machine     machine
+	reads       reads
+	proposals   []proposal // in order of index
 }
 
 // New starts a replica from what its disk holds.
 func New(cfg Config, host Host) (*Replica, error) {
 	r := &Replica{
-		id: cfg.ID, boot: cfg.Boot, listed: cfg.Members, keepEntries: cfg.KeepEntries, host: host,
-		random: rand.New(rand.NewPCG(cfg.Boot, cfg.ID)),
-		log:    raft.NewMemoryStorage(), hard: cfg.Disk.HardState, replayGoal: cfg.Disk.Commit,
+		id:          cfg.ID,
+		boot:        cfg.Boot,
+		listed:      cfg.Members,
+		keepEntries: cfg.KeepEntries,
+		host:        host,
+		random:      rand.New(rand.NewPCG(cfg.Boot, cfg.ID)),
+		log:         raft.NewMemoryStorage(),
+		hard:        cfg.Disk.HardState,
+		replayGoal:  cfg.Disk.Commit,
 		// What was read may have come from a cache that a failed sync never wrote
 		// out, so the first write replaces it all.
 		disk: disk{rewrite: true, saved: cfg.Disk.Position(), commit: cfg.Disk.Commit},
@@ -113,19 +113,28 @@ func New(cfg Config, host Host) (*Replica, error) {
 
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: cfg.ID, Storage: r.log, AsyncStorageWrites: true,
-		HeartbeatTick: 1, ElectionTick: 2 * silenceTicks, PreVote: true, CheckQuorum: true,
-		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20,
-		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
-		DisableProposalForwarding: true, StepDownOnRemoval: true,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		ID:                        cfg.ID,
+		Storage:                   r.log,
+		AsyncStorageWrites:        true,
+		HeartbeatTick:             1,
+		ElectionTick:              2 * silenceTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		MaxSizePerMsg:             256 << 10,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          8 << 20,
+		MaxCommittedSizePerReady:  16 << 20,
+		MaxUncommittedEntriesSize: 64 << 20,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.reseat()
+	r.reconfigureRaft()
 	r.greetPeers()
-	r.settle()
+	r.advance()
 	return r, nil
 }
 
@@ -136,14 +145,14 @@ func (r *Replica) Tick() {
 		r.sayFarewell()
 		return
 	}
-	if r.reign != nil {
+	if r.leaderState != nil {
 		r.tickLeader()
 	} else {
 		r.tickElection()
 	}
 	r.drain()
 	r.greetPeers()
-	r.settle()
+	r.advance()
 }
 
 // Receive takes an envelope from an authenticated peer.
@@ -152,7 +161,8 @@ func (r *Replica) Receive(e Envelope) {
 		r.receiveWhileLeaving(e)
 		return
 	}
-	switch p := r.admit(e); {
+	p := r.admit(e)
+	switch {
 	case p == nil:
 	case e.Notice != nil:
 		r.takeNotice(p, *e.Notice)
@@ -160,7 +170,7 @@ func (r *Replica) Receive(e Envelope) {
 		r.noteAccepted(p) // greetings are sent to any boot, but messages are not
 		r.route(p, e.Proven, e.Message)
 	}
-	r.settle()
+	r.advance()
 }
 
 // route passes a message through the filter that its type needs. wasProven says
@@ -168,7 +178,7 @@ func (r *Replica) Receive(e Envelope) {
 func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgSnap:
-		if r.diskTrouble() == nil {
+		if r.diskError() == nil {
 			r.offer(from, m)
 		}
 	case pb.MsgHeartbeat:
@@ -200,7 +210,8 @@ func (r *Replica) step(m *pb.Message) {
 func (r *Replica) drain() {
 	for r.raft.HasReady() {
 		ready := r.raft.Ready()
-		before, wasRole := r.hard.Term, r.role
+		wasTerm := r.hard.Term
+		wasRole := r.role
 		if h := ready.HardState; h != nil {
 			r.hard = HardState{Term: h.GetTerm(), Vote: h.GetVote(), Commit: h.GetCommit()}
 		}
@@ -208,7 +219,8 @@ func (r *Replica) drain() {
 			if r.leader != 0 && r.leader != s.Lead {
 				r.election.lastLoss = "another node stood for election" // unless the caller knows better
 			}
-			r.role, r.leader = s.RaftState, s.Lead
+			r.role = s.RaftState
+			r.leader = s.Lead
 		}
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
@@ -227,7 +239,7 @@ func (r *Replica) drain() {
 		for _, state := range ready.ReadStates {
 			r.answerReads(state)
 		}
-		if r.hard.Term != before || r.role != wasRole {
+		if r.hard.Term != wasTerm || r.role != wasRole {
 			r.changeRole()
 		}
 	}
@@ -242,24 +254,24 @@ func (r *Replica) changeRole() {
 	if held := r.gate.held; held != nil && held.GetTerm() < r.hard.Term {
 		r.gate.clear()
 	}
-	if r.reign != nil {
-		r.reign = nil
+	if r.leaderState != nil {
+		r.leaderState = nil
 		r.abandonProposals(r.hard.Commit, errLeadershipLost)
 	}
 	if r.role == raft.StateLeader {
-		r.reign = &reign{began: r.now, fit: r.now, fed: r.now, followers: map[uint64]*follower{}}
+		r.leaderState = &leaderState{began: r.now, lastAble: r.now, lastFetchable: r.now, followers: map[uint64]*follower{}}
 	}
 }
 
-// settle starts whatever work has become possible. Every entry point ends with it.
-func (r *Replica) settle() {
+// advance starts whatever work has become possible. Every entry point ends with it.
+func (r *Replica) advance() {
 	if r.departure != nil {
 		r.runDeparture()
 		return
 	}
 	r.drain()
 	for again := true; again; {
-		again = r.runMachine() || r.govern() || r.campaignAlone()
+		again = r.runMachine() || r.proposeUpkeep() || r.campaignAlone()
 	}
 	r.runGate()
 	r.runProof()
@@ -271,7 +283,7 @@ func (r *Replica) settle() {
 func (r *Replica) later(finish func(error)) func(error) {
 	return func(err error) {
 		finish(err)
-		r.settle()
+		r.advance()
 	}
 }
 
@@ -281,7 +293,7 @@ func (r *Replica) lastIndex() uint64  { return value(r.log.LastIndex()) }
 // holds reports whether the log has, or once had and committed, the entry.
 func (r *Replica) holds(index, term uint64) bool {
 	have, err := r.log.Term(index)
-	return index <= r.hard.Commit || err == nil && have == term
+	return index <= r.hard.Commit || (err == nil && have == term)
 }
 
 // entriesFrom returns the log from index on.
@@ -314,10 +326,11 @@ type attempt struct {
 
 // begin reports whether a try may start now, and if so notes that it has.
 func (a *attempt) begin(now int64) bool {
-	if a.running || a.err != nil && now < a.since+retryTicks {
+	if a.running || (a.err != nil && now < a.since+retryTicks) {
 		return false
 	}
-	a.running, a.since = true, now
+	a.running = true
+	a.since = now
 	return true
 }
 

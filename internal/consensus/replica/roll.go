@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
-// standIn is just below the IDs that raft reserves, and above every member's.
-const standIn = math.MaxUint64 - 2
+// placeholderID is just below the IDs that raft reserves, and above every member's.
+const placeholderID = math.MaxUint64 - 2
 
 // A Member is one node of a cluster.
 type Member struct {
@@ -26,12 +26,13 @@ type Member struct {
 
 // Check reports whether m could be a member.
 func (m Member) Check() error {
-	if m.ID == 0 || m.ID >= standIn || m.Addr == "" {
+	if m.ID == 0 || m.ID >= placeholderID || m.Addr == "" {
 		return fail.As(fail.ErrUsage, "node %d at %q: a member needs an address and an ID from 1 up", m.ID, m.Addr)
 	}
 	return nil
 }
 
+// A seat is a member as the log records it. One without a vote is a Raft learner.
 type seat struct {
 	Member
 	Voter bool `json:"voter"`
@@ -85,7 +86,8 @@ func (l roll) with(s seat) []seat {
 
 // after returns the roll as an entry leaves it.
 func (l roll) after(e *pb.Entry) roll {
-	switch id, boot, namesBoot := parseBootEntry(e); {
+	id, boot, namesBoot := parseBootEntry(e)
+	switch {
 	case isMembershipChange(e):
 		var change pb.ConfChange
 		must(proto.Unmarshal(e.Data, &change))
@@ -150,8 +152,8 @@ func (r *Replica) configure(change pb.ConfChangeType, id uint64) {
 	r.raft.ApplyConfChange(&pb.ConfChange{Type: change.Enum(), NodeId: new(id)})
 }
 
-// meetMembers makes sure that every node that is named anywhere has a peer.
-func (r *Replica) meetMembers() {
+// addMemberPeers makes sure that every node that is named anywhere has a peer.
+func (r *Replica) addMemberPeers() {
 	for _, s := range slices.Concat(foundingSeats(r.listed), r.roll.Seats) {
 		if s.ID != r.id {
 			r.addPeer(s.ID)
@@ -159,19 +161,20 @@ func (r *Replica) meetMembers() {
 	}
 }
 
-// reseat brings raft's configuration in line with the seats. Once the cluster
+// reconfigureRaft brings raft's configuration in line with the seats. Once the cluster
 // is founded, they differ by one node at most.
-func (r *Replica) reseat() {
-	r.meetMembers()
+func (r *Replica) reconfigureRaft() {
+	r.addMemberPeers()
 	before := r.raft.Status().Config
 	voters := before.Voters.IDs()
-	for _, voter := range []bool{true, false} { // voters first: raft must always have one
-		for _, s := range r.seats() {
-			_, votes := voters[s.ID]
-			_, learns := before.Learners[s.ID]
-			if s.Voter == voter && (voter && !votes || !voter && !learns) {
-				r.configure(s.addition(), s.ID)
-			}
+	for _, s := range r.seats() { // voters first: raft must always have one
+		if _, known := voters[s.ID]; s.Voter && !known {
+			r.configure(pb.ConfChangeAddNode, s.ID)
+		}
+	}
+	for _, s := range r.seats() {
+		if _, known := before.Learners[s.ID]; !s.Voter && !known {
+			r.configure(pb.ConfChangeAddLearnerNode, s.ID)
 		}
 	}
 	maps.Copy(voters, before.Learners)
@@ -183,24 +186,24 @@ func (r *Replica) reseat() {
 	r.drain()
 }
 
-func (r *Replica) proposeSeats(seats []seat, removed []uint64, done func(any, error)) error {
-	if r.reign.reseating > r.machine.applied {
-		return errReseating
+func (r *Replica) proposeMembers(seats []seat, removed []uint64, done func(any, error)) error {
+	if r.leaderState.pendingChange > r.machine.applied {
+		return errChangePending
 	}
 	change := &pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: value(json.Marshal(roll{Seats: seats, Removed: removed}))}
 	if err := r.propose(&pb.Entry{Type: pb.EntryConfChange.Enum(), Data: value(proto.Marshal(change))}, done); err != nil {
 		return err
 	}
-	r.reign.reseating = r.lastIndex()
+	r.leaderState.pendingChange = r.lastIndex()
 	return nil
 }
 
-var errReseating = fail.As(fail.ErrUnavailable, "another change of membership is under way")
+var errChangePending = fail.As(fail.ErrUnavailable, "another change of membership is under way")
 
 // AddMember proposes to seat m without a vote, unless it has a seat already. It
 // returns and calls done as Propose does.
 func (r *Replica) AddMember(m Member, done func(any, error)) error {
-	defer r.settle()
+	defer r.advance()
 	if err := cmp.Or(m.Check(), r.mayPropose()); err != nil {
 		return err
 	}
@@ -215,14 +218,14 @@ func (r *Replica) AddMember(m Member, done func(any, error)) error {
 			return fail.As(fail.ErrUsage, "node %d is already a member, at %s", s.ID, s.Addr)
 		}
 	}
-	return r.proposeSeats(r.roll.with(seat{m, r.isVoter(m.ID)}), r.roll.Removed, done)
+	return r.proposeMembers(r.roll.with(seat{m, r.isVoter(m.ID)}), r.roll.Removed, done)
 }
 
 // RemoveMember proposes to take a node out for good. It returns and calls done
 // as Propose does. A leader that is asked to remove itself steps down, and leaves
 // that to the next.
 func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
-	defer r.settle()
+	defer r.advance()
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
@@ -236,11 +239,12 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 	seats := r.roll.without(id)
 	var voters, able int
 	for _, s := range seats {
-		if status := r.memberStatus(s); s.Voter {
-			voters++
-			if status.Reachable && status.Proven {
-				able++
-			}
+		if !s.Voter {
+			continue
+		}
+		voters++
+		if r.memberStatus(s).Proven {
+			able++
 		}
 	}
 	if able <= voters/2 {
@@ -254,12 +258,13 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 	// The caller may switch the node off as soon as it is told. But a node that
 	// restarts without knowing that the removal committed would wait for it for
 	// ever. One more entry puts that knowledge on a majority's disks.
-	return r.proposeSeats(seats, removed, func(_ any, err error) {
-		if err == nil && (r.reign == nil || r.propose(new(pb.Entry), done) != nil) {
-			err = fail.As(fail.ErrUnknownOutcome, "%w", errLeadershipLost)
-		}
+	return r.proposeMembers(seats, removed, func(_ any, err error) {
 		if err != nil {
 			done(nil, err)
+			return
+		}
+		if r.leaderState == nil || r.propose(new(pb.Entry), done) != nil {
+			done(nil, fail.As(fail.ErrUnknownOutcome, "%w", errLeadershipLost))
 		}
 	})
 }

@@ -22,10 +22,12 @@ type Write struct {
 // into the next.
 type disk struct {
 	attempt
-	saved   Position
-	commit  uint64 // as saved
-	dirty   bool
-	rewrite bool
+	// saved and commit are as of the last write that succeeded.
+	saved  Position
+	commit uint64
+
+	dirty   bool    // something has changed since the last write began
+	rewrite bool    // the next write must replace the whole log
 	from    uint64  // the first entry to save; zero for none
 	replies []reply // to deliver once it is saved, in order
 }
@@ -39,7 +41,7 @@ type reply struct {
 
 var errHungDisk = errors.New("write the log: one write has taken over ten seconds")
 
-func (r *Replica) diskTrouble() error {
+func (r *Replica) diskError() error {
 	if r.disk.err == nil && r.disk.running && r.now-r.disk.since > hungDiskTicks {
 		return errHungDisk
 	}
@@ -63,7 +65,7 @@ func (r *Replica) queueWrite(m *pb.Message) {
 	for _, response := range m.Responses {
 		if p := r.peer(response.GetTo()); p == nil {
 			d.replies = append(d.replies, reply{message: response})
-		} else if r.diskTrouble() == nil { // or they would pile up
+		} else if r.diskError() == nil { // or they would pile up
 			d.replies = append(d.replies, reply{message: response, boot: p.boot, proven: r.proven()})
 		}
 	}
@@ -73,8 +75,9 @@ func (r *Replica) queueWrite(m *pb.Message) {
 func (r *Replica) installSnapshot(s *pb.Snapshot) {
 	must(r.log.ApplySnapshot(s))
 	r.roll, _, _ = decodeSnapshot(s) // it was checked on arrival
-	r.machine.snapshotIndex, r.machine.logBytes = s.GetMetadata().GetIndex(), 0
-	r.meetMembers()
+	r.machine.snapshotIndex = s.GetMetadata().GetIndex()
+	r.machine.logBytes = 0
+	r.addMemberPeers()
 }
 
 func (r *Replica) runDisk() {
@@ -83,7 +86,7 @@ func (r *Replica) runDisk() {
 		if replies := d.replies; !d.running && len(replies) > 0 {
 			d.replies = nil
 			r.deliver(replies)
-			r.settle()
+			r.advance()
 		}
 		return
 	}
@@ -92,7 +95,10 @@ func (r *Replica) runDisk() {
 	}
 	w := r.nextWrite()
 	replies := d.replies
-	d.dirty, d.rewrite, d.from, d.replies = false, false, 0, nil
+	d.dirty = false
+	d.rewrite = false
+	d.from = 0
+	d.replies = nil
 
 	r.host.Save(w, r.later(func(err error) {
 		if err != nil {
@@ -100,11 +106,13 @@ func (r *Replica) runDisk() {
 		}
 		if !d.end(r.now, err) {
 			// After a failed sync nothing is known of the file, so it is replaced.
-			d.rewrite, d.replies = true, append(replies, d.replies...)
+			d.rewrite = true
+			d.replies = append(replies, d.replies...)
 			r.abandonProposals(0, err)
 			return
 		}
-		d.saved, d.commit = w.To, w.Commit
+		d.saved = w.To
+		d.commit = w.Commit
 		if r.departure != nil {
 			return
 		}

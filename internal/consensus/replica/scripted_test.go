@@ -145,7 +145,7 @@ func TestForgottenVoteDoesNotMakeTwoQuorums(t *testing.T) {
 		c.replica.send(c.replica.peer(d.ID), d.replica.boot, &pb.Message{
 			Type: pb.MsgVote.Enum(), From: &c.ID, To: &d.ID, Term: new(c.replica.hard.Term), Index: &last, LogTerm: new(value(c.replica.log.Term(last))),
 		})
-		w.await(second, "C to lead", func() bool { return c.replica.reign != nil })
+		w.await(second, "C to lead", func() bool { return c.replica.leaderState != nil })
 		clear(w.cut)
 		w.isolate(a, b)
 		w.wait(5 * second)
@@ -254,7 +254,7 @@ func TestTermIsNeverLedTwice(t *testing.T) {
 		w.withhold(func(from, _ *node, kind pb.MessageType) bool {
 			return kind == pb.MsgApp || kind == pb.MsgPreVote && from != candidate
 		})
-		w.await(5*second, "a new leader", func() bool { return candidate.replica.reign != nil })
+		w.await(5*second, "a new leader", func() bool { return candidate.replica.leaderState != nil })
 		candidate.rollBack(candidate.backups[0])
 		candidate.start()
 		old.start()
@@ -389,7 +389,7 @@ func TestRemovalMustLeaveAQuorum(t *testing.T) {
 		w.commit(5 * second)
 		n[1].start()
 		w.await(second, "it to be told", func() bool { return n[1].replica.Status().Removed })
-		n[0].replica.Receive(Envelope{Header: Header{From: n[1].ID, FromBoot: 1, Dismissal: true}})
+		n[0].replica.Receive(Envelope{Header: Header{From: n[1].ID, FromBoot: 1, Removed: true}})
 		if n[0].replica.Status().Removed {
 			violated("a removed node dismissed a member")
 		}

@@ -16,7 +16,7 @@ type history struct {
 	proposed                 uint64 // objects are numbered in order
 	newestAcknowledged       uint64
 
-	acknowledged, reads, snapshots, faults, reseatings int
+	acknowledged, reads, snapshots, faults, replacements int
 }
 
 func newHistory() history {
@@ -92,7 +92,7 @@ func (n *node) check(seatsBefore []seat) {
 	if r.machine.applied > n.seatsIndex {
 		n.seatsIndex, n.newestSeats = r.machine.applied, r.seats()
 	}
-	if r.reign != nil {
+	if r.leaderState != nil {
 		if !agree(n.leaders, r.hard.Term, r.boot) {
 			violated("term %d has two leaders", r.hard.Term)
 		}

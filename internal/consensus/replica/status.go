@@ -43,12 +43,12 @@ type MemberStatus struct {
 func (r *Replica) Status() Status {
 	s := Status{
 		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(),
-		Removed: r.dismissed || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
+		Removed: r.toldRemoved || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.roll.Removed,
 	}
 	s.Proven = s.Proven && !s.Removed
 	if r.leader != 0 {
-		s.Leader = r.member(r.leader)
+		s.Leader = r.locate(r.leader)
 	}
 	for _, seat := range r.seats() {
 		s.Members = append(s.Members, r.memberStatus(seat))
@@ -67,11 +67,11 @@ func (r *Replica) Replaying() bool {
 }
 
 func (r *Replica) memberStatus(s seat) MemberStatus {
-	status := MemberStatus{Member: r.member(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
+	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p)
 		status.Proven = status.Reachable && p.proven
-		status.CatchingUp = status.Reachable && (!p.proven || p.last.Snapshot != 0 || p.last.Starved)
+		status.CatchingUp = status.Reachable && (!p.proven || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status
 }
@@ -80,14 +80,14 @@ func (r *Replica) waiting(s Status) string {
 	if s.Removed {
 		return "this node has been removed from the cluster"
 	}
-	if err := r.localTrouble(); err != nil {
+	if err := r.localError(); err != nil {
 		return fmt.Sprintf("this node can't %v", err)
 	}
 	if r.leader == 0 && r.election.regressed {
 		return "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
 			"put the current disks back, or run slipway recover"
 	}
-	if r.leader == 0 || r.reign != nil {
+	if r.leader == 0 || r.leaderState != nil {
 		if why := r.missingQuorum(s.Members); why != "" {
 			return why
 		}
@@ -121,7 +121,7 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 		switch p := r.peer(m.ID); {
 		case !m.Reachable:
 			missing = append(missing, describe(m.Member))
-		case p != nil && p.last.Failing:
+		case p != nil && p.last.DiskFailing:
 			missing = append(missing, describe(m.Member)+", which can't write its log")
 		case m.Proven:
 			able++
@@ -138,8 +138,8 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for %s: only %d of %d members are up", strings.Join(missing, " and "), able+unproven, voters)
 	}
-	for _, id := range r.objectors() {
-		missing = append(missing, describe(r.member(id)))
+	for _, id := range r.awaitedNonVoters() {
+		missing = append(missing, describe(r.locate(id)))
 	}
 	if len(missing) > 0 {
 		return fmt.Sprintf("waiting for %s: it has no vote in this node's log, but that log may be old", strings.Join(missing, " and "))
@@ -162,7 +162,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			h = p.last
 		}
 		// Fetching a snapshot's objects can take hours.
-		if !m.Reachable || h.Failing || h.Snapshot != 0 {
+		if !m.Reachable || h.DiskFailing || h.Snapshot != 0 {
 			continue
 		}
 		prompt++
@@ -174,7 +174,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			candidates = append(candidates, m.Member)
 		}
 	}
-	everyoneWillDo := prompt == voters && len(r.objectors()) == 0
+	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0
 	majority := majorityOf(voters)
 	if everyoneWillDo || proven >= majority || proven+len(candidates) < majority {
 		return nil

@@ -77,7 +77,7 @@ func (r *Replica) Leave(done func()) {
 		}
 	}
 	r.departure = d
-	r.settle()
+	r.advance()
 }
 
 // present reports whether a peer's process seems to be running.
@@ -86,7 +86,7 @@ func (r *Replica) present(p *peer) bool { return r.reachable(p) && !p.disconnect
 // chooseWitnesses returns nobody unless the others can't go on without this node.
 // Witnesses have a price: if they die, even a start with a mark has to wait.
 func (r *Replica) chooseWitnesses() []uint64 {
-	if !r.proven() || !r.isVoter(r.id) || r.localTrouble() != nil || r.membershipPending() {
+	if !r.proven() || !r.isVoter(r.id) || r.localError() != nil || r.membershipPending() {
 		return nil
 	}
 	voters := r.otherVoters()
@@ -194,7 +194,7 @@ func (r *Replica) receiveWhileLeaving(e Envelope) {
 func (r *Replica) notify(to *peer, notice Notice) {
 	e := r.envelope(to, to.boot, nil)
 	e.Notice = &notice
-	r.host.Send(r.member(to.id), e)
+	r.host.Send(r.locate(to.id), e)
 }
 
 func (r *Replica) takeNotice(from *peer, notice Notice) {
