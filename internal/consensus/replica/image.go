@@ -117,9 +117,9 @@ func Refound(disk Image, members []Member, removed []uint64, m Machine, last fun
 	if err != nil {
 		return Image{}, fmt.Errorf("take snapshot: %w", err)
 	}
-	l := roll{Seats: foundingSeats(members), Removed: removed}
+	ms := membership{Members: foundingMembers(members), Removed: removed}
 	return Image{HardState: HardState{Term: term, Commit: index}, Snapshot: &pb.Snapshot{
-		Data:     encodeSnapshot(l, state),
-		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: l.confState()},
+		Data:     encodeSnapshot(ms, state),
+		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: ms.confState()},
 	}}, nil
 }

@@ -98,7 +98,7 @@ func (r *Replica) countable(f *follower) uint64 {
 // releaseClaims tells raft of the acknowledgements that have come to count.
 func (r *Replica) releaseClaims() {
 	r.leaderState.follower(r.id).proven = r.proven() // the others say so in every reply
-	for _, s := range r.seats() {
+	for _, s := range r.members() {
 		f := r.leaderState.follower(s.ID)
 		if f.passed == f.upTo {
 			continue
@@ -116,7 +116,7 @@ func (r *Replica) releaseClaims() {
 // that has nothing holds its place meanwhile, so the quorum never shrinks.
 func (r *Replica) forgetProgress(id uint64) {
 	r.leaderState.followers[id] = &follower{replied: r.now}
-	s, ok := r.seat(id)
+	s, ok := r.member(id)
 	if !ok {
 		return
 	}
@@ -248,10 +248,10 @@ func (r *Replica) proposeUpkeep() bool {
 	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil {
 		return false
 	}
-	if !r.roll.founded() {
-		return r.proposeMembers(r.seats(), nil, nil) == nil
+	if !r.membership.founded() {
+		return r.proposeMembers(r.members(), nil, nil) == nil
 	}
-	for _, s := range r.roll.Seats {
+	for _, s := range r.membership.Members {
 		f := r.leaderState.follower(s.ID)
 		boot := r.boot
 		isProven := r.proven()
@@ -264,8 +264,8 @@ func (r *Replica) proposeUpkeep() bool {
 			return f.named
 		}
 		if !s.Voter && r.leading() && r.readyToVote(f) {
-			promoted := r.roll.with(seat{Member: s.Member, Voter: true})
-			if r.proposeMembers(promoted, r.roll.Removed, nil) == nil {
+			promoted := r.membership.with(member{Member: s.Member, Voter: true})
+			if r.proposeMembers(promoted, r.membership.Removed, nil) == nil {
 				return true
 			}
 		}

@@ -112,9 +112,9 @@ func (r *Replica) finishEntry(e *pb.Entry, result any) {
 	m.queue = m.queue[1:]
 	m.applied = e.GetIndex()
 	m.logBytes += len(e.Data)
-	if e.GetIndex() > m.snapshotIndex { // or a snapshot has brought a later roll
-		r.roll = r.roll.after(e)
-		r.noteMembership(r.roll)
+	if e.GetIndex() > m.snapshotIndex { // or a snapshot has brought a later membership
+		r.membership = r.membership.after(e)
+		r.noteMembership(r.membership)
 		if e.GetType() == pb.EntryConfChange {
 			r.reconfigureRaft()
 			m.wantSnapshot = true // raft refuses a snapshot that doesn't name its receiver
@@ -130,7 +130,7 @@ func (r *Replica) finishEntry(e *pb.Entry, result any) {
 
 func (r *Replica) snapshotDue() bool {
 	m := &r.machine
-	if !r.roll.founded() || m.applied < m.snapshotIndex || r.now < m.nextSnapshot {
+	if !r.membership.founded() || m.applied < m.snapshotIndex || r.now < m.nextSnapshot {
 		return false
 	}
 	return m.wantSnapshot || m.applied-m.snapshotIndex >= r.keepEntries || m.logBytes >= maxLogBytes
@@ -145,7 +145,7 @@ func (r *Replica) takeSnapshot() {
 			return
 		}
 		if m.applied > m.snapshotIndex {
-			value(r.log.CreateSnapshot(m.applied, r.roll.confState(), encodeSnapshot(r.roll, state)))
+			value(r.log.CreateSnapshot(m.applied, r.membership.confState(), encodeSnapshot(r.membership, state)))
 			r.disk.rewrite = true
 		}
 		if through := min(max(m.dropThrough, r.lastDroppable()), m.applied); through >= r.firstIndex() {

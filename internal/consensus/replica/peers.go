@@ -62,7 +62,7 @@ func (r *Replica) locate(id uint64) Member {
 	if i := slices.IndexFunc(r.listed, func(m Member) bool { return m.ID == id }); i >= 0 {
 		return r.listed[i]
 	}
-	if s, ok := r.roll.seat(id); ok {
+	if s, ok := r.membership.member(id); ok {
 		return s.Member
 	}
 	if p := r.peer(id); p != nil {
@@ -79,7 +79,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p := r.addPeer(e.From)
 	p.addr = e.Addr
-	removed := r.roll.isRemoved(e.From)
+	removed := r.membership.isRemoved(e.From)
 	if e.Removed {
 		r.toldRemoved = r.toldRemoved || !removed // a removed node has no say
 		return nil
@@ -134,7 +134,7 @@ func (r *Replica) greetPeers() {
 		return
 	}
 	for _, p := range r.peers {
-		if !r.roll.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
+		if !r.membership.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
 			r.host.Send(r.locate(p.id), r.envelope(p, p.boot, nil))
 		}
 		if p.testimony != nil && !p.proven {
@@ -145,8 +145,8 @@ func (r *Replica) greetPeers() {
 
 // expected reports whether the log or the operator names the node.
 func (r *Replica) expected(id uint64) bool {
-	_, seated := r.roll.seat(id)
-	return seated || r.isListed(id)
+	_, isMember := r.membership.member(id)
+	return isMember || r.isListed(id)
 }
 
 func (r *Replica) isListed(id uint64) bool {

@@ -73,8 +73,8 @@ func (r *Replica) trustLog() {
 	r.disk.dirty = true
 }
 
-// noteMembership looks for this boot in a roll that has just been applied.
-func (r *Replica) noteMembership(applied roll) {
+// noteMembership looks for this boot in a membership that has just been applied.
+func (r *Replica) noteMembership(applied membership) {
 	if applied.Boots[r.id] == r.boot {
 		r.trustLog()
 	}
@@ -179,7 +179,7 @@ func (r *Replica) lostEntry() uint64 {
 }
 
 func (r *Replica) otherVoters() (voters []Member) {
-	for _, s := range r.seats() {
+	for _, s := range r.members() {
 		if s.Voter && s.ID != r.id {
 			voters = append(voters, r.locate(s.ID))
 		}

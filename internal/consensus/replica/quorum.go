@@ -20,7 +20,7 @@ type claim struct {
 func (r *Replica) quorum(claimOf func(id uint64) claim) uint64 {
 	provenClaims := make([]uint64, 0, 8) // with a zero for each unproven voter
 	byEveryone := uint64(math.MaxUint64)
-	for _, s := range r.seats() {
+	for _, s := range r.members() {
 		if !s.Voter {
 			continue
 		}
@@ -51,7 +51,7 @@ func majorityOf(voters int) int { return voters/2 + 1 }
 func (r *Replica) awaitedNonVoters() (ids []uint64) {
 	waitForListed := r.now < silenceTicks || r.membershipInDoubt()
 	for _, p := range r.peers {
-		if r.isVoter(p.id) || r.roll.isRemoved(p.id) {
+		if r.isVoter(p.id) || r.membership.isRemoved(p.id) {
 			continue
 		}
 		awaited := waitForListed && p.boot == 0 && r.isListed(p.id)
@@ -72,7 +72,7 @@ func (r *Replica) awaitedNonVoters() (ids []uint64) {
 // no longer listed may have left, and then its disk vouches for nothing.
 func (r *Replica) membershipInDoubt() bool {
 	voters := 0
-	for _, s := range r.seats() {
+	for _, s := range r.members() {
 		if !s.Voter {
 			continue
 		}

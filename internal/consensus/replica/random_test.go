@@ -133,12 +133,12 @@ func chaos(w *world) {
 // provenMajorityIsUp judges by the newest membership.
 func (w *world) provenMajorityIsUp() bool {
 	var up int
-	for _, s := range w.newestSeats {
+	for _, s := range w.newestMembers {
 		if r := w.nodes[s.ID-1].replica; s.Voter && r != nil && r.proven() {
 			up++
 		}
 	}
-	return up > len(w.newestSeats)/2
+	return up > len(w.newestMembers)/2
 }
 
 // load proposes on whoever thinks that it leads, reads anywhere, and takes backups.
@@ -177,7 +177,7 @@ func (w *world) replaceMembers(busy *bool) (finished func() bool) {
 		}
 		n.call(n.replica, func() {
 			if !n.replica.isVoter(joiner.ID) || n.replica.machine.applied < w.newestCommit {
-				if _, seated := n.replica.seat(joiner.ID); !seated {
+				if _, isMember := n.replica.member(joiner.ID); !isMember {
 					_ = n.replica.AddMember(joiner.Member, nil)
 				}
 				joiner.start()

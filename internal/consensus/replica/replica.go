@@ -61,8 +61,8 @@ type Replica struct {
 	role   raft.StateType
 	leader uint64 // zero when none is known
 
-	// roll is as of the last entry that was applied, or snapshot that was installed.
-	roll        roll
+	// membership is as of the last entry that was applied, or snapshot that was installed.
+	membership  membership
 	peers       []*peer // in order of ID
 	toldRemoved bool    // a peer said that this node has been removed
 	// replayGoal is the commit index that was found on disk. Until that much has

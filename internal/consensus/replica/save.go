@@ -71,10 +71,10 @@ func (r *Replica) queueWrite(m *pb.Message) {
 	}
 }
 
-// installSnapshot replaces the log and the roll, as raft has replaced its own.
+// installSnapshot replaces the log and the membership, as raft has replaced its own.
 func (r *Replica) installSnapshot(s *pb.Snapshot) {
 	must(r.log.ApplySnapshot(s))
-	r.roll, _, _ = decodeSnapshot(s) // it was checked on arrival
+	r.membership, _, _ = decodeSnapshot(s) // it was checked on arrival
 	r.machine.snapshotIndex = s.GetMetadata().GetIndex()
 	r.machine.logBytes = 0
 	r.addMemberPeers()

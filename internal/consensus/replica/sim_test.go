@@ -135,7 +135,7 @@ func (w *world) await(limit time.Duration, what string, done func() bool) {
 		for _, n := range w.nodes {
 			if r := n.replica; r != nil {
 				states += fmt.Sprintf("\n  %d: %v of %d, %+v, last %d, applied %d, proven %t, voters %v: %s",
-					n.ID, r.role, r.leader, r.hard, r.lastIndex(), r.machine.applied, r.proven(), r.roll.confState().Voters, r.Status().Waiting)
+					n.ID, r.role, r.leader, r.hard, r.lastIndex(), r.machine.applied, r.proven(), r.membership.confState().Voters, r.Status().Waiting)
 			}
 		}
 		violated("stall: waited %v for %s%s", limit, what, states)

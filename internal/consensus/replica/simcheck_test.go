@@ -11,8 +11,8 @@ type history struct {
 
 	newestCommit, commitTerm uint64 // the term is that of the first node to know
 	newestApplied            uint64
-	newestSeats              []seat
-	seatsIndex               uint64 // as of which
+	newestMembers            []member
+	membersIndex             uint64 // as of which
 	proposed                 uint64 // objects are numbered in order
 	newestAcknowledged       uint64
 
@@ -56,9 +56,9 @@ func (n *node) requireObject(doing string, object uint64) {
 
 // hadQuorum reports whether a new commit could have had a quorum. Too small a
 // one loses an entry only in a rare history, so this catches it long before.
-func (n *node) hadQuorum(index uint64, seats []seat) bool {
+func (n *node) hadQuorum(index uint64, members []member) bool {
 	var voters, held, proven int
-	for _, s := range seats {
+	for _, s := range members {
 		if o := n.nodes[s.ID-1]; s.Voter {
 			voters++
 			if o.everHeld >= index {
@@ -73,7 +73,7 @@ func (n *node) hadQuorum(index uint64, seats []seat) bool {
 }
 
 // check holds a replica against the history, after each call into it.
-func (n *node) check(seatsBefore []seat) {
+func (n *node) check(membersBefore []member) {
 	r := n.replica
 	for n.checked = max(n.checked, r.firstIndex()-1); n.checked < r.hard.Commit; n.checked++ {
 		if index := n.checked + 1; !agree(n.terms, index, value(r.log.Term(index))) {
@@ -84,13 +84,13 @@ func (n *node) check(seatsBefore []seat) {
 		n.heldProven = max(n.heldProven, r.lastIndex())
 	}
 	if r.hard.Commit > n.newestCommit {
-		if !n.hadQuorum(r.hard.Commit, seatsBefore) && !n.hadQuorum(r.hard.Commit, r.seats()) {
+		if !n.hadQuorum(r.hard.Commit, membersBefore) && !n.hadQuorum(r.hard.Commit, r.members()) {
 			violated("entry %d committed without a quorum", r.hard.Commit)
 		}
 		n.newestCommit, n.commitTerm = r.hard.Commit, r.hard.Term
 	}
-	if r.machine.applied > n.seatsIndex {
-		n.seatsIndex, n.newestSeats = r.machine.applied, r.seats()
+	if r.machine.applied > n.membersIndex {
+		n.membersIndex, n.newestMembers = r.machine.applied, r.members()
 	}
 	if r.leaderState != nil {
 		if !agree(n.leaders, r.hard.Term, r.boot) {

@@ -98,10 +98,10 @@ func (n *node) call(r *Replica, f func()) {
 	case n.paused:
 		n.backlog = append(n.backlog, func() { n.call(r, f) })
 	default:
-		seats := r.seats()
+		members := r.members()
 		f()
 		if n.replica == r {
-			n.check(seats)
+			n.check(members)
 		}
 	}
 }

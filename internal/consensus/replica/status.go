@@ -43,15 +43,15 @@ type MemberStatus struct {
 func (r *Replica) Status() Status {
 	s := Status{
 		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(),
-		Removed: r.toldRemoved || r.roll.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
-		LastLoss: r.election.lastLoss, Former: r.roll.Removed,
+		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
+		LastLoss: r.election.lastLoss, Former: r.membership.Removed,
 	}
 	s.Proven = s.Proven && !s.Removed
 	if r.leader != 0 {
 		s.Leader = r.locate(r.leader)
 	}
-	for _, seat := range r.seats() {
-		s.Members = append(s.Members, r.memberStatus(seat))
+	for _, member := range r.members() {
+		s.Members = append(s.Members, r.memberStatus(member))
 	}
 	s.Waiting = r.waiting(s)
 	// A follower may be cut off from nodes that its leader hears.
@@ -66,7 +66,7 @@ func (r *Replica) Replaying() bool {
 	return r.machine.applied < r.replayGoal && r.machine.err == nil
 }
 
-func (r *Replica) memberStatus(s seat) MemberStatus {
+func (r *Replica) memberStatus(s member) MemberStatus {
 	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p)

@@ -106,7 +106,7 @@ func (r *Replica) chooseWitnesses() []uint64 {
 	return witnesses
 }
 
-// membershipPending reports whether the roll may be behind the log.
+// membershipPending reports whether the membership may be behind the log.
 func (r *Replica) membershipPending() bool {
 	if r.machine.applied < r.machine.snapshotIndex {
 		return true

@@ -32,80 +32,80 @@ func (m Member) Check() error {
 	return nil
 }
 
-// A seat is a member as the log records it. One without a vote is a Raft learner.
-type seat struct {
+// A member is a [Member] as the log records it. One without a vote is a Raft learner.
+type member struct {
 	Member
 	Voter bool `json:"voter"`
 }
 
-func (s seat) addition() pb.ConfChangeType {
+func (s member) addition() pb.ConfChangeType {
 	if s.Voter {
 		return pb.ConfChangeAddNode
 	}
 	return pb.ConfChangeAddLearnerNode
 }
 
-// A roll is this package's share of the replicated state. Each change of
-// membership carries the whole of Seats and Removed, so a node that starts empty
-// arrives at the right roll whatever its operator listed.
-type roll struct {
-	Seats   []seat            `json:"seats"` // in order of ID; none before the cluster is founded
+// A membership is this package's share of the replicated state. Each change of
+// membership carries the whole of Members and Removed, so a node that starts empty
+// arrives at the right membership whatever its operator listed.
+type membership struct {
+	Members []member          `json:"seats"` // in order of ID; none before the cluster is founded
 	Removed []uint64          `json:"removed,omitempty"`
 	Boots   map[uint64]uint64 `json:"boots,omitempty"` // the last that an entry named, by node
 }
 
-func foundingSeats(members []Member) []seat {
-	var l roll
+func foundingMembers(members []Member) []member {
+	var ms membership
 	for _, m := range members {
-		l.Seats = l.with(seat{m, true})
+		ms.Members = ms.with(member{m, true})
 	}
-	return l.Seats
+	return ms.Members
 }
 
-func (l roll) founded() bool            { return len(l.Seats) > 0 }
-func (l roll) isRemoved(id uint64) bool { return slices.Contains(l.Removed, id) }
+func (ms membership) founded() bool            { return len(ms.Members) > 0 }
+func (ms membership) isRemoved(id uint64) bool { return slices.Contains(ms.Removed, id) }
 
-func (l roll) seat(id uint64) (seat, bool) {
-	for _, s := range l.Seats {
+func (ms membership) member(id uint64) (member, bool) {
+	for _, s := range ms.Members {
 		if s.ID == id {
 			return s, true
 		}
 	}
-	return seat{}, false
+	return member{}, false
 }
 
-func (l roll) without(id uint64) []seat {
-	return slices.DeleteFunc(slices.Clone(l.Seats), func(s seat) bool { return s.ID == id })
+func (ms membership) without(id uint64) []member {
+	return slices.DeleteFunc(slices.Clone(ms.Members), func(s member) bool { return s.ID == id })
 }
 
-func (l roll) with(s seat) []seat {
-	seats := append(l.without(s.ID), s)
-	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.ID, b.ID) })
-	return seats
+func (ms membership) with(s member) []member {
+	members := append(ms.without(s.ID), s)
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.ID, b.ID) })
+	return members
 }
 
-// after returns the roll as an entry leaves it.
-func (l roll) after(e *pb.Entry) roll {
+// after returns the membership as an entry leaves it.
+func (ms membership) after(e *pb.Entry) membership {
 	id, boot, namesBoot := parseBootEntry(e)
 	switch {
 	case isMembershipChange(e):
 		var change pb.ConfChange
 		must(proto.Unmarshal(e.Data, &change))
-		next := roll{Boots: l.Boots}
+		next := membership{Boots: ms.Boots}
 		must(json.Unmarshal(change.Context, &next))
 		return next
 	case namesBoot:
 		boots := map[uint64]uint64{}
-		maps.Copy(boots, l.Boots)
+		maps.Copy(boots, ms.Boots)
 		boots[id] = boot
-		l.Boots = boots
+		ms.Boots = boots
 	}
-	return l
+	return ms
 }
 
-func (l roll) confState() *pb.ConfState {
+func (ms membership) confState() *pb.ConfState {
 	state := new(pb.ConfState)
-	for _, s := range l.Seats {
+	for _, s := range ms.Members {
 		if s.Voter {
 			state.Voters = append(state.Voters, s.ID)
 		} else {
@@ -115,36 +115,38 @@ func (l roll) confState() *pb.ConfState {
 	return state
 }
 
-func encodeSnapshot(l roll, state []byte) []byte {
-	return append(appendField(nil, value(json.Marshal(l))), state...)
+func encodeSnapshot(ms membership, state []byte) []byte {
+	return append(appendField(nil, value(json.Marshal(ms))), state...)
 }
 
-func decodeSnapshot(s *pb.Snapshot) (l roll, state []byte, err error) {
+func decodeSnapshot(s *pb.Snapshot) (ms membership, state []byte, err error) {
 	field, state, err := cutField(s.GetData())
 	if err == nil {
-		err = json.Unmarshal(field, &l)
+		err = json.Unmarshal(field, &ms)
 	}
-	if err == nil && len(l.confState().Voters) == 0 {
+	if err == nil && len(ms.confState().Voters) == 0 {
 		err = errors.New("no voters")
 	}
 	if err != nil {
-		return l, nil, fmt.Errorf("snapshot's membership: %w", err)
+		return ms, nil, fmt.Errorf("snapshot's membership: %w", err)
 	}
-	return l, state, nil
+	return ms, state, nil
 }
 
-// seats returns the membership: the operator's until the log has one.
-func (r *Replica) seats() []seat {
-	if r.roll.founded() {
-		return r.roll.Seats
+// members returns the membership: the operator's until the log has one.
+func (r *Replica) members() []member {
+	if r.membership.founded() {
+		return r.membership.Members
 	}
-	return foundingSeats(r.listed)
+	return foundingMembers(r.listed)
 }
 
-func (r *Replica) seat(id uint64) (seat, bool) { return roll{Seats: r.seats()}.seat(id) }
+func (r *Replica) member(id uint64) (member, bool) {
+	return membership{Members: r.members()}.member(id)
+}
 
 func (r *Replica) isVoter(id uint64) bool {
-	s, _ := r.seat(id)
+	s, _ := r.member(id)
 	return s.Voter
 }
 
@@ -154,43 +156,43 @@ func (r *Replica) configure(change pb.ConfChangeType, id uint64) {
 
 // addMemberPeers makes sure that every node that is named anywhere has a peer.
 func (r *Replica) addMemberPeers() {
-	for _, s := range slices.Concat(foundingSeats(r.listed), r.roll.Seats) {
+	for _, s := range slices.Concat(foundingMembers(r.listed), r.membership.Members) {
 		if s.ID != r.id {
 			r.addPeer(s.ID)
 		}
 	}
 }
 
-// reconfigureRaft brings raft's configuration in line with the seats. Once the cluster
+// reconfigureRaft brings raft's configuration in line with the members. Once the cluster
 // is founded, they differ by one node at most.
 func (r *Replica) reconfigureRaft() {
 	r.addMemberPeers()
 	before := r.raft.Status().Config
 	voters := before.Voters.IDs()
-	for _, s := range r.seats() { // voters first: raft must always have one
+	for _, s := range r.members() { // voters first: raft must always have one
 		if _, known := voters[s.ID]; s.Voter && !known {
 			r.configure(pb.ConfChangeAddNode, s.ID)
 		}
 	}
-	for _, s := range r.seats() {
+	for _, s := range r.members() {
 		if _, known := before.Learners[s.ID]; !s.Voter && !known {
 			r.configure(pb.ConfChangeAddLearnerNode, s.ID)
 		}
 	}
 	maps.Copy(voters, before.Learners)
 	for _, id := range slices.Sorted(maps.Keys(voters)) {
-		if _, ok := r.seat(id); !ok {
+		if _, ok := r.member(id); !ok {
 			r.configure(pb.ConfChangeRemoveNode, id)
 		}
 	}
 	r.drain()
 }
 
-func (r *Replica) proposeMembers(seats []seat, removed []uint64, done func(any, error)) error {
+func (r *Replica) proposeMembers(members []member, removed []uint64, done func(any, error)) error {
 	if r.leaderState.pendingChange > r.machine.applied {
 		return errChangePending
 	}
-	change := &pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: value(json.Marshal(roll{Seats: seats, Removed: removed}))}
+	change := &pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: value(json.Marshal(membership{Members: members, Removed: removed}))}
 	if err := r.propose(&pb.Entry{Type: pb.EntryConfChange.Enum(), Data: value(proto.Marshal(change))}, done); err != nil {
 		return err
 	}
@@ -200,17 +202,17 @@ func (r *Replica) proposeMembers(seats []seat, removed []uint64, done func(any, 
 
 var errChangePending = fail.As(fail.ErrUnavailable, "another change of membership is under way")
 
-// AddMember proposes to seat m without a vote, unless it has a seat already. It
+// AddMember proposes to add m without a vote, unless it is a member already. It
 // returns and calls done as Propose does.
 func (r *Replica) AddMember(m Member, done func(any, error)) error {
 	defer r.advance()
 	if err := cmp.Or(m.Check(), r.mayPropose()); err != nil {
 		return err
 	}
-	if r.roll.isRemoved(m.ID) {
+	if r.membership.isRemoved(m.ID) {
 		return fail.As(fail.ErrUsage, "node %d was removed, and an ID is never used again", m.ID)
 	}
-	for _, s := range r.roll.Seats {
+	for _, s := range r.membership.Members {
 		if s.ID != m.ID && s.Addr == m.Addr {
 			return fail.As(fail.ErrUsage, "node %d already has the address %s", s.ID, s.Addr)
 		}
@@ -218,7 +220,7 @@ func (r *Replica) AddMember(m Member, done func(any, error)) error {
 			return fail.As(fail.ErrUsage, "node %d is already a member, at %s", s.ID, s.Addr)
 		}
 	}
-	return r.proposeMembers(r.roll.with(seat{m, r.isVoter(m.ID)}), r.roll.Removed, done)
+	return r.proposeMembers(r.membership.with(member{m, r.isVoter(m.ID)}), r.membership.Removed, done)
 }
 
 // RemoveMember proposes to take a node out for good. It returns and calls done
@@ -229,16 +231,16 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
-	removed := r.roll.Removed
-	if !r.roll.isRemoved(id) {
-		if _, ok := r.roll.seat(id); !ok {
+	removed := r.membership.Removed
+	if !r.membership.isRemoved(id) {
+		if _, ok := r.membership.member(id); !ok {
 			return fail.As(fail.ErrNotFound, "node %d is not a member", id)
 		}
 		removed = append(slices.Clip(removed), id)
 	}
-	seats := r.roll.without(id)
+	members := r.membership.without(id)
 	var voters, able int
-	for _, s := range seats {
+	for _, s := range members {
 		if !s.Voter {
 			continue
 		}
@@ -258,7 +260,7 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 	// The caller may switch the node off as soon as it is told. But a node that
 	// restarts without knowing that the removal committed would wait for it for
 	// ever. One more entry puts that knowledge on a majority's disks.
-	return r.proposeMembers(seats, removed, func(_ any, err error) {
+	return r.proposeMembers(members, removed, func(_ any, err error) {
 		if err != nil {
 			done(nil, err)
 			return
