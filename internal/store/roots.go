@@ -208,9 +208,18 @@ func (s *Store) addVersions(roots []trust.SignedRoot) error {
 		i, _ := r.find(root.Version)
 		r.versions = slices.Insert(r.versions, i, root)
 		r.holds[root.Tree]++
+		if i > cachedVersions {
+			aged := r.versions[i-cachedVersions-1].Tree
+			next := r.versions[i-cachedVersions].Tree
+			s.background.Go(func() { s.nodes.ForgetReplaced(aged, next) })
+		}
 	}
 	return nil
 }
+
+// cachedVersions is how many versions back the node cache keeps what has been
+// replaced. Nearly all reads and comparisons are of those.
+const cachedVersions = 32
 
 func versionKey(version uint64) string { return versionPrefix + strconv.FormatUint(version, 10) }
 
