@@ -88,7 +88,8 @@ func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p.Origin, p.Reader = origin, reader
+	p.Origin = publish.Fenced(origin, reader.Chain())
+	p.Reader = reader
 	return p, func() { origin.Close(); reader.Close() }, nil
 }
 

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/trust"
@@ -57,24 +60,32 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 	defer others.transport.CloseIdleConnections()
 
 	var servers *survey
+	var surveyedAt time.Time
 	var proof []byte
 	recovery := origin.Recovery{Config: node, Dir: r.DataDir, Logs: others.copyLogs(ctx, r.Logger), UpTo: r.UpTo, Logger: r.Logger}
-	recovery.Search = func(known origin.Survivor) (origin.Found, error) {
+	recovery.Search = func(known origin.Survivor) (found origin.Found, err error) {
 		others.add(known.Mirrors.Origins)
-		if err := others.refuseIfWorking(ctx); err != nil {
-			return origin.Found{}, err
-		}
 		chain, err := root.recall(known.Chain)
 		if err != nil {
-			return origin.Found{}, err
+			return found, err
 		}
 		servers = newSurvey(chain)
-		return servers.run(ctx, slices.Concat(others.urls(), r.Mirrors, urlsIn(known.Mirrors)), known.Committed)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return others.refuseIfWorking(ctx) })
+		group.Go(func() (err error) {
+			found, err = servers.run(ctx, slices.Concat(others.urls(), r.Mirrors, urlsIn(known.Mirrors)), known.Committed)
+			return err
+		})
+		err = group.Wait()
+		surveyedAt = time.Now()
+		return found, err
 	}
 	recovery.Rekey = func(last uint64) (*trust.Chain, string, error) {
 		// Fetching may have taken long enough for a lost node to come back.
-		if err := others.refuseIfWorking(ctx); err != nil {
-			return nil, "", err
+		if time.Since(surveyedAt) > time.Second {
+			if err := others.refuseIfWorking(ctx); err != nil {
+				return nil, "", err
+			}
 		}
 		current := servers.chain.Latest()
 		chain, secret, err := root.succeed(servers.chain, func(key string) trust.KeyList { return current.Recover(key, last) })

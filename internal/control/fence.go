@@ -4,6 +4,9 @@ package control
 // node is of the cluster that the recovery replaced, it stops for good.
 const Fence Call[[]byte, None] = "/v1/fence"
 
+// MaxKeyList is the largest list that fits in a [Request]: one of about 250 keys.
+const MaxKeyList = 32 << 10
+
 // A Doubt says that a member is absent, and so may have been recovered without
 // the leader's knowledge. The publisher asks these servers for later key lists,
 // and shows what it finds in [Request.KeyList].

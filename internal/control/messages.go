@@ -46,6 +46,7 @@ type Ticket struct {
 	Root      []byte `json:"root,omitempty"` // the head's signed note
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
+	Doubt     *Doubt `json:"doubt,omitempty"`
 }
 
 // A Request describes a publish. Its changes follow it as a stream.
@@ -74,6 +75,8 @@ type Request struct {
 	DryRun          bool   `json:"dry_run,omitempty"`
 	// Seen is the newest signed root that the publisher knows.
 	Seen []byte `json:"seen,omitempty"`
+	// KeyList is a signed key list of the latest recovery that the publisher knows of.
+	KeyList []byte `json:"key_list,omitempty"`
 }
 
 // An Outcome is what a publish that landed did.

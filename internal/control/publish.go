@@ -47,7 +47,7 @@ func (c *Client) connectAhead(ctx context.Context) {
 	s := c.newSearch(string(Leads))
 	for _, node := range *c.origins.Load() {
 		for range earlyConnections {
-			go func() { _ = s.attempt(ctx, node).post(s.probe, noFields(), &None{}) }()
+			go func() { _ = s.attempt(ctx, route{node: node}).post(s.probe, noFields(), &None{}) }()
 		}
 	}
 }

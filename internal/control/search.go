@@ -67,7 +67,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 			c.leader.CompareAndSwap(nil, s.find(ctx))
 			continue
 		}
-		try := s.attemptOn(ctx, *node)
+		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
 		err := call(try)
 		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
@@ -101,7 +101,7 @@ func (s *search) find(ctx context.Context) *route {
 		}
 		asking.Go(func() {
 			for ; ctx.Err() == nil; s.pause(ctx) {
-				try := s.attemptOn(ctx, to)
+				try := s.attempt(ctx, to)
 				var reply json.RawMessage
 				err := try.post(s.probe, noFields(), &reply)
 				retry, elsewhere := errors.AsType[*RetryError](err)
@@ -137,11 +137,7 @@ func (s *search) find(ctx context.Context) *route {
 	return leader.Load()
 }
 
-func (s *search) attempt(ctx context.Context, node string) *attempt {
-	return s.attemptOn(ctx, route{node: node})
-}
-
-func (s *search) attemptOn(ctx context.Context, to route) *attempt {
+func (s *search) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.stretched(firstSilence) + time.Duration(s.silences)*firstSilence/4

@@ -20,6 +20,7 @@ import (
 )
 
 func (n *node) publish(ctx context.Context, from control.Caller, request control.Request, body io.Reader) (control.Outcome, error) {
+	n.hearOfRecovery(request.KeyList)
 	t, grant, err := n.admit(ctx, from, credential.Publisher)
 	if err == nil {
 		err = n.checkRequest(request)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -93,6 +94,43 @@ func TestNodesThatARecoveryLeftBehindStopForGood(t *testing.T) {
 			if err != nil || status.Version != 0 || !strings.Contains(fmt.Sprint(status.Problems), "left behind") {
 				t.Errorf("%+v, %v", status, err)
 			}
+		}
+	})
+}
+
+// The old cluster reaches nobody who knows of the recovery. Its publisher does.
+func TestAPublisherFencesOffNodesThatWereLeftBehind(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, survivor := t.Context(), c.Nodes[0]
+		survivor.AwaitVersion(c.Publish(files{"f": "one"}))
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		_, err := recoveryOf(c, survivor).Run(ctx)
+		check(t, err)
+		for _, n := range c.Nodes[1:] {
+			n.Cut(survivor)
+			n.Start()
+		}
+		survivor.Start()
+		time.Sleep(10 * time.Second)
+
+		repo := c.Repo
+		repo.Origins = repo.Origins[1:]
+		client, err := control.Open(repo, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer client.Close()
+		first, err := repo.Chain()
+		check(t, err)
+		origin := publish.Fenced(client, first)
+		ticket, err := origin.Begin(ctx)
+		if err != nil || ticket.Version != 1 {
+			t.Fatalf("the old cluster gave %+v, %v", ticket, err)
+		}
+		client.SetOrigins(c.Repo.Origins)
+		outcome, err := origin.Publish(ctx, request{ID: ticket.ID}, nil)
+		if err != nil || outcome.Version != trust.EpochSize+1 {
+			t.Errorf("got %+v, %v; want the recovered origin's answer", outcome, err)
 		}
 	})
 }

@@ -18,11 +18,13 @@ func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (
 	if err != nil {
 		return control.Ticket{}, err
 	}
+	doubt := n.doubt()
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	head := n.state.Head()
 	return control.Ticket{
 		ID: n.state.NewRequestID(), Version: head.Version, Root: head.Note, Publisher: grant.Name, Prefixes: grant.Prefixes,
+		Doubt: doubt,
 	}, n.state.MayPublish(from.Identity)
 }
 

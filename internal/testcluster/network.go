@@ -52,7 +52,10 @@ func (n *Node) listen() (origin.Listeners, error) {
 
 // Cut loses, for good, all that this node sends on its own connections to
 // another. Those that the other opens go on working.
-func (n *Node) Cut(to *Node) { n.cuts.Store(config.ControlAddr(to.Address), true) }
+func (n *Node) Cut(to *Node) {
+	n.cuts.Store(to.Address, true)
+	n.cuts.Store(config.ControlAddr(to.Address), true)
+}
 
 // Throttle slows what this node receives on each connection that it opens to another.
 func (n *Node) Throttle(bytesPerSecond int) {

@@ -1,0 +1,73 @@
+package publish
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// askTimeout is how long servers have to tell of a recovery, counted from the
+// start of the upload. Only a silent server costs that much.
+const askTimeout = 500 * time.Millisecond
+
+// Fenced returns an Origin that no cluster left behind by a recovery can deceive,
+// provided that chain, or a server that this machine reaches, knows of the
+// recovery. Each publish carries that proof, and a node that it fences off sends
+// the publisher on to the others.
+func Fenced(origin Origin, chain *trust.Chain) Origin {
+	f := &fenced{Origin: origin, chain: chain}
+	f.learn(chain.Note(chain.Seq()))
+	return f
+}
+
+type fenced struct {
+	Origin
+	chain  *trust.Chain
+	asking sync.WaitGroup
+
+	mu    sync.Mutex
+	epoch uint64
+	proof []byte // a key list of that epoch; nil for epoch 0
+}
+
+func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
+	ticket, err := f.Origin.Begin(ctx)
+	if err != nil || ticket.Doubt == nil {
+		return ticket, err
+	}
+	for _, url := range slices.Concat(ticket.Doubt.Absent, ticket.Doubt.Mirrors) {
+		f.asking.Go(func() {
+			// The caller's context may end with the upload, which is too soon.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+			defer cancel()
+			f.learn(wire.NewClient(url, http.DefaultClient).LastKeyList(ctx, f.chain, ticket.Doubt.KeySeq))
+		})
+	}
+	return ticket, nil
+}
+
+func (f *fenced) learn(note []byte) {
+	list, err := f.chain.OpenKeyList(note)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil && list.Epoch() > f.epoch && len(note) <= control.MaxKeyList {
+		f.epoch = list.Epoch()
+		f.proof = note
+	}
+}
+
+func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
+	f.asking.Wait()
+	f.mu.Lock()
+	request.KeyList = f.proof
+	f.mu.Unlock()
+	return f.Origin.Publish(ctx, request, changes)
+}
