@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ func init() {
 type faultsOptions struct {
 	chaos.Options
 	runs, parallel int
+	drills         []string
 	keep, child    bool
 }
 
@@ -40,7 +42,8 @@ func newFaultsCommand() *cobra.Command {
 		Use:   "faults",
 		Short: "Break a cluster under load, and check every promise (as root)",
 		Example: `  slipway-lab rig -o slipway-rigged
-  slipway-lab faults --binary ./slipway-rigged --seed 1 --runs 200 --parallel 12`,
+  slipway-lab faults --binary ./slipway-rigged --seed 1 --runs 200 --parallel 12
+  slipway-lab faults --binary ./slipway --drill all --runs 4 --parallel 6`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -50,6 +53,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&o.parallel, "parallel", 1, "how many runs at a time")
 	flags.DurationVar(&o.Length, "for", 20*time.Second, "how long each run starts new faults")
 	flags.StringVar(&o.Out, "out", "", "the `folder` for histories and logs (default: a new temporary one)")
+	flags.StringSliceVar(&o.drills, "drill", nil, "run each seed on these `disasters`, not on random faults: all, "+strings.Join(chaos.Drills(), ", "))
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
 	flags.Lookup("child").Hidden = true
@@ -57,12 +61,24 @@ func newFaultsCommand() *cobra.Command {
 		if o.runs < 1 || o.parallel < 1 || o.Length <= 0 {
 			return errors.New("--runs, --parallel and --for must be above 0")
 		}
+		if slices.Equal(o.drills, []string{"all"}) {
+			o.drills = chaos.Drills()
+		}
+		for _, name := range o.drills {
+			if !slices.Contains(chaos.Drills(), name) {
+				return fmt.Errorf("%q is not a drill: use all, or some of %s", name, strings.Join(chaos.Drills(), ", "))
+			}
+		}
+		if len(o.drills) == 0 {
+			o.drills = []string{""}
+		}
 		if o.Binary, err = exec.LookPath(o.Binary); err != nil {
 			return err
 		}
 		if o.child {
 			return network.Isolate(cmd.Context(), 2<<30, func(hub *network.Hub, scratch string) error {
 				o.Scratch = scratch
+				o.Drill = o.drills[0]
 				return chaos.Run(cmd.Context(), hub, o.Options)
 			})
 		}
@@ -80,49 +96,56 @@ func newFaultsCommand() *cobra.Command {
 func (o faultsOptions) runAll(cmd *cobra.Command) error {
 	var mu sync.Mutex
 	var total judge.Verdict
-	var failed []uint64
+	var failed []string
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.SetLimit(o.parallel)
-	for seed := o.Seed; seed < o.Seed+uint64(o.runs); seed++ {
+	runs := o.runs * len(o.drills)
+	for i := range runs {
+		run := o.Options
+		run.Seed += uint64(i / len(o.drills))
+		run.Drill = o.drills[i%len(o.drills)]
+		name := fmt.Sprint(cmp.Or(run.Drill, "seed"), "-", run.Seed)
+		run.Out = filepath.Join(o.Out, name)
 		group.Go(func() error {
-			dir := filepath.Join(o.Out, fmt.Sprint("seed-", seed))
-			verdict, err := o.runOne(ctx, seed, dir)
+			verdict, err := runOne(ctx, run)
 			if err != nil {
-				return fmt.Errorf("seed %d: %w", seed, err)
+				return fmt.Errorf("%s: %w", name, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if total.Add(verdict); len(verdict.Violations) > 0 {
-				failed = append(failed, seed)
+			total.Add(verdict)
+			if len(verdict.Violations) > 0 {
+				failed = append(failed, name)
 			} else if len(verdict.Excused) == 0 && !o.keep {
-				fmt.Fprintf(cmd.OutOrStdout(), "seed %d: ok\n", seed)
-				return os.RemoveAll(dir)
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: ok\n", name)
+				return os.RemoveAll(run.Out)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "seed %d, in %s:\n  %s\n", seed, dir, strings.ReplaceAll(strings.TrimSpace(verdict.String()), "\n", "\n  "))
+			fmt.Fprintf(cmd.OutOrStdout(), "%s, in %s:\n  %s\n", name, run.Out, strings.ReplaceAll(strings.TrimSpace(verdict.String()), "\n", "\n  "))
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if fmt.Fprintf(cmd.OutOrStdout(), "in all %d runs:\n%s", o.runs, total.Summary()); failed != nil {
-		return fmt.Errorf("%w with seeds %v", errBroken, failed)
+	fmt.Fprintf(cmd.OutOrStdout(), "in all %d runs:\n%s", runs, total.Summary())
+	if failed != nil {
+		return fmt.Errorf("%w in %s", errBroken, strings.Join(failed, ", "))
 	}
 	return nil
 }
 
-// runOne records a seed in a process of its own, and judges the record.
-func (o faultsOptions) runOne(ctx context.Context, seed uint64, dir string) (judge.Verdict, error) {
+// runOne records a run in a process of its own, and judges the record.
+func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
 	self, err := os.Executable()
-	if err = cmp.Or(err, ctx.Err(), os.RemoveAll(dir)); err != nil {
+	if err = cmp.Or(err, ctx.Err(), os.RemoveAll(o.Out)); err != nil {
 		return judge.Verdict{}, err
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
-		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(seed), "--for", o.Length.String(), "--out", dir}}
+		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill, "--out", o.Out}}
 	if _, err := child.Output(ctx); err != nil {
 		return judge.Verdict{}, err
 	}
-	h, err := history.Load(filepath.Join(dir, chaos.HistoryFile))
+	h, err := history.Load(filepath.Join(o.Out, chaos.HistoryFile))
 	if err != nil {
 		return judge.Verdict{}, err
 	}

@@ -94,6 +94,7 @@ func TestCommands(t *testing.T) {
 			t.Skip("needs root, namespaces and ip")
 		}
 		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
+		shell(t, "slipway-lab faults --drill survivors,backup --parallel 2 --out drills")
 	})
 
 	t.Run("shaped fleet", func(t *testing.T) {

@@ -94,6 +94,18 @@ func (n *node) restore(backup string) error {
 	return os.CopyFS(n.Data, os.DirFS(backup))
 }
 
+// onlyStore is the detail of a loss that spares the rest of the disk.
+const onlyStore = "only its store"
+
+// restoreStore does the same for the store alone, as when that has a disk of its own.
+func (n *node) restoreStore(backup string) error {
+	store := filepath.Join(n.Data, "store")
+	if err := os.RemoveAll(store); err != nil || backup == "" {
+		return err
+	}
+	return os.CopyFS(store, os.DirFS(filepath.Join(backup, "store")))
+}
+
 // damagePacks calls harm on each pack that has any bytes. Clean-up may take one meanwhile.
 func (n *node) damagePacks(harm func(pack *os.File, size int64) error) error {
 	n.damaged = true

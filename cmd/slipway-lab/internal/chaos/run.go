@@ -2,8 +2,9 @@
 // breaks them while a workload runs. The seed fixes the cluster's shape and each
 // party's choices; how they interleave is up to the machine.
 //
-// It stays within Slipway's one assumption: at most a minority of origin nodes
-// is on an old or empty disk at once, and only one ever has damaged packs.
+// Random faults stay within Slipway's one assumption: at most a minority of origin
+// nodes is on an old or empty disk at once, and only one ever has damaged packs.
+// A drill goes beyond it, and does what the manual tells the operator to.
 package chaos
 
 import (
@@ -43,6 +44,7 @@ type Options struct {
 	Binary  string
 	Seed    uint64 // odd seeds get three origin nodes, and even ones five
 	Length  time.Duration
+	Drill   string // one of [Drills], in place of random faults
 	Scratch string // a private tmpfs
 	Out     string // for the history and the servers' logs
 }
@@ -67,20 +69,41 @@ type run struct {
 // Run builds a cluster, breaks it for a time, heals it, and leaves the record.
 func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	r := &run{Options: o, clocks: rig.HasClock(o.Binary)}
-	if err = r.build(ctx, hub); r.cluster != nil {
+	origins := 5 - 2*int(o.Seed%2)
+	kept := retention
+	var script func(*drill) error
+	for _, d := range disasters {
+		if d.name == o.Drill {
+			origins = pick(r.lane(ctx, "size"), d.origins)
+			kept = drillRetention
+			script = d.script
+		}
+	}
+	err = r.build(ctx, hub, origins, kept)
+	if r.cluster != nil {
 		defer r.cluster.Close()
 	}
 	if err != nil {
 		return err
 	}
-	header := history.Header{Seed: o.Seed, Folder: "lab", Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors), FaultsKnown: true}
+	header := history.Header{Seed: o.Seed, Folder: "lab", Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors),
+		Drill: o.Drill, FaultsKnown: o.Drill == ""}
 	if r.recorder, err = history.Create(filepath.Join(o.Out, HistoryFile), header); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
 	users := r.cluster.CLI
 	users.State = filepath.Join(o.Scratch, "users")
-	if r.load, err = workload.Start(ctx, workload.Options{CLI: users, Recorder: r.recorder, Settle: settle}); err != nil {
+	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle}
+	if script != nil {
+		return r.runDrill(ctx, load, script)
+	}
+	return r.runFaults(ctx, load)
+}
+
+// runFaults breaks every server at random.
+func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) {
+	if r.load, err = workload.Start(ctx, load); err != nil {
 		return err
 	}
 
@@ -108,8 +131,7 @@ func urls(nodes []*node) (all []string) {
 }
 
 // build starts the origin nodes and the mirrors.
-func (r *run) build(ctx context.Context, hub *network.Hub) (err error) {
-	origins := 5 - 2*int(r.Seed%2)
+func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retention time.Duration) (err error) {
 	var addrs []string
 	for i := range origins + 1 + mirrors {
 		host, err := hub.AddHost(ctx, i)

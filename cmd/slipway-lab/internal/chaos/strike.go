@@ -58,18 +58,24 @@ func (l *lane) inflict(n *node, f *history.Fault) (undo func() error, err error)
 	if f.Kind == history.RollBack && len(n.backups) == 0 { // this one makes the first
 		f.Kind = history.Kill
 	}
+	restore := n.restore
+	if slices.Contains(losses, f.Kind) && l.oneIn(3) {
+		restore = n.restoreStore
+		f.Detail = onlyStore + " "
+	}
 	switch f.Kind {
 	case history.Wipe:
-		err = n.restore("")
+		err = restore("")
 	case history.RollBack:
-		err = n.restore(pick(l, n.backups))
+		err = restore(pick(l, n.backups))
 	default:
 		if len(n.backups) < 3 {
 			err = n.backUp()
 		}
 	}
 	if f.Kind == history.Reboot || slices.Contains(losses, f.Kind) && l.oneIn(2) {
-		f.Detail, err = "without its mark", errors.Join(err, os.RemoveAll(n.Marks))
+		f.Detail += "without its mark"
+		err = errors.Join(err, os.RemoveAll(n.Marks))
 	}
 	return n.Start, err
 }

@@ -34,6 +34,8 @@ type Header struct {
 	Origins []string `json:"origins"` // URLs, which name servers throughout
 	Spares  []string `json:"spares,omitempty"`
 	Mirrors []string `json:"mirrors"`
+	// Drill names the disaster of a run that only adds files, and may span a recovery.
+	Drill string `json:"drill,omitempty"`
 	// FaultsKnown says that whatever isn't recorded as a Fault didn't happen.
 	FaultsKnown bool `json:"faults_known"`
 }
@@ -124,6 +126,8 @@ type Read struct {
 	All string `json:"all,omitempty"`
 	// Restricted marks a client that was told which servers to use.
 	Restricted bool `json:"restricted,omitempty"`
+	// New marks a client that had nothing but repo.toml.
+	New bool `json:"new,omitempty"`
 	// Final marks the audit, made once all publishes and faults have ended.
 	Final bool `json:"final,omitempty"`
 
@@ -158,6 +162,9 @@ const (
 	Rotate   FaultKind = "rotate"    // the online key is replaced; it has no server
 	Join     FaultKind = "join"      // it becomes a member; it was down from the start
 	Retire   FaultKind = "retire"    // it is removed for good
+	Vouch    FaultKind = "vouch"     // the admin vouches for its disk
+	Recover  FaultKind = "recover"   // the origin starts again from it; this ends when all must have heard
+	Blackout FaultKind = "blackout"  // every origin node is down; it has no server
 )
 
 // Fault is something done to a server. Its span ends when the cause is removed.
@@ -166,6 +173,9 @@ type Fault struct {
 	Kind   FaultKind `json:"kind"`
 	Server string    `json:"server,omitempty"`
 	Detail string    `json:"detail,omitempty"`
+	// A recovery must keep the versions up to Kept, and gave out numbers from Fresh on.
+	Kept  uint64 `json:"kept,omitempty"`
+	Fresh uint64 `json:"fresh,omitempty"`
 }
 
 // Hiccup is a time in which the recorder's machine failed to run it.

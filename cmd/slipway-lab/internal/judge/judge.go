@@ -82,7 +82,9 @@ func Judge(h *history.History) Verdict {
 	for _, incident := range h.Incidents {
 		t.fail(incident.At, Sound, "%s", incident.Text)
 	}
-	if t.buildVersions() {
+	if h.Drill != "" {
+		t.judgeDrill()
+	} else if t.buildVersions() {
 		t.checkPublishes()
 		t.checkLinearizable()
 		t.checkContent()

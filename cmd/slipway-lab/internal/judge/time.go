@@ -16,11 +16,8 @@ const (
 	CatchUpLimit = 10 * time.Second
 )
 
-// checkTime looks for stalls that no fault explains.
-func (t *trial) checkTime() {
-	for _, h := range t.Hiccups {
-		t.verdict.Hiccups += h.End - h.Start
-	}
+// publishGaps returns the times between decided publishes, and notes the longest.
+func (t *trial) publishGaps() (gaps []history.Span) {
 	var decided []time.Duration
 	for _, p := range t.Publishes {
 		if p.Decided() {
@@ -29,11 +26,19 @@ func (t *trial) checkTime() {
 	}
 	decided = append(decided, t.Publishes[len(t.Publishes)-1].End)
 	slices.Sort(decided)
-	var gaps []history.Span
 	for i, end := range decided[1:] {
 		gaps = append(gaps, history.Span{Start: decided[i], End: end})
 		t.verdict.LongestGap = max(t.verdict.LongestGap, end-decided[i])
 	}
+	return gaps
+}
+
+// checkTime looks for stalls that no fault explains.
+func (t *trial) checkTime() {
+	for _, h := range t.Hiccups {
+		t.verdict.Hiccups += h.End - h.Start
+	}
+	gaps := t.publishGaps()
 	if !t.FaultsKnown {
 		return
 	}

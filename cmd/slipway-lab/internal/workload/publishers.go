@@ -24,9 +24,9 @@ const (
 )
 
 // found makes the run's folder.
-func (w *Workload) found(ctx context.Context) error {
+func (w *Workload) found(ctx context.Context, first func(*actor) tree) error {
 	a := w.actor("founder")
-	files := a.firstTree()
+	files := first(a)
 	archive, _ := files.tar()
 	p := history.Publish{Client: a.name, Change: a.newChange(), New: files.digests()}
 	p = a.attempt(ctx, p, false, archive, "publish", "--tar", "-", "--prefix", w.Recorder.Folder)

@@ -53,7 +53,7 @@ type Workload struct {
 // Start publishes the run's folder and sets everyone going.
 func Start(ctx context.Context, o Options) (*Workload, error) {
 	w := &Workload{Options: o, underWay: map[string]time.Duration{}}
-	if err := w.found(ctx); err != nil {
+	if err := w.found(ctx, (*actor).firstTree); err != nil {
 		return nil, err
 	}
 	var publishing context.Context
@@ -81,6 +81,10 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 // Finish lets the publishers settle their changes, reads the newest version in
 // full from each of the servers, and stops.
 func (w *Workload) Finish(ctx context.Context, servers []string) {
+	w.finish(ctx, func(ctx context.Context) { w.audit(ctx, servers) })
+}
+
+func (w *Workload) finish(ctx context.Context, audit func(context.Context)) {
 	w.ending.Store(true)
 	giveUp := time.AfterFunc(w.Settle, w.stopPublishers)
 	w.publishers.Wait()
@@ -89,7 +93,7 @@ func (w *Workload) Finish(ctx context.Context, servers []string) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Settle)
 	defer cancel()
-	w.audit(ctx, servers)
+	audit(ctx)
 	w.stopPublishers()
 	w.stopRest()
 	w.readers.Wait()

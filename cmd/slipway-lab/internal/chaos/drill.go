@@ -1,0 +1,203 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
+)
+
+const (
+	// drillRetention outlasts every drill.
+	drillRetention = time.Hour
+	// resumeLimit is how soon publishing must go on once the operator has done what the manual says.
+	resumeLimit = 30 * time.Second
+)
+
+// A drill is a disaster that needs the operator, whose part it plays by the manual.
+// Publishers and clients carry on throughout.
+type drill struct {
+	*lane
+	ledger    *workload.Ledger
+	usersRepo string // the repo.toml that was handed out
+}
+
+// errAbandoned ends a drill whose record already says what went wrong.
+var errAbandoned = errors.New("the drill was abandoned")
+
+// runDrill plays a script, and audits the servers that are left.
+func (r *run) runDrill(ctx context.Context, o workload.Options, script func(*drill) error) (err error) {
+	d := &drill{lane: r.lane(ctx, "operator"), usersRepo: filepath.Join(r.Scratch, "handed-out.toml")}
+	if err := d.handOut(); err != nil {
+		return err
+	}
+	o.CLI.Repo = d.usersRepo
+	o.Settle = resumeLimit
+	if d.ledger, err = workload.StartLedger(ctx, o); err != nil {
+		return err
+	}
+	r.load = d.ledger.Workload
+	d.publishAWhile()
+	d.awaitCatchUp(slices.Concat(r.members, r.mirrors)...)
+	if err := script(d); err != nil && !errors.Is(err, errAbandoned) {
+		return err
+	}
+	servers := slices.Concat(r.members, r.mirrors)
+	d.ledger.Finish(ctx, urls(servers))
+	r.inspect(ctx, servers)
+	return ctx.Err()
+}
+
+// handOut gives publishers and clients the admin's repo.toml.
+func (d *drill) handOut() error {
+	text, err := os.ReadFile(d.cluster.Repo)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(d.usersRepo+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(d.usersRepo+".new", d.usersRepo)
+}
+
+// expect waits for something that the manual promises, and records its absence.
+func (d *drill) expect(what string, limit time.Duration, done func() bool) error {
+	if d.await(limit, done) {
+		return nil
+	}
+	d.recorder.Incident("waited %v for %s", limit, what)
+	return errAbandoned
+}
+
+// expectPublishing waits for every publisher to get an answer, and for several more versions.
+func (d *drill) expectPublishing(when string) error {
+	since := d.recorder.Now()
+	if err := d.expect("publishing to resume "+when, resumeLimit, func() bool { return d.load.Resumed(since) }); err != nil {
+		return err
+	}
+	if !d.publishAWhile() {
+		d.recorder.Incident("publishing stopped again %s", when)
+		return errAbandoned
+	}
+	return nil
+}
+
+// publishAWhile reports whether a few more versions were acknowledged.
+func (d *drill) publishAWhile() bool {
+	target := d.load.Acked() + 5 + d.Uint64N(10)
+	return d.await(resumeLimit, func() bool { return d.load.Acked() >= target })
+}
+
+func (d *drill) wait(length time.Duration) { d.await(length, func() bool { return false }) }
+
+// note records something that was done to a node just now.
+func (d *drill) note(n *node, kind history.FaultKind, detail string) {
+	now := d.recorder.Now()
+	d.recorder.Fault(history.Fault{Span: history.Span{Start: now, End: now}, Kind: kind, Server: n.URL, Detail: detail})
+}
+
+// cutPower ends the nodes at one moment, and takes their marks.
+func (d *drill) cutPower(nodes ...*node) (err error) {
+	for _, n := range nodes {
+		n.Pause()
+	}
+	for _, n := range nodes {
+		n.Kill()
+		d.note(n, history.Reboot, "")
+		err = errors.Join(err, os.RemoveAll(n.Marks))
+	}
+	return err
+}
+
+func start(nodes ...*node) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.Start())
+	}
+	return err
+}
+
+// separate cuts some servers off from others, until heal is called. Publishers and clients reach both.
+func (d *drill) separate(some, others []*node) (heal func() error, _ error) {
+	var flows []network.Flow
+	for _, a := range some {
+		d.note(a, history.Cut, fmt.Sprint("from ", urls(others)))
+		for _, b := range others {
+			flows = append(flows, network.Flow{From: a.host, To: b.host}, network.Flow{From: b.host, To: a.host})
+		}
+	}
+	return network.Drop(d.ctx, flows...)
+}
+
+// allMirrors includes the liar.
+func (d *drill) allMirrors() []*node { return append(slices.Clone(d.mirrors), d.liar) }
+
+// takeBackup copies a node's disk while it is stopped, and returns the newest version known to be on it.
+func (d *drill) takeBackup(n *node) (uint64, error) {
+	version := d.newestOffered(n)
+	d.stop(n)
+	d.note(n, history.Stop, "for a backup")
+	if err := errors.Join(n.backUp(), n.Start()); err != nil {
+		return 0, err
+	}
+	d.publishAWhile()
+	d.awaitCatchUp(n)
+	return version, nil
+}
+
+func (d *drill) newestOffered(nodes ...*node) (newest uint64) {
+	for _, n := range nodes {
+		newest = slices.Max(append(d.ledger.Offers(n.URL), newest))
+	}
+	return newest
+}
+
+// recoverOn runs "recover" on a node that is down, and starts it as the only member. The versions
+// up to kept must survive. It returns the fault, to be recorded with its end.
+func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault, error) {
+	f := history.Fault{Span: history.Span{Start: d.recorder.Now()}, Kind: history.Recover, Server: n.URL, Kept: kept}
+	command := n.Command
+	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
+	output, err := command.Output(d.ctx)
+	var result struct{ Version uint64 }
+	if err == nil {
+		err = json.Unmarshal([]byte(output), &result)
+	}
+	if err != nil {
+		d.recorder.Incident("%v", err)
+		return f, errAbandoned
+	}
+	f.Fresh = result.Version
+	f.Detail = output
+	d.members = []*node{n}
+	return f, n.Start()
+}
+
+// finishRecovery records a recovery that everyone can now hear of. Nodes that were
+// left behind get as long to stop as a publish may take to resume.
+func (d *drill) finishRecovery(f history.Fault) error {
+	f.End = d.recorder.Now() + judge.PublishLimit
+	d.recorder.Fault(f)
+	return d.expectPublishing("after the recovery")
+}
+
+// grow adds the spare node, as the manual's last step says.
+func (d *drill) grow() error {
+	if !d.administer("member", "add", address(d.spare), "-o", d.spareConfig) {
+		return errAbandoned
+	}
+	d.members = append(d.members, d.spare)
+	d.note(d.spare, history.Join, "")
+	if err := errors.Join(d.spare.Start(), d.handOut()); err != nil {
+		return err
+	}
+	return d.expect("the new member to be healthy", settle, d.allHealthy)
+}
