@@ -44,6 +44,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
 | | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |
+| | [internet-lab](internet-lab.md) | How is lag measured over long, lossy paths, and how strong is the swarm? |
+| | [drills](drills.md) | Why did the fault runner miss lost stores and bad recoveries? |
 | | [fault-runner](fault-runner.md) | What broke under faults, and does the judge notice? |
 | | [steady-tests](steady-tests.md) | How are tests kept from failing on a busy machine? |
 | | [reading](reading.md) | What did a fresh reading of the fast code find? |
