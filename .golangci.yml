@@ -56,7 +56,7 @@ linters:
               &fleet github.com/harborline/slipway/internal/fleet,
             ]
         services:
-          files: ["**/internal/{serve,session,transfer,consensus}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{serve,session,transfer,consensus,mirrorcheck}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -65,6 +65,7 @@ linters:
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
+              &mirrorcheck github.com/harborline/slipway/internal/mirrorcheck,
               &consensus github.com/harborline/slipway/internal/consensus,
             ]
         roles:
@@ -73,7 +74,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -86,7 +87,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/progress"
 	"github.com/harborline/slipway/internal/units"
@@ -21,12 +22,15 @@ import (
 func init() { register(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
-	var wait uint64
+	var goal admin.Goal
 	cmd := &cobra.Command{
-		Use:   "status [--wait N]",
+		Use:   "status [--wait N [--fraction F] [--deadline TIME]]",
 		Short: "Show the origin's members, and each mirror's version and lag",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkGoal(cmd, goal); err != nil {
+				return err
+			}
 			file, err := repoPath()
 			if err != nil {
 				return err
@@ -36,8 +40,8 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			var status admin.Status
-			if wait > 0 {
-				status, err = admin.AwaitFleet(cmd.Context(), repo, wait, timeout())
+			if goal.Version > 0 {
+				status, err = admin.AwaitFleet(cmd.Context(), repo, goal, timeout())
 			} else {
 				status, err = admin.ReadStatus(cmd.Context(), repo, timeout())
 			}
@@ -47,8 +51,24 @@ func newStatusCommand() *cobra.Command {
 			return errors.Join(err, printResult(cmd, status, describeStatus(status)))
 		},
 	}
-	cmd.Flags().Uint64Var(&wait, "wait", 0, "wait until every running mirror has version `N`")
+	cmd.Flags().Uint64Var(&goal.Version, "wait", 0, "wait until every running mirror, and at least one, has version `N`")
+	cmd.Flags().Float64Var(&goal.Fraction, "fraction", 0, "wait only for this share `F` of all mirrors, silent ones included, such as 0.95")
+	cmd.Flags().DurationVar(&goal.Deadline, "deadline", 0, "exit 6 after this `TIME`, and not before (default: after --timeout with no progress)")
 	return cmd
+}
+
+func checkGoal(cmd *cobra.Command, goal admin.Goal) error {
+	given := cmd.Flags().Changed
+	validFraction := 0 < goal.Fraction && goal.Fraction <= 1
+	switch {
+	case goal.Version == 0 && (given("wait") || given("fraction") || given("deadline")):
+		return fail.As(fail.ErrUsage, "give a version to wait for, as in --wait 7; versions start at 1")
+	case given("fraction") && !validFraction:
+		return fail.As(fail.ErrUsage, "--fraction must be above 0 and at most 1, such as 0.95")
+	case given("deadline") && goal.Deadline <= 0:
+		return fail.As(fail.ErrUsage, "--deadline must be above 0, such as 5m")
+	}
+	return nil
 }
 
 func describeStatus(s admin.Status) string {
@@ -76,10 +96,25 @@ func describeStatus(s admin.Status) string {
 	}
 	if len(s.Mirrors) > 0 {
 		row()
-		row("MIRROR", "VERSION", "LAG", "STATE", "URL")
+		row("MIRROR", "VERSION", "LAG", "STATE", "URL", "RELEASE")
 	}
 	for _, m := range s.Mirrors {
-		row(m.Name, strconv.FormatUint(m.Version, 10), m.Lag.Round(100*time.Millisecond).String(), mirrorState(m, s.Version), cmp.Or(m.URL, "-"))
+		row(m.Name, strconv.FormatUint(m.Version, 10), m.Lag.Round(100*time.Millisecond).String(), mirrorState(m, s.Version), cmp.Or(m.URL, "-"), cmp.Or(m.Release, "-"))
+	}
+	var notes []string
+	for _, m := range s.Mirrors {
+		if m.Problem != "" {
+			notes = append(notes, m.Name+" says: "+m.Problem)
+		}
+		if m.Unlisted != "" {
+			notes = append(notes, m.Name+" is not offered to clients: "+m.Unlisted)
+		}
+	}
+	if len(notes) > 0 {
+		row()
+	}
+	for _, note := range notes {
+		row(note)
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
@@ -91,6 +126,8 @@ func mirrorState(m fleet.MirrorView, head uint64) string {
 		return "silent for " + m.Seen.Round(time.Second).String()
 	case m.Stopped:
 		return "stopped syncing"
+	case m.Unlisted != "":
+		return "unlisted"
 	case m.Version >= head:
 		return "current"
 	case m.Left > 0:

@@ -40,48 +40,104 @@ func ReadStatus(ctx context.Context, repo config.Repo, timeout time.Duration) (S
 	return poll(ctx, repo, timeout, func(Status) error { return nil })
 }
 
-// AwaitFleet returns once the origin and every running mirror hold version, or
-// when none of them has come closer for timeout.
-func AwaitFleet(ctx context.Context, repo config.Repo, version uint64, timeout time.Duration) (Status, error) {
-	return poll(ctx, repo, timeout, func(s Status) error {
-		if s.Version < version {
-			return fmt.Errorf("the origin is at version %d", s.Version)
-		}
-		var behind []string
-		var left uint64
-		for _, m := range s.Mirrors {
-			if m.Alive && m.Version < version {
-				behind, left = append(behind, fmt.Sprintf("%s (at %d)", m.Name, m.Version)), left+m.Left
-			}
-		}
-		if len(behind) > 0 {
-			return fmt.Errorf("%d mirrors lack version %d, with %d bytes to go: %s", len(behind), version, left, strings.Join(behind[:min(len(behind), 10)], ", "))
-		}
-		if !s.Settled && len(s.Mirrors) < max(s.listed, 1) {
-			return errors.New("the leader is new, and may not have heard from every mirror")
-		}
-		return nil
-	})
+// A Goal is a state of the fleet to wait for.
+type Goal struct {
+	Version uint64
+	// Fraction is the share of all known mirrors, silent ones included, that must
+	// hold the version. Zero means every running mirror. At least one always must.
+	Fraction float64
+	// Deadline ends the wait, whatever its progress. Zero means none.
+	Deadline time.Duration
 }
 
-// poll asks the origin until unmet returns nil. A change in what it returns is progress.
+// AwaitFleet returns once the fleet meets the goal. It fails at the goal's
+// deadline or, if that has none, once the fleet has come no closer for timeout.
+func AwaitFleet(ctx context.Context, repo config.Repo, goal Goal, timeout time.Duration) (Status, error) {
+	if goal.Deadline == 0 {
+		return poll(ctx, repo, timeout, goal.unmet)
+	}
+	waiting, cancel := context.WithTimeout(ctx, goal.Deadline)
+	defer cancel()
+	status, err := poll(waiting, repo, goal.Deadline, goal.unmet)
+	if err != nil && ctx.Err() == nil {
+		err = fail.As(fail.ErrUnavailable, "gave up after %v: %v", goal.Deadline, err)
+	}
+	return status, err
+}
+
+// unmet says how s falls short of the goal.
+func (g Goal) unmet(s Status) error {
+	if s.Version < g.Version {
+		return fmt.Errorf("the origin is at version %d", s.Version)
+	}
+	var holding, running int
+	var lacking []string
+	var left uint64
+	for _, m := range s.Mirrors {
+		if !m.Alive {
+			continue
+		}
+		running++
+		if m.Version >= g.Version {
+			holding++
+		} else {
+			lacking = append(lacking, fmt.Sprintf("%s (at %d)", m.Name, m.Version))
+			left += m.Left
+		}
+	}
+	known := len(s.Mirrors) + s.Unheard
+	if !s.Settled { // any of the others may yet check in
+		known = max(known, s.listed)
+		running += known - len(s.Mirrors)
+	}
+
+	met := holding == running
+	if g.Fraction > 0 {
+		met = float64(holding)/float64(known) >= g.Fraction
+	}
+	if met && holding > 0 {
+		return nil
+	}
+	text := fmt.Sprintf("%d of %d mirrors have version %d", holding, known, g.Version)
+	if known > running {
+		text += fmt.Sprintf("; %d silent", known-running)
+	}
+	if !s.Settled && known > len(s.Mirrors) {
+		text += "; the leader is new, and has yet to hear from some"
+	}
+	if len(lacking) > 0 {
+		text += fmt.Sprintf("; %d bytes to go for %s", left, strings.Join(lacking[:min(len(lacking), 10)], ", "))
+	}
+	return errors.New(text)
+}
+
+// poll asks the origin until unmet returns nil, or has said the same for timeout.
 func poll(ctx context.Context, repo config.Repo, timeout time.Duration, unmet func(Status) error) (Status, error) {
-	var last string
+	var status Status
+	var problem error
+	var lastUnmet string
 	for deadline := time.Now().Add(timeout); ; {
-		status, err := askOrigin(ctx, repo)
+		answer, err := askOrigin(ctx, repo)
+		if ctx.Err() == nil || problem == nil {
+			status = answer
+			problem = err
+		}
 		if err == nil {
-			if err = unmet(status); err == nil {
-				return status, nil
+			problem = unmet(answer)
+			if problem == nil {
+				return answer, nil
 			}
-			if err.Error() != last {
-				last, deadline = err.Error(), time.Now().Add(timeout)
+			if problem.Error() != lastUnmet {
+				lastUnmet = problem.Error()
+				deadline = time.Now().Add(timeout)
 			}
 		}
-		if time.Now().After(deadline) {
-			return status, fail.As(fail.ErrUnavailable, "%v", err)
-		}
-		if !delay.For(ctx, pollEvery) {
+		late := time.Now().After(deadline) || !delay.For(ctx, pollEvery)
+		if errors.Is(ctx.Err(), context.Canceled) {
 			return status, ctx.Err()
+		}
+		if late {
+			return status, fail.As(fail.ErrUnavailable, "%v", problem)
 		}
 	}
 }
@@ -131,10 +187,7 @@ func askNode(ctx context.Context, url string) (s Status, err error) {
 	if s.Status, err = node.Status(ctx); err != nil || !s.led() {
 		return s, err
 	}
-	list, err := node.Mirrors(ctx)
-	if err != nil {
-		return s, err
-	}
+	list, _ := node.Mirrors(ctx) // a new leader may have none yet
 	s.listed = bytes.Count(list, []byte("\nmirror "))
 	s.View, err = node.Fleet(ctx)
 	return s, err

@@ -24,7 +24,14 @@ type member struct {
 	seen     time.Time
 	expected time.Time
 
-	// rate is how fast it says that it is, up to ampleRate; zero if it has never said.
+	checks      checks
+	bannedUntil time.Time
+	// sourceRates are how fast each relay sent to it, in its last large transfer.
+	sourceRates map[*member]units.Rate
+
+	// claimed is how fast it says that it is; zero if it has never said.
+	claimed units.Rate
+	// rate is the same, up to ampleRate.
 	rate units.Rate
 	// weight follows rate only when that halves or doubles, so noise moves no list.
 	weight units.Rate
@@ -33,16 +40,21 @@ type member struct {
 	// assigned is its arc as a seed, since assignedAt.
 	assigned   Share
 	assignedAt time.Time
+	given      Share // in its last advice
 }
 
 func newMember(name string) *member {
+	return &member{name: name, hash: hashOf(name), weight: unmeasuredRate}
+}
+
+func hashOf(name string) uint64 {
 	sum := sha256.Sum256([]byte(name))
-	return &member{name: name, hash: binary.BigEndian.Uint64(sum[:]), weight: unmeasuredRate}
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // record takes in a report.
 func (m *member) record(report Report, now time.Time) {
-	report.Root = nil
+	m.reviseChecks(report, now)
 	report.Earlier = nil
 	report.Received = nil
 	m.Report = report
@@ -50,7 +62,11 @@ func (m *member) record(report Report, now time.Time) {
 	m.expected = now
 	m.told = max(m.told, report.Version)
 
-	m.rate = min(cmp.Or(report.Link.Down, m.rate), cmp.Or(report.Link.Up, ampleRate), ampleRate)
+	m.claimed = cmp.Or(report.Link.Down, m.claimed, report.Link.Up)
+	if report.Link.Up > 0 {
+		m.claimed = min(m.claimed, report.Link.Up)
+	}
+	m.rate = min(m.claimed, ampleRate)
 	if m.rate > 0 && (m.rate > 2*m.weight || 2*m.rate < m.weight) {
 		m.weight = m.rate
 	}
@@ -60,5 +76,5 @@ func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfte
 
 // usable reports whether other mirrors can be told to fetch from m.
 func (m *member) usable(now time.Time) bool {
-	return m.Mesh && m.Relay && m.URL != "" && !m.Stopped && now.Sub(m.expected) < lateAfter
+	return m.Mesh && m.Relay && m.checks.passed != nil && !m.Stopped && now.Sub(m.expected) < lateAfter
 }

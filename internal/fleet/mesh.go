@@ -25,6 +25,7 @@ type mesh struct {
 	arranged time.Time
 	centres  centres
 	regions  []*region // one for each centre
+	byURL    map[string]*member
 }
 
 type region struct {
@@ -50,11 +51,12 @@ func (r *Register) arrange(now time.Time) {
 			m.assigned = Share{}
 		}
 	}
-	next := mesh{arranged: now, centres: findCentres(relays, r.mesh.centres)}
+	next := mesh{arranged: now, centres: findCentres(relays, r.mesh.centres), byURL: map[string]*member{}}
 	for range next.centres {
 		next.regions = append(next.regions, new(region))
 	}
 	for _, m := range relays {
+		next.byURL[m.URL] = m
 		region := next.regionOf(m)
 		region.relays = append(region.relays, m)
 	}
@@ -93,6 +95,15 @@ func (g *region) findStrong(due uint64) {
 	version := min(due, bestFew(g.relays, func(m *member) uint64 { return m.Version }))
 	current := slices.DeleteFunc(slices.Clone(g.relays), func(m *member) bool { return m.Version < version })
 	rate := float64(bestFew(current, func(m *member) units.Rate { return m.rate }))
+	unmeasured := 0
+	for _, m := range current {
+		if m.rate == 0 {
+			unmeasured++
+		}
+	}
+	if 2*unmeasured > len(current) {
+		rate = 0 // the first few to be measured may not be the best
+	}
 
 	var others []*member
 	for _, m := range g.relays {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -20,6 +21,7 @@ type world struct {
 	mirrors  []*simulated
 	byURL    map[string]*simulated
 	version  uint64
+	list     []trust.Mirror // as last signed
 }
 
 type simulated struct {
@@ -30,6 +32,9 @@ type simulated struct {
 	dead    bool
 	frozen  bool // it gets no new version
 	claim   units.Rate
+	outcome *Outcome // of a check, if not the natural one
+	checked int
+	advice  Advice
 	sources []string
 	next    time.Time
 }
@@ -58,8 +63,11 @@ func newWorld(t testing.TB, n int) *world {
 }
 
 func (w *world) elect() {
-	w.register = NewRegister([]string{"http://origin"}, w.now)
-	w.register.Published(w.version, w.now)
+	var told Told
+	if w.register != nil {
+		told = w.register.Told()
+	}
+	w.register = NewRegister([]string{"http://origin"}, trust.Root{Version: w.version, Stamp: w.now.Unix()}, told, w.now)
 }
 
 func (w *world) publish() {
@@ -80,10 +88,28 @@ func (w *world) run(d time.Duration, each ...func()) {
 				w.checkIn(m)
 			}
 		}
+		for _, check := range w.register.DueChecks(len(w.mirrors), w.now) {
+			w.register.Checked(check, w.check(check), w.now)
+		}
+		if w.now.Nanosecond() == 0 {
+			w.list = w.register.Mirrors(w.list, w.now)
+		}
 		for _, f := range each {
 			f()
 		}
 	}
+}
+
+func (w *world) check(check Check) Outcome {
+	m := w.byURL[check.URL]
+	if m == nil || m.dead {
+		return Outcome{Failure: "connection refused"}
+	}
+	m.checked++
+	if m.outcome != nil {
+		return *m.outcome
+	}
+	return Outcome{Offered: m.Version, Compared: m.Version > 0}
 }
 
 func (w *world) checkIn(m *simulated) {
@@ -101,6 +127,7 @@ func (w *world) checkIn(m *simulated) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	m.advice = advice
 	m.Advised = true
 	m.Share = advice.Share
 	if len(advice.Sources) > 0 {
@@ -151,10 +178,15 @@ func (w *world) wantNoHole() {
 	}
 }
 
-// advice describes every mirror's share and its first dozen sources.
-func (w *world) advice() (all []string) {
+// placement is a mirror's share and its first dozen sources.
+type placement struct {
+	share   Share
+	sources [12]string
+}
+
+func (w *world) advice() (all []placement) {
 	for _, m := range w.mirrors {
-		all = append(all, fmt.Sprint(m.Share, m.sources[:12]))
+		all = append(all, placement{m.Share, [12]string(m.sources)})
 	}
 	return all
 }

@@ -47,6 +47,8 @@ type Report struct {
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
 	Stopped bool `json:"stopped,omitempty"`
+	// Problem is the first of the problems on its own status page.
+	Problem string `json:"problem,omitempty"`
 
 	Link Link `json:"link"`
 	// OriginRTT is the shortest round trip that it has lately had to the origin.
@@ -66,6 +68,9 @@ type Advice struct {
 	// Share is the part of every version that the mirror is to fetch from the
 	// origin. It replaces the last one, even if it is empty.
 	Share Share `json:"share,omitzero"`
+	// Unlisted says why the mirror's URL is not offered to clients, if that is
+	// because of a check from outside.
+	Unlisted string `json:"unlisted,omitempty"`
 	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`
 	// Newest is the origin's newest version. The register leaves it to its caller.

@@ -56,7 +56,7 @@ func findCentres(relays []*member, old centres) centres {
 	measured := 0
 	for _, m := range relays {
 		if m.OriginRTT > 0 {
-			counts[min(m.OriginRTT, farthest).Round(rttStep)/rttStep]++
+			counts[m.OriginRTT.Round(rttStep)/rttStep]++
 			measured++
 		}
 	}

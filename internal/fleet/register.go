@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -30,24 +30,27 @@ const (
 // Register is the leader's record of the fleet. It is safe for concurrent use.
 type Register struct {
 	started time.Time
+	head    trust.Root // the origin's newest version at that time
 
 	mu      sync.Mutex
 	origins []string
 	members map[string]*member // by name
 	sorted  []*member          // the same, in order of name
+	unheard Told               // mirrors known only from an earlier leader
 	spreads []*spread          // of the latest versions, oldest first
-	due     uint64             // the newest version published more than behindAfter ago
+	due     uint64             // the newest version that every mirror has had time to get
 
 	mesh mesh
-	// grown is when a relay last became usable.
+	// grown is when a relay last appeared, or became usable.
 	grown time.Time
 	// inherited says that some mirror had advice from an earlier leader.
 	inherited bool
 }
 
-// NewRegister starts an empty register. origins are the origin nodes' public URLs.
-func NewRegister(origins []string, now time.Time) *Register {
-	return &Register{started: now, origins: origins, members: map[string]*member{}}
+// NewRegister starts a register. origins are the origin nodes' public URLs, head
+// is the newest version, and told is what the last leader's register had.
+func NewRegister(origins []string, head trust.Root, told Told, now time.Time) *Register {
+	return &Register{started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -59,14 +62,9 @@ func (r *Register) SetOrigins(origins []string) {
 
 // CheckIn records a report from the mirror whose granted key has that name.
 func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, error) {
-	report.URL = strings.TrimRight(report.URL, "/")
-	if report.URL != "" {
-		if err := trust.CheckURL(report.URL); err != nil {
-			return Advice{}, err
-		}
-	}
-	if !report.Share.valid() {
-		return Advice{}, errors.New("the reported share is no arc of the ring")
+	report, err := report.bounded()
+	if err != nil {
+		return Advice{}, err
 	}
 
 	r.mu.Lock()
@@ -80,21 +78,40 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		r.inherited = r.inherited || report.Advised
 	}
 	wasUsable := m.usable(now)
-	r.recordArrival(m.told, report, now)
-	m.record(report, now)
-	if m.usable(now) && !wasUsable {
+	if report.Mesh && report.Relay && report.URL != m.URL {
 		r.grown = now
 	}
-	if m.usable(now) != wasUsable || now.Sub(r.mesh.arranged) >= arrangeEvery {
+	r.recordArrival(m.told, report, now)
+	r.recordSources(m, report)
+	oldWeight := m.weight
+	m.record(report, now)
+	r.noteUsable(m, wasUsable, now)
+	// This answer is the only chance for some time to make m a seed.
+	mayBecomeSeed := m.usable(now) && m.weight != oldWeight
+	if mayBecomeSeed || now.Sub(r.mesh.arranged) >= arrangeEvery {
 		r.arrange(now)
 	}
 	advice := r.advise(m, now)
 	m.expected = now.Add(advice.Next)
+	m.given = advice.Share
 	return advice, nil
+}
+
+// noteUsable has the mesh arranged again if m has joined or left it.
+func (r *Register) noteUsable(m *member, was bool, now time.Time) {
+	if m.usable(now) == was {
+		return
+	}
+	r.mesh.arranged = time.Time{}
+	if !was {
+		r.grown = now
+	}
 }
 
 func (r *Register) add(name string) *member {
 	m := newMember(name)
+	m.told = r.unheard[name]
+	delete(r.unheard, name)
 	r.members[name] = m
 	at, _ := slices.BinarySearchFunc(r.sorted, name, func(m *member, name string) int { return strings.Compare(m.name, name) })
 	r.sorted = slices.Insert(r.sorted, at, m)
@@ -103,7 +120,7 @@ func (r *Register) add(name string) *member {
 
 // advise answers a mirror that has just reported.
 func (r *Register) advise(m *member, now time.Time) Advice {
-	advice := Advice{Told: m.told, Next: checkInEvery}
+	advice := Advice{Told: m.told, Unlisted: m.whyUnlisted(), Next: checkInEvery}
 	if r.listening(now) {
 		advice.Share = m.Share
 		if !m.Advised {
@@ -112,13 +129,16 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		return advice
 	}
 	advice.Sources = r.sourcesFor(m)
+	region := r.mesh.regionOf(m)
 	if m.usable(now) {
-		advice.Share = r.mesh.regionOf(m).shareFor(m, now)
+		advice.Share = region.shareFor(m, now)
+	} else if m.awaitsCheck() {
+		advice.Share = m.Share
 	}
 	// In a fleet that is starting, the first to check in knew of few others.
 	starting := m.Mesh && now.Sub(r.grown) < 2*checkInSoon && (len(advice.Sources) < sourceCount || !m.Advised)
 	switch {
-	case starting, advice.Share != m.Share, advice.Share != m.assigned:
+	case starting, m.awaitsCheck(), region.mayNeed(m, now), advice.Share != m.Share, advice.Share != m.assigned:
 		advice.Next = checkInSoon
 	case !advice.Share.Empty():
 		advice.Next = seedCheckInEvery
@@ -135,6 +155,7 @@ func (r *Register) Forget(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.drop(func(m *member) bool { return m.name == name })
+	delete(r.unheard, name)
 	r.mesh.arranged = time.Time{}
 }
 
@@ -148,27 +169,15 @@ func (r *Register) drop(gone func(*member) bool) {
 	})
 }
 
-// Settled reports whether every running mirror has had time to check in. Until
-// then the register's lists are partial, and should not replace an earlier one.
+// Settled reports whether every running mirror has had time to check in.
 func (r *Register) Settled(now time.Time) bool { return now.Sub(r.started) > 3*checkInEvery/2 }
-
-// Mirrors lists, by name, the mirrors to offer to clients.
-func (r *Register) Mirrors(now time.Time) (list []trust.Mirror) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.age(now)
-	for _, m := range r.sorted {
-		if m.URL != "" && m.alive(now) {
-			fresh := !m.Stopped && m.Version >= max(1, r.due)
-			list = append(list, trust.Mirror{Name: m.name, URL: m.URL, Uplink: m.weight, Relay: m.Relay, Fresh: fresh})
-		}
-	}
-	return list
-}
 
 // age applies the passing of time.
 func (r *Register) age(now time.Time) {
 	r.drop(func(m *member) bool { return now.Sub(m.seen) > forgetAfter })
+	if now.Sub(r.started) > forgetAfter {
+		clear(r.unheard)
+	}
 	for _, s := range r.spreads {
 		if now.Sub(s.published) > behindAfter {
 			r.due = max(r.due, s.version)

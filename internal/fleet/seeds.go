@@ -49,7 +49,12 @@ func (g *region) chooseSeeds(now time.Time) {
 	}
 
 	// Seeds stay. A free place goes to whoever is furthest along, and then to
-	// whoever will hear of it first.
+	// whoever will hear of it first. One that has yet to hear is no seed so far.
+	for _, m := range g.strong {
+		if m.given.Empty() {
+			m.assigned = Share{}
+		}
+	}
 	candidates := slices.Clone(g.strong)
 	slices.SortStableFunc(candidates, func(a, b *member) int {
 		return cmp.Or(cmp.Compare(b.assigned.Width, a.assigned.Width), cmp.Compare(b.Version, a.Version), a.expected.Compare(b.expected))
@@ -86,10 +91,20 @@ func (g *region) chooseSeeds(now time.Time) {
 // costs less than one that nobody fetches.
 func (g *region) shareFor(m *member, now time.Time) Share {
 	for _, heir := range g.seeds {
-		takingOver := heir != m && !heir.Share.covers(heir.assigned) && now.Sub(heir.assignedAt) < handoverTime
-		if takingOver && m.Share.overlap(heir.assigned) > rounding {
+		if heir != m && heir.takingOver(now) && m.Share.overlap(heir.assigned) > rounding {
 			return m.assigned.span(m.Share)
 		}
 	}
 	return m.assigned
+}
+
+// takingOver reports whether a seed has yet to say that it holds its new arc.
+func (m *member) takingOver(now time.Time) bool {
+	return !m.Share.covers(m.assigned) && now.Sub(m.assignedAt) < handoverTime
+}
+
+// mayNeed reports whether the region's shares are moving, and may come to m next.
+func (g *region) mayNeed(m *member, now time.Time) bool {
+	moving := slices.ContainsFunc(g.seeds, func(seed *member) bool { return seed.takingOver(now) })
+	return moving && slices.Contains(g.strong, m)
 }

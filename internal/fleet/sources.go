@@ -76,17 +76,21 @@ func (p picker) pick(relays []*member, n int, weight func(*member) float64) []st
 		url  string
 		rank float64
 	}
-	ranking := make([]ranked, 0, len(relays))
+	best := make([]ranked, 0, n+1) // lowest rank first
 	for _, relay := range relays {
-		if relay.Version >= p.oldest {
-			uniform := float64(rand.NewPCG(p.mirror.hash, relay.hash).Uint64()) / math.MaxUint64
-			ranking = append(ranking, ranked{relay.URL, -math.Log(uniform) / weight(relay)})
+		uniform := float64(rand.NewPCG(p.mirror.hash, relay.hash).Uint64()) / math.MaxUint64
+		rank := -math.Log(uniform) / weight(relay)
+		outranked := len(best) == n && rank >= best[n-1].rank
+		if outranked || relay.Version < p.oldest || p.taken[relay.URL] {
+			continue
 		}
+		at, _ := slices.BinarySearchFunc(best, rank, func(r ranked, rank float64) int { return cmp.Compare(r.rank, rank) })
+		best = slices.Insert(best, at, ranked{relay.URL, rank})
+		best = best[:min(len(best), n)]
 	}
-	slices.SortFunc(ranking, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
 	var urls []string
-	for _, relay := range ranking {
-		if len(urls) < n && !p.taken[relay.url] {
+	for _, relay := range best {
+		if !p.taken[relay.url] { // several keys may claim one URL
 			p.taken[relay.url] = true
 			urls = append(urls, relay.url)
 		}

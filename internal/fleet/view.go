@@ -2,7 +2,10 @@ package fleet
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/harborline/slipway/internal/units"
 )
 
 // keptSpreads is how many recent versions have their spread recorded.
@@ -19,7 +22,7 @@ type spread struct {
 func (r *Register) Published(version uint64, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if n := len(r.spreads); n > 0 && r.spreads[n-1].version >= version {
+	if n := len(r.spreads); version <= r.head.Version || (n > 0 && r.spreads[n-1].version >= version) {
 		return
 	}
 	r.age(now)
@@ -30,7 +33,7 @@ func (r *Register) Published(version uint64, now time.Time) {
 func (r *Register) recordArrival(before uint64, report Report, now time.Time) {
 	for _, s := range r.spreads {
 		if before < s.version && s.version <= report.Version {
-			held := max(0, report.Held)
+			held := report.Held
 			for version, since := range report.Earlier {
 				if version >= s.version {
 					held = max(held, since)
@@ -44,7 +47,10 @@ func (r *Register) recordArrival(before uint64, report Report, now time.Time) {
 // View is the fleet as the status command and page show it.
 type View struct {
 	// Settled is false while a new leader may not have heard every mirror.
-	Settled bool         `json:"settled"`
+	Settled bool `json:"settled"`
+	// Unheard counts the mirrors that it is waiting to hear. Once it has settled
+	// they are among Mirrors, as silent.
+	Unheard int          `json:"unheard,omitempty"`
 	Mirrors []MirrorView `json:"mirrors"`
 	Spreads []SpreadView `json:"spreads"`
 }
@@ -62,9 +68,17 @@ type MirrorView struct {
 	Alive   bool          `json:"alive"`
 	Left    uint64        `json:"left,omitempty"`
 	Stopped bool          `json:"stopped,omitempty"`
-	Relay   bool          `json:"relay"`
-	Link    Link          `json:"link"`
-	Share   Share         `json:"share,omitzero"`
+	// Problem and Release are the mirror's own word.
+	Problem string `json:"problem,omitempty"`
+	Release string `json:"release,omitempty"`
+	// Listed says that it is offered to clients, with that Weight. If a check from
+	// outside keeps it off the list, Unlisted says why.
+	Listed   bool       `json:"listed"`
+	Weight   units.Rate `json:"weight,omitempty"`
+	Unlisted string     `json:"unlisted,omitempty"`
+	Relay    bool       `json:"relay"`
+	Link     Link       `json:"link"`
+	Share    Share      `json:"share,omitzero"`
 }
 
 // SpreadView is how long one version took to reach the mirrors that have it.
@@ -82,15 +96,25 @@ func (r *Register) View(now time.Time) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	view := View{Settled: r.Settled(now)}
+	weights := r.weights(now)
 	for _, m := range r.sorted {
 		v := MirrorView{
-			Name: m.name, URL: m.URL, Version: m.Version, Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Left: m.Left, Stopped: m.Stopped, Relay: m.Relay, Link: m.Link, Share: m.Share,
+			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
+			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release,
+			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link, Share: m.Share,
 		}
-		if i := slices.IndexFunc(r.spreads, func(s *spread) bool { return s.version > m.Version }); i >= 0 {
-			v.Lag = now.Sub(r.spreads[i].published)
+		if v.Listed {
+			v.Weight = weights[m]
 		}
 		view.Mirrors = append(view.Mirrors, v)
+	}
+	if view.Settled {
+		for name, version := range r.unheard {
+			view.Mirrors = append(view.Mirrors, MirrorView{Name: name, Version: version, Lag: r.lag(version, now), Seen: now.Sub(r.started)})
+		}
+		slices.SortFunc(view.Mirrors, func(a, b MirrorView) int { return strings.Compare(a.Name, b.Name) })
+	} else {
+		view.Unheard = len(r.unheard)
 	}
 	for _, s := range r.spreads {
 		v := SpreadView{Version: s.version, Published: s.published, Reached: len(s.lags)}
@@ -102,9 +126,15 @@ func (r *Register) View(now time.Time) View {
 	return view
 }
 
-func rank(last bool) int {
-	if last {
-		return 1
+// lag returns how long ago the oldest known version after that one was published.
+func (r *Register) lag(version uint64, now time.Time) time.Duration {
+	if version < r.head.Version { // a stamp may run ahead of the clock
+		return max(now.Sub(time.Unix(r.head.Stamp, 0)), now.Sub(r.started))
+	}
+	for _, s := range r.spreads {
+		if version < s.version {
+			return now.Sub(s.published)
+		}
 	}
 	return 0
 }

@@ -21,6 +21,7 @@ const (
 	storing
 	keepingUp
 	checkingIn
+	beingListed
 	cleanUp
 	activities
 )
@@ -31,12 +32,13 @@ var complaints = [activities]struct {
 	failing, recovered string
 	grace              time.Duration
 }{
-	listening:  {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
-	syncing:    {"the next version can't be fetched", "syncing again", 5 * time.Second},
-	storing:    {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
-	keepingUp:  {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
-	checkingIn: {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
-	cleanUp:    {"old versions can't be cleaned up", "cleaning up again", 0},
+	listening:   {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
+	syncing:     {"the next version can't be fetched", "syncing again", 5 * time.Second},
+	storing:     {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
+	keepingUp:   {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
+	checkingIn:  {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
+	beingListed: {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
+	cleanUp:     {"old versions can't be cleaned up", "cleaning up again", 0},
 }
 
 // health is what a mirror says of itself. It logs each problem once when it
@@ -84,6 +86,22 @@ func (h *health) failing(among ...activity) bool {
 	return slices.ContainsFunc(among, func(a activity) bool { return h.problems[a].cause != nil })
 }
 
+// first describes the first of the activities that has a problem, if any has.
+func (h *health) first(among ...activity) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, a := range among {
+		if h.problems[a].logged {
+			return h.describe(a)
+		}
+	}
+	return ""
+}
+
+func (h *health) describe(a activity) string {
+	return fmt.Sprintf("%s: %v", complaints[a].failing, h.problems[a].cause)
+}
+
 // reportSync sorts the outcome of a sync into want of space and other trouble.
 func (h *health) reportSync(err error) {
 	if errors.Is(err, store.ErrFull) {
@@ -111,7 +129,7 @@ func (h *health) status() wire.Status {
 	}
 	for a, p := range h.problems {
 		if p.logged {
-			status.Problems = append(status.Problems, fmt.Sprintf("%s: %v", complaints[a].failing, p.cause))
+			status.Problems = append(status.Problems, h.describe(activity(a)))
 		}
 	}
 	return status

@@ -56,6 +56,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	calls.HandleFunc("GET "+logPath, n.serveLog)
 	fetchAheadCall.Handle(calls, n.fetchAhead)
 	relayCall.Handle(calls, n.relay)
+	toldCall.Handle(calls, n.ownTold)
 	roomCall.Handle(calls, n.room)
 	fitCall.Handle(calls, n.fitToLead)
 	fleetCall.Handle(calls, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })

@@ -436,37 +436,3 @@ func TestAnOriginThatLostARotationReusesNoNumberForThoseWhoSawIt(t *testing.T) {
 		}
 	})
 }
-
-func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
-		ctx := t.Context()
-		version := c.Publish(files{"f": "one"})
-		for _, name := range []string{"good", "gone"} {
-			_, err := c.Client(c.Grant(credential.Mirror, name)).CheckIn(ctx, fleet.Report{URL: "http://127.0.0.1:1/" + name, Version: version})
-			check(t, err)
-		}
-		if status, err := admin.AwaitFleet(ctx, c.Repo, version, time.Minute); err != nil || len(status.Mirrors) != 2 {
-			t.Fatalf("%+v, %v", status, err)
-		}
-		_, err := admin.AwaitFleet(ctx, c.Repo, version+1, 0)
-		wantError(t, err, fail.ErrUnavailable)
-		check(t, c.Admin.Revoke(ctx, "gone"))
-		wantList := func(n *testcluster.Node, firstOrigin string) {
-			testcluster.Eventually(t, func() error {
-				chain, _ := c.Repo.Chain()
-				note, _ := n.Reader().Mirrors(ctx)
-				list, err := chain.OpenMirrors(note)
-				if err == nil && (len(list.Mirrors) != 1 || list.Mirrors[0].Name != "good" || list.Origins[0] != firstOrigin) {
-					err = fmt.Errorf("%s lists %+v", n.Address, list)
-				}
-				return err
-			})
-		}
-		old := c.Leader()
-		for _, n := range c.Nodes {
-			wantList(n, old.URL)
-		}
-		old.Stop()
-		wantList(c.Leader(), c.Leader().URL)
-	})
-}

@@ -3,15 +3,12 @@ package origin
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -22,9 +19,6 @@ const (
 	heartbeatEvery = 30 * time.Second
 	// announceEvery is how often the leader looks for news for the mirror list.
 	announceEvery = 500 * time.Millisecond
-	// A list that differs only in its mirrors' details is signed this rarely,
-	// because every client fetches each new one.
-	detailsEvery = 5 * time.Second
 )
 
 // A term is this node's time as leader.
@@ -47,6 +41,10 @@ func (n *node) observe() consensus.Status {
 
 // followStanding starts and ends the node's terms as leader.
 func (n *node) followStanding(ctx context.Context) {
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	keeping.Go(func() { n.keepTold(ctx) })
+
 	var leading sync.WaitGroup
 	var led uint64 // the Raft term, while leading
 	resign := func() {}
@@ -78,12 +76,13 @@ func (n *node) lead(ctx context.Context) {
 	if !n.takeOffice(ctx) {
 		return
 	}
-	t := &term{ctx: ctx, register: fleet.NewRegister(n.originURLs(), time.Now()), intakes: newIntakes(), announcing: semaphore.NewWeighted(1)}
+	t := &term{ctx: ctx, register: n.newRegister(), intakes: newIntakes(), announcing: semaphore.NewWeighted(1)}
 	n.term.Store(t)
 	defer n.term.CompareAndSwap(t, nil)
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	ticking.Go(func() { n.countTime(ctx) })
+	ticking.Go(func() { n.checkMirrors(t) })
 	ticking.Go(func() { every(ctx, reviewEvery, func() { n.reviewLead(ctx) }) })
 	ticking.Go(func() { every(ctx, time.Minute, func() { n.pruneIntakes(t) }) })
 	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
@@ -129,10 +128,8 @@ func (n *node) announce(ctx context.Context, t *term) error {
 	defer t.announcing.Release(1)
 	now, posted := time.Now(), n.board.State()
 	t.register.SetOrigins(n.originURLs())
-	list := trust.MirrorList{Repository: n.config.Repo.Name, Time: now, Origins: n.originURLs(), Mirrors: n.offered(t, posted.Mirrors.Mirrors, now)}
-	sameServers := slices.Equal(list.Origins, posted.Mirrors.Origins) &&
-		slices.EqualFunc(list.Mirrors, posted.Mirrors.Mirrors, func(a, b trust.Mirror) bool { return a.Name == b.Name && a.URL == b.URL })
-	listDue := posted.MirrorsNote == nil || !sameServers || now.Sub(t.listsAt) > detailsEvery && !slices.Equal(list.Mirrors, posted.Mirrors.Mirrors)
+	t.register.Published(n.head().Version, now) // in case its publisher left before the commit
+	list, listDue := n.nextList(t, posted.Mirrors, now)
 	beatDue := (posted.HeartbeatNote == nil || now.Sub(t.beatAt) > heartbeatEvery) && n.halt() == ""
 	if !listDue && !beatDue {
 		return nil
@@ -165,17 +162,4 @@ func signAndPost[T any](document T, sign func(T) ([]byte, error), post func([]by
 		return err
 	}
 	return post(note)
-}
-
-// offered lists the mirrors for clients. Until all have had time to check in
-// with a new leader, those on the previous list stay.
-func (n *node) offered(t *term, previous []trust.Mirror, now time.Time) []trust.Mirror {
-	mirrors := t.register.Mirrors(now)
-	if !t.register.Settled(now) {
-		mirrors = append(mirrors, previous...)
-		slices.SortStableFunc(mirrors, func(a, b trust.Mirror) int { return strings.Compare(a.Name, b.Name) })
-		mirrors = slices.CompactFunc(mirrors, func(a, b trust.Mirror) bool { return a.Name == b.Name })
-	}
-	granted := view(n.replica, func(s *state.State) map[string]bool { return s.Granted(credential.Mirror) })
-	return slices.DeleteFunc(mirrors, func(m trust.Mirror) bool { return !granted[m.Name] })
 }

@@ -13,11 +13,12 @@ type mirrorState int
 const (
 	silent mirrorState = iota
 	stopped
+	unlisted
 	behind
 	current
 )
 
-var mirrorStates = [...]string{silent: "silent", stopped: "stopped", behind: "behind", current: "current"}
+var mirrorStates = [...]string{silent: "silent", stopped: "stopped", unlisted: "unlisted", behind: "behind", current: "current"}
 
 func (s mirrorState) String() string { return mirrorStates[s] }
 
@@ -27,6 +28,8 @@ func stateOf(m fleet.MirrorView) mirrorState {
 		return silent
 	case m.Stopped:
 		return stopped
+	case m.Unlisted != "":
+		return unlisted
 	case m.Lag > 0 || m.Left > 0 || m.Version == 0:
 		return behind
 	}

@@ -102,7 +102,8 @@ type homeData struct {
 
 // Ailing says that an operator should look.
 func (d homeData) Ailing() bool {
-	return len(d.Problems) > 0 || d.DiskFull || d.Damaged > 0 || d.Progress != nil && d.Progress.CannotKeepUp
+	memberDown := slices.ContainsFunc(d.Members, func(m wire.Member) bool { return !m.Healthy })
+	return len(d.Problems) > 0 || d.DiskFull || d.Damaged > 0 || memberDown
 }
 
 func (s *Server) homePage(w *reply, r *http.Request, _ string) error {

@@ -1,0 +1,139 @@
+// Package mirrorcheck tries a mirror's URL from outside, as a client would, and
+// compares the answers with the origin's own copy. Package fleet decides when
+// to check, and what follows from the outcome.
+package mirrorcheck
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// timeout allows for a slow link whose queue is full.
+	timeout = 20 * time.Second
+	// rootWait is how long a mirror that has just started may take to hear of a version.
+	rootWait = 2 * time.Second
+)
+
+var errWrongBytes = errors.New("its bytes differ from the origin's")
+
+// Checker checks mirrors. It is safe for concurrent use.
+type Checker struct {
+	Store *store.Store
+	Chain func() *trust.Chain
+	// Origins returns the origin nodes' URLs. Where they are decides which
+	// addresses a mirror may have.
+	Origins func() []string
+}
+
+// Check makes two small requests at most.
+func (c Checker) Check(ctx context.Context, check fleet.Check) fleet.Outcome {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	client := newClient(systemNetwork(), c.Origins())
+	defer client.CloseIdleConnections()
+
+	outcome, err := c.check(ctx, client, check)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%s gave no answer within %v", check.URL, timeout)
+	}
+	if err != nil {
+		return fleet.Outcome{Failure: err.Error(), WrongBytes: errors.Is(err, errWrongBytes)}
+	}
+	return outcome
+}
+
+func (c Checker) check(ctx context.Context, client *http.Client, check fleet.Check) (fleet.Outcome, error) {
+	mirror := wire.NewClient(check.URL, client)
+	if check.Version == 0 {
+		return fleet.Outcome{}, c.knowsOf(ctx, mirror, check.Due)
+	}
+	head, err := mirror.Head(ctx, false)
+	if err != nil {
+		return fleet.Outcome{}, err
+	}
+	offered, err := c.Chain().OpenRoot(head.Root)
+	if err != nil {
+		return fleet.Outcome{}, fmt.Errorf("%s offers no version of this repository: %w", check.URL, err)
+	}
+	if offered.Version < check.Version {
+		return fleet.Outcome{}, fmt.Errorf("%s offers version %d, though the mirror reports %d", check.URL, offered.Version, check.Version)
+	}
+
+	own, release, err := c.Store.Acquire(offered.Version)
+	if err != nil {
+		return fleet.Outcome{Offered: offered.Version}, nil //nolint:nilerr // the outcome says that nothing was compared
+	}
+	defer release()
+	// An error here is the origin's own, such as damage that awaits repair.
+	if file, err := pickSample(ctx, c.Store, own.Tree); err == nil {
+		if err := compare(ctx, client, check.URL+"/v/"+strconv.FormatUint(own.Version, 10), file); err != nil {
+			return fleet.Outcome{}, err
+		}
+	}
+	return fleet.Outcome{Offered: offered.Version, Compared: true}, nil
+}
+
+// knowsOf requires a mirror that holds no version to announce that one, or a later.
+func (c Checker) knowsOf(ctx context.Context, mirror *wire.Client, version uint64) error {
+	if version == 0 {
+		_, err := mirror.Watch(ctx, wire.Watch{Wait: time.Millisecond})
+		return err
+	}
+	announced, err := mirror.Watch(ctx, wire.Watch{After: version - 1, Wait: rootWait})
+	if err != nil {
+		return err
+	}
+	root, err := c.Chain().OpenRoot(announced.Root)
+	if err != nil || root.Version < version {
+		return fmt.Errorf("%s doesn't know of version %d of this repository", mirror, version)
+	}
+	return nil
+}
+
+// compare reads a sample from the version at that URL.
+func compare(ctx context.Context, client *http.Client, version string, file sample) error {
+	address := version + (&url.URL{Path: "/" + file.path}).EscapedPath()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	if !file.whole {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", file.offset, file.offset+uint64(len(file.bytes))-1))
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+
+	want := file.bytes
+	limit := len(want) + 1 // so that bytes added at the end show
+	switch {
+	case response.StatusCode == http.StatusOK && !file.whole: // a proxy may ignore Range
+		want = file.start
+		limit = len(want)
+	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent:
+		return fmt.Errorf("%d %s for %s", response.StatusCode, http.StatusText(response.StatusCode), address)
+	}
+	got, err := io.ReadAll(io.LimitReader(response.Body, int64(limit)))
+	if err != nil {
+		return fmt.Errorf("%w reading %s", err, address)
+	}
+	if !bytes.Equal(got, want) {
+		return fmt.Errorf("%w at %s", errWrongBytes, address)
+	}
+	return nil
+}
