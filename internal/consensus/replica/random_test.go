@@ -68,6 +68,56 @@ func TestRandomHistories(t *testing.T) {
 	}
 }
 
+// Witnesses are taken only while the cluster has a bare majority, and the general
+// histories seldom stay there long enough for a stale one to do harm.
+func TestRandomHistoriesAtABareMajority(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			problems, total := forSeeds(*seeds, size, plannedStops)
+			report(t, problems)
+			t.Logf("%d seeds: %d faults, %d acknowledged entries", *seeds, total.faults, total.acknowledged)
+		})
+	}
+}
+
+// plannedStops keeps changing which bare majority is in touch. In each it stops
+// one node on purpose, or puts back the disk with which a node last stopped.
+func plannedStops(w *world) {
+	nodes := w.found()
+	minority := (len(nodes) - 1) / 2
+	busy := true
+	w.load(time.Second, &busy)
+	lastStop := map[*node]backup{}
+	n := pick(w, nodes...)
+	for range 12 {
+		w.faults++
+		if w.chance(0.2) {
+			n = pick(w, nodes...)
+		}
+		others := slices.DeleteFunc(slices.Clone(nodes), func(o *node) bool { return o == n })
+		w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		rolledBack := slices.DeleteFunc(slices.Clone(others), func(o *node) bool { return !o.rolledBack })
+		if saved, ok := lastStop[n]; ok && len(rolledBack) < minority && w.chance(0.4) {
+			n.reboot()
+			n.rollBack(saved)
+		} else if w.chance(0.3) {
+			n.reboot()
+		}
+		clear(w.cut)
+		if w.chance(0.8) {
+			w.isolate(others[:minority]...)
+		}
+		n.start()
+		w.wait(w.upTo(6 * time.Second))
+		if w.chance(0.5) {
+			n.stopAndWait()
+			lastStop[n] = n.backups[len(n.backups)-1]
+		}
+	}
+	busy = false
+	w.heal(20 * time.Second)
+}
+
 // The simulator is worth little unless it catches Raft without the rule.
 func TestRandomHistoriesBreakStockRaft(t *testing.T) {
 	problems, _ := forSeeds(max(*seeds, 100), 3, func(w *world) {
