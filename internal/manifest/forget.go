@@ -23,7 +23,7 @@ func (c *Cache) ForgetReplaced(oldTree, newTree object.ID) {
 		older = c.cachedChildren(older)
 		newer = c.cachedChildren(newer)
 		for id := range replaced {
-			c.forget(id)
+			c.Forget(id)
 		}
 	}
 }
@@ -47,7 +47,8 @@ func (c *Cache) cachedChildren(parents map[object.ID]bool) map[object.ID]bool {
 	return children
 }
 
-func (c *Cache) forget(id object.ID) {
+// Forget drops a node from the cache, if it is there.
+func (c *Cache) Forget(id object.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cached, ok := c.nodes.Peek(id); ok {

@@ -175,6 +175,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 		s.dropRef(c.Item)
 	}
 	s.set(found.Item, index.Entry{})
+	s.nodes.Forget(id)
 	return false, nil
 }
 

@@ -56,9 +56,14 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	var previous []byte // the last sound line, whose second copy says nothing new
 	for line := range bytes.FieldsSeq(disk.TrimPadding(data)) {
+		if bytes.Equal(line, previous) {
+			continue
+		}
 		if key, value, ok := parseLine(line); ok {
 			c.assign(key, value)
+			previous = line
 		} else {
 			damaged++
 		}
