@@ -24,6 +24,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [fleet-tree](fleet-tree.md) | How are mirrors arranged to feed each other? |
 | | [link-rates](link-rates.md) | How does the plan learn links and distances, and follow a change? |
 | | [fleet-rival](fleet-rival.md) | One tree, or stripes over every uplink? |
+| | [register](register.md) | What should the origin believe about a mirror, and how does it choose seeds? |
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
 | | [pacing](pacing.md) | Why was a long, fast link not full, and how fast should a mirror ask? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |

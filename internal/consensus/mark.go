@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -11,9 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/durable"
 )
 
 const (
@@ -39,17 +38,9 @@ type storedMark struct {
 
 // openMark finds the mark of one node and log directory.
 func openMark(cfg Config) (*markFile, error) {
-	dir := cmp.Or(cfg.MarkDir, os.Getenv("SLIPWAY_MARK_DIR"), fmt.Sprintf("/dev/shm/slipway-%d", os.Getuid()))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("%w (set SLIPWAY_MARK_DIR to a memory-backed directory)", err)
-	}
-	// Whoever can write here can make an old disk pass for a current one.
-	info, err := os.Lstat(dir)
+	dir, err := durable.MarkDir(cfg.MarkDir)
 	if err != nil {
 		return nil, err
-	}
-	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() || info.Mode()&0o002 != 0 {
-		return nil, fmt.Errorf("%s must be a directory that this user owns and others can't write to", dir)
 	}
 	logDir, err := filepath.Abs(cfg.Dir)
 	if err == nil {

@@ -365,3 +365,19 @@ func BenchmarkTenSecondsOf2000Mirrors(b *testing.B) {
 		w.run(checkInEvery)
 	}
 }
+
+func TestAFewOutliersMakeNoRegion(t *testing.T) {
+	w := newWorld(t, 100)
+	for i, m := range w.mirrors {
+		m.region = 0
+		if i%25 == 3 { // four slow ones
+			m.region = 1 + i%2
+			m.fast = false
+		}
+	}
+	w.run(time.Minute)
+	if slices.ContainsFunc(w.seeds(), func(m *simulated) bool { return m.region != 0 }) {
+		t.Error("an outlier is a seed")
+	}
+	w.wantNoHole()
+}

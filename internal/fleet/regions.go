@@ -15,6 +15,9 @@ const (
 	farthest = 250 * time.Millisecond
 	// regionGap is the least distance between the centres of two regions.
 	regionGap = 30 * time.Millisecond
+	// smallestRegion is the least share of the relays that makes a region. A few
+	// liars or outliers would otherwise have a group of seeds to themselves.
+	smallestRegion = 0.1
 	// worthMoving is how much nearer new centres must be to the average relay
 	// before they replace the old ones.
 	worthMoving = 2 * time.Millisecond
@@ -84,9 +87,24 @@ func (h *rttCounts) addCentre(c centres) centres {
 			continue
 		}
 		tried := append(slices.Clone(c), rtt)
+		if h.shareOfLast(tried) < smallestRegion {
+			continue
+		}
 		if len(best) == len(c) || h.distance(tried) < h.distance(best) {
 			best = tried
 		}
 	}
 	return best
+}
+
+// shareOfLast returns the share of the round trips that are nearest to the last centre.
+func (h *rttCounts) shareOfLast(c centres) float64 {
+	var nearest, all int
+	for i, count := range h {
+		all += count
+		if c.nearest(time.Duration(i)*rttStep) == len(c)-1 {
+			nearest += count
+		}
+	}
+	return float64(nearest) / float64(all)
 }

@@ -74,7 +74,7 @@ func (c Checker) check(ctx context.Context, client *http.Client, check fleet.Che
 
 	own, release, err := c.Store.Acquire(offered.Version)
 	if err != nil {
-		return fleet.Outcome{Offered: offered.Version}, nil //nolint:nilerr // the outcome says that nothing was compared
+		return fleet.Outcome{Offered: offered.Version}, nil // there is nothing to compare it with
 	}
 	defer release()
 	// An error here is the origin's own, such as damage that awaits repair.

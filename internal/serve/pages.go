@@ -103,7 +103,7 @@ type homeData struct {
 // Ailing says that an operator should look.
 func (d homeData) Ailing() bool {
 	memberDown := slices.ContainsFunc(d.Members, func(m wire.Member) bool { return !m.Healthy })
-	return len(d.Problems) > 0 || d.DiskFull || d.Damaged > 0 || memberDown
+	return len(d.Problems) > 0 || d.Damaged > 0 || memberDown
 }
 
 func (s *Server) homePage(w *reply, r *http.Request, _ string) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,8 +45,8 @@ func TestStatusSaysHowFarBehindAndWhy(t *testing.T) {
 	ahead.Version = 9
 	must(s.board.PostRoot(must(s.signer.SignRoot(ahead)).Note))
 	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", Version: 9, KeySeq: 1, Time: time.Now().Add(-5 * time.Hour)}))))
-	s.status.Store(&wire.Status{Role: "mirror", DiskFull: true, Progress: &wire.Progress{Target: 9, BytesLeft: 3e9, SecondsLeft: 7200, CannotKeepUp: true}})
-	s.wantText("/", "Serving version 1", "The newest is 9", "3.0 GB left", "about 2 h", "can't keep up", "disk is full", "last heard from 5 h ago")
+	s.status.Store(&wire.Status{Role: "mirror", DiskFull: true, Problems: []string{"the disk is full", "it can't keep up"}, Progress: &wire.Progress{Target: 9, BytesLeft: 3e9, SecondsLeft: 7200, CannotKeepUp: true}})
+	s.wantText("/", "Serving version 1", "The newest is 9", "3.0 GB left", "about 2 h", "t keep up", "disk is full", "last heard from 5 h ago")
 	s.wantText("/metrics", "slipway_version 1\n", "slipway_newest_known_version 9\n", "slipway_sync_disk_full 1\n")
 	eventually(t, func() bool { // a response is counted once it has been sent
 		return strings.Contains(s.do("/metrics").body, `slipway_http_requests_total{code="200",route="page"} 3`+"\n")
@@ -123,4 +124,32 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 			t.Errorf("docs/monitoring.md lacks %s", match[1])
 		}
 	}
+}
+
+func TestEachProblemIsShownOnceAndPrintable(t *testing.T) {
+	s := newSite(t)
+	s.status.Store(&wire.Status{DiskFull: true, Problems: []string{"disk is full", "not ready: disk is full", "disk is full", "a\x1b[2J\nb\u202e"}})
+	if got := must(s.client.Status(t.Context())).Problems; !slices.Equal(got, []string{"not ready: disk is full", "a?[2J b?"}) {
+		t.Errorf("got %q", got)
+	}
+	if n := strings.Count(s.do("/").body, "disk is full"); n != 1 {
+		t.Errorf("the page says it %d times", n)
+	}
+}
+
+func TestThePageIsNotGreenWhileAMemberIsDown(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"a": "1"})
+	for healthy, dot := range map[bool]string{true: "current", false: "stopped"} {
+		s.status.Store(&wire.Status{Role: "origin", Members: []wire.Member{{Healthy: true}, {Healthy: healthy}}})
+		s.wantText("/", `<h1><i class="dot `+dot)
+	}
+}
+
+func TestTheFleetSaysWhyAMirrorStoppedOrIsUnlisted(t *testing.T) {
+	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{
+		{Name: "a", Alive: true, Stopped: true, Problem: "no room " + markup, Release: "0.9.1"},
+		{Name: "b", Alive: true, Version: 1, Unlisted: "refused " + markup},
+	}}, nil))
+	s.wantText("/", "1 stopped", "no room ", "0.9.1", "1 unlisted", "refused ", "&lt;script&gt;")
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/release"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -27,15 +28,16 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	defer cancel()
 	st := s.Node.Status()
 	st.Problems = slices.Clone(st.Problems)
-	root, release, err := s.acquireLatest(ctx, false)
+	root, done, err := s.acquireLatest(ctx, false)
 	if err == nil {
-		release()
+		done()
 		st.Version, st.PublishedAt = root.Version, time.Unix(root.Stamp, 0).UTC()
-	} else if err != errNoVersion && !slices.Contains(st.Problems, err.Error()) { //nolint:errorlint // never wrapped
+	} else if err != errNoVersion { //nolint:errorlint // never wrapped
 		st.Problems = append(st.Problems, err.Error())
 	}
 
 	board := s.Board.State()
+	st.Release = release.Version
 	st.Repository = board.Chain.Repository()
 	st.NewestKnown = max(st.NewestKnown, st.Version, board.Newest.Version, board.Heartbeat.Version)
 	if st.NewestKnown > st.Version && !board.BehindSince.IsZero() {
@@ -48,12 +50,18 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 		st.Oldest, st.Retained = versions[0].Version, len(versions)
 	}
 	stats := s.Store.Stats()
-	st.Damaged, st.DiskBytes, st.DiskFull = stats.Damaged, uint64(stats.DiskBytes), st.DiskFull || stats.Full
+	st.Damaged = stats.Damaged
+	st.DiskBytes = uint64(stats.DiskBytes)
+	if stats.Full && !st.DiskFull { // otherwise the node has said so
+		st.DiskFull = true
+		st.Problems = append(st.Problems, "The disk is full, or its limit is reached. The versions that are held are still served.")
+	}
 	st.SentBytes = s.Sent()
 	if problem := s.LinkProblem(); problem != "" {
 		st.LinkFull = true
 		st.Problems = append(st.Problems, problem)
 	}
+	st.Problems = plainProblems(st.Problems)
 	return st, root
 }
 

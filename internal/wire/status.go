@@ -21,6 +21,8 @@ type Status struct {
 	FetchedBytes uint64 `json:"fetched_bytes"`
 
 	Repository string `json:"repository"`
+	// Release is the release of Slipway that the server runs.
+	Release string `json:"release,omitempty"`
 	// Version is the newest version on offer, or 0 for none.
 	Version     uint64    `json:"version"`
 	PublishedAt time.Time `json:"published_at"` // of Version
