@@ -28,4 +28,4 @@ Memory has a plain count of calls for each publisher, and past 10,000 open uploa
 **What it costs.** An import needs a sixteenth of its size and 256 MiB to spare. A hog's bytes can't be freed before an import that began earlier ends, so the two
 share what is left. While a hog keeps being refused, nobody's upload may pause for 30 s or last over an hour. In each run the lead moved once.
 
-**Still open.** The TLS port takes 8,192 connections in all, from anyone. Eight publishes of huge files can hold 800 MiB at worst. A restart forgets the counts.
+**Still open.** Eight publishes of huge files can hold 800 MiB at worst. A restart forgets the counts.

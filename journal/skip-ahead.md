@@ -143,8 +143,8 @@ to start at a different place, and a relay gets its objects in order.
 `disk` on seed 1 has one sample over 1.3 in some runs. I had put it down to clean-up following "by a second or so". In a traced run that failed at 1.40, the collection began in
 the same millisecond as the expiry, and took the origin's packs from 306 to 234 MB in 39 ms; the mirror's took 83 ms. The failing sample, 320 MB, fits only that gap.
 
-The gap can't be closed. The 84 MB are owed to readers until the expiry, and afterwards the same disk is 1.39 times what is retained until the files are unlinked. `/status` could go on
-calling the version retained until then, but that would be false and would free nothing sooner. So the scenario is unchanged, and still fails when a sample lands there.
+The gap itself can't be closed: the 84 MB are owed to readers until the expiry, and are there until the files are unlinked. What `/status` says during it is dealt with in
+[full-disks](full-disks.md#status-during-a-collection).
 
 ## The race detector and simulated clocks
 `go test -race ./internal/mirror` crashed inside the detector in 3 of 16 runs. The runtime gives all of a bubble's timers one race context, and a goroutine that finds

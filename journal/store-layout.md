@@ -40,7 +40,7 @@ so the times are long and the ratios are what counts.
 
 The runs won on every row (freeing a version took 1 to 2 ms with any of them), and are about 850 lines of ours. A lookup is a filter word for each run and one 2 kB read; the page
 cache is the only cache. That read is now the largest part of a seal. Mapping the runs would save the system call, but would count as
-resident memory and turn a cut file into a signal, so it was not tried. Pebble's `vfs` package stays, for its crashable file system.
+resident memory and turn a cut file into a signal, so it was not tried. Pebble's `vfs` package stays in the tests, for its crashable file system.
 
 ## Growth
 The same benchmark on ext4, at load averages of 25 to 50.

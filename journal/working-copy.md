@@ -25,6 +25,27 @@ A command lives for a fraction of a second, which is not what Pebble is tuned fo
 Keeping only a version number and fetching that version's manifests was never an option: it expires, and a copy that has published
 but not checked out matches no version.
 
+### A lighter library
+Pebble is 29 of the binary's modules, for this one record. [`experiments/record-libraries`](experiments/record-libraries) times the record's four operations in each
+candidate, a process a step: 2 million entries on ext4, one or two runs on a machine with a load of 20.
+
+| | Pebble 2.1.7 | bbolt 1.5.1 | goleveldb 1.0.0 |
+|---|---|---|---|
+| First write | 2.6 s | 5.4 s | 3.6 s |
+| Open and read 40; update 40 | 3 to 7 ms; 12 ms | under 1 ms; 6 to 106 ms | 6 ms; 12 to 17 ms |
+| Read all, on eight threads | 0.33 s, 1.0 s of CPU | 0.07 s, 0.23 s of CPU | 0.15 s, 1.0 s of CPU |
+| Resident after that | 64 to 72 MiB | 272 MiB | 98 MiB |
+| The same at 20 million, in tmpfs | 119 MiB | **2,575 MiB** | not run |
+| On disk | 157 MiB | 257 MiB | 156 MiB |
+| Checksums on entries | Yes | No | Yes |
+| Last release | Current | Current | **2019** |
+
+Pebble stays. bbolt reads fastest, but maps the whole file: at 20 million entries a scan has 2.5 GiB resident against the publisher's 1 GiB, and a 32-bit build can't map it at all.
+The kernel could reclaim those pages, but damage in them would go unnoticed. goleveldb matches Pebble, but has had no release in years. And records that earlier releases wrote must
+still open. They are in Pebble's columnar format, so a switch would keep Pebble in the binary to read them, or put a reader of our own for that format in its place.
+
+**Wrong guess:** that the lighter library would be the slower one. Speed ruled out neither.
+
 ## Unordered work, then a sort
 The origin wants changes in tree order. An ordered parallel walk lets one large file hold up everything behind it, and a tar comes in
 any order, so it needs a sort regardless. So every source feeds one on-disk sorter (`internal/spill`), which a small publish never

@@ -69,7 +69,7 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 // introduce saves a secret and then tells the origin of it. The file stays
 // unless the origin is known not to have accepted it.
 func (a *Admin) introduce(ctx context.Context, file string, save func(string) error, tell func() error) error {
-	if _, err := control.ReadCluster.Do(ctx, a.origin, control.None{}); err != nil {
+	if err := a.fenceOldCluster(ctx); err != nil {
 		return err // the usual failure, with nothing to clear up
 	}
 	if err := save(file); err != nil {
@@ -88,6 +88,9 @@ func (a *Admin) introduce(ctx context.Context, file string, save func(string) er
 // Revoke ends a grant. No publish under it lands after this returns.
 func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if err := credential.CheckName(name); err != nil {
+		return err
+	}
+	if err := a.fenceOldCluster(ctx); err != nil {
 		return err
 	}
 	_, err := control.Revoke.Do(ctx, a.origin, name)

@@ -1,5 +1,16 @@
 package control
 
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
 // Fence shows any node, leading or not, a recovery's signed key list. If the
 // node is of the cluster that the recovery replaced, it stops for good.
 const Fence Call[[]byte, None] = "/v1/fence"
@@ -8,10 +19,37 @@ const Fence Call[[]byte, None] = "/v1/fence"
 const MaxKeyList = 32 << 10
 
 // A Doubt says that a member is absent, and so may have been recovered without
-// the leader's knowledge. The publisher asks these servers for later key lists,
-// and shows what it finds in [Request.KeyList].
+// the leader's knowledge. The caller asks these servers for later key lists,
+// and shows what it finds in [Request.KeyList] or by [Fence].
 type Doubt struct {
 	KeySeq  uint64   `json:"key_seq"` // the leader's newest key list
 	Absent  []string `json:"absent"`  // the URLs of those members
 	Mirrors []string `json:"mirrors,omitempty"`
+}
+
+// askTimeout is how long servers have to tell of a recovery. Only a silent one
+// costs that much.
+const askTimeout = 500 * time.Millisecond
+
+// Ask returns the newest key list that the servers have and the leader lacks, or
+// nil. The chain supplies the root key.
+func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	urls := slices.Concat(d.Absent, d.Mirrors)
+	notes := make([][]byte, len(urls))
+	var asking sync.WaitGroup
+	for i, url := range urls {
+		asking.Go(func() { notes[i] = wire.NewClient(url, http.DefaultClient).LastKeyList(ctx, chain, d.KeySeq) })
+	}
+	asking.Wait()
+
+	seq := d.KeySeq
+	for _, note := range notes {
+		if list, err := chain.OpenKeyList(note); err == nil && list.Seq > seq {
+			seq = list.Seq
+			newest = note
+		}
+	}
+	return newest
 }

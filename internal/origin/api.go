@@ -158,6 +158,9 @@ func (n *node) confirm(ctx context.Context) error {
 
 // elsewhere sends the caller to the leader, or asks it to wait for one.
 func (n *node) elsewhere(why error) error {
+	if err := n.leftBehind(); err != nil {
+		return &control.RetryError{Reason: err.Error(), Proposed: errors.Is(why, fail.ErrUnknownOutcome)}
+	}
 	status := n.raft.Status()
 	return &control.RetryError{
 		Reason: cmp.Or(waitingFor(status), why.Error()), Leader: fromPeer(status.Leader).Address,

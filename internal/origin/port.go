@@ -8,11 +8,14 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/control/gate"
 	"github.com/harborline/slipway/internal/credential"
@@ -54,19 +57,21 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 	return nil
 }
 
-// classify says whose share of the port a key may use, by what this node knows now.
-func (n *node) classify(caller credential.Identity) gate.Class {
-	if caller.Role == credential.Admin {
-		return gate.Admin
-	}
-	if caller.Role == credential.Origin {
-		// One that this node doesn't know may have joined while it was down.
-		for _, id := range n.standing.Load().Former {
-			if caller.Name == NodeName(id) {
-				return gate.Stranger
-			}
+// classify says whose share of the port a call may use, by what this node knows now.
+func (n *node) classify(r *http.Request) gate.Class {
+	// A node that is not among the members may have joined while this one was down.
+	if id, isNode := peerID(r); isNode && !slices.Contains(n.standing.Load().Former, id) {
+		switch {
+		case r.URL.Path == consensus.Path:
+			return gate.Stream
+		case strings.HasPrefix(r.URL.Path, control.ProxiedPrefix):
+			return gate.Publisher // others' calls mustn't take the members' room
 		}
 		return gate.Member
+	}
+	caller := credential.Peer(*r.TLS)
+	if caller.Role == credential.Admin {
+		return gate.Admin
 	}
 	if _, err := n.authorize(control.Caller{Identity: caller}, caller.Role); err != nil {
 		return gate.Stranger

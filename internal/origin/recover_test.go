@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
@@ -98,22 +99,47 @@ func TestNodesThatARecoveryLeftBehindStopForGood(t *testing.T) {
 	})
 }
 
-// The old cluster reaches nobody who knows of the recovery. Its publisher does.
+// leaveBehind recovers the first node, and starts the others where they can't reach it.
+func leaveBehind(t *testing.T, c *cluster, survivor *testcluster.Node) {
+	for _, n := range c.Nodes {
+		n.Stop()
+	}
+	_, err := recoveryOf(c, survivor).Run(t.Context())
+	check(t, err)
+	for _, n := range c.Nodes[1:] {
+		n.Cut(survivor)
+		n.Start()
+	}
+	survivor.Start()
+	time.Sleep(10 * time.Second)
+}
+
+func TestTheAdminFencesOffNodesThatWereLeftBehind(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		survivor := c.Nodes[0]
+		key := c.Grant(credential.Publisher, "p")
+		survivor.AwaitVersion(c.Publish(files{"f": "one"}))
+		leaveBehind(t, c, survivor)
+		repo := c.Repo
+		repo.Origins = repo.Origins[1:]
+		check(t, repo.Save(c.RepoFile))
+		old, err := admin.Open(c.RepoFile, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer old.Close()
+		if err := old.Revoke(t.Context(), "p"); !strings.Contains(fmt.Sprint(err), "left behind") {
+			t.Errorf("revoking on the old cluster gave %v", err)
+		}
+		check(t, c.Admin.Revoke(t.Context(), "p"))
+		_, err = c.Client(key).Begin(t.Context())
+		wantError(t, err, control.ErrDenied)
+	})
+}
+
 func TestAPublisherFencesOffNodesThatWereLeftBehind(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		ctx, survivor := t.Context(), c.Nodes[0]
 		survivor.AwaitVersion(c.Publish(files{"f": "one"}))
-		for _, n := range c.Nodes {
-			n.Stop()
-		}
-		_, err := recoveryOf(c, survivor).Run(ctx)
-		check(t, err)
-		for _, n := range c.Nodes[1:] {
-			n.Cut(survivor)
-			n.Start()
-		}
-		survivor.Start()
-		time.Sleep(10 * time.Second)
+		leaveBehind(t, c, survivor)
 
 		repo := c.Repo
 		repo.Origins = repo.Origins[1:]

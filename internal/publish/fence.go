@@ -3,20 +3,12 @@ package publish
 import (
 	"context"
 	"iter"
-	"net/http"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
-
-// askTimeout is how long servers have to tell of a recovery, counted from the
-// start of the upload. Only a silent server costs that much.
-const askTimeout = 500 * time.Millisecond
 
 // Fenced returns an Origin that no cluster left behind by a recovery can deceive,
 // provided that chain, or a server that this machine reaches, knows of the
@@ -43,14 +35,8 @@ func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
 	if err != nil || ticket.Doubt == nil {
 		return ticket, err
 	}
-	for _, url := range slices.Concat(ticket.Doubt.Absent, ticket.Doubt.Mirrors) {
-		f.asking.Go(func() {
-			// The caller's context may end with the upload, which is too soon.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
-			defer cancel()
-			f.learn(wire.NewClient(url, http.DefaultClient).LastKeyList(ctx, f.chain, ticket.Doubt.KeySeq))
-		})
-	}
+	// This runs beside the upload, and may outlast it and its context.
+	f.asking.Go(func() { f.learn(ticket.Doubt.Ask(context.WithoutCancel(ctx), f.chain)) })
 	return ticket, nil
 }
 

@@ -35,6 +35,9 @@ const (
 	Publisher
 	Admin
 	Member // of the origin
+	// Stream is a member's stream of log messages. It is one endless call, so beside
+	// other calls it would always be the least recently used.
+	Stream
 	classes
 )
 
@@ -45,7 +48,8 @@ var shares = [classes]struct{ total, each int }{
 	Mirror:    {4096, 8}, // 2,000 mirrors keep one each
 	Publisher: {2048, 1024},
 	Admin:     {512, 512},
-	Member:    {1024, 256},
+	Member:    {960, 256},
+	Stream:    {64, 16},
 }
 
 const (
@@ -130,15 +134,14 @@ func (g *Gate) ConnContext(ctx context.Context, conn net.Conn) context.Context {
 
 // Sort puts each call's connection in its caller's class, before next sees the
 // call. A stranger gets its answer, and then loses the connection.
-func (g *Gate) Sort(classify func(credential.Identity) Class, next http.Handler) http.Handler {
+func (g *Gate) Sort(classify func(*http.Request) Class, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*gatedConn)
-		caller := credential.Peer(*r.TLS)
-		class := classify(caller)
+		class := classify(r)
 		if class == Stranger {
 			w.Header().Set("Connection", "close")
 		}
-		g.admit(conn, class, caller.Key)
+		g.admit(conn, class, credential.Peer(*r.TLS).Key)
 		next.ServeHTTP(w, r)
 	})
 }

@@ -1,0 +1,30 @@
+# Cleaning up on a full disk
+
+Freeing space takes a write: the expiry must be recorded first. 0.3.0 kept a reserve file for that, made with `fallocate`, and deleted it when a write failed. That left two ways to stay full for good:
+
+- On ext3 `fallocate` fails, and the failure was ignored. Of ten mirrors that each filled a 120 MB file system, eight were still stuck after four retentions.
+- Deleting the reserve gives its blocks to whoever asks first. If another program had filled the disk, it was still asking.
+
+| Option | Trouble |
+|---|---|
+| Write the reserve with real bytes | Mends the first only. Done, with random bytes, since a compressing file system stores zeros in nothing. |
+| Spend the reserve a little at a time | A mirror saves its ledger at each tick, so a steady writer gets all of it in the end. |
+| Record an expiry by renaming a file | Needs no blocks, but the origin's expiries go through its log, and a checkpoint still needs the catalog. |
+| **Never give the blocks back** | Twice the catalog's and the log's size on disk. |
+
+The catalog and the origin's log are now padded with zeros, and each has a spare of the same size. A rewrite overwrites the spare, and the two change places. The old file is kept
+through a hard link, and takes the spare's name only after the directory is synced: `RENAME_EXCHANGE` would be one call, but only on Linux and not on every file system.
+
+The ten mirrors on ext3 now all catch up, within 17 s under a retention of 20. A test keeps a store's disk full to the last byte, with no reserve, through 200 saves and four restarts, and a version still expires and is freed.
+
+**What it costs.** The catalog's files stay at their largest size: about 5 MB in all for 576 versions. The reserve is really written, 5 MiB at first and up to 160 MiB in steps of a quarter.
+
+**What it doesn't do.** Rewriting a partly live pack needs new blocks, so a program that takes every freed byte can still stop that. On file systems that copy on write, overwriting needs blocks too.
+
+## Status during a collection
+
+`slipway-lab slow disk` reads `oldest` from `/status`, and then measures the disk. On seed 1 an 84 MB file expires, and its space is back 40 to 85 ms later. A sample in between was over the limit.
+Nothing can free the bytes before the expiry. But `/status` was giving `oldest` from after the expiry beside `disk_bytes` from before the collection, and anyone who divides the two sees the same spike.
+
+It now takes the list of versions, and answers once the collection for the expiries so far has run, or after a second. No byte is freed any sooner, and the scenario is unchanged.
+Calling the version retained until then would have needed no wait, but `/status` could then name a version that had already answered 410.

@@ -1,0 +1,66 @@
+# Recovery: what it keeps, and how the old cluster is stopped
+
+0.3.0 recovered from one disk, which the operator chose by `newest_known`. Following its manual lost data in three ways:
+
+- With only the leader's disk gone, both survivors showed the same number, though one had an acknowledged publish in its log.
+- Mirrors were asked only how much had been lost, while they held it whole.
+- Two nodes that came back elected a leader, and acknowledged publishes that the recovered origin never got.
+
+## Choosing the log
+
+| Option | Why not, or why |
+|---|---|
+| Give `recover` every survivor's folder | They are on different machines, and 400 GB each. |
+| Show the log's end in `/status`, and let the operator choose | Done, for those who stop every node as the old manual said. But it leaves a choice that a tired person can get wrong. |
+| **Copy the running survivors' logs over the TLS port** | A log is a few MB. `recover` picks as an election would, and fetches the objects like any follower. It no longer matters where it is run. |
+
+`recover` doesn't refuse when a member is silent: that is the very case that it is for. It names those that it didn't hear.
+
+## Which numbers stay
+
+A log's last entries may never have been committed, and the lost nodes may have given their numbers to other content. 0.3.0 dropped every number that its
+store had not seen, so an acknowledged version could answer 410 at once. Keeping them all would, rarely, give one number two contents. So a number stays on evidence:
+
+| Evidence | Why it is enough |
+|---|---|
+| The log's commit index | |
+| Any server shows that root, or its child, signed | Only a committed root is signed. |
+| The log is the best of a majority's | Raft would elect that node. This assumes that those disks are current, as `member vouch` does. |
+
+Without any, the version's changes are still in the new head, and only its number goes.
+
+A version that is known to exist but that no server has whole makes `recover` fail. Going on would be quicker, but a mirror that was down for a minute would then
+cost an acknowledged publish for good. `--up-to N` is the operator's word that it may go. The same flag is needed after the theft of an online key, since
+taking signed versions from mirrors would otherwise adopt the thief's.
+
+Two histories from a backup that was started without `recover` are not merged. The higher number wins, and the fork is reported.
+
+## Roots that the recovery never saw
+
+The retired key's range ends at the last number seen, so an honest mirror that was out of reach holds a root that no longer verifies. Leaving the range open would have kept
+that root readable, but also any that a thief or a left-behind node signs later, and `log` in 0.3.0 would walk a billion numbers. So the range is still closed, and such a root
+has an error of its own, which counts as unavailable and not as corrupt.
+
+For the same reason a root from before the last recovery no longer halts the origin. That check is in the leader, before it proposes. Putting it where the entry is applied was
+the first idea, and wrong: replaying a log from 0.3.0 would then land publishes that had been refused.
+
+## Stopping the nodes that were left behind
+
+The recovery's key list is signed by the root key, so it proves the recovery whoever carries it. No new document was needed, and mirrors of any release already serve it.
+
+| Carrier | When |
+|---|---|
+| `recover` itself | At its end, to every survivor that answers |
+| A node asks absent members and three mirrors | Each second while a member is absent; otherwise every ten |
+| A node that knows tells its peers | Each second |
+| A publisher or the admin | With each change |
+
+**Wrong guess:** that the nodes' own asking would nearly do. With the old majority cut off from everyone but the publishers, the fault runner lost about one publish in four from
+machines with no state: whichever leader answered `begin` first got it. Having every publisher ask around every time would slow all publishes. But a recovery takes a member away
+from the old cluster, so only a leader that misses a member asks its callers to look.
+
+**What it costs.** While a member is absent and one of the servers asked is silent, as opposed to refusing, a small publish takes up to half a second longer. A server that needs
+more than that to answer is not heard in time.
+
+**Not covered.** A `revoke` that came after the disk's time is in no signed document, so it must still be repeated. Nor is the request record of a version taken from a mirror:
+its `--id` can be used again.
