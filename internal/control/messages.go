@@ -47,6 +47,8 @@ type Ticket struct {
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	Doubt     *Doubt `json:"doubt,omitempty"`
+	// Unfolds says that the origin takes a request's Folding. Release 0.3.0 doesn't.
+	Unfolds bool `json:"unfolds,omitempty"`
 }
 
 // A Request describes a publish. Its changes follow it as a stream.
@@ -66,6 +68,8 @@ type Request struct {
 	// KeepTimes lets entries take the stamps in their changes, inside folders that
 	// no retained version has anything in.
 	KeepTimes bool `json:"keep_times,omitempty"`
+	// Folding, if set, stands for changes that the stream leaves out.
+	Folding *Folding `json:"folding,omitempty"`
 	// AllowOlderIndex lets an apt Release file's date go back.
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
 	// Revert, unless 0, has the origin work out the changes that undo that version.

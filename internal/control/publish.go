@@ -17,8 +17,8 @@ import (
 
 const (
 	publishPath = "/v1/publish"
-	// publish2Path is the same call. Release 0.3.0 would ignore a request's Sync and
-	// KeepTimes and report success, but it refuses this path.
+	// publish2Path is the same call. Release 0.3.0 would ignore a request's Sync,
+	// KeepTimes and Folding and report success, but it refuses this path.
 	publish2Path = "/v1/publish2"
 	maxRequest   = 64 << 10 // bytes of the line that holds a Request
 
@@ -72,7 +72,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		return Outcome{}, err
 	}
 	path := publishPath
-	if request.Sync || request.KeepTimes {
+	if request.Sync || request.KeepTimes || request.Folding != nil {
 		path = publish2Path
 	}
 	var outcome Outcome

@@ -40,6 +40,9 @@ func (p *publication) open(ctx context.Context, body io.Reader) error {
 	p.changes = func(ctx context.Context) changeSeq {
 		return control.Stream(bufio.NewReaderSize(&spoolReader{spool: spool, ctx: ctx}, 64<<10), manifest.ReadChange)
 	}
+	if p.Folding != nil {
+		return p.unfold(ctx)
+	}
 	return nil
 }
 

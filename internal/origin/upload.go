@@ -24,7 +24,7 @@ func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (
 	head := n.state.Head()
 	return control.Ticket{
 		ID: n.state.NewRequestID(), Version: head.Version, Root: head.Note, Publisher: grant.Name, Prefixes: grant.Prefixes,
-		Doubt: doubt,
+		Doubt: doubt, Unfolds: true,
 	}, n.state.MayPublish(from.Identity)
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,11 +13,11 @@ import (
 func TestWhatTarProgramsWriteIsAccepted(t *testing.T) {
 	t.Parallel()
 	u := &user{t: t, dir: t.TempDir()}
-	at := func(path string) string { return filepath.Join(u.dir, path) }
+
 	u.write("a/b", randomText(1, 5000))
 	u.write("a/é "+strings.Repeat("n", 90), "1")
 	u.write("sparse", "start")
-	check(t, errors.Join(os.Truncate(at("sparse"), 1<<20), os.Link(at("a/b"), at("hard")), os.Symlink("a/b", at("soft")), os.Mkdir(at("empty"), 0o755)))
+	check(t, errors.Join(os.Truncate(u.at("sparse"), 1<<20), os.Link(u.at("a/b"), u.at("hard")), os.Symlink("a/b", u.at("soft")), os.Mkdir(u.at("empty"), 0o755)))
 	want := map[string]string(readTree(t, u.dir))
 
 	for _, line := range []string{

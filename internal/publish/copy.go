@@ -16,13 +16,20 @@ type copySource struct {
 	tree   string
 	only   *workcopy.Edits // the listed paths, or nil
 	added  uint64          // the files and symlinks that the last read found new
+	// guessed says that a read has relied on the origin's having what the record
+	// does. If that was so, there is no further read.
+	guessed bool
 }
 
 func (s *copySource) read(ctx context.Context, in input) error {
 	wc := s.memory.Copy
 	var example atomic.Pointer[string]
+	copies := new(workcopy.Copies)
 	err := s.scanAndCheck(ctx, s.tree, in, func(scan workcopy.Scan) error {
 		scan.Only = s.only
+		if s.only == nil && wc.Recorded() && !s.guessed && scan.Into == in.edits {
+			scan.Copies = copies
+		}
 		scan.Unknown = func(path string) error {
 			example.CompareAndSwap(nil, &path)
 			return deleteUnknown(s.tree, path, scan.Into)
@@ -42,11 +49,20 @@ func (s *copySource) read(ctx context.Context, in input) error {
 		}
 	}
 
-	// A recovery may have lost what the record takes as published.
 	ticket, err := in.ticket()
 	if err != nil {
 		return err
 	}
+	if copies.Found() {
+		s.guessed = true
+	}
+	if copies.Found() && ticket.Unfolds && !s.Request.KeepTimes {
+		if err := wc.Fold(in.edits, copies); err != nil {
+			return err
+		}
+	}
+
+	// A recovery may have lost what the record takes as published.
 	recoveries, err := wc.Recoveries(ticket.Version)
 	if err != nil || recoveries <= 0 {
 		return err

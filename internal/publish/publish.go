@@ -203,7 +203,8 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 	request := p.Request
 	request.ID = ticket.ID
 	var body changes
-	if request.Revert == 0 {
+	request.Folding, body = edits.Folded(string(request.Scope))
+	if request.Folding == nil && request.Revert == 0 {
 		body = p.changes(edits)
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)

@@ -61,6 +61,10 @@ type folder struct {
 	fd    int // negative for a folder that is not on disk, which holds nothing
 	users atomic.Int32
 	rules *pathlist.Rules // what a scan leaves out here
+	// In a scan, isNew says that the record lacks the folder, and original names
+	// the recorded one that it seems to be a copy of.
+	isNew    bool
+	original string
 }
 
 func openRoot(root string) (*folder, error) {

@@ -31,13 +31,22 @@ type Edits struct {
 	edits, changes atomic.Uint64
 	added, deleted atomic.Uint64 // files and symlinks
 	renames        control.HashRenames
+
+	// The short form, if [Copy.Fold] has made one.
+	folding *control.Folding
+	listed  *Edits
 }
 
 // NewEdits returns an empty set that overflows into unnamed files in scratch.
 func NewEdits(scratch string) *Edits { return &Edits{sorter: spill.New(scratch)} }
 
 // Close frees the set.
-func (s *Edits) Close() { s.sorter.Close() }
+func (s *Edits) Close() {
+	s.sorter.Close()
+	if s.listed != nil {
+		s.listed.Close()
+	}
+}
 
 // Add adds a change.
 func (s *Edits) Add(c manifest.Change) error { return s.add(Edit{Change: c}) }

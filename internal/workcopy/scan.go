@@ -60,8 +60,11 @@ type Scan struct {
 	Exclude *pathlist.Rules
 	// KeepTimes stamps each new entry with its modification time.
 	KeepTimes bool
-	Into      *Edits
-	Tally     *Tally
+	// Copies, if set, gathers renamed and copied directories, whose objects then
+	// don't reach the sink. It costs a pass over the record, so it is not for use with Only.
+	Copies *Copies
+	Into   *Edits
+	Tally  *Tally
 
 	// obstacles has a non-directory above one of Only's paths scanned too.
 	obstacles bool
@@ -262,6 +265,7 @@ func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted b
 	default:
 		err = w.shareFile(dir, old, now)
 	}
+	recorded := old.Kind == manifest.Dir
 	switch name := now.Name; {
 	case err != nil:
 	case now.Kind == manifest.Dir:
@@ -271,9 +275,15 @@ func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted b
 				return err
 			}
 			defer sub.release()
+			sub.isNew = !recorded
+			if dir.original != "" {
+				sub.original = manifest.Join(dir.original, name)
+			} else if w.Copies != nil && sub.isNew && !dir.isNew {
+				sub.original = w.findOriginal(dir, name)
+			}
 			return w.scanFolder(sub, beneath, omitted)
 		})
-	case old.Kind == manifest.Dir:
+	case recorded:
 		return w.scanFolder(dir.missing(name), beneath, omitted)
 	}
 	return err
@@ -284,8 +294,13 @@ func (w *worker) shareFile(dir *folder, old, file known) error {
 	return w.share(dir, func(w *worker) error { return w.readFile(dir, old, file) })
 }
 
-func (w *worker) readFile(dir *folder, old, file known) error {
-	now, err := w.files.read(w.ctx, dir, file)
+func (w *worker) readFile(dir *folder, old, file known) (err error) {
+	var now known
+	if likely, ok := w.likelyContent(dir, old, file); ok {
+		now, err = w.readKnown(dir, likely, file)
+	} else {
+		now, err = w.files.read(w.ctx, dir, file)
+	}
 	if err != nil {
 		return err
 	}

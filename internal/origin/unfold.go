@@ -1,0 +1,31 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// unfold completes the request's changes from the present head. They stay the
+// same if the head then moves, and are judged like any others.
+func (p *publication) unfold(ctx context.Context) error {
+	if len(p.Folding.Folds) > control.MaxFolds {
+		return fail.As(fail.ErrUsage, "the request has %d folds; the limit is %d", len(p.Folding.Folds), control.MaxFolds)
+	}
+	defer p.node.busy()()
+	root, err := p.acquire(ctx, p.node.head().Version)
+	if err != nil {
+		return err
+	}
+	head := manifest.Tree{Nodes: mending{p.node.store.Nodes()}, Root: root.Tree}
+	listed := p.changes
+	p.changes = func(ctx context.Context) changeSeq { return p.Folding.Unfold(ctx, head, listed(ctx)) }
+
+	digest, err := control.DigestChanges(p.changes(ctx))
+	if err == nil && digest != p.Folding.Digest {
+		return fail.As(control.ErrIncomplete, "a directory that the request renames or copies has changed; send its changes in full")
+	}
+	return err
+}
