@@ -10,9 +10,12 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [keys-and-notes](keys-and-notes.md) | How are signed notes encoded, and keys bounded? |
 | Store | [store-layout](store-layout.md) | What holds 30 million objects in little memory: an index of its own, or Pebble? |
 | | [collector](collector.md) | Reference counts, or mark and sweep? |
+| | [full-disks](full-disks.md) | How is an expiry recorded when there is no room to write it? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
+| | [recovery](recovery.md) | What does a recovery keep, and what stops the nodes that it left behind? |
+| | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
