@@ -40,6 +40,9 @@ Overlap is the price of leaving no hole: in that cold start, parts of the ring h
 
 With it, the three liars are on 0 of 50 lists after 6 requests in all, no healthy relay is delisted, and no request goes to a loopback address.
 
+A check adds a way to fail: the origin's resolver goes down, or a crowd makes every mirror slow, and the list empties onto the origin. So failures withdraw only a quarter of the
+fleet. The cost is that after a wide outage some dead URLs stay listed, and clients must fail over from them.
+
 The address rule is applied where the connection is made, to the addresses that were resolved, so a redirect or a second DNS answer can't get round it. That rules out a
 proxy. Many systems resolve their own host name to 127.0.1.1, so an origin counts as being on loopback only if its address says so literally.
 

@@ -16,6 +16,11 @@ const (
 	// failingGrace is how long a mirror that has passed may fail before it is
 	// withdrawn, so that a restart or a busy moment moves nobody.
 	failingGrace = 7 * time.Second
+	// Failures alone withdraw one mirror in withdrawOneIn at most, or fewestWithdrawn
+	// of a small fleet. When more fail, the fault is the origin's own network or a
+	// crowd of clients, which a shorter list would make worse.
+	withdrawOneIn   = 4
+	fewestWithdrawn = 3
 	// wrongBytesBan is how long a mirror that served wrong bytes stays withdrawn.
 	// The next sample might well be right.
 	wrongBytesBan = 10 * time.Minute
@@ -36,6 +41,8 @@ type Outcome struct {
 	Failure string
 	// WrongBytes says that the failure was a file with other bytes than the origin's.
 	WrongBytes bool
+	// BadAddress says that the URL led to an address which mirrors may not have.
+	BadAddress bool
 	// Offered is the version that the mirror offers; zero during its first copy.
 	Offered uint64
 	// Compared says that a sample of that version matched the origin's copy.
@@ -50,7 +57,10 @@ type checks struct {
 
 	// passed is the outcome of the last check that passed, or nil if none has or
 	// the mirror has been withdrawn since.
-	passed *Outcome
+	passed    *Outcome
+	withdrawn bool
+	// harmful says that the last check found wrong bytes or a bad address.
+	harmful bool
 	// failure is that of the last check, and failingSince the first in that run.
 	failure      string
 	failingSince time.Time
@@ -136,6 +146,11 @@ func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 		m.pass(outcome, now)
 	} else {
 		m.fail(outcome, now)
+		lasting := now.Sub(m.checks.failingSince) >= failingGrace
+		if m.checks.passed != nil && (m.checks.harmful || (lasting && r.mayWithdraw(now))) {
+			m.checks.passed = nil
+			m.checks.withdrawn = true
+		}
 	}
 	r.noteUsable(m, wasUsable, now)
 }
@@ -155,14 +170,26 @@ func (m *member) fail(outcome Outcome, now time.Time) {
 		c.failingSince = now
 	}
 	c.failure = oneLine(outcome.Failure, maxSentence)
+	c.harmful = outcome.WrongBytes || outcome.BadAddress
 	if outcome.WrongBytes {
-		c.passed = nil
 		c.retry = lastRetry
 		return
 	}
 	c.retry = min(cmp.Or(2*c.retry, firstRetry), lastRetry)
 	c.next = now.Add(c.retry)
-	if now.Sub(c.failingSince) >= failingGrace {
-		c.passed = nil
+}
+
+// mayWithdraw reports whether few enough mirrors are withdrawn to add one more.
+func (r *Register) mayWithdraw(now time.Time) bool {
+	var inUse, withdrawn int
+	for _, m := range r.sorted {
+		switch {
+		case !m.alive(now):
+		case m.checks.passed != nil:
+			inUse++
+		case m.checks.withdrawn && !m.checks.harmful:
+			withdrawn++
+		}
 	}
+	return withdrawn < max(fewestWithdrawn, (inUse+withdrawn)/withdrawOneIn)
 }

@@ -34,16 +34,17 @@ func (r *Register) Mirrors(previous []trust.Mirror, now time.Time) []trust.Mirro
 		}
 	}
 
-	// A new register has yet to hear from most mirrors, and one that hears from
-	// none is more likely cut off itself. Either way clients keep what they have.
-	hearsNone := len(list) == 0
-	if !r.Settled(now) || hearsNone {
-		for _, old := range previous {
-			m := r.members[old.Name]
-			if m != nil && (m.listed(now) || m.URL != old.URL || m.whyUnlisted() != "") {
-				continue
-			}
-			old.Fresh = old.Fresh && !r.Settled(now) && (m == nil || r.fresh(m))
+	// A new register has yet to hear from most mirrors, and one that can list none
+	// is more likely cut off itself. Either way clients keep what they have.
+	cutOff := len(list) == 0
+	for _, old := range previous {
+		m := r.members[old.Name]
+		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful) {
+			continue
+		}
+		undecided := !r.Settled(now) && (m == nil || m.whyUnlisted() == "")
+		if undecided || cutOff {
+			old.Fresh = old.Fresh && undecided && (m == nil || r.fresh(m))
 			list = append(list, old)
 		}
 	}

@@ -239,3 +239,29 @@ func TestEveryFieldOfAReportIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestWhenEveryCheckFailsMostMirrorsStayInUse(t *testing.T) {
+	w := settledWorld(t, 40)
+	for _, m := range w.mirrors {
+		m.outcome = &Outcome{Failure: "no such host"}
+	}
+	w.run(2 * checkEvery)
+	if len(w.list) != 30 {
+		t.Errorf("%d are listed", len(w.list))
+	}
+	w.wantNoHole()
+
+	// That doesn't shield one that does harm, and nor does a new leader's keeping of the list.
+	harmful := w.byURL[w.list[0].URL]
+	harmful.outcome = &Outcome{Failure: "private", BadAddress: true}
+	w.run(lastRetry + time.Second)
+	if w.listed(harmful) {
+		t.Error("a bad address is listed")
+	}
+	w.byURL[w.list[0].URL].outcome = &Outcome{Failure: "wrong bytes", WrongBytes: true}
+	w.elect()
+	w.run(time.Minute)
+	if len(w.list) != 28 || w.list[0].Fresh {
+		t.Errorf("the list is %v", w.list)
+	}
+}

@@ -2,6 +2,7 @@ package mirrorcheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 
 // connectTimeout leaves time to try a host's other addresses.
 const connectTimeout = 7 * time.Second
+
+var errBadAddress = errors.New("which others can't reach")
 
 // A scope is who can reach an address. A mirror's may be no narrower than the
 // origin's: others would take it for a host of their own, and send requests there.
@@ -84,7 +87,7 @@ func (n network) dialWithin(ctx context.Context, origins []string, hostPort stri
 	}
 	for _, address := range addresses { // a client might use any of them
 		if s := scopeOf(address); s != public && s < n.scopeOfOrigin(ctx, origins) {
-			return nil, fmt.Errorf("%s is a %v address, which others can't reach", address.Unmap(), s)
+			return nil, fmt.Errorf("%s is a %v address, %w", address.Unmap(), s, errBadAddress)
 		}
 	}
 	for _, address := range addresses {

@@ -2,12 +2,14 @@ package mirrorcheck
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
 	"strings"
 	"testing"
 
+	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -75,5 +77,16 @@ func TestARedirectIsHeldToTheSameRule(t *testing.T) {
 	}
 	if err == nil || !strings.Contains(err.Error(), "10.0.0.1 is a private address") || len(dialed) != 1 {
 		t.Errorf("got %v after dialling %v", err, dialed)
+	}
+}
+
+func TestABadAddressIsToldFromOtherFailures(t *testing.T) {
+	var dialed []string
+	client := newClient(pretend(t, http.NotFoundHandler(), &dialed), []string{"http://192.0.2.9"})
+	for url, bad := range map[string]bool{"http://private.test": true, "http://public.test": false} {
+		_, err := Checker{}.check(t.Context(), client, fleet.Check{URL: url, Version: 1})
+		if err == nil || errors.Is(err, errBadAddress) != bad {
+			t.Errorf("%s gave %v", url, err)
+		}
 	}
 }

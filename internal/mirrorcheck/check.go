@@ -50,7 +50,7 @@ func (c Checker) Check(ctx context.Context, check fleet.Check) fleet.Outcome {
 		err = fmt.Errorf("%s gave no answer within %v", check.URL, timeout)
 	}
 	if err != nil {
-		return fleet.Outcome{Failure: err.Error(), WrongBytes: errors.Is(err, errWrongBytes)}
+		return fleet.Outcome{Failure: err.Error(), WrongBytes: errors.Is(err, errWrongBytes), BadAddress: errors.Is(err, errBadAddress)}
 	}
 	return outcome
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -256,5 +258,27 @@ func TestWaitingForTheFleet(t *testing.T) {
 		mirrors[0].checkIn(version)
 		wait(0, fail.ErrUnavailable)
 		wait(0.5, fail.ErrUnavailable)
+	})
+}
+
+func TestALeaderThatHasLostTheListDoesNotReplaceItWithAnEmptyOne(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		version := c.Publish(files{"f": "one"})
+		mirror := newStandIn(t, c, "m", node, honestly)
+		node.Stop()
+		disk, err := store.Open(filepath.Join(node.Dir, store.DirName), store.Options{})
+		check(t, err)
+		check(t, errors.Join(disk.SetMeta("bulletin/mirrors", nil), disk.Close()))
+		node.Start()
+		time.Sleep(10 * time.Second)
+		if list, err := signedList(t.Context(), c, node); err == nil {
+			t.Fatalf("it signed %+v", list)
+		}
+		mirror.checkIn(version)
+		time.Sleep(time.Second)
+		if list, err := signedList(t.Context(), c, node); err != nil || len(list.Mirrors) != 1 {
+			t.Errorf("got %+v, %v", list, err)
+		}
 	})
 }
