@@ -63,9 +63,10 @@ func (s *State) MirrorsAt() time.Time {
 
 // Board is a server's signed documents. Its methods are safe for concurrent use.
 type Board struct {
-	store   Store
-	state   atomic.Pointer[State]
-	parcels parcels
+	store    Store
+	state    atomic.Pointer[State]
+	parcels  parcels
+	arrivals arrivals
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}
@@ -183,6 +184,9 @@ func (b *Board) PostWhole(root trust.SignedRoot) {
 			return false
 		}
 		b.sight(s, root)
+		if root.Version == s.Newest.Version {
+			b.arrivals.supersede()
+		}
 		s.Whole, s.BehindSince = root.Version, time.Time{}
 		for _, seen := range b.recent {
 			if seen.version > s.Whole {

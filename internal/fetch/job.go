@@ -1,282 +1,167 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
 )
 
 const (
-	// maxStrikes is how many fruitless requests one job makes to one source.
-	maxStrikes = 2
-	// closingTime is how long a finished job lets a response end by itself,
+	// MaxBatch is the most objects in one job, and so in one request.
+	MaxBatch = 1024
+	// jobsAtOnce bounds the jobs of one call.
+	jobsAtOnce = 8
+	// closingTime is how long a finished job lets a complete reply end by itself,
 	// which keeps its connection open for the next.
 	closingTime = 100 * time.Millisecond
 )
 
-var errLacks = errors.New("doesn't have it")
+type (
+	// Item names an object, and gives its size if that is known.
+	Item = schedule.Item
+	// Batch is objects that are wanted together.
+	Batch = schedule.Batch
+)
 
-// job fetches one batch. Its run loop starts and judges attempts, each of which
-// is one request to one source for everything still wanted.
-type job struct {
-	pool *Pool
-	ids  []object.ID
-	wait time.Duration
-	each func(object.Object) error
-
-	running   []*attempt // oldest first
-	ended     chan *attempt
-	histories map[*standing]*history
-	window    window
-	fed       time.Time     // when ordinary sources last kept it, or an earlier job, moving
-	waited    time.Duration // what abandoned jobs had gone unfed just before it began
-	rescued   bool          // a last resort was called in because they had run dry
-
-	mu     sync.Mutex
-	wanted map[object.ID]bool
-	done   chan struct{} // closed once nothing is wanted
-}
-
-// history is how one source has treated one job.
-type history struct {
-	name    string
-	refused map[object.ID]error // lacked or spoiled; only errNotYet is asked of it again
-	empty   int                 // answers that brought nothing, though it was the job's turn
-	errors  int                 // requests that failed
-	strikes int                 // those of them that brought nothing
-	gaveWay bool                // in a race that it made no faster
-	lastErr error
-}
-
-func newJob(p *Pool, ids []object.ID, wait time.Duration, each func(object.Object) error) *job {
-	j := &job{
-		pool: p, ids: ids, wait: wait, each: each, fed: time.Now(),
-		ended:     make(chan *attempt),
-		histories: map[*standing]*history{},
-		wanted:    make(map[object.ID]bool, len(ids)),
-		done:      make(chan struct{}),
+// Unsized returns items for objects whose sizes are unknown. Each is then
+// fetched whole, over one connection.
+func Unsized(ids ...object.ID) []Item {
+	items := make([]Item, len(ids))
+	for i, id := range ids {
+		items[i].ID = id
 	}
-	for _, id := range ids {
-		j.wanted[id] = true
-	}
-	return j
+	return items
 }
 
-// run returns what no source gave, or the error that stopped it.
-func (j *job) run(ctx context.Context) (*IncompleteError, error) {
-	if j.wait > 0 {
-		defer j.pool.leave(j)
-		if backup := j.pool.enter(j); backup != nil {
-			j.start(ctx, backup, j.ids, true)
+// Get fetches one object.
+func (p *Pool) Get(ctx context.Context, id object.ID) (got object.Object, err error) {
+	err = p.Fetch(ctx, []object.ID{id}, func(o object.Object) error {
+		got = o
+		return nil
+	})
+	return got, err
+}
+
+// Fetch is [Pool.FetchItems] for objects whose sizes are unknown.
+func (p *Pool) Fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
+	return p.FetchItems(ctx, Unsized(ids...), each)
+}
+
+// FetchItems is [Pool.Stream] for a caller that keeps the objects.
+func (p *Pool) FetchItems(ctx context.Context, items []Item, each func(object.Object) error) error {
+	return p.Stream(ctx, Batch{Items: items}, func(o object.Object) error {
+		if o.Codec != object.Raw {
+			o.Plain = bytes.Clone(o.Plain) // it too is in a borrowed buffer
 		}
+		return each(o.Clone())
+	})
+}
+
+// Stream calls each once for every distinct object, in any order but never
+// concurrently, and not after it has returned. An object is valid only during
+// the call. An error from each ends the fetch. If some objects can't be had,
+// Stream delivers the rest and returns an [*IncompleteError].
+func (p *Pool) Stream(ctx context.Context, b Batch, each func(object.Object) error) error {
+	var mu sync.Mutex
+	var stopped error
+	var incomplete *IncompleteError
+	deliver := func(o object.Object) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if stopped == nil {
+			stopped = each(o)
+		}
+		return stopped
 	}
-	defer j.abandon()
-	review := time.NewTimer(j.pool.patience())
-	defer review.Stop()
-	for {
-		if len(j.running) == 0 {
-			m, ids := j.nextSource()
-			if m == nil {
-				return j.shortfall(), ctx.Err()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(jobsAtOnce)
+	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
+		group.Go(func() error {
+			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait}, deliver)
+			mu.Lock()
+			defer mu.Unlock()
+			if stopped != nil || left == nil {
+				return stopped
 			}
-			j.start(ctx, m, ids, false)
-			review.Reset(j.pool.patience())
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-review.C:
-			review.Reset(j.review(ctx))
-		case a := <-j.ended:
-			if err := j.settle(ctx, a); err != nil {
-				return nil, err
-			}
-			if len(j.running) > 0 && !errors.Is(a.err, errOutrun) {
-				review.Reset(j.replace(ctx))
-			}
-		case <-j.done:
-			return nil, j.finish(ctx)
-		}
+			incomplete = incomplete.merge(left)
+			return ctx.Err()
+		})
 	}
-}
-
-// claim reports whether id is still wanted, and if so makes it the caller's to deliver.
-func (j *job) claim(id object.ID) bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if !j.wanted[id] {
-		return false
-	}
-	if delete(j.wanted, id); len(j.wanted) == 0 {
-		close(j.done)
-	}
-	return true
-}
-
-// remaining lists what is wanted and not among refused, in the caller's order.
-// With hope, "not yet" is no refusal.
-func (j *job) remaining(refused map[object.ID]error, hope bool) []object.ID {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	ids := make([]object.ID, 0, len(j.wanted))
-	for _, id := range j.ids {
-		if j.wanted[id] && (refused[id] == nil || hope && errors.Is(refused[id], errNotYet)) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// nextSource picks the best idle source that might give something, and says
-// what to ask of it. It returns nil when there is none.
-func (j *job) nextSource() (*member, []object.ID) {
-	return j.nextOf(func(*history) bool { return true })
-}
-
-// nextOf is nextSource among the sources whose history is eligible.
-func (j *job) nextOf(eligible func(*history) bool) (*member, []object.ID) {
-	members := j.pool.ranked()
-	hope := !j.parched()
-	// The relays ahead of the last resort take turns while none of them brings anything.
-	relays := members
-	if i := slices.IndexFunc(members, func(m *member) bool { return m.lastResort }); i >= 0 {
-		relays = members[:i]
-	}
-	slices.SortStableFunc(relays, func(a, b *member) int { return j.history(a).empty - j.history(b).empty })
-	slices.SortStableFunc(members, func(a, b *member) int { return j.history(a).errors - j.history(b).errors })
-	for _, m := range members {
-		h := j.history(m)
-		busy := slices.ContainsFunc(j.running, func(a *attempt) bool { return a.member.standing == m.standing })
-		if busy || h.strikes >= maxStrikes || !eligible(h) {
-			continue
-		}
-		if ids := j.remaining(h.refused, hope); len(ids) > 0 {
-			return m, ids
-		}
-	}
-	return nil, nil
-}
-
-func (j *job) history(m *member) *history {
-	if j.histories[m.standing] == nil {
-		j.histories[m.standing] = &history{name: m.String(), refused: map[object.ID]error{}}
-	}
-	return j.histories[m.standing]
-}
-
-// settle records how an attempt ended. It returns only the caller's own error.
-func (j *job) settle(ctx context.Context, a *attempt) error {
-	j.judgeRace()
-	j.running = slices.DeleteFunc(j.running, func(other *attempt) bool { return other == a })
-	if err := cmp.Or(a.callerErr, ctx.Err()); err != nil {
+	if err := group.Wait(); err != nil || incomplete == nil {
 		return err
 	}
-	h := j.history(a.member)
-	maps.Copy(h.refused, a.refused)
-	switch {
-	case errors.Is(a.err, errOutrun):
-		if a.member.lastResort { // it stood in, though a relay sent the last object
-			j.noteAnswer(a)
-		}
-	case errors.Is(a.err, errStraggled):
-		if h.empty++; a.sharing {
-			j.pool.bench(a.member, errBehind)
-		}
-	case a.err != nil:
-		j.pool.bench(a.member, a.err)
-		h.lastErr = a.err
-		h.errors++
-		if errors.Is(a.err, errIdle) && a.delivered.Load() == 0 {
-			h.strikes = maxStrikes
-		} else if a.delivered.Load() == 0 {
-			h.strikes++
-		}
-	case a.delivered.Load() == 0 && len(a.refused) > 0 && j.wait > 0:
-		if j.noteAnswer(a); time.Since(j.fed) > j.wait/2 {
-			h.empty++
-		}
-	case a.beaten:
-		j.noteAnswer(a)
-	default:
-		j.noteAnswer(a)
-		j.pool.commend(a.member)
-		j.pool.withLink(func(l *link) { l.sawRate(float64(a.moved.Load()) / max(time.Since(a.started), minSample).Seconds()) })
-	}
-	return nil
+	return incomplete
 }
 
-// finish ends the attempts of a job that has everything.
-func (j *job) finish(ctx context.Context) error {
-	j.judgeRace()
-	for _, a := range j.running {
-		if a.unanswered.Load() > 0 {
-			a.cancel(errOutrun)
-		}
-		defer time.AfterFunc(closingTime, func() { a.cancel(errOutrun) }).Stop()
-	}
-	for len(j.running) > 0 {
-		if err := j.settle(ctx, <-j.ended); err != nil {
-			return err
-		}
-	}
-	return nil
+func distinct(items []Item) []Item {
+	seen := make(map[object.ID]bool, len(items))
+	return slices.DeleteFunc(slices.Clone(items), func(item Item) bool {
+		repeat := seen[item.ID]
+		seen[item.ID] = true
+		return repeat
+	})
 }
 
-// abandon cancels the attempts that still run, and waits for them.
-func (j *job) abandon() {
-	for _, a := range j.running {
-		a.cancel(errOutrun)
-	}
-	for range j.running {
-		<-j.ended
-	}
+// job is one batch that is being fetched.
+type job struct {
+	*schedule.Job
+	ctx      context.Context // of its requests
+	deliver  func(object.Object) error
+	end      func() // says that it is done, has failed, or that deliver has
+	requests sync.WaitGroup
+
+	// These are under Pool.mu.
+	assemblies map[*schedule.Want]assembly
+	troubles   map[string]*trouble // by source
 }
 
-// shortfall describes what is still wanted, or is nil if nothing is.
-func (j *job) shortfall() *IncompleteError {
-	ids := j.remaining(nil, false)
-	if len(ids) == 0 {
-		return nil
+// run fetches a batch of distinct objects, and returns what it didn't get, if anything.
+func (p *Pool) run(ctx context.Context, b Batch, deliver func(object.Object) error) *IncompleteError {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waiting, end := context.WithCancel(ctx)
+	defer end()
+	j := &job{
+		ctx:        ctx,
+		deliver:    deliver,
+		end:        end,
+		assemblies: map[*schedule.Want]assembly{},
+		troubles:   map[string]*trouble{},
 	}
-	kind := fail.ErrUnavailable
-	var reasons []string
-	for _, h := range j.histories {
-		reason := cmp.Or(h.refused[ids[0]], h.lastErr)
-		if reason != nil {
-			reasons = append(reasons, fmt.Sprintf("%s: %v", h.name, reason))
-		}
-		spoiled := func(id object.ID) bool { return errors.Is(h.refused[id], fail.ErrCorrupt) }
-		if errors.Is(reason, fail.ErrCorrupt) || slices.ContainsFunc(ids, spoiled) {
-			kind = fail.ErrCorrupt
-		}
-	}
-	slices.Sort(reasons)
-	const shown = 4
-	if len(reasons) > shown {
-		reasons = append(reasons[:shown], fmt.Sprintf("and %d more", len(reasons)-shown))
-	}
-	return &IncompleteError{IDs: ids, Refusals: j.fewestRefusals(ids), kind: kind, reasons: cmp.Or(strings.Join(reasons, "; "), "none is known")}
-}
+	p.update(func(now time.Time) {
+		j.Job = p.scheduler.Add(b, now)
+		p.jobs[j.Job] = j
+		p.leftovers.resume(j)
+	})
+	<-waiting.Done()
 
-func (j *job) fewestRefusals(ids []object.ID) int {
-	fewest := len(j.histories)
-	for _, id := range ids {
-		refusals := 0
-		for _, h := range j.histories {
-			if h.refused[id] != nil {
-				refusals++
+	var left *IncompleteError
+	p.update(func(now time.Time) {
+		left = j.shortfall()
+		p.leftovers.keep(j)
+		p.scheduler.Remove(j.Job, now)
+		delete(p.jobs, j.Job)
+		for _, r := range p.requests {
+			if r.job == j && !r.Complete() {
+				r.cancel()
 			}
 		}
-		fewest = min(fewest, refusals)
-	}
-	return fewest
+	})
+	defer time.AfterFunc(closingTime, cancel).Stop()
+	j.requests.Wait()
+	return left
+}
+
+func (j *job) trouble(source string) *trouble {
+	j.troubles[source] = cmp.Or(j.troubles[source], &trouble{refused: map[object.ID]error{}})
+	return j.troubles[source]
 }

@@ -6,88 +6,74 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/units"
 )
 
-// meter follows one request's progress.
+// meter follows one request's progress. The request's own goroutine writes it,
+// and the pool reads it before each decision.
 type meter struct {
-	pool   *Pool
-	relay  bool // the source is not a last resort
-	moved  atomic.Uint64
-	byByte atomic.Bool // a [Transport] reports the bytes, so records need not be counted
+	pool *Pool
+	rate float64 // of the pool, when the request began
 
-	mu        sync.Mutex
-	held      time.Duration // spent waiting for this process and not for the source
-	heldSince time.Time     // zero unless it is waiting now
+	mu      sync.Mutex
+	seen    schedule.Progress
+	metered bool // a [Transport] reports the bytes, so records need not be counted
 }
 
 type meterKey struct{}
 
-// attach returns a context through which an HTTP request reports to m. If the
-// source may wait before it answers, a late answer says nothing of the link.
-func (m *meter) attach(ctx context.Context, mayWait bool) context.Context {
-	start := time.Now()
-	var connected atomic.Int64 // since start
+// attach returns a context through which an HTTP request reports to m.
+func (m *meter) attach(ctx context.Context, replied func(after time.Duration)) context.Context {
 	return httptrace.WithClientTrace(context.WithValue(ctx, meterKey{}, m), &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) {
-			took := time.Since(start)
-			connected.Store(int64(took))
-			m.pool.withLink(func(l *link) {
-				if !info.Reused && l.roundTrip == 0 {
-					l.sawRoundTrip(took)
-				}
-			})
+		GotConn: func(httptrace.GotConnInfo) {
+			m.change(func() { m.seen.Sent = time.Now() })
 		},
-		GotFirstResponseByte: func() {
-			took := time.Since(start) - time.Duration(connected.Load())
-			m.pool.withLink(func(l *link) {
-				if !mayWait || l.roundTrip == 0 || took < l.roundTrip+basePatience {
-					l.sawRoundTrip(took)
-				}
-			})
-		},
+		GotFirstResponseByte: func() { replied(time.Since(m.progress().Sent)) },
 	})
 }
 
-func (m *meter) add(n int) {
-	m.moved.Add(uint64(n))
-	m.pool.moved.Add(uint64(n))
-	m.credit(n)
+func (m *meter) change(do func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	do()
 }
 
-// credit counts bytes towards what relays have supplied.
-func (m *meter) credit(n int) {
-	if m.relay {
-		m.pool.relayed.Add(int64(n))
+func (m *meter) progress() schedule.Progress {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.seen
+}
+
+func (m *meter) add(n int) {
+	m.pool.received.Add(uint64(n))
+	m.change(func() {
+		m.seen.Bytes += n
+		m.seen.LastByte = time.Now()
+	})
+}
+
+// addUnmetered counts a record's bytes, unless they were counted as they arrived.
+func (m *meter) addUnmetered(n int) {
+	if !m.metered {
+		m.add(n)
 	}
 }
 
 // hold runs work that keeps the request from reading, so that the source isn't
 // blamed for the time.
 func (m *meter) hold(work func() error) error {
-	m.mu.Lock()
-	m.heldSince = time.Now()
-	m.mu.Unlock()
-	err := work()
-	m.mu.Lock()
-	m.held += time.Since(m.heldSince)
-	m.heldSince = time.Time{}
-	m.mu.Unlock()
-	return err
-}
-
-func (m *meter) timeHeld() time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.heldSince.IsZero() {
-		return m.held
-	}
-	return m.held + time.Since(m.heldSince)
+	start := time.Now()
+	m.change(func() { m.seen.HeldSince = start })
+	defer m.change(func() {
+		m.seen.HeldSince = time.Time{}
+		m.seen.Held += time.Since(start)
+	})
+	return work()
 }
 
 // Transport wraps the HTTP transport of a pool's sources. It lets the pool see
@@ -115,8 +101,8 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	m, _ := request.Context().Value(meterKey{}).(*meter)
 	body := &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
 	if m != nil {
-		m.byByte.Store(true)
-		m.pool.withLink(func(l *link) { body.guess = l.capacity / 8 }) // others may share the link
+		m.metered = true
+		body.guess = m.rate / 8 // others may share the link
 	}
 	response.Body = body
 	return response, nil

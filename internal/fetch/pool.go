@@ -1,39 +1,26 @@
 // Package fetch gets objects from servers that it doesn't trust.
 //
 // A [Pool] hands over only objects that it asked for and has verified, each
-// once. It asks its sources in order, and takes from the next whatever one
-// lacks, spoils or is too slow to send. A request is cancelled when it stops
-// moving, never for running long. A source that lies, fails or loses a race is
-// benched: for a while it is asked only after the others. A last resort is kept
-// out of a transfer for as long as relays feed it, however they are paced.
+// once. Package schedule decides whom it asks for what; this package makes the
+// requests, puts parts together and checks the bytes. Mirrors, origin nodes and
+// clients all fetch through it.
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/units"
 )
 
-const (
-	// MaxBatch is the most objects that one request asks for.
-	MaxBatch = 1024
-	// batchesInFlight bounds the requests of one call to Fetch.
-	batchesInFlight = 4
-
-	defaultIdleTimeout = 20 * time.Second
-)
+const defaultIdleTimeout = 20 * time.Second
 
 // Source is one server. Its String names it, and must be unique in a pool.
 type Source interface {
@@ -42,174 +29,124 @@ type Source interface {
 	// an object that it is still receiving. A record's data is valid only during
 	// the call. It returns soon after ctx ends.
 	Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error
+	// Parts calls each with the parts of one object, in order, or once with the
+	// codec [object.Missing]. A part's data is the caller's to keep. It fails with
+	// fail.ErrNotFound if the server doesn't give parts.
+	Parts(ctx context.Context, id object.ID, span object.Span, each func(object.Part) error) error
 	String() string
 }
 
 // PoolOptions configures a Pool. The zero value is ready to use.
 type PoolOptions struct {
-	// Logger is told of benched sources. Nil discards.
+	// Logger is told of sources that fail. Nil discards.
 	Logger *slog.Logger
 	// IdleTimeout is how long a request may go without a byte; by default 20 s.
 	IdleTimeout time.Duration
+	// Limit is that of the sources' [Transport], if it has one.
+	Limit units.Rate
 }
 
-// Pool fetches objects from a list of sources. It is safe for concurrent use.
+// Pool fetches objects from a set of sources. It is safe for concurrent use, and
+// runs nothing while no call is under way.
 type Pool struct {
-	log         *slog.Logger
-	idleTimeout time.Duration
-	moved       atomic.Uint64 // bytes received by all requests, verified or not
-	relayed     atomic.Int64  // those from ordinary sources, less their refusals
+	log      *slog.Logger
+	received atomic.Uint64 // by all requests, verified or not
 
-	mu      sync.Mutex
-	members []*member
-	link    link
-	stream  stream
-	supply  supply
+	mu        sync.Mutex
+	scheduler *schedule.Scheduler
+	sources   map[string]Source
+	jobs      map[*schedule.Job]*job
+	requests  map[*schedule.Request]*request
+	leftovers leftovers
+	timer     *time.Timer // nil while there is no job
 }
 
 // NewPool returns a pool with no sources.
 func NewPool(o PoolOptions) *Pool {
 	return &Pool{
-		log:         cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		idleTimeout: cmp.Or(o.IdleTimeout, defaultIdleTimeout),
+		log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		scheduler: schedule.New(schedule.Options{
+			IdleTimeout: cmp.Or(o.IdleTimeout, defaultIdleTimeout),
+			Limit:       o.Limit,
+			Luck:        rand.Float64(),
+		}),
+		jobs:     map[*schedule.Job]*job{},
+		requests: map[*schedule.Request]*request{},
 	}
 }
 
-// SetSources replaces the sources, best first. Those in lastResort are asked
-// only for what the others can't give. A source that stays keeps its record,
-// and requests under way run on.
-func (p *Pool) SetSources(ordered []Source, lastResort ...Source) {
+// note tells the scheduler something that calls for no new decision.
+func (p *Pool) note(event func(now time.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	known := make(map[string]*standing, len(p.members))
-	for _, m := range p.members {
-		known[m.String()] = m.standing
+	event(time.Now())
+}
+
+// update tells the scheduler something, and acts on what it then decides.
+func (p *Pool) update(event func(now time.Time)) {
+	p.note(func(now time.Time) {
+		event(now)
+		p.step(now)
+	})
+}
+
+// step carries out the scheduler's plan. The caller holds mu.
+func (p *Pool) step(now time.Time) {
+	for _, r := range p.requests {
+		p.scheduler.Progress(r.Request, r.progress(), now)
 	}
-	var members []*member
-	for i, source := range slices.Concat(ordered, lastResort) {
-		name := source.String()
-		if !slices.ContainsFunc(members, func(m *member) bool { return m.String() == name }) {
-			if known[name] == nil && i < len(ordered) {
-				p.supply.drought = time.Time{} // a newcomer gets the full time
-			}
-			origin := slices.ContainsFunc(lastResort, func(s Source) bool { return s.String() == name })
-			members = append(members, &member{source, i >= len(ordered), origin, cmp.Or(known[name], new(standing))})
-		}
+	plan := p.scheduler.Next(now)
+	for _, r := range plan.Cancel {
+		p.requests[r].cancel()
 	}
-	p.members = members
-	if !slices.ContainsFunc(members, func(m *member) bool { return m.standing == p.supply.feeder && !m.lastResort }) {
-		p.supply.feeder = nil
+	for _, r := range plan.Start {
+		p.start(r)
+	}
+	for _, j := range plan.Failed {
+		p.jobs[j].end()
+	}
+
+	if p.timer != nil {
+		p.timer.Stop()
+		p.timer = nil
+	}
+	if !plan.Wake.IsZero() {
+		p.timer = time.AfterFunc(plan.Wake.Sub(now), func() { p.note(p.step) })
 	}
 }
 
-// Sources returns the sources in the order in which they would be asked now.
-func (p *Pool) Sources() []Source {
-	var sources []Source
-	for _, m := range p.ranked() {
-		sources = append(sources, m.Source)
-	}
-	return sources
+// Pause makes no more requests until resume is called. A caller that is about to
+// cancel its fetches can let those under way finish, and so waste nothing: parts
+// of objects are kept for the next fetch.
+func (p *Pool) Pause() (resume func()) {
+	p.note(func(time.Time) { p.scheduler.Pause(true) })
+	return func() { p.update(func(time.Time) { p.scheduler.Pause(false) }) }
 }
 
 // Received counts the bytes that have arrived from all sources.
-func (p *Pool) Received() uint64 { return p.moved.Load() }
+func (p *Pool) Received() uint64 { return p.received.Load() }
 
-// Get fetches one object.
-func (p *Pool) Get(ctx context.Context, id object.ID) (got object.Object, err error) {
-	err = p.Fetch(ctx, []object.ID{id}, func(o object.Object) error {
-		got = o
-		return nil
-	})
-	return got, err
+// Rate is the best at which bytes have lately arrived, or zero if none is known.
+func (p *Pool) Rate() units.Rate {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return units.Rate(p.scheduler.Rate())
 }
 
-// Fetch calls each once for every distinct id, in any order but never
-// concurrently, and not after it has returned. An error from each ends the
-// fetch. If some objects can't be had, Fetch delivers the rest and returns an
-// [*IncompleteError].
-func (p *Pool) Fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
-	return p.FetchArriving(ctx, ids, 0, func(o object.Object) error {
-		if o.Codec != object.Raw {
-			o.Plain = bytes.Clone(o.Plain) // it too is in a borrowed buffer
+// Window is how many bytes the pool would have in flight, if as many were wanted.
+func (p *Pool) Window() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.scheduler.Window()
+}
+
+// RoundTrip estimates the time from a request to its first byte, for the first
+// source that has answered one. It is zero until then.
+func (p *Pool) RoundTrip() time.Duration {
+	for _, s := range p.Stats() {
+		if s.RoundTrip > 0 {
+			return s.RoundTrip
 		}
-		return each(o.Clone())
-	})
-}
-
-// FetchArriving is Fetch for objects that the sources may still be receiving:
-// it lets them wait that long for one. It is meant for filling a store, so an
-// object is valid only during the call to each.
-func (p *Pool) FetchArriving(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Object) error) error {
-	var mu sync.Mutex
-	var stopped error
-	var incomplete *IncompleteError
-	deliver := func(o object.Object) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if stopped == nil {
-			stopped = each(o)
-		}
-		return stopped
 	}
-
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(batchesInFlight)
-	for batch := range slices.Chunk(distinct(ids), MaxBatch) {
-		group.Go(func() error {
-			left, err := newJob(p, batch, wait, deliver).run(ctx)
-			mu.Lock()
-			defer mu.Unlock()
-			incomplete = incomplete.merge(left)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil || incomplete == nil {
-		return err
-	}
-	return incomplete
-}
-
-func distinct(ids []object.ID) []object.ID {
-	seen := make(map[object.ID]bool, len(ids))
-	return slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool {
-		repeat := seen[id]
-		seen[id] = true
-		return repeat
-	})
-}
-
-// IncompleteError lists the objects that no source gave. It is
-// fail.ErrCorrupt if a source sent a wrong copy of one, and otherwise
-// fail.ErrUnavailable.
-type IncompleteError struct {
-	IDs []object.ID
-	// Refusals is how many sources, at the least, answered for each of them that
-	// they have no sound copy. The other sources didn't answer.
-	Refusals int
-
-	kind    error
-	reasons string // what each source did
-}
-
-func (e *IncompleteError) Error() string {
-	what := "object " + e.IDs[0].String()
-	if len(e.IDs) > 1 {
-		what = fmt.Sprintf("%d objects", len(e.IDs))
-	}
-	return fmt.Sprintf("no server could give %s: %s", what, e.reasons)
-}
-
-func (e *IncompleteError) Unwrap() error { return e.kind }
-
-// merge joins two errors, either of which may be nil.
-func (e *IncompleteError) merge(other *IncompleteError) *IncompleteError {
-	if e == nil || other == nil {
-		return cmp.Or(e, other)
-	}
-	if errors.Is(other, fail.ErrCorrupt) {
-		e, other = other, e
-	}
-	e.IDs = append(e.IDs, other.IDs...)
-	e.Refusals = min(e.Refusals, other.Refusals)
-	return e
+	return 0
 }

@@ -6,148 +6,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testnet"
 )
 
-// pipe carries bytes at a fixed rate, shared among its users.
-type pipe struct {
-	rate float64
-	mu   sync.Mutex
-	free time.Time
-}
+// patience is the most that a bad source may cost.
+const patience = 400 * time.Millisecond
 
-func (p *pipe) carry(ctx context.Context, n int) error {
-	if p == nil {
-		return ctx.Err()
-	}
-	return sleep(ctx, p.book(n))
-}
-
-// book queues n bytes, and returns the time until they are through.
-func (p *pipe) book(n int) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now := time.Now(); p.free.Before(now) {
-		p.free = now
-	}
-	p.free = p.free.Add(time.Duration(float64(n) / p.rate * float64(time.Second)))
-	return time.Until(p.free)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// server is a simulated source that reports to the meter as Transport does.
-type server struct {
-	name      string
-	objects   map[object.ID]object.Record
-	pipe      *pipe
-	roundTrip time.Duration
-	tamper    func(ctx context.Context, r *object.Record) error
-	requests  atomic.Int64
-	sent      atomic.Int64
-}
-
-func (s *server) String() string { return s.name }
-
-func (s *server) Objects(ctx context.Context, ids []object.ID, _ time.Duration, each func(object.Record) error) error {
-	s.requests.Add(1)
-	m := ctx.Value(meterKey{}).(*meter)
-	m.byByte.Store(true)
-	if err := sleep(ctx, s.roundTrip); err != nil {
-		return err
-	}
-	m.pool.withLink(func(l *link) { l.sawRoundTrip(s.roundTrip) })
-	if err := sleep(ctx, s.roundTrip); err != nil {
-		return err
-	}
-	for _, id := range ids {
-		r, ok := s.objects[id]
-		if !ok {
-			r = object.Record{ID: id, Codec: object.Missing}
-		}
-		if s.tamper != nil {
-			if err := s.tamper(ctx, &r); err != nil {
-				return err
-			}
-		}
-		for packet := range slices.Chunk(r.Data, 1500) {
-			if err := s.pipe.carry(ctx, len(packet)); err != nil {
-				return err
-			}
-			m.add(len(packet))
-			s.sent.Add(int64(len(packet)))
-		}
-		if err := each(r); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type fixture struct {
-	*testing.T
-	ids     []object.ID
-	records map[object.ID]object.Record
-	pool    *Pool
-}
-
-func scenario(t *testing.T, count, size int, run func(f *fixture)) {
-	testnet.Bubble(t, func(t *testing.T) {
-		f := &fixture{T: t, records: map[object.ID]object.Record{}, pool: NewPool(PoolOptions{})}
-		for i := range count {
-			o := object.New(fmt.Appendf(nil, "%*d", size, i))
-			f.ids, f.records[o.ID] = append(f.ids, o.ID), o.Record
-		}
-		run(f)
-	})
-}
-
-func (f *fixture) server(name string) *server { return &server{name: name, objects: f.records} }
-
-// fetchAll checks that every object arrives once, and returns the time taken.
-func (f *fixture) fetchAll() time.Duration {
-	f.Helper()
-	start, got := time.Now(), map[object.ID]int{}
-	err := f.pool.Fetch(f.Context(), append(f.ids, f.ids[0]), func(o object.Object) error {
-		got[object.Sum(o.Plain)]++
-		return nil
-	})
-	if err != nil {
-		f.Fatal(err)
-	}
-	for _, id := range f.ids {
-		if got[id] != 1 {
-			f.Fatalf("object %s arrived %d times", id, got[id])
-		}
-	}
-	return time.Since(start)
-}
-
-func spoil(_ context.Context, r *object.Record) error {
-	r.Data = make([]byte, len(r.Data))
-	return nil
-}
-
-func hang(ctx context.Context, _ *object.Record) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-func TestBadSourceCostsOneSpellOfPatienceAndIsBenched(t *testing.T) {
+func TestBadSourceCostsAMomentAndIsAvoided(t *testing.T) {
 	for name, misbehave := range map[string]func(*server){
 		"lies":     func(s *server) { s.tamper = spoil },
 		"hangs":    func(s *server) { s.tamper = hang },
@@ -167,15 +36,16 @@ func TestBadSourceCostsOneSpellOfPatienceAndIsBenched(t *testing.T) {
 				bad, good, origin := f.server("bad"), f.server("good"), f.server("origin")
 				misbehave(bad)
 				f.pool.SetSources([]Source{bad, good}, origin)
-				if took := f.fetchAll(); took > basePatience {
+				if took := f.fetchAll(); took > patience {
 					f.Errorf("the first fetch took %v", took)
 				}
+				first := bad.requests.Load()
 				f.pool.SetSources([]Source{bad, good}, origin)
 				f.fetchAll()
-				if bad.requests.Load() != 1 || origin.requests.Load() != 0 {
+				if bad.requests.Load() != first || origin.requests.Load() != 0 {
 					f.Errorf("%d requests to the bad source and %d to the origin", bad.requests.Load(), origin.requests.Load())
 				}
-				time.Sleep(longBench)
+				time.Sleep(2 * time.Minute)
 				if f.pool.Sources()[0] != bad {
 					f.Error("the source was never forgiven")
 				}
@@ -234,8 +104,8 @@ func TestRequestIsCancelledForStoppingAndNotForRunningLong(t *testing.T) {
 		only := f.server("only")
 		only.pipe = &pipe{rate: 1e3}
 		f.pool.SetSources([]Source{only})
-		if f.fetchAll(); only.requests.Load() != 1 {
-			f.Errorf("%d requests", only.requests.Load())
+		if f.fetchAll(); only.sent.Load() != object.MaxSize {
+			f.Errorf("it sent %d bytes", only.sent.Load())
 		}
 		only.tamper = hang
 		start := time.Now()
@@ -260,8 +130,9 @@ func TestOwnSlowLinkIsNotBlamedOnSources(t *testing.T) {
 				f.Errorf("took %v, against a floor of %v", took, floor)
 			}
 		}
-		if second.requests.Load() > 1 || origin.requests.Load() > 0 || f.pool.Sources()[0] != first {
-			f.Errorf("%d requests to the second source and %d to the origin; order %v", second.requests.Load(), origin.requests.Load(), f.pool.Sources())
+		wasted := first.sent.Load() + second.sent.Load() - 3*40*(128<<10)
+		if wasted > 128<<10 || origin.requests.Load() > 0 || f.pool.Sources()[0] != first {
+			f.Errorf("%d bytes came twice, and the origin got %d requests; order %v", wasted, origin.requests.Load(), f.pool.Sources())
 		}
 	})
 }
@@ -284,7 +155,7 @@ func TestSourceThatSlowsDownIsRaced(t *testing.T) {
 		f.pool.SetSources([]Source{first, second})
 		usual := f.fetchAll()
 		first.pipe = &pipe{rate: 1e6}
-		if took := f.fetchAll(); took > usual+basePatience || f.pool.Sources()[0] != second {
+		if took := f.fetchAll(); took > usual+patience || f.pool.Sources()[0] != second {
 			f.Errorf("took %v, against %v; order %v", took, usual, f.pool.Sources())
 		}
 	})
@@ -295,14 +166,15 @@ func TestLastResortWaitsForObjectsThatAreArriving(t *testing.T) {
 		relay, origin := f.server("relay"), f.server("origin")
 		f.pool.SetSources([]Source{relay}, origin)
 		for _, round := range []struct {
-			late     time.Duration
-			requests int64 // to the origin, so far
-		}{{1500 * time.Millisecond, 0}, {time.Minute, 1}, {1500 * time.Millisecond, 1}} {
+			late    time.Duration
+			rescued bool
+		}{{1500 * time.Millisecond, false}, {time.Minute, true}, {1500 * time.Millisecond, false}} {
+			f.version++
+			origin.requests.Store(0)
 			arrival := time.Now().Add(round.late)
 			relay.tamper = func(ctx context.Context, _ *object.Record) error { return sleep(ctx, time.Until(arrival)) }
-			err := f.pool.FetchArriving(f.Context(), f.ids, 2*time.Second, func(object.Object) error { return nil })
-			if err != nil || origin.requests.Load() != round.requests {
-				f.Errorf("with the relay %v late, %d requests to the origin; %v", round.late, origin.requests.Load(), err)
+			if f.fetchAll(); (origin.requests.Load() > 0) != round.rescued {
+				f.Errorf("with the relay %v late, %d requests to the origin", round.late, origin.requests.Load())
 			}
 			time.Sleep(time.Minute)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/release"
 )
 
 const (
@@ -43,6 +44,8 @@ type membership struct {
 	unreported map[uint64]time.Time // switches, by version
 	promptAt   time.Time            // the latest check-in that a switch brought forward
 	place      placement
+	roundTrips []time.Duration   // of the last few check-ins
+	verified   map[string]uint64 // bytes from each source, as of the last report
 }
 
 func newMembership(origin *control.Client) *membership {
@@ -88,7 +91,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
 	for stretch := 1; ; {
 		began, received := time.Now(), m.sources.pool.Received()
-		advice, err := f.origin.CheckIn(ctx, m.report())
+		advice, err := f.origin.CheckIn(f.timing(ctx), m.report())
 		if ctx.Err() != nil {
 			return
 		}
@@ -136,8 +139,9 @@ func (m *Mirror) report() fleet.Report {
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
-		Mesh: true, Advised: place.advised, Share: place.Share, Link: fleet.Link{Up: m.config.UploadLimit},
+		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share,
 	}
+	m.describeLink(&report)
 	report.Earlier = map[uint64]time.Duration{}
 	for version, at := range m.fleet.unreported {
 		if version < state.Whole {

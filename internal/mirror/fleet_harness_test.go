@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -67,9 +68,6 @@ func newFlotilla(t *testing.T, origin *testcluster.Cluster, leaves int) *flotill
 		f.leaves = append(f.leaves, f.keyed(fmt.Sprint("leaf-", len(f.leaves))).start(t))
 	}
 	f.await()
-	for _, v := range f.all() {
-		v.sources.setStarting(false)
-	}
 	return f
 }
 
@@ -106,28 +104,11 @@ func (f *flotilla) originSends(copies int, work func()) {
 	}
 }
 
-// parent returns the relay that v is advised to fetch from, or nil.
-func (f *flotilla) parent(v *volunteer) *volunteer {
-	advised := v.advised()
-	for _, relay := range f.relays {
-		if len(advised) > 0 && advised[0] == string(relay.settings.Advertise) {
-			return relay
-		}
-	}
-	return nil
-}
-
-func (v *volunteer) advised() []string {
-	v.sources.mu.Lock()
-	defer v.sources.mu.Unlock()
-	return v.sources.advised
-}
-
-// watching names the source of the first watch.
+// watching names the announcer.
 func (v *volunteer) watching() string {
 	v.sources.mu.Lock()
 	defer v.sources.mu.Unlock()
-	return v.sources.watches[0].source
+	return v.sources.watched
 }
 
 func (v *volunteer) start(t *testing.T) *volunteer {
@@ -145,7 +126,7 @@ func (v *volunteer) proxy(t *testing.T) string {
 		FlushInterval: -1,
 		ErrorLog:      log.New(io.Discard, "", 0),
 		ModifyResponse: func(r *http.Response) error {
-			if r.Request.URL.Path == wire.PathObjects {
+			if path := r.Request.URL.Path; path == wire.PathObjects || strings.HasPrefix(path, wire.PathParts) {
 				r.Body = spoiledBody{r.Body, v}
 			} else if v.silent.Load() {
 				<-r.Request.Context().Done()

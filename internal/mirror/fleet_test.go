@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -16,9 +17,6 @@ func TestMirrorsWithNoKeyOrNoAddressFetchFromRelays(t *testing.T) {
 			f.leaves = []*volunteer{keyless.start(t), f.keyed("behind-nat").start(t)}
 			f.await()
 		})
-		for _, v := range f.leaves {
-			v.sources.setStarting(false)
-		}
 		f.originSends(topRelays, func() { f.publish(); f.await() })
 	})
 }
@@ -34,7 +32,9 @@ func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 				leaf.start(t)
 			}
 			for _, leaf := range f.leaves {
-				eventually(t, "a leaf to find no relay", func() bool { return leaf.health.failing(listening) })
+				eventually(t, "a leaf to find no relay", func() bool {
+					return slices.ContainsFunc(leaf.sources.pool.Stats(), func(s fetch.SourceStats) bool { return s.Failures > 0 })
+				})
 			}
 			time.Sleep(2 * firstAdviceWait)
 			for _, relay := range f.relays {
@@ -45,12 +45,13 @@ func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 	})
 }
 
-func TestSparingTheOriginAddsNothingToTheWaitForStalledRelays(t *testing.T) {
+func TestAMirrorWhoseRelaysAllStallTurnsToTheOrigin(t *testing.T) {
 	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
 		leaf := f.leaves[0]
 		leaf.stop()
 		f.publish()
-		stall := func([]byte) { time.Sleep(startingTime) }
+		const stallTime = 10 * time.Second
+		stall := func([]byte) { time.Sleep(stallTime) }
 		for _, relay := range f.relays {
 			relay.await(f.version)
 		}
@@ -59,33 +60,16 @@ func TestSparingTheOriginAddsNothingToTheWaitForStalledRelays(t *testing.T) {
 		}
 		start := time.Now()
 		leaf.start(t).await(f.version)
-		if took := time.Since(start); took < arrivalWait || took >= arrivalWait+tendEvery {
+		if took := time.Since(start); took < 1500*time.Millisecond || took >= 4*time.Second {
 			t.Errorf("it turned to the origin after %v", took)
 		}
-		time.Sleep(startingTime) // for the relays' answers to end
+		time.Sleep(stallTime) // for the relays' answers to end
 	})
-}
-
-func TestAStartingMirrorSparesTheOriginOnlyWithAFullSetOfRelays(t *testing.T) {
-	t.Parallel()
-	const origin = "http://origin"
-	relays := []string{"http://a", "http://b", "http://c"}
-	for n := range len(relays) + 1 {
-		s := newSources([]string{origin}, 0, logTo(t))
-		s.advise(relays[:n])
-		s.setStarting(true)
-		if spared := len(s.ranked()) == n; spared != (n == len(relays)) {
-			t.Errorf("with %d relays its sources are %v", n, s.ranked())
-		}
-	}
 }
 
 func TestARestartedOriginIsHeardAgainAndFeedsOnlyItsTopRelays(t *testing.T) {
 	simulateFleet(t, 4, func(t *testing.T, f *flotilla) {
 		origin := f.Nodes[0]
-		for _, relay := range f.relays { // each then has backups to listen to in the origin's place
-			relay.sources.advise(append([]string{origin.URL}, string(f.relays[0].settings.Advertise), string(f.relays[1].settings.Advertise)))
-		}
 		origin.Stop()
 		for _, relay := range f.relays {
 			eventually(t, "a relay to give up on the origin", func() bool { return relay.watching() != origin.URL })
@@ -129,8 +113,6 @@ func TestWithoutTheOriginAVersionCrossesToAnotherBranch(t *testing.T) {
 		m := start(t, u.config(), u.URL, first.url, second.url)
 		list := trust.MirrorList{Repository: "test", Time: time.Now(), Mirrors: []trust.Mirror{{Name: "holder", URL: holder.url, Relay: true}}}
 		check(t, m.board.PostMirrors(must(u.online.SignMirrors(list))))
-		eventually(t, "the mirror to serve", m.sources.starting)
-		m.sources.setStarting(false)
 		m.await(1)
 	})
 }

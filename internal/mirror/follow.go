@@ -144,8 +144,6 @@ func (f *follower) recover(ctx context.Context, cause error) {
 	switch {
 	case full:
 		f.retry.longest = max(time.Second, retention.TickEvery(t.target.Retention))
-	case f.sources.starting(): // the origin will soon be among the sources
-		f.retry.longest = time.Second / 2
 	default:
 		f.retry.longest = 2 * time.Second
 	}

@@ -7,45 +7,22 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
-	// startingTime is how long after starting a mirror puts its sources' failures
-	// down to their starting too, as when the whole fleet restarts. Meanwhile it
-	// doesn't complain of them, and for sparingTime it doesn't turn to the origin
-	// in their place. That adds nothing to the wait for relays that have nothing yet.
-	startingTime = 10 * time.Second
-	sparingTime  = arrivalWait
-	// tendEvery is how soon a watch returns to an origin node whose bench has ended.
-	tendEvery = time.Second
 	// A mirror asks a relay at random what it holds every lookAroundEvery, or
 	// every lookAroundCutOff while it has reason to think that it is missing news.
 	lookAroundEvery  = 10 * time.Second
 	lookAroundCutOff = time.Second
-	// announcingTime is ample for word of a version to pass down the tree.
+	// announcingTime is ample for word of a version to cross the mesh.
 	announcingTime = 750 * time.Millisecond
 )
 
-// tend returns the watches to sources that have only restarted, until ctx ends.
-func (m *Mirror) tend(ctx context.Context) {
-	for started := time.Now().Add(jitter(startingTime)); ctx.Err() == nil; delay.For(ctx, tendEvery) {
-		starting := m.sources.starting()
-		if starting {
-			m.sources.pool.Pardon()
-			m.sources.setStarting(time.Now().Before(started))
-		}
-		// A relay may still be stalled, and a watch on it would hear nothing.
-		if best, _ := nth(m.sources.ranked(), 0); starting || best != nil && m.sources.isOrigin(best.String()) {
-			m.sources.rewatch()
-		}
-	}
-}
-
 // lookAround finds versions that none of the mirror's sources has, until ctx
-// ends. Without the origin, nothing else joins the branches of the tree.
+// ends. Without the origin, nothing else may join the parts of the mesh.
 func (m *Mirror) lookAround(ctx context.Context) {
 	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(lookAroundCutOff)) {
 		if m.cutOff() || time.Since(last) > lookAroundEvery {
@@ -73,7 +50,8 @@ func (m *Mirror) mendSilence(ctx context.Context) {
 
 // cutOff reports whether the origin, every source or a known version is out of reach.
 func (m *Mirror) cutOff() bool {
-	return m.health.failing(listening, syncing, checkingIn) || slices.ContainsFunc(m.sources.pool.Failing(), m.sources.isOrigin)
+	originFails := func(s fetch.SourceStats) bool { return s.Failures >= 2 && m.sources.isOrigin(s.Source.String()) }
+	return m.health.failing(listening, syncing, checkingIn) || slices.ContainsFunc(m.sources.pool.Stats(), originFails)
 }
 
 // askAround makes a source of one relay, if that holds something worth having.
@@ -81,7 +59,7 @@ func (m *Mirror) askAround(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	known := m.board.State()
-	for _, url := range fleet.Draw(otherRelays(known.Mirrors.Mirrors, m.config.Advertise), 1, rand.ExpFloat64) {
+	for _, url := range trust.Draw(otherRelays(known.Mirrors.Mirrors, m.config.Advertise), 1, rand.ExpFloat64) {
 		root, err := askHead(ctx, wire.NewClient(url, m.sources.http), m.board, false)
 		if err == nil && (root.Version > known.Newest.Version || root.Version > m.version() && m.health.failing(syncing)) {
 			m.sources.setFound(url)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,7 @@ type Mirror struct {
 	server  *serve.Server
 
 	newerMirrorList chan *wire.Client // a source that has one
+	awaitingNews    atomic.Int32      // peers that have spoken of a version which the mirror has yet to hear
 }
 
 // Open opens a mirror's store, creating it if need be. It uses no network.
@@ -89,7 +91,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
 			return err
 		}
-		m.sources.advise(m.fleet.place.Sources)
+		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Share)
 	}
 	m.reviewSources()
 	return m.checkSeed()
@@ -135,21 +137,19 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 
-	m.sources.setStarting(true)
+	m.store.OnArrival(m.board.Arrived)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	tasks := []func(context.Context){
 		m.follow,
 		m.followMirrorList,
-		m.tend,
+		m.watch,
+		m.followOffers,
 		m.lookAround,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
-	}
-	for rank := range watched {
-		tasks = append(tasks, func(ctx context.Context) { m.watch(ctx, rank) })
 	}
 	if m.fleet != nil {
 		tasks = append(tasks, m.checkIns, m.mendSilence)

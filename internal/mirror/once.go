@@ -107,10 +107,11 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer stop()
+	beside.Go(func() { m.followOffers(ctx) })
 	// A long run must hear of newer versions, in case its target expires.
 	beside.Go(func() {
 		if delay.For(ctx, settlingTime) {
-			m.watch(ctx, 0)
+			m.watch(ctx)
 		}
 	})
 

@@ -1,10 +1,17 @@
 package mirror
 
 import (
+	"context"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
 )
+
+// roundTripSamples is how many check-ins the distance to the origin is the least of.
+const roundTripSamples = 3
 
 // placement is a mirror's place in the fleet. It is saved, so that a restart of
 // every mirror at once sends none but the seeds to the origin.
@@ -19,9 +26,6 @@ type placement struct {
 func (m *Mirror) takePlace(advice fleet.Advice) {
 	f := m.fleet
 	next := placement{Sources: advice.Sources, Share: advice.Share, advised: true}
-	if !next.Share.Empty() {
-		next.Sources = slices.Insert(next.Sources, 0, m.sources.origins()[0].String())
-	}
 	f.mu.Lock()
 	if len(next.Sources) == 0 {
 		next.Sources = f.place.Sources
@@ -30,8 +34,42 @@ func (m *Mirror) takePlace(advice fleet.Advice) {
 	f.place = next
 	f.mu.Unlock()
 	if moved {
-		m.sources.advise(next.Sources)
+		m.sources.advise(next.Sources, next.Share)
 		f.settle()
 		_ = saveMeta(m.store, placementKey, next) // the origin repeats its advice
 	}
+}
+
+// timing returns a context in which a check-in measures the distance to the origin.
+func (f *membership) timing(ctx context.Context) context.Context {
+	var sent atomic.Pointer[time.Time]
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) },
+		GotFirstResponseByte: func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			kept := f.roundTrips[max(0, len(f.roundTrips)+1-roundTripSamples):]
+			f.roundTrips = append(kept, time.Since(*sent.Load()))
+		},
+	})
+}
+
+// describeLink adds to a report what the mirror has seen of its link and its
+// peers. The caller holds the membership's lock.
+func (m *Mirror) describeLink(report *fleet.Report) {
+	f := m.fleet
+	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.config.UploadLimit}
+	if len(f.roundTrips) > 0 {
+		report.OriginRTT = slices.Min(f.roundTrips)
+	}
+	report.Received = map[string]uint64{}
+	verified := map[string]uint64{}
+	for _, stat := range m.sources.pool.Stats() {
+		url := stat.Source.String()
+		verified[url] = stat.Verified
+		if stat.Verified > f.verified[url] {
+			report.Received[url] = stat.Verified - f.verified[url]
+		}
+	}
+	f.verified = verified
 }

@@ -9,12 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-const (
-	// mostReplaced bounds the files that are put off, at about 60 bytes each.
-	mostReplaced = 1 << 16
-	// A mirror feeds others if it has sent leastFed, and one part in feedingShare of what it received.
-	leastFed, feedingShare = 1 << 20, 10
-)
+// mostReplaced bounds the files that are put off, at about 60 bytes each.
+const mostReplaced = 1 << 16
 
 // replaced is the files of a first copy's target that newer versions have dropped.
 // It leaves them until last. All else counts towards the newest version too, so it
@@ -33,7 +29,7 @@ func (r *replaced) has(id object.ID) bool {
 // noteReplaced compares a first copy's target with a newer tree.
 func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
 	r, start := &t.replaced, time.Now()
-	if f.version() > 0 || f.feedsOthers() {
+	if f.version() > 0 {
 		r.files.Store(nil)
 		return
 	}
@@ -54,10 +50,4 @@ func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
 	}
 	r.files.Store(&files)
 	r.by = newer
-}
-
-// feedsOthers reports whether mirrors are following this one's transfer. They ask
-// in the tree's order, and would be kept waiting by any other.
-func (m *Mirror) feedsOthers() bool {
-	return m.server != nil && m.server.Sent() > max(leastFed, m.sources.pool.Received()/feedingShare)
 }

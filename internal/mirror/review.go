@@ -96,7 +96,6 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 		if err == nil {
 			// The survey overtakes the sync at once, so it saw little of what came meanwhile.
 			t.backlog, t.total, f.expiries = found, before+found.Bytes, expiries
-			f.sources.pool.Expect(t.total) // the guess missed whatever replaces other bytes
 		}
 		return err
 	})
@@ -114,5 +113,5 @@ func (f *follower) paced(ctx context.Context, t *trip, root trust.SignedRoot) (*
 // survey finds what the store lacks of a version.
 func (m *Mirror) survey(ctx context.Context, root trust.SignedRoot) (*retention.Backlog, error) {
 	backlog := retention.NewBacklog(root.Stamp)
-	return backlog, transfer.Survey(ctx, m.store, m.sources.pool, root.Tree, func(blob manifest.Ref) { backlog.Add(blob.Stamp, blob.Size) })
+	return backlog, transfer.Survey(ctx, m.store, m.sources.pool, root.Root, func(blob manifest.Ref) { backlog.Add(blob.Stamp, blob.Size) })
 }

@@ -1,14 +1,10 @@
 package mirror
 
 import (
-	"bytes"
-	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestRevertIsNoticedThoughTheTreeHasGrown(t *testing.T) {
@@ -46,33 +42,6 @@ func TestMassDeleteThatIsRevertedCostsAFirstCopyNothing(t *testing.T) {
 		m.await(u.publish(files{"big": big}))
 		if fetched += m.sources.pool.Received(); fetched > 40<<20+4*object.MaxSize+200<<10 {
 			t.Errorf("fetched %d bytes", fetched)
-		}
-	})
-}
-
-func TestLargeChangeThatAddsNoBytesWaitsForALateRelay(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		const size = 33 << 20
-		u.publish(files{"big": make([]byte, size)})
-		relay := start(t, u.config())
-		relay.await(1)
-		leaf := start(t, u.config(), relay.url)
-		leaf.await(1)
-		leaf.sources.setStarting(false)
-
-		// Only the relay should ask, and it gets its answer after two of the leaf's waits.
-		var asked atomic.Int32
-		arrival := time.Now().Add(2*arrivalWait + time.Second)
-		u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
-			if r.URL.Path == wire.PathObjects {
-				asked.Add(1)
-				time.Sleep(time.Until(arrival))
-			}
-			return false
-		}))
-		leaf.await(u.publish(files{"big": bytes.Repeat([]byte{1}, size)}))
-		if asked.Load() != 1 {
-			t.Errorf("the origin got %d requests", asked.Load())
 		}
 	})
 }

@@ -11,88 +11,81 @@ import (
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-const (
-	// watched is how many of its sources a mirror listens to for new versions.
-	// With two, no single source can keep one from it.
-	watched = 2
-	// drawnSources is how many relays a mirror picks for itself if it has no advice.
-	drawnSources = 3
-)
+// drawnRelays is how many candidates a mirror picks for itself from the signed list.
+const drawnRelays = 12
 
-// sources are the servers that a mirror fetches from: those that the origin
-// advises, in its order; relays drawn from the signed list, if that leaves too
-// few that work; one found to hold what those lack; and the origin's own nodes
-// as the last resort.
+// sources are the servers that a mirror fetches from. Its peers are a dozen of
+// the candidates, and the origin's nodes are its last resort.
 type sources struct {
 	pool       *fetch.Pool
 	http       *http.Client
 	configured []string // the origin's nodes in repo.toml
 	close      func()
+	// rearranged wakes whoever keeps a stream of offers open to each peer.
+	rearranged chan struct{}
 
-	mu                    sync.Mutex
-	advised, drawn, found []string
+	mu sync.Mutex
+	// The candidates, best first: a relay found to hold what the others lack, those
+	// that the origin advises, and some drawn from the signed list if it advises none.
+	found, advised, drawn []string
+	rested                map[string]time.Time // candidates that are passed over, and until when
+	peers                 []*wire.Client
+	seed                  bool     // the mirror has a share to fetch from the origin
 	listed                []string // the origin's nodes in the signed list
 	originNodes           []*wire.Client
-	justStarted           bool
-	sparingUntil          time.Time // the origin is left out meanwhile
-	watches               [watched]struct {
-		source string
-		cancel context.CancelFunc
-	}
+	// The source that is being watched for announcements, and how to stop that.
+	watched     string
+	cancelWatch context.CancelFunc
 }
 
 func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger) *sources {
-	s := &sources{pool: fetch.NewPool(fetch.PoolOptions{Logger: log}), configured: originURLs}
-	s.http, s.close = newHTTPClient(downloadLimit)
+	direct := wire.NewLimitedHTTPClient(downloadLimit)
+	s := &sources{
+		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
+		http:       &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)},
+		configured: originURLs,
+		close:      direct.CloseIdleConnections,
+		rearranged: make(chan struct{}, 1),
+		rested:     map[string]time.Time{},
+	}
 	s.setOrigins(nil)
 	return s
 }
 
-func newHTTPClient(downloadLimit units.Rate) (client *http.Client, closeIdle func()) {
-	direct := wire.NewLimitedHTTPClient(downloadLimit)
-	return &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}, direct.CloseIdleConnections
-}
-
-// advise puts the given servers ahead of the origin, in place of any before.
-func (s *sources) advise(urls []string) {
-	s.mu.Lock()
-	s.advised, s.drawn = urls, nil
-	s.arrange()
-	s.mu.Unlock()
-	s.rewatch()
-}
-
-// refill draws relays from the list to stand in for sources that are missing or
-// failing, and moves the watches to the best of them all.
-func (s *sources) refill(relays []trust.Mirror) {
-	defer s.rewatch()
+// advise takes the origin's advice, in place of any before.
+func (s *sources) advise(urls []string, share fleet.Share) {
+	s.pool.SetShare(schedule.Arc(share))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	failing := s.pool.Failing()
-	fails := func(url string) bool { return slices.Contains(failing, url) }
-	relays = slices.DeleteFunc(relays, func(m trust.Mirror) bool { return fails(m.URL) || slices.Contains(s.advised, m.URL) })
-	s.found = slices.DeleteFunc(s.found, fails)
+	s.advised = urls
+	s.seed = !share.Empty()
+	s.arrange()
+}
+
+// draw keeps some of the listed relays as candidates. They serve a mirror that
+// has no advice, or whose advised relays all fail while the origin is down.
+func (s *sources) draw(relays []trust.Mirror) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
-		return !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
+		_, rested := s.rested[url]
+		return rested || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
 	})
-	wanted := drawnSources
-	if len(s.advised) > 0 {
-		wanted = min(watched, len(s.advised)) - len(slices.DeleteFunc(slices.Clone(s.advised), fails))
-	}
-	for _, url := range fleet.Draw(relays, drawnSources, rand.ExpFloat64) {
-		if len(s.drawn) < wanted && !slices.Contains(s.drawn, url) {
+	for _, url := range trust.Draw(relays, 2*drawnRelays, rand.ExpFloat64) {
+		if len(s.drawn) < drawnRelays && !slices.Contains(s.drawn, url) {
 			s.drawn = append(s.drawn, url)
 		}
 	}
 	s.arrange()
 }
 
-// setFound adds a relay that holds what the other sources lack, in place of the last such.
+// setFound adds a relay that holds what the peers lack, in place of the last such.
 func (s *sources) setFound(url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -100,51 +93,57 @@ func (s *sources) setFound(url string) {
 	s.arrange()
 }
 
-// setStarting says whether the mirror is within its [startingTime].
-func (s *sources) setStarting(starting bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if starting && !s.justStarted {
-		s.sparingUntil = time.Now().Add(sparingTime)
-	}
-	s.justStarted = starting
-	s.arrange()
-}
-
-func (s *sources) starting() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.justStarted
-}
-
-// trouble names the sources to complain of.
-func (s *sources) trouble() []string {
-	if s.starting() {
-		return nil
-	}
-	return s.pool.Failing()
-}
-
+// arrange chooses the peers, and tells the pool. The caller holds mu.
 func (s *sources) arrange() {
-	var preferred, origins []fetch.Source
-	for _, url := range slices.Concat(s.advised, s.drawn, s.found) {
-		preferred = append(preferred, wire.NewClient(url, s.http))
-	}
-	// A fleet with too few relays to go round is too small to stampede.
-	sparing := s.justStarted && time.Now().Before(s.sparingUntil) && len(preferred) >= drawnSources
-	for _, origin := range s.originNodes {
-		if !sparing || slices.Contains(s.advised, origin.String()) {
-			origins = append(origins, origin)
+	previous := s.peers
+	s.peers = nil
+	for _, url := range choosePeers(s.candidates(), s.rested, s.pool.Rate()) {
+		if i := slices.IndexFunc(previous, named(url)); i >= 0 {
+			s.peers = append(s.peers, previous[i])
+		} else {
+			s.peers = append(s.peers, wire.NewMirrorClient(url, s.http))
 		}
 	}
-	s.pool.SetSources(preferred, origins...)
+	s.pool.Use(fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)})
+	if s.cancelWatch != nil && s.announcer().String() != s.watched {
+		s.cancelWatch()
+	}
+	select {
+	case s.rearranged <- struct{}{}:
+	default:
+	}
 }
 
-// reviewSources follows a failure, a switch or a new mirror list.
+func (s *sources) candidates() []string {
+	working := func(url string) bool {
+		_, rested := s.rested[url]
+		return !rested
+	}
+	candidates := slices.Concat(s.found, s.advised)
+	if !slices.ContainsFunc(s.advised, working) {
+		candidates = append(candidates, s.drawn...)
+	}
+	return candidates
+}
+
+func named(url string) func(*wire.Client) bool {
+	return func(c *wire.Client) bool { return c.String() == url }
+}
+
+func asSources(clients []*wire.Client) []fetch.Source {
+	sources := make([]fetch.Source, len(clients))
+	for i, c := range clients {
+		sources[i] = c
+	}
+	return sources
+}
+
+// reviewSources follows a failure, a switch, a new mirror list or the passing of time.
 func (m *Mirror) reviewSources() {
 	list := m.board.State().Mirrors
 	m.followOrigins(list.Origins)
-	m.sources.refill(otherRelays(list.Mirrors, m.config.Advertise))
+	m.sources.rest(time.Now())
+	m.sources.draw(otherRelays(list.Mirrors, m.config.Advertise))
 }
 
 // ranked returns the sources, best first as things stand.
@@ -156,32 +155,37 @@ func (s *sources) ranked() []*wire.Client {
 	return clients
 }
 
-// pick returns the source of the given rank, or nil if there are too few, and
-// a context that ends once rewatch finds another in that place.
-func (s *sources) pick(ctx context.Context, rank int) (*wire.Client, context.Context, context.CancelFunc) {
+// followed returns the sources whose offers the mirror listens to. It hears the
+// origin's too if it depends on the origin, so that no one node can keep a version from it.
+func (s *sources) followed() []*wire.Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seed || len(s.peers) < 2 {
+		return slices.Concat(s.peers, s.originNodes)
+	}
+	return s.peers
+}
+
+// announcer is the source to watch for announcements: the first that works, and
+// for a seed an origin node. The caller holds mu.
+func (s *sources) announcer() *wire.Client {
+	stats := s.pool.Stats()
+	for _, stat := range stats {
+		source := stat.Source.(*wire.Client)
+		if stat.Failures == 0 && (!s.seed || slices.Contains(s.originNodes, source)) {
+			return source
+		}
+	}
+	return stats[0].Source.(*wire.Client)
+}
+
+// pickAnnouncer returns the announcer, and a context that ends once it is another.
+func (s *sources) pickAnnouncer(ctx context.Context) (*wire.Client, context.Context, context.CancelFunc) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithCancel(ctx)
-	source, name := nth(s.ranked(), rank)
-	s.watches[rank].source, s.watches[rank].cancel = name, cancel
+	source := s.announcer()
+	s.watched = source.String()
+	s.cancelWatch = cancel
 	return source, ctx, cancel
-}
-
-// rewatch interrupts each watch whose source has lost its rank.
-func (s *sources) rewatch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ranked := s.ranked()
-	for rank, watch := range s.watches {
-		if _, name := nth(ranked, rank); watch.cancel != nil && watch.source != name {
-			watch.cancel()
-		}
-	}
-}
-
-func nth(ranked []*wire.Client, rank int) (source *wire.Client, name string) {
-	if rank >= len(ranked) {
-		return nil, ""
-	}
-	return ranked[rank], ranked[rank].String()
 }

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// arrivalWait is how long a source may wait for an object that it is itself receiving.
-	arrivalWait = 3 * time.Second
 	// reviewEvery is how often a transfer's progress is taken.
 	reviewEvery = 500 * time.Millisecond
 	// settlingTime is how long a transfer runs before anything is concluded
@@ -97,18 +95,19 @@ func (t *trip) progress() *wire.Progress {
 // match, if a review finds a better target or order.
 func (f *follower) travel(ctx context.Context, t *trip) error {
 	ctx, stop := context.WithCancel(ctx)
-	options := transfer.SyncOptions{Wait: arrivalWait, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }, Stop: new(atomic.Bool)}
+	options := transfer.SyncOptions{Version: t.target.Version, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }}
 	if f.version() == 0 {
 		f.noteReplaced(ctx, t, t.replaced.by) // or a restart would begin with what was put off
 		options.Later = t.replaced.has
 	}
-	f.sources.pool.Expect(t.left())
 	var beside sync.WaitGroup
 	var cause error
+	resume := func() {}
 	beside.Go(func() { f.keepHeld(ctx, t) })
 	beside.Go(func() {
-		if cause = f.reviews(ctx, t); !errors.Is(cause, errMoot) {
-			options.Stop.Store(true)
+		cause = f.reviews(ctx, t)
+		if ctx.Err() == nil && !errors.Is(cause, errMoot) {
+			resume = f.sources.pool.Pause()
 			f.awaitLull(ctx)
 		}
 		stop()
@@ -116,13 +115,14 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 	err := transfer.Sync(ctx, f.store, f.sources.pool, t.target.Tree, options)
 	stop()
 	beside.Wait()
+	resume()
 	if err != nil && (f.trip != t || errors.Is(cause, errNewPlan)) {
 		return errNewPlan
 	}
 	return err
 }
 
-// awaitLull gives the blobs that are half fetched up to settlingTime, while bytes keep coming.
+// awaitLull gives the requests under way up to settlingTime, while bytes keep coming.
 func (f *follower) awaitLull(ctx context.Context) {
 	for end := time.Now().Add(settlingTime); time.Now().Before(end); {
 		before := f.sources.pool.Received()

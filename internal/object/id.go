@@ -41,3 +41,10 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	*id, err = ParseID(string(text))
 	return err
 }
+
+// Hint is the start of an ID, by which a mirror tells others what it has received.
+// Two objects may share one, which at worst costs a request for one that is missing.
+type Hint [4]byte
+
+// Hint returns the ID's hint.
+func (id ID) Hint() Hint { return Hint(id[:]) }

@@ -113,7 +113,7 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 		return held
 	})
 	w := n.store.NewWriter()
-	if err := cmp.Or(pool.FetchArriving(ctx, lacking, chainWait, w.Put), w.Flush()); order.Tree.IsZero() {
+	if err := cmp.Or(pool.Stream(ctx, fetch.Batch{Items: fetch.Unsized(lacking...), Wait: chainWait}, w.Put), w.Flush()); order.Tree.IsZero() {
 		return err // the tree may not need them all, and its fetch says if it does
 	}
 	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {
@@ -162,7 +162,7 @@ type predecessor struct {
 func (p predecessor) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	return p.Source.Objects(ctx, ids, wait, func(r object.Record) error {
 		if r.Codec == object.Missing {
-			p.pool.Bench(p, nil)
+			p.pool.BackOff(p, nil)
 		}
 		return each(r)
 	})

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -39,4 +40,8 @@ func TestAFollowerWaitsForAStuckPredecessorOnlyOnce(t *testing.T) {
 			t.Errorf("the predecessor was asked %d times, and the leader %d", stuck.asked, leader.asked)
 		}
 	})
+}
+
+func (*oneAnswer) Parts(context.Context, object.ID, object.Span, func(object.Part) error) error {
+	return errors.ErrUnsupported // only objects of known size are asked for in parts
 }

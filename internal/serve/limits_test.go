@@ -140,4 +140,3 @@ func TestACrowdOfDownloadsGetsExactBytes(t *testing.T) {
 		s.wantBody(s.do("/v/1/f"), 200, content)
 	}
 }
-

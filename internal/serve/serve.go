@@ -146,6 +146,8 @@ type route struct {
 var routes = []route{
 	{"/v/", "read", http.MethodGet, reading, (*Server).read},
 	{wire.PathObjects, "objects", http.MethodPost, reading, (*Server).objects},
+	{wire.PathParts, "parts", http.MethodGet, reading, (*Server).parts},
+	{wire.PathOffers, "offers", http.MethodGet, announcing, (*Server).offers},
 	{wire.PathLookup, "lookup", http.MethodPost, reading, (*Server).lookup},
 	{wire.PathWatch, "watch", http.MethodGet, announcing, (*Server).watch},
 	{wire.PathHead, "head", http.MethodGet, reading, (*Server).head},
@@ -201,9 +203,12 @@ func (s *Server) route(path string) (*route, string) {
 }
 
 // classFor says how urgent a request is. Clients and mirrors both ask for
-// objects, but only a mirror is ready to wait for them.
+// objects. A mirror says that it is one, or is ready to wait for them.
 func (rt *route) classFor(r *http.Request) trafficClass {
-	if rt.path == wire.PathObjects && r.URL.Query().Has("wait") {
+	if rt.path != wire.PathObjects && rt.path != wire.PathParts {
+		return rt.class
+	}
+	if query := r.URL.Query(); query.Has(wire.QueryRelay) || query.Has("wait") {
 		return relaying
 	}
 	return rt.class

@@ -223,7 +223,7 @@ func (s *Session) await(ctx context.Context, q *lookupCall) error {
 func (s *Session) backOff(c server, err error) {
 	s.holderFailed.Store(true)
 	s.conns.Store(0)
-	s.reader.pool.Bench(c, err)
+	s.reader.pool.BackOff(c, err)
 }
 
 // trail is how far some paths can be resolved without a server.

@@ -106,7 +106,7 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 			excused = errors.Is(err, syscall.ECONNREFUSED)
 		}
 		if err != nil && !excused {
-			r.pool.Bench(c, err)
+			r.pool.BackOff(c, err)
 		}
 		if err == nil && o.root.Version < floor.Version {
 			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, floor.Version)

@@ -62,6 +62,17 @@ func (s *Store) adopt(old index.Item, stored index.Entry) {
 		close(a.done)
 		delete(s.arrivals, old.ID)
 	}
+	if s.onArrival != nil {
+		s.onArrival(old.ID)
+	}
+}
+
+// OnArrival has notify called for each object that becomes readable from now on.
+// It is called under the store's lock, so it must be quick and not use the store.
+func (s *Store) OnArrival(notify func(object.ID)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onArrival = notify
 }
 
 // set is the only way to change an entry, and keeps the totals true. It needs mu.

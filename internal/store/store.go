@@ -120,6 +120,7 @@ type Store struct {
 	recovering bool
 	damage     damage
 	arrivals   map[object.ID]*arrival
+	onArrival  func(object.ID) // nil until OnArrival
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes

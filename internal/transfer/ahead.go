@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// parallelFrom is the rate, in bytes a second, from which the walker needs help.
+	parallelFrom = 50e6
 	// The walker has up to readerWindow of a node's child nodes read ahead, as many
 	// as should hold readerLead references if they are like the last.
 	readerWindow, readerLead = 16, 8 << 10
@@ -43,7 +45,7 @@ func sketchChildren(node *manifest.Node, parent manifest.Ref) []sketch {
 // Reading nodes and asking the store is most of the walker's work, which on a fast
 // link is what a copy waits for. size is the references beneath the last child.
 func (w *walker) readAhead(ctx context.Context, ahead []sketch, size int) {
-	if size < readerLeast || !w.opened {
+	if size < readerLeast || !w.parallel {
 		return
 	}
 	window := min(readerLead/size, readerWindow)

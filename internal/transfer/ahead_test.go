@@ -3,18 +3,19 @@ package transfer
 import (
 	"testing"
 
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
 func TestPromisesAreForgottenOnlyAfterTheyHaveArrived(t *testing.T) {
-	const slack = promiseSlack / leastLead // in steps
+	const slack = promiseSlack / stepLead // in steps
 	p := promises{made: map[promise]bool{}}
 	for n := range int64(3 * slack) {
 		id := object.ID{byte(n), byte(n >> 8)}
 		p.made[promise{id, false}], p.made[promise{id, true}] = true, true
 		arrived := n / 2
-		p.advance(step{blobs: []object.ID{id}, seals: []object.ID{id}}, arrived, true)
+		p.advance(step{blobs: fetch.Unsized(id), seals: []object.ID{id}}, arrived, true)
 		if want := max(arrived-slack, 0); p.forgotten != want || int64(len(p.made)) != 2*(n+1-want) {
 			t.Fatalf("with %d of %d steps arrived, %d are forgotten and %d promises kept", arrived, n+1, p.forgotten, len(p.made))
 		}
@@ -29,7 +30,7 @@ func TestASketchOlderThanAForgottenStepIsNotBelieved(t *testing.T) {
 	licence := object.New([]byte("licence"))
 	folder := l.publish(1, map[string][]byte{"licence": licence.Plain})
 	check(t, s.Put(l.objects[folder]))
-	w := &walker{supply: supply{store: s}, cutoff: 1, limit: batchLimit{shortRequest, smallBatch}, promises: promises{made: map[promise]bool{}}}
+	w := &walker{supply: supply{store: s}, cutoff: 1, promises: promises{made: map[promise]bool{}}}
 	w.nodes = &scouted{supply: w.supply}
 	early := sketch{Ref: manifest.Ref{ID: folder, Node: true}}
 	if w.fill(t.Context(), &early, readerReach); len(early.children) != 1 || !early.children[0].asked || early.children[0].held {

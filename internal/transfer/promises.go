@@ -31,8 +31,8 @@ func (p *promises) advance(s step, arrived int64, reading bool) {
 	}
 	for p.slack > promiseSlack || p.slack > 0 && !reading {
 		old := p.steps[0]
-		for _, id := range old.blobs {
-			delete(p.made, promise{id, false})
+		for _, blob := range old.blobs {
+			delete(p.made, promise{blob.ID, false})
 		}
 		for _, id := range old.seals {
 			delete(p.made, promise{id, true})

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
@@ -174,7 +175,7 @@ func (s *scout) fetchPlaces(ctx context.Context, batch []place) scoutResult {
 	for i, p := range batch {
 		ids[i] = p.id
 	}
-	err := s.fetchEach(ctx, ids, func(o object.Object) error {
+	err := s.fetchEach(ctx, fetch.Unsized(ids...), func(o object.Object) error {
 		leaves[o.ID] = isLeaf(o.Plain)
 		return nil
 	})

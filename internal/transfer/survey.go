@@ -5,19 +5,20 @@ import (
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
 )
 
-// Survey calls missing for each blob of a tree that the store lacks, with its
+// Survey calls missing for each blob of a version that the store lacks, with its
 // file's stamp, and once for each place that needs it. It fetches the tree's
 // nodes but no blob. Everything of the tree that the store does hold comes under
 // the leases that are open, so an older lease can then be released.
-func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, missing func(manifest.Ref)) error {
+func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, root trust.Root, missing func(manifest.Ref)) error {
+	tree := root.Tree
 	if tree.IsZero() {
 		return nil
 	}
-	return supply{store: s, pool: p}.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
+	return supply{store: s, pool: p, version: root.Version}.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
 		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, missing)
 	})
 }

@@ -31,6 +31,9 @@ import (
 
 // SyncOptions tunes a Sync. The zero value is ready to use.
 type SyncOptions struct {
+	// Version, unless 0, is that of the tree, which the pool's peers may still be
+	// receiving. They are then asked for what they offer.
+	Version uint64
 	// Wait lets a source hold a request open that long for objects that it is
 	// still receiving.
 	Wait time.Duration
@@ -45,13 +48,7 @@ type SyncOptions struct {
 	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
 	// A [Survey] begun sooner would ask for the same ones.
 	Scouted func()
-	// Stop, once true, has each request end with the blob that it is receiving, and
-	// Sync then return [ErrStopped]. Cancelling would throw those parts away.
-	Stop *atomic.Bool
 }
-
-// ErrStopped is the end of a Sync that was told to stop.
-var ErrStopped = errors.New("the sync was stopped")
 
 // Sync fetches whatever the store lacks of a tree, and seals it. The caller
 // holds a lease on the store meanwhile, and makes the result durable by
@@ -60,20 +57,18 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	if whole, err := s.Whole(tree); whole || err != nil {
 		return err
 	}
-	o.Fetched, o.Stop = cmp.Or(o.Fetched, new(atomic.Uint64)), cmp.Or(o.Stop, new(atomic.Bool))
-	from := supply{s, p, o.Wait}
+	o.Fetched = cmp.Or(o.Fetched, new(atomic.Uint64))
+	from := supply{store: s, pool: p, version: o.Version, wait: o.Wait}
 	return from.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
 		if o.Scouted != nil {
 			defer context.AfterFunc(nodes.running, o.Scouted)()
 		}
-		lanes := newLanes(distance(p))
-		go lanes.steer(ctx, o.Fetched.Load, p.Received)
 		cutoffs := slices.Concat(o.Cutoffs, []int64{math.MaxInt64})
 		if o.Later != nil {
 			cutoffs = append(cutoffs, math.MaxInt64)
 		}
 		for i, cutoff := range cutoffs {
-			w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: o.Fetched, stop: o.Stop, cutoff: cutoff}
+			w := &walker{supply: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
 			}
@@ -87,19 +82,20 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 
 // supply is a store and the sources that fill it.
 type supply struct {
-	store *store.Store
-	pool  *fetch.Pool
-	wait  time.Duration
+	store   *store.Store
+	pool    *fetch.Pool
+	version uint64
+	wait    time.Duration
 }
 
 func (s supply) fetch(ctx context.Context, ids ...object.ID) error {
-	return s.fetchEach(ctx, ids, func(object.Object) error { return nil })
+	return s.fetchEach(ctx, fetch.Unsized(ids...), func(object.Object) error { return nil })
 }
 
 // fetchEach calls stored after each object. An error from that ends the fetch.
-func (s supply) fetchEach(ctx context.Context, ids []object.ID, stored func(object.Object) error) error {
+func (s supply) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
 	w := s.store.NewWriter()
-	err := s.pool.FetchArriving(ctx, ids, s.wait, func(o object.Object) error {
+	err := s.pool.Stream(ctx, fetch.Batch{Items: items, Version: s.version, Wait: s.wait}, func(o object.Object) error {
 		if err := w.Put(o); err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // library is a source that holds trees in memory and records what it is asked.
@@ -62,6 +63,11 @@ func (l *library) Objects(_ context.Context, ids []object.ID, _ time.Duration, e
 	return nil
 }
 
+// Parts is refused, as by a server of release 0.3.0.
+func (l *library) Parts(context.Context, object.ID, object.Span, func(object.Part) error) error {
+	return fail.ErrNotFound
+}
+
 // asked returns the ids requested since the last call.
 func (l *library) asked() []object.ID {
 	defer func() { l.requests = nil }()
@@ -92,7 +98,6 @@ func (l *library) publish(stamp int64, files map[string][]byte) object.ID {
 
 func (l *library) pool() *fetch.Pool { return poolOf(l) }
 
-// poolOf returns a pool that never asks again because an answer is late.
 func poolOf(source fetch.Source) *fetch.Pool {
 	p := fetch.NewPool(fetch.PoolOptions{IdleTimeout: time.Hour})
 	p.SetSources([]fetch.Source{source})
@@ -168,39 +173,19 @@ func TestColdCopyAsksForEachObjectOnceInFewRequests(t *testing.T) {
 	})
 }
 
-func TestCopyWithEveryLaneOpenAsksForEachObjectOnce(t *testing.T) {
-	l, s := newLibrary(t), openStore(t, t.TempDir())
-	check(t, walkWithEveryLane(t, s, l, l.publish(1, sample())))
-	if l.checkCopy(s); len(l.asked()) != len(l.objects) {
-		t.Error("some object was asked for twice")
-	}
-}
-
-func walkWithEveryLane(t *testing.T, s *store.Store, source fetch.Source, tree object.ID) error {
-	from, lanes := supply{store: s, pool: poolOf(source)}, newLanes(func() time.Duration { return time.Hour })
-	lanes.count, lanes.crowded = maxLanes, func() bool { return false }
-	return from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
-		w := &walker{supply: from, nodes: nodes, lanes: lanes, fetched: new(atomic.Uint64), stop: new(atomic.Bool), cutoff: 1, opened: true}
-		return w.run(ctx, tree)
+func TestCopyThatReadsAheadAsksForEachObjectOnce(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		l, s := newLibrary(t), openStore(t, t.TempDir())
+		tree := l.publish(1, sample())
+		from := supply{store: s, pool: l.pool()}
+		check(t, from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
+			w := &walker{supply: from, nodes: nodes, ahead: newLookahead(from.pool.Window), fetched: new(atomic.Uint64), cutoff: 1, parallel: true}
+			return w.run(ctx, tree)
+		}))
+		if l.checkCopy(s); len(l.asked()) != len(l.objects) {
+			t.Error("some object was asked for twice")
+		}
 	})
-}
-
-func TestARetriedStepAsksOnlyForWhatItLacks(t *testing.T) {
-	l, s := newLibrary(t), openStore(t, t.TempDir())
-	early, late := object.New([]byte("early")), object.New([]byte("late"))
-	check(t, errors.Join(l.put(early), l.put(late)))
-	source := withholder{l, late.ID, make(chan struct{}, 1)}
-	w := &walker{supply: supply{store: s, pool: poolOf(source)}, lanes: newLanes(func() time.Duration { return 0 }), fetched: new(atomic.Uint64), stop: new(atomic.Bool)}
-	first, retry := context.WithCancel(t.Context())
-	go func() {
-		<-source.asked
-		w.pool.SetSources([]fetch.Source{l})
-		retry()
-	}()
-	check(t, w.fetchStep(t.Context(), first, step{blobs: []object.ID{early.ID, late.ID}, arrived: make(chan struct{}), retry: retry}))
-	if held, _ := s.Has(late.ID); !held || !slices.Equal(l.asked(), []object.ID{early.ID, late.ID}) {
-		t.Errorf("the late blob is held: %v; or the early one came twice", held)
-	}
 }
 
 func TestUpdateFetchesOnlyWhatIsNew(t *testing.T) {
@@ -212,7 +197,7 @@ func TestUpdateFetchesOnlyWhatIsNew(t *testing.T) {
 	tree := l.publish(2, map[string][]byte{"big": edited, "wide/7": []byte("new")})
 
 	var missing uint64
-	check(t, Survey(t.Context(), s, l.pool(), tree, func(blob manifest.Ref) { missing += blob.Size }))
+	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { missing += blob.Size }))
 	var fetched atomic.Uint64
 	check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{Fetched: &fetched}))
 	l.checkCopy(s)
@@ -241,46 +226,6 @@ func TestInterruptedCopyKeepsItsProgressThroughRestartsAndCleanUp(t *testing.T) 
 	}
 }
 
-// stopper stops a sync once every lane has asked for blobs, and then answers them in turn.
-type stopper struct {
-	*library
-	stop  atomic.Bool
-	asked atomic.Int32
-	all   chan struct{}
-}
-
-const stopperBlob = 30_000
-
-func (s *stopper) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
-	if s.objects[ids[0]].Size == stopperBlob {
-		turn := s.asked.Add(1)
-		if turn == minLanes {
-			s.stop.Store(true)
-			close(s.all)
-		}
-		<-s.all
-		if time.Sleep(time.Duration(turn) * 5 * time.Millisecond); ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	return s.library.Objects(ctx, ids, wait, each)
-}
-
-func TestStoppingKeepsTheBlobThatEachLaneIsReceiving(t *testing.T) {
-	testnet.Bubble(t, func(t *testing.T) {
-		l, files := newLibrary(t), map[string][]byte{}
-		for blob := range slices.Chunk(noise(1, (minLanes+1)*largeBatch/stopperBlob*stopperBlob), stopperBlob) {
-			files[fmt.Sprint(len(files))] = blob
-		}
-		source := &stopper{library: l, all: make(chan struct{})}
-		var fetched atomic.Uint64
-		err := Sync(t.Context(), openStore(t, t.TempDir()), poolOf(source), l.publish(1, files), SyncOptions{Fetched: &fetched, Stop: &source.stop})
-		if !errors.Is(err, ErrStopped) || fetched.Load() != minLanes*stopperBlob {
-			t.Errorf("fetched %d bytes: %v", fetched.Load(), err)
-		}
-	})
-}
-
 func TestHeldNodesDoNotPassForWholeSubtrees(t *testing.T) {
 	l, s := newLibrary(t), openStore(t, t.TempDir())
 	inner := l.publish(1, map[string][]byte{"file": []byte("content")})
@@ -298,7 +243,7 @@ func TestPassesFetchTheOldestFilesFirst(t *testing.T) {
 	l.publish(20, map[string][]byte{"m/middle": noise(2, 1<<20)})
 	tree := l.publish(30, map[string][]byte{"a/new": noise(3, 1<<20), "z/newer": []byte("x")})
 	stamps := map[object.ID]int64{}
-	check(t, Survey(t.Context(), s, l.pool(), tree, func(blob manifest.Ref) { stamps[blob.ID] = blob.Stamp }))
+	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { stamps[blob.ID] = blob.Stamp }))
 	l.asked()
 	check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{Cutoffs: []int64{10, 25}}))
 	l.checkCopy(s)
@@ -336,7 +281,7 @@ func TestAdoptTakesWhatMatchesAndLeavesTheRest(t *testing.T) {
 		os.Symlink(outside, filepath.Join(seed, "escapes")),
 	))
 	var adopted, fetched atomic.Uint64
-	check(t, Survey(t.Context(), s, l.pool(), tree, func(manifest.Ref) {}))
+	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(manifest.Ref) {}))
 	check(t, Adopt(t.Context(), s, tree, seed, &adopted))
 	for content, want := range map[string]bool{"same": true, "old": false, "secret": false} {
 		if held, _ := s.Has(object.Sum([]byte(content))); held != want {

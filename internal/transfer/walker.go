@@ -3,13 +3,10 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,33 +22,28 @@ const maxSealers = 4
 // step is a stretch of the walk: a batch of blobs, and the nodes that are
 // complete once it and every earlier step have arrived.
 type step struct {
-	blobs   []object.ID
+	blobs   []fetch.Item
 	bytes   uint64
-	full    bool        // the batch is as large as it may be
 	seals   []object.ID // children first
 	arrived chan struct{}
-	retry   context.CancelFunc // ends the first request, if it still runs, for a second
 }
 
 // walker makes one pass over a tree.
 type walker struct {
 	supply
 	nodes   *scouted
-	lanes   *lanes
+	ahead   *lookahead
 	fetched *atomic.Uint64
-	stop    *atomic.Bool
 	cutoff  int64
 	later   func(object.ID) bool // nil in the last pass
 
 	group   *errgroup.Group
 	steps   chan step
-	open    atomic.Int32 // steps that are being fetched
 	arrived atomic.Int64 // steps that have arrived, with all before them
 
 	// The rest belongs to the goroutine that walks.
 	next     step
-	limit    batchLimit // of next
-	opened   bool       // more than the least lanes are, so the link is fast or long and cores are idle
+	parallel bool // the link is so fast that spare cores should read ahead
 	promises promises
 	visited  int // references
 	readers  sync.WaitGroup
@@ -61,7 +53,6 @@ type walker struct {
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
 	defer w.readers.Wait()
-	w.limit = w.lanes.limit()
 	w.steps, w.promises.made = make(chan step, maxSteps), map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
@@ -101,12 +92,11 @@ func (w *walker) visit(ctx context.Context, s *sketch, asOf int64) (covered bool
 		}
 		w.next.seals = append(w.next.seals, ref.ID)
 	} else {
-		w.next.blobs = append(w.next.blobs, ref.ID)
+		w.next.blobs = append(w.next.blobs, fetch.Item{ID: ref.ID, Size: int(ref.Size)})
 		w.next.bytes += ref.Size
 	}
 	w.promises.made[promise{ref.ID, ref.Node}] = true
-	w.next.full = w.next.bytes >= w.limit.bytes || len(w.next.blobs) >= w.limit.blobs
-	if w.next.full || len(w.next.seals) >= fetch.MaxBatch {
+	if w.next.bytes >= stepBytes || max(len(w.next.blobs), len(w.next.seals)) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
 	return true, nil
@@ -158,48 +148,29 @@ func (w *walker) flush(ctx context.Context) error {
 	if len(s.blobs)+len(s.seals) == 0 {
 		return nil
 	}
-	w.next, s.arrived = step{}, make(chan struct{})
-	if err := w.lanes.enter(ctx, s); err != nil {
+	w.next = step{}
+	s.arrived = make(chan struct{})
+	if err := w.ahead.enter(ctx, s); err != nil {
 		return err
 	}
-	w.opened, w.limit = w.lanes.opened(), w.lanes.limit()
-	w.promises.advance(s, w.arrived.Load(), w.opened)
-	var first context.Context
-	first, s.retry = context.WithCancel(ctx)
-	w.steps <- s // the lanes leave room for it
-	w.open.Add(1)
-	w.group.Go(func() error { return w.fetchStep(ctx, first, s) })
-	return nil
-}
-
-// fetchStep fetches a step's blobs. If first ends before ctx, it asks again for the rest.
-func (w *walker) fetchStep(ctx, first context.Context, s step) error {
-	defer s.retry()
-	start := time.Now()
-	err := w.fetchEach(w.lanes.timing(first, s), s.blobs, w.count)
-	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
-		err = w.fetchEach(ctx, slices.DeleteFunc(slices.Clone(s.blobs), func(id object.ID) bool {
-			held, _ := w.store.Has(id) // storing it would fail in the same way
-			return held
-		}), w.count)
+	if runtime.GOMAXPROCS(0) > 2 && w.pool.Rate() > parallelFrom {
+		w.parallel = true
 	}
-	switch last := w.open.Add(-1) == 0; {
-	case err != nil && !errors.Is(err, ErrStopped):
-		return err
-	case w.stop.Load() && last:
-		return ErrStopped
-	case w.stop.Load():
-		return nil // an error would cancel the other steps
-	}
-	w.lanes.leave(s, time.Since(start))
-	close(s.arrived)
+	w.promises.advance(s, w.arrived.Load(), w.parallel)
+	w.steps <- s // the lookahead leaves room for it
+	w.group.Go(func() error {
+		if err := w.fetchEach(ctx, s.blobs, w.count); err != nil {
+			return err
+		}
+		w.ahead.arrived(s)
+		close(s.arrived)
+		return nil
+	})
 	return nil
 }
 
 func (w *walker) count(blob object.Object) error {
-	if w.fetched.Add(uint64(blob.Size)); w.stop.Load() {
-		return ErrStopped
-	}
+	w.fetched.Add(uint64(blob.Size))
 	return nil
 }
 
@@ -208,7 +179,6 @@ func (w *walker) count(blob object.Object) error {
 func (w *walker) sealSteps(ctx context.Context) error {
 	sealers := make(chan struct{}, min(runtime.GOMAXPROCS(0), maxSealers))
 	for s := range w.steps {
-		w.lanes.await(s)
 		select {
 		case <-s.arrived:
 		case <-ctx.Done():
@@ -234,6 +204,6 @@ func (w *walker) sealStep(ctx context.Context, s step) error {
 			return err
 		}
 	}
-	w.lanes.sealed(s)
+	w.ahead.sealed(s)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
@@ -27,9 +28,11 @@ const maxFleetView = 16 << 20
 // fail.ErrCorrupt. Each is only this server's word. The error of a callback or
 // of the context is returned as it is.
 type Client struct {
-	base  string
-	http  *http.Client
-	stall time.Duration
+	base   string
+	http   *http.Client
+	stall  time.Duration
+	mirror bool
+	moved  atomic.Pointer[string] // where base redirects to for good, if anywhere
 }
 
 // NewClient returns a client for the server at baseURL, path prefix included.
@@ -122,9 +125,9 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 // it, and gives up on the rest when none has come for that long.
 func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	for batch := range slices.Chunk(ids, MaxBatch) {
-		req := request{path: PathObjects, body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true}
+		req := request{path: PathObjects, query: c.relayQuery(), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true}
 		if wait > 0 {
-			req.query = url.Values{"wait": {wait.String()}}
+			req.query.Set("wait", wait.String())
 		}
 		if err := c.do(ctx, req, func(body io.Reader) error { return readBatch(body, batch, each) }); err != nil {
 			return err
@@ -154,9 +157,13 @@ func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) 
 			return err
 		}
 	}
-	// Reaching the end frees the connection for the next request.
+	return expectEnd(r)
+}
+
+// expectEnd reaches the end of a reply, which frees its connection for the next request.
+func expectEnd(r *bufio.Reader) error {
 	if _, err := r.ReadByte(); err == nil {
-		return errors.New("more records than ids")
+		return errors.New("sent more than was asked for")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -17,7 +18,7 @@ import (
 )
 
 func noisyObjects(sizes ...int) (objects []object.Object, ids []object.ID) {
-	noise := Noise()
+	noise := rand.NewChaCha8([32]byte{})
 	for _, size := range sizes {
 		plain := make([]byte, size)
 		_, _ = io.ReadFull(noise, plain)

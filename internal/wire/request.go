@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -36,12 +37,26 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 		window = min(window, limit/50)
 	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
-	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 160 // a long link's lanes, and the scout's
-	t.DialContext = coalescing(t.DialContext, uint64(window))
+	t.MaxIdleConns = 192
+	t.MaxIdleConnsPerHost = 48
+	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart
+	t.DialContext = coalescing(quietly(t.DialContext), uint64(window))
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2
 	return &http.Client{Transport: t}
+}
+
+// quietly makes a dialler's connections send TCP keep-alives every two minutes. A
+// mirror has a hundred or so, which at Go's 15 s would be most of its idle traffic.
+func quietly(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetKeepAlivePeriod(2 * time.Minute) // fails only on a closed socket
+		}
+		return conn, err
+	}
 }
 
 var sharedHTTPClient = sync.OnceValue(NewHTTPClient)
@@ -50,7 +65,6 @@ type request struct {
 	path      string
 	query     url.Values
 	body      []byte        // makes it a POST
-	noise     int64         // that many bytes of it are sent in place of an empty body
 	silence   time.Duration // how long the server was asked to wait
 	versioned bool          // the reply must name our Protocol
 }
@@ -107,7 +121,7 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 }
 
 func (c *Client) send(ctx context.Context, req request) (*http.Response, error) {
-	target := c.base + req.path
+	target := c.address() + req.path
 	if len(req.query) > 0 {
 		target += "?" + req.query.Encode()
 	}
@@ -119,15 +133,18 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	if err != nil {
 		return nil, err
 	}
-	if req.noise > 0 {
-		r.Body, r.GetBody, r.ContentLength = io.NopCloser(io.LimitReader(Noise(), req.noise)), nil, req.noise
-	}
 	r.Header.Set(HeaderProtocol, Protocol)
 	r.Header.Set("User-Agent", "slipway")
 	// Every request only reads. This unsent header lets net/http repeat a POST
 	// that met a connection which the server had just closed.
 	r.Header["Idempotency-Key"] = nil
-	return doCoalesced(c.http, r)
+	client := *c.http
+	client.CheckRedirect = c.followRedirect(req.path)
+	resp, err := doCoalesced(&client, r)
+	if err != nil && ctx.Err() == nil {
+		c.moved.Store(nil) // it may have moved again
+	}
+	return resp, err
 }
 
 // refusal turns a status other than 200 into an error.
@@ -146,10 +163,14 @@ func refusal(resp *http.Response) error {
 	if !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
 		text = []byte(resp.Header.Get(HeaderReason))
 	}
-	if len(text) == 0 {
-		return fail.As(fail.ErrUnavailable, "%s", status)
+	kind := fail.ErrUnavailable
+	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable {
+		kind = ErrBusy
 	}
-	return fail.As(fail.ErrUnavailable, "%s: %.200q", status, bytes.TrimSpace(text))
+	if len(text) == 0 {
+		return fail.As(kind, "%s", status)
+	}
+	return fail.As(kind, "%s: %.200q", status, bytes.TrimSpace(text))
 }
 
 // watchedBody runs its timer only while waiting for the server, so that a slow

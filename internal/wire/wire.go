@@ -27,7 +27,8 @@ const (
 	PathHead      = "/head"
 	PathWatch     = "/watch"
 	PathObjects   = "/objects"
-	PathProbe     = "/probe"
+	PathOffers    = "/offers"
+	PathParts     = "/parts/"
 	PathLookup    = "/lookup"
 )
 
@@ -53,8 +54,6 @@ const (
 	MaxNodeBytes = 4 << 20
 	// MaxAnnouncedBytes bounds the records in an announcement.
 	MaxAnnouncedBytes = 1 << 20
-	// MaxProbe bounds the bytes that a probe sends, and those it asks for.
-	MaxProbe = 16 << 20
 	// MaxDocument bounds a signed note, a status or the first line of a message.
 	MaxDocument = trust.MaxMirrorsNote
 	// MaxWait bounds a server's silence during a long poll. It stays below
@@ -65,3 +64,7 @@ const (
 // ErrNotHeld is a server's 409: it doesn't hold that version, though another
 // may. It Is fail.ErrUnavailable.
 var ErrNotHeld = fail.As(fail.ErrUnavailable, "this server doesn't hold that version")
+
+// ErrBusy is a server's 429 or 503: it may answer if asked less, or later. It Is
+// fail.ErrUnavailable.
+var ErrBusy = fail.As(fail.ErrUnavailable, "the server is busy")

@@ -88,7 +88,7 @@ func TestEndlessRepliesAreRefused(t *testing.T) {
 	_, errWatch := c.Watch(t.Context(), Watch{})
 	_, errHead := c.Head(t.Context(), false)
 	_, errRoot := c.Root(t.Context(), 1)
-	for i, err := range []error{errWatch, errHead, errRoot, c.Lookup(t.Context(), Lookup{Paths: []string{"a"}}, ignore), c.Probe(t.Context(), 0, 10, io.Discard)} {
+	for i, err := range []error{errWatch, errHead, errRoot, c.Lookup(t.Context(), Lookup{Paths: []string{"a"}}, ignore)} {
 		if !errors.Is(err, fail.ErrCorrupt) {
 			t.Errorf("request %d: got %v", i, err)
 		}

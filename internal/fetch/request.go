@@ -1,0 +1,173 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+var (
+	errLacks    = errors.New("doesn't have it")
+	errIdle     = errors.New("stopped sending")
+	errCutShort = errors.New("ended its answer early")
+	// errCaller ends a request whose job's callback has failed.
+	errCaller = errors.New("the caller has stopped")
+)
+
+// request carries out one [schedule.Request], in a goroutine of its own.
+type request struct {
+	*schedule.Request
+	meter
+	job    *job
+	from   Source
+	cancel context.CancelFunc
+}
+
+// start makes a request. The caller holds mu.
+func (p *Pool) start(planned *schedule.Request) {
+	r := &request{Request: planned, job: p.jobs[planned.Job], from: p.sources[planned.Source.Name]}
+	r.pool = p
+	r.rate = p.scheduler.Rate()
+	ctx, cancel := context.WithCancel(r.job.ctx)
+	r.cancel = cancel
+	p.requests[planned] = r
+	r.job.requests.Go(func() {
+		defer cancel()
+		err := r.send(r.attach(ctx, r.replied))
+		p.update(func(now time.Time) { r.end(ctx, err, now) })
+	})
+}
+
+func (r *request) replied(after time.Duration) {
+	r.pool.note(func(now time.Time) { r.pool.scheduler.Replied(r.Request, after, now) })
+}
+
+func (r *request) send(ctx context.Context) error {
+	if r.To == 0 {
+		return r.askForObjects(ctx)
+	}
+	want := r.Wants[0]
+	return r.from.Parts(ctx, want.ID, object.Span{From: r.From, To: r.To, Of: want.Parts}, func(part object.Part) error {
+		r.addUnmetered(len(part.Data))
+		return r.hold(func() error { return r.receivePart(want, part) })
+	})
+}
+
+func (r *request) askForObjects(ctx context.Context) error {
+	ids := make([]object.ID, len(r.Wants))
+	owed := make(map[object.ID]*schedule.Want, len(r.Wants))
+	for i, want := range r.Wants {
+		ids[i] = want.ID
+		owed[want.ID] = want
+	}
+	err := r.from.Objects(ctx, ids, r.Job.Wait, func(record object.Record) error {
+		want := owed[record.ID]
+		if want == nil {
+			return fail.As(fail.ErrCorrupt, "sent object %s unasked", record.ID)
+		}
+		delete(owed, record.ID)
+		r.addUnmetered(len(record.ID) + len(record.Data))
+		return r.hold(func() error { return r.receive(want, record) })
+	})
+	if err == nil && len(owed) > 0 {
+		return errCutShort
+	}
+	return err
+}
+
+// receive takes a whole object.
+func (r *request) receive(want *schedule.Want, record object.Record) error {
+	if record.Codec == object.Missing {
+		r.refuse(want, errLacks)
+		return nil
+	}
+	o, release, err := verify(record)
+	defer release()
+	if err != nil {
+		r.refuse(want, err)
+		return err
+	}
+	return r.deliver(want, o)
+}
+
+// verify checks a record. The object is valid until release is called.
+func verify(record object.Record) (o object.Object, release func(), err error) {
+	if record.Codec == object.Raw {
+		o, err = record.Verify()
+		return o, func() {}, err
+	}
+	plain := object.BorrowBuffer()
+	o, err = record.VerifyInto(plain[:])
+	return o, plain.Return, err
+}
+
+// deliver hands a right object to the caller, unless another request already has.
+func (r *request) deliver(want *schedule.Want, o object.Object) error {
+	var first, last bool
+	r.pool.note(func(now time.Time) {
+		if a := r.job.assemblies[want]; a != nil {
+			a.settle(o.Record, now)
+			delete(r.job.assemblies, want)
+		}
+		first = r.pool.scheduler.Got(r.Request, want)
+		if first && r.To == 0 {
+			r.Source.Verified += uint64(len(o.Data))
+		}
+		last = r.job.Done()
+	})
+	if last {
+		r.job.end()
+	}
+	if first && r.job.deliver(o) != nil {
+		r.job.end()
+		return errCaller
+	}
+	return nil
+}
+
+func (r *request) refuse(want *schedule.Want, cause error) {
+	r.pool.note(func(time.Time) {
+		r.job.trouble(r.Source.Name).refused[want.ID] = cause
+		r.pool.scheduler.Refused(r.Request, want)
+	})
+}
+
+// end reports the request to the scheduler. The caller holds Pool.mu.
+func (r *request) end(ctx context.Context, err error, now time.Time) {
+	p := r.pool
+	delete(p.requests, r.Request)
+	outcome := r.outcome(ctx, err)
+	if r.Idle {
+		err = errIdle
+	}
+	if r.Idle || outcome == schedule.Failed || outcome == schedule.Busy || outcome == schedule.Lied {
+		r.job.trouble(r.Source.Name).lastErr = err
+		p.log.Debug("a request failed", "source", r.Source.Name, "error", err)
+	}
+	if outcome == schedule.Lied && !r.Source.BackedOff(now) {
+		p.log.Warn("a source sent wrong data", "source", r.Source.Name, "error", err)
+	}
+	p.scheduler.Progress(r.Request, r.progress(), now)
+	p.scheduler.End(r.Request, outcome, now)
+}
+
+func (r *request) outcome(ctx context.Context, err error) schedule.Outcome {
+	switch {
+	case err == nil:
+		return schedule.Answered
+	case errors.Is(err, fail.ErrCorrupt):
+		return schedule.Lied
+	case ctx.Err() != nil, errors.Is(err, errCaller):
+		return schedule.Cancelled
+	case errors.Is(err, wire.ErrBusy):
+		return schedule.Busy
+	case errors.Is(err, fail.ErrNotFound) && r.To > 0:
+		return schedule.NoParts
+	}
+	return schedule.Failed
+}

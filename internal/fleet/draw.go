@@ -1,6 +1,0 @@
-package fleet
-
-import "github.com/harborline/slipway/internal/trust"
-
-// Draw is [trust.Draw].
-var Draw = trust.Draw

@@ -1,0 +1,146 @@
+package mirror
+
+import (
+	"context"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// reviewPeersEvery is how often a mirror asks whether it has the right peers.
+	reviewPeersEvery = 2 * time.Second
+	// headStart is how long the announcer has to bring a version that a peer has
+	// spoken of, before that peer is asked. Each further peer waits as long again.
+	headStart = 100 * time.Millisecond
+
+	// A seed keeps warmConnections open to each origin node, since a new one would
+	// cost every publish a round trip on its longest path. Proxies commonly close
+	// a connection that has been idle for a minute.
+	warmConnections = 8
+	warmEvery       = 50 * time.Second
+)
+
+// followOffers listens to the offers of whichever sources the mirror follows,
+// until ctx ends.
+func (m *Mirror) followOffers(ctx context.Context) {
+	var listeners sync.WaitGroup
+	defer listeners.Wait()
+	stops := map[*wire.Client]context.CancelFunc{}
+	review := time.NewTicker(reviewPeersEvery)
+	defer review.Stop()
+	for {
+		followed := m.sources.followed()
+		for source, stop := range stops {
+			if !slices.Contains(followed, source) {
+				stop()
+				delete(stops, source)
+			}
+		}
+		for _, source := range followed {
+			if stops[source] == nil {
+				listening, stop := context.WithCancel(ctx)
+				stops[source] = stop
+				listeners.Go(func() { m.listen(listening, source) })
+			}
+		}
+
+		select {
+		case <-m.sources.rearranged:
+		case <-review.C:
+			m.reviewSources()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// listen passes one source's offers to the pool, until ctx ends.
+func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
+	pool := m.sources.pool
+	var newest atomic.Uint64
+	spoke := make(chan struct{}, 1)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { m.askAfterNews(ctx, source, &newest, spoke) })
+	if m.sources.isOrigin(source.String()) {
+		beside.Go(func() { m.keepWarm(ctx, source) })
+	}
+
+	retry := backoff{longest: 2 * time.Second}
+	for {
+		began := time.Now()
+		recovered := sync.OnceFunc(func() { pool.Recovered(source) })
+		err := source.Offers(m.timing(ctx, source), func(offer wire.Offer) {
+			recovered()
+			pool.Offer(source, offer.Whole, offer.Hints)
+			if newest.Swap(offer.Newest) != offer.Newest {
+				select {
+				case spoke <- struct{}{}:
+				default:
+				}
+			}
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		if time.Since(began) > retry.longest {
+			retry.reset()
+		}
+		m.log.Debug("a source's offers broke off", "source", source.String(), "error", err)
+		pool.BackOff(source, err)
+		retry.pause(ctx)
+	}
+}
+
+// timing returns a context in which a request that is answered at once tells the
+// pool how far away the source is.
+func (m *Mirror) timing(ctx context.Context, source *wire.Client) context.Context {
+	var sent atomic.Pointer[time.Time]
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) },
+		GotFirstResponseByte: func() {
+			m.sources.pool.SawRoundTrip(source, time.Since(*sent.Load()))
+		},
+	})
+}
+
+// askAfterNews asks a source for each version that it speaks of and the announcer
+// doesn't bring in time, until ctx ends. So no one source can keep a version from
+// the mirror, and yet it usually receives each announcement once.
+func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *atomic.Uint64, spoke <-chan struct{}) {
+	heard := func(s *bulletin.State) bool { return s.Newest.Version >= newest.Load() }
+	for {
+		select {
+		case <-spoke:
+		case <-ctx.Done():
+			return
+		}
+		turn := m.awaitingNews.Add(1)
+		waiting, cancel := context.WithTimeout(ctx, time.Duration(turn)*headStart)
+		_, late := m.board.Wait(waiting, heard)
+		cancel()
+		m.awaitingNews.Add(-1)
+		if late != nil {
+			_ = m.hear(ctx, source, time.Millisecond) // another source will speak of it too
+		}
+	}
+}
+
+// keepWarm keeps connections to an origin node open, until ctx ends.
+func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
+	for ctx.Err() == nil {
+		var pings sync.WaitGroup
+		for range warmConnections {
+			pings.Go(func() { _ = origin.Ping(m.timing(ctx, origin)) }) // a fetch will find out as much
+		}
+		pings.Wait()
+		delay.For(ctx, jitter(warmEvery*4/5))
+	}
+}

@@ -1,0 +1,201 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// partSize is what a new TCP connection sends in its first round trip: ten
+	// packets, less the reply's header.
+	partSize = 14_000
+	// unknownSize stands in for the size of an object that its caller doesn't
+	// know. Most of those are the manifest nodes of small folders.
+	unknownSize = 256
+	// maxStrikes is how many outages of one source a job sits through.
+	maxStrikes = 2
+)
+
+// Item names an object to fetch.
+type Item struct {
+	ID object.ID
+	// Size is of its plain bytes, or 0 if unknown. Only an object of known size
+	// is fetched in parts.
+	Size int
+}
+
+// Batch is objects that are wanted together.
+type Batch struct {
+	Items []Item
+	// Version, unless 0, says that the objects belong to a version that the peers
+	// may still be receiving. A peer is then asked for what it has offered, or for
+	// anything once it holds that version whole. Otherwise every source is
+	// expected to hold every object.
+	Version uint64
+	// Wait lets a source hold back its answer that long for an object that it lacks.
+	Wait time.Duration
+}
+
+// Job is a Batch that is being fetched.
+type Job struct {
+	Version uint64
+	Wait    time.Duration
+
+	added   time.Time
+	wants   []*Want
+	open    []*Want // those with a part that nobody is being asked for
+	missing int     // how many have yet to arrive
+	running int     // requests, probes apart
+	rescued bool    // the origin sent something from outside the share
+
+	requests  int // made so far
+	strikes   map[*Source]strikes
+	abandoned sourceSet // sources that it has given up on
+}
+
+// Want is one object of a job. Bit i of a partSet stands for its part i.
+type Want struct {
+	ID object.ID
+	// Parts is how many equal parts its stored bytes are cut into.
+	Parts int
+
+	job   *Job
+	size  int
+	place float64 // on the ring
+	open  bool    // it is in job.open
+	whole bool    // its parts didn't fit together, so one source must send it all
+	done  bool
+
+	got   partSet
+	asked partSet // by requests that haven't been released
+
+	offered sourceSet // peers that said they hold it
+	refused sourceSet // sources that lacked or spoiled it
+	sending sourceSet // sources that are sending it too slowly
+}
+
+type partSet = uint64
+
+// partRange is the parts from one up to, but not including, another.
+func partRange(from, to int) partSet { return 1<<to - 1<<from }
+
+func (w *Want) all() partSet { return partRange(0, w.Parts) }
+
+func (w *Want) unasked() partSet {
+	if w.done {
+		return 0
+	}
+	return w.all() &^ (w.got | w.asked)
+}
+
+func (w *Want) begun() bool { return w.got|w.asked != 0 }
+
+func (w *Want) divisible() bool { return w.Parts > 1 && !w.whole }
+
+// reopen puts the object back in line, if some of it needs asking for.
+func (w *Want) reopen() {
+	if !w.open && w.unasked() != 0 {
+		w.open = true
+		w.job.open = append(w.job.open, w)
+	}
+}
+
+// prune takes out of line the objects that have been asked for.
+func (j *Job) prune() {
+	j.open = slices.DeleteFunc(j.open, func(w *Want) bool {
+		w.open = w.unasked() != 0
+		return !w.open
+	})
+}
+
+// Wants returns the job's objects, in the caller's order.
+func (j *Job) Wants() []*Want { return j.wants }
+
+// Has notes that the caller holds part i already. It must not hold them all.
+func (w *Want) Has(i int) { w.got |= 1 << i }
+
+// Partial reports whether some of the object's parts have arrived, and are of use.
+func (w *Want) Partial() bool { return !w.done && w.got != 0 }
+
+// Done reports whether every object has arrived.
+func (j *Job) Done() bool { return j.missing == 0 }
+
+// Missing lists the objects that haven't arrived, in the caller's order.
+func (j *Job) Missing() (ids []object.ID) {
+	for _, w := range j.wants {
+		if !w.done {
+			ids = append(ids, w.ID)
+		}
+	}
+	return ids
+}
+
+// hopeless reports whether objects are missing that nobody is sending or is left to ask.
+func (j *Job) hopeless(choice *choice) bool {
+	if j.Done() || j.running > 0 || choice.hoping(j) {
+		return false
+	}
+	return !slices.ContainsFunc(j.open, func(w *Want) bool { return !w.done && choice.holders(w) != 0 })
+}
+
+// Add starts a job for a batch of distinct objects.
+func (s *Scheduler) Add(b Batch, now time.Time) *Job {
+	s.supply.advance(now, s.waiting())
+	job := &Job{Version: b.Version, Wait: b.Wait, added: now, strikes: map[*Source]strikes{}}
+	wants := make([]Want, len(b.Items))
+	for i, item := range b.Items {
+		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)
+		wants[i] = Want{ID: item.ID, Parts: ceilDiv(size, partSize), job: job, size: size, place: placeOf(item.ID), open: true}
+		want := &wants[i]
+		job.wants = append(job.wants, want)
+		s.window.backlog += size
+		if job.Version > 0 {
+			s.await(want)
+		}
+	}
+	job.open = slices.Clone(job.wants)
+	job.missing = len(job.wants)
+	s.jobs = append(s.jobs, job)
+	return job
+}
+
+// Remove ends a job, finished or not. Its requests are still to be reported to
+// [Scheduler.End].
+func (s *Scheduler) Remove(job *Job, now time.Time) {
+	s.supply.advance(now, s.waiting())
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+	if job.Done() && !job.rescued {
+		var waited time.Duration
+		if len(s.jobs) > 0 {
+			waited = now.Sub(s.jobs[0].added)
+		}
+		s.supply.satisfied(waited)
+	}
+	for _, want := range job.wants {
+		s.finish(want)
+	}
+	if len(s.jobs) == 0 {
+		s.window.pause()
+	}
+}
+
+// finish stops wanting an object.
+func (s *Scheduler) finish(w *Want) {
+	if w.done {
+		return
+	}
+	w.done = true
+	s.window.backlog -= w.size
+	if w.job.Version > 0 {
+		s.stopAwaiting(w)
+	}
+}
+
+// placeOf returns an object's place on the ring [0, 1).
+func placeOf(id object.ID) float64 {
+	return float64(binary.BigEndian.Uint32(id[:])) / (1 << 32)
+}

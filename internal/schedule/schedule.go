@@ -1,0 +1,238 @@
+// Package schedule decides which source is asked for which bytes, and when. It
+// has no socket or clock: the caller reports what happened, passes the time to
+// [Scheduler.Next], and makes the requests that it is given.
+//
+// One TCP connection is slow on a long, lossy path, and any source may be busy,
+// frozen or lying. So a transfer is many small requests to several sources:
+//
+//  1. Objects are asked for in the order in which they were wanted.
+//  2. A request is as large as one connection carries in two round trips. Small
+//     objects go together, and a large one is cut into parts (source.go).
+//  3. It goes to the holder that should answer soonest, judged only by what has
+//     arrived from each (choice.go).
+//  4. A window bounds the bytes asked for. It keeps the link full, and the link's
+//     queue short (window.go).
+//  5. What is late is asked for again, and the loser is cancelled (request.go).
+//  6. The origin holds everything and would win every race. So it is asked only
+//     for this mirror's share, which widens while the others starve it (supply.go).
+//
+// journal/mesh.md has what each rule gains.
+package schedule
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/units"
+)
+
+const (
+	// maxRequests bounds the requests in flight, and so the connections in use.
+	maxRequests = 128
+	// tick is how often waiting objects are looked at again, since the mere
+	// passing of time ends backoffs and widens the share.
+	tick = 50 * time.Millisecond
+)
+
+// Options configures a Scheduler.
+type Options struct {
+	// IdleTimeout is how long a request may go without a byte.
+	IdleTimeout time.Duration
+	// Limit is the most that the caller will read. Zero means no limit.
+	Limit units.Rate
+	// Luck, in [0, 1), is where on the ring a widened share begins. It should
+	// be random, so that starved mirrors fetch different objects and then trade.
+	Luck float64
+}
+
+// Scheduler is the state of one receiver. It is not safe for concurrent use.
+type Scheduler struct {
+	idleTimeout time.Duration
+
+	sources  []*Source               // in the caller's order
+	known    map[string]*Source      // those too that were sources once
+	jobs     []*Job                  // oldest first
+	requests []*Request              // oldest first
+	awaited  map[object.Hint][]*Want // what peers' offers are matched against
+	window   window
+	supply   supply
+	paused   bool
+}
+
+// New returns a Scheduler with no sources.
+func New(o Options) *Scheduler {
+	return &Scheduler{
+		idleTimeout: o.IdleTimeout,
+		known:       map[string]*Source{},
+		awaited:     map[object.Hint][]*Want{},
+		window:      newWindow(o.Limit),
+		supply:      supply{luck: o.Luck},
+	}
+}
+
+// Plan is what the caller must do now.
+type Plan struct {
+	Start []*Request
+	// Cancel are requests to end. Each is still reported to [Scheduler.End].
+	Cancel []*Request
+	// Failed are jobs whose remaining objects no source will give.
+	Failed []*Job
+	// Wake is when to call Next again if nothing happens first, or zero for never.
+	Wake time.Time
+}
+
+// Next returns what to do. It is to be called after every event.
+func (s *Scheduler) Next(now time.Time) Plan {
+	var plan Plan
+	s.window.sample(now)
+	s.supply.advance(now, s.waiting())
+	plan.Cancel = s.review(now)
+
+	plan.Wake = s.wake(now)
+	if s.paused {
+		return plan
+	}
+
+	choice := s.choose(now)
+	plan.Start = s.ask(choice, now)
+	if s.releaseOldest(now) {
+		plan.Start = s.ask(choice, now) // there were none, or they would be on time
+	}
+	for _, job := range s.jobs {
+		if job.hopeless(choice) {
+			plan.Failed = append(plan.Failed, job)
+		}
+	}
+	plan.Wake = s.wake(now)
+	return plan
+}
+
+// Pause stops or resumes the making of requests. Those under way run on.
+func (s *Scheduler) Pause(paused bool) {
+	s.paused = paused
+	s.window.pause()
+}
+
+// waiting reports whether the sources, and not the caller, are holding up a job.
+func (s *Scheduler) waiting() bool {
+	return len(s.jobs) > 0 && !s.paused && !slices.ContainsFunc(s.requests, func(r *Request) bool { return r.holding })
+}
+
+// ask makes requests for the earliest objects that can be asked for, until the
+// window is full.
+func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
+	s.window.limited = false
+	// A guess that makes requests late is worse than any sample.
+	s.window.saturated = s.window.measured() == 0 && s.window.requests < len(s.requests)
+	for _, job := range s.jobs {
+		more := s.askFor(job, choice, now)
+		if len(more) > 0 {
+			job.prune()
+		}
+		started = append(started, more...)
+		if s.window.limited {
+			break
+		}
+	}
+	return started
+}
+
+func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*Request) {
+	for i, want := range job.open {
+		for want.unasked() != 0 {
+			source, probe := choice.pick(want)
+			if source == nil {
+				s.window.saturated = s.window.saturated || choice.holders(want) != 0
+				break
+			}
+			if s.full() {
+				s.window.limited = true
+				s.window.saturated = true
+				return started
+			}
+			request := s.newRequest(source, job.open[i:], choice, probe)
+			s.start(request, now)
+			choice.noteLoad(source)
+			started = append(started, request)
+		}
+	}
+	return started
+}
+
+// full reports whether the window has no room for another request.
+func (s *Scheduler) full() bool {
+	return len(s.requests) >= maxRequests || s.window.full()
+}
+
+// newRequest asks a source for the first of wants, or for as much of it as one
+// request should carry. Whole objects are joined by those after them that fit.
+func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, probe bool) *Request {
+	first := wants[0]
+	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
+	size := source.requestSize(&s.window, choice.now)
+
+	tooLarge := first.size > size && !source.wholeIsQuick(&s.window)
+	if (tooLarge || first.begun()) && first.divisible() && !source.wholeOnly(choice.now) {
+		// The parts that remain are spread evenly, which leaves no runt.
+		unasked := first.unasked()
+		r.From = bits.TrailingZeros64(unasked)
+		run := bits.TrailingZeros64(^(unasked >> r.From))
+		most := max(1, size/partSize)
+		r.To = r.From + ceilDiv(run, ceilDiv(run, most))
+		r.bytes = first.size * (r.To - r.From) / first.Parts
+		return r
+	}
+
+	for _, want := range wants[1:] {
+		if want.unasked() == 0 || want.begun() || !choice.allows(want, source, probe) {
+			continue
+		}
+		if r.bytes+want.size > size {
+			break
+		}
+		r.Wants = append(r.Wants, want)
+		r.bytes += want.size
+	}
+	return r
+}
+
+// wake returns the next time at which a decision could change by itself.
+func (s *Scheduler) wake(now time.Time) time.Time {
+	if len(s.jobs) == 0 {
+		return time.Time{}
+	}
+	wake := now.Add(tick)
+	for _, r := range s.requests {
+		if r.due.After(now) && r.due.Before(wake) {
+			wake = r.due
+		}
+	}
+	return wake
+}
+
+// Rate is the best rate, in bytes a second, at which bytes have lately arrived.
+// It is zero until one has been measured.
+func (s *Scheduler) Rate() float64 { return s.window.measured() }
+
+// Window is how many bytes may be asked for at once.
+func (s *Scheduler) Window() int { return s.window.size() }
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// timeFor is how long bytes take at a rate in bytes a second.
+func timeFor(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+func scale(d time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(d) * factor)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,317 @@
+package schedule
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// maxSources is how many sources a Scheduler uses. It takes only maxStandbys,
+	// which leaves room for the last resorts after them.
+	maxSources  = 64
+	maxStandbys = 48
+
+	// A source starts with firstLimit requests at once. The limit rises by one for
+	// each that is answered in time, and falls by a quarter for each that is late.
+	minLimit   = 2
+	firstLimit = 8
+	maxLimit   = 32
+
+	// coldRequest is what a connection in slow start carries in two round trips.
+	// TCP returns to slow start when a connection has been idle for about coolAfter.
+	coldRequest = 3 * partSize
+	coolAfter   = time.Second
+	// nearRequest is the least size of a request where whole objects are quick.
+	nearRequest = 256 << 10
+	// maxRequest is large enough that a request's own cost no longer shows.
+	maxRequest = 4 << 20
+
+	// guessedRoundTrip is assumed until one has been seen.
+	guessedRoundTrip = 150 * time.Millisecond
+	// roundTripLife is how long a low round trip is believed without being seen again.
+	roundTripLife = 5 * time.Second
+	// slownessHalfLife is how fast a source's past is forgotten: hosts are shared,
+	// and one that was busy a minute ago is probably not now.
+	slownessHalfLife = 10 * time.Second
+
+	// A source that fails is avoided for firstBackoff, and twice as long at each
+	// repeat. One that sends wrong bytes gets the longest at once. Nothing can stand
+	// in for a last resort for long, so its backoff is short unless it lies.
+	firstBackoff      = 250 * time.Millisecond
+	maxBackoff        = 2 * time.Minute
+	lastResortBackoff = 4 * time.Second
+)
+
+// Role is a source's place among the others.
+type Role int
+
+const (
+	// Peer sources share the work.
+	Peer Role = iota
+	// Standby sources, in their order, take what the peers lack or are slow to send.
+	Standby
+	// LastResort sources are the origin's nodes.
+	LastResort
+)
+
+// Spec names a source.
+type Spec struct {
+	Name string
+	Role Role
+}
+
+// sourceSet has one bit for each source.
+type sourceSet = uint64
+
+// Source is what has been seen of one server.
+type Source struct {
+	Spec
+	// Verified counts the bytes that it has sent of objects that were right.
+	Verified uint64
+
+	bit      sourceSet     // zero once it is no longer a source
+	handicap time.Duration // added to a standby's latency
+
+	// What it says that it holds.
+	whole  uint64
+	offers offers
+	// ahead is a version of which it has turned out to hold objects that it hasn't offered.
+	ahead     uint64
+	probing   bool
+	nextProbe time.Time
+
+	roundTrip recentMin
+	// slowness is how long its requests take, as a multiple of [Source.nominal].
+	slowness     float64
+	slownessAt   time.Time
+	lastAnswered time.Time
+	lastByte     time.Time
+	grownRequest int // the request size that its connections have shown they can carry
+
+	running int
+	limit   int
+	// ceiling bounds limit until cappedUntil, after a server has said that it is busy.
+	ceiling     int
+	cappedUntil time.Time
+
+	pausedUntil    time.Time // it is busy, and is not asked at all
+	stalledUntil   time.Time // it is asked only for what no other source holds
+	backoffUntil   time.Time // it is asked only after even the last resorts
+	bannedUntil    time.Time // its backoff is for lying, and nothing ends it early
+	wholeOnlyUntil time.Time // it is not asked for parts
+	failedAt       time.Time
+	failures       int // in a row
+	refusals       int // answers of "busy" in a row
+}
+
+// SetSources replaces the sources. One that stays or returns keeps its record,
+// and requests under way run on.
+func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
+	var sources []*Source
+	standbys := 0
+	for _, spec := range specs {
+		source := s.known[spec.Name]
+		if slices.Contains(sources, source) || (spec.Role == Standby && standbys == maxStandbys) {
+			continue
+		}
+		if source == nil {
+			source = &Source{slowness: 1, limit: firstLimit}
+			s.known[spec.Name] = source
+		}
+		source.Spec = spec
+		source.handicap = 0
+		if spec.Role == Standby {
+			standbys++
+			source.handicap = time.Duration(standbys) * standbyHandicap
+		}
+		sources = append(sources, source)
+	}
+	sources = sources[:min(len(sources), maxSources)]
+
+	var taken sourceSet
+	for _, old := range s.sources {
+		if slices.Contains(sources, old) {
+			taken |= old.bit
+		} else {
+			s.drop(old)
+		}
+	}
+	for _, source := range sources {
+		if source.bit == 0 {
+			source.bit = ^taken & (taken + 1) // the lowest that is free
+			taken |= source.bit
+		}
+	}
+	s.sources = sources
+	maps.DeleteFunc(s.known, func(_ string, source *Source) bool {
+		return source.bit == 0 && now.Sub(source.failedAt) > 2*maxBackoff
+	})
+}
+
+// drop frees a source's bit for another.
+func (s *Scheduler) drop(source *Source) {
+	for _, job := range s.jobs {
+		job.abandoned &^= source.bit
+		for _, want := range job.wants {
+			want.offered &^= source.bit
+			want.refused &^= source.bit
+			want.sending &^= source.bit
+		}
+	}
+	source.bit = 0
+	source.whole = 0
+	source.offers = offers{}
+}
+
+// Source returns the source of that name, or nil.
+func (s *Scheduler) Source(name string) *Source { return s.known[name] }
+
+// Ranked returns the sources in the caller's order, except that those which have
+// lately stalled or failed come later.
+func (s *Scheduler) Ranked(now time.Time) []*Source {
+	return slices.SortedStableFunc(slices.Values(s.sources), func(a, b *Source) int {
+		return cmp.Compare(a.rank(now), b.rank(now))
+	})
+}
+
+func (s *Source) rank(now time.Time) int {
+	switch {
+	case s.BackedOff(now):
+		return 3
+	case s.Role == LastResort:
+		return 2
+	case now.Before(s.stalledUntil):
+		return 1
+	}
+	return 0
+}
+
+// BackedOff reports whether the source has failed or lied too lately to be relied on.
+func (s *Source) BackedOff(now time.Time) bool { return now.Before(s.backoffUntil) }
+
+// Failures counts the source's outages since it last answered well.
+func (s *Source) Failures() int { return s.failures }
+
+// Failed backs a source off. One outage fails many requests, and counts once.
+func (s *Source) Failed(now time.Time) {
+	if s.BackedOff(now) {
+		return
+	}
+	longest := maxBackoff
+	if s.Role == LastResort {
+		longest = lastResortBackoff
+	}
+	s.backoffUntil = now.Add(min(firstBackoff<<min(s.failures, 16), longest))
+	s.failedAt = now
+	s.failures++
+}
+
+// Lied backs a source off for the longest time.
+func (s *Source) Lied(now time.Time) {
+	s.bannedUntil = now.Add(maxBackoff)
+	s.backoffUntil = s.bannedUntil
+	s.failedAt = now
+	s.failures++
+}
+
+// Banned reports whether the source is backed off for lying.
+func (s *Source) Banned(now time.Time) bool { return now.Before(s.bannedUntil) }
+
+// Reset forgets the source's failures, unless it is banned.
+func (s *Source) Reset(now time.Time) {
+	if !s.Banned(now) {
+		s.backoffUntil = time.Time{}
+		s.stalledUntil = time.Time{}
+		s.failures = 0
+	}
+}
+
+// AvoidParts has the source asked only for whole objects for a while. They are
+// the only way to tell a liar from a server that stores an object in another form.
+func (s *Source) AvoidParts(now time.Time) { s.wholeOnlyUntil = now.Add(maxBackoff) }
+
+func (s *Source) wholeOnly(now time.Time) bool { return now.Before(s.wholeOnlyUntil) }
+
+// mostRequests is as far as the source's limit may rise.
+func (s *Source) mostRequests(now time.Time) int {
+	if now.Before(s.cappedUntil) {
+		return s.ceiling
+	}
+	return maxLimit
+}
+
+// SawRoundTrip takes a round trip to the source that was timed on an idle link.
+func (s *Source) SawRoundTrip(sample time.Duration, now time.Time) { s.roundTrip.add(sample, now) }
+
+// RoundTrip is the lowest that has lately been seen, or zero if none has.
+func (s *Source) RoundTrip() time.Duration { return s.roundTrip.get() }
+
+func (s *Source) assumedRoundTrip() time.Duration { return cmp.Or(s.RoundTrip(), guessedRoundTrip) }
+
+// wholeIsQuick reports whether a whole object takes little longer than a part.
+// That needs a fast link, and a round trip so short that the four or so of a new
+// connection's slow start are less than a queue.
+func (s *Source) wholeIsQuick(w *window) bool {
+	return 4*s.assumedRoundTrip() <= slack && timeFor(nearRequest, w.rate()) <= 4*slack
+}
+
+// nominal is how long a request should take, apart from the time of its bytes.
+func (s *Source) nominal() time.Duration { return 2*s.assumedRoundTrip() + slack }
+
+// Slowness is how long the source has lately taken to answer, as a multiple of
+// what its distance explains. With no news it returns to 1.
+func (s *Source) Slowness(now time.Time) float64 {
+	kept := math.Exp2(-float64(now.Sub(s.slownessAt)) / float64(slownessHalfLife))
+	return 1 + (s.slowness-1)*kept
+}
+
+func (s *Source) sawSlowness(sample float64, now time.Time) {
+	old := s.Slowness(now)
+	s.slowness = old + (sample-old)/4
+	s.slownessAt = now
+}
+
+// Latency is how long its next request is expected to take.
+func (s *Source) Latency(now time.Time) time.Duration {
+	return scale(s.nominal(), s.Slowness(now)) + s.handicap
+}
+
+// requestSize is how many bytes to ask of the source at once. A request stays a
+// small share of the window, so that no one connection holds up much.
+func (s *Source) requestSize(w *window, now time.Time) int {
+	if now.Sub(s.lastAnswered) > coolAfter+s.nominal() && s.running == 0 {
+		s.grownRequest = 0
+	}
+	size := min(w.size()/16, maxRequest)
+	if !s.wholeIsQuick(w) {
+		return max(min(size, s.grownRequest), coldRequest)
+	}
+	return max(size, nearRequest)
+}
+
+// recentMin is the lowest sample of the last one or two periods of roundTripLife
+// in which there were any.
+type recentMin struct {
+	current, previous time.Duration
+	since             time.Time
+}
+
+func (m *recentMin) add(sample time.Duration, now time.Time) {
+	sample = max(sample, time.Microsecond)
+	if now.Sub(m.since) > roundTripLife {
+		*m = recentMin{current: sample, previous: cmp.Or(m.current, sample), since: now}
+	}
+	m.lower(sample)
+}
+
+// lower takes a sample that may be far too high, and so can't show a rise.
+func (m *recentMin) lower(sample time.Duration) {
+	sample = max(sample, time.Microsecond)
+	m.current = min(cmp.Or(m.current, sample), sample)
+	m.previous = cmp.Or(m.previous, sample)
+}
+
+func (m *recentMin) get() time.Duration { return min(m.current, m.previous) }

@@ -1,0 +1,84 @@
+package schedule
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// patience is how long the ordinary sources may starve a receiver before its
+	// share starts to widen. A seed acts sooner, so that the others need not.
+	patience     = 1500 * time.Millisecond
+	seedPatience = 500 * time.Millisecond
+	// widening is how long a share then takes to cover the whole ring.
+	widening = 1500 * time.Millisecond
+
+	// Sources starve a receiver while they give under a sixteenth of what its
+	// link carries. That rate is kept within these bounds, in bytes a second.
+	leastFedRate = 8e3
+	mostFedRate  = 500e3
+)
+
+// Arc is a stretch of the ring [0, 1), on which every object has a place by its
+// hash. It may wrap around.
+type Arc struct{ Start, Width float64 }
+
+func (a Arc) covers(place float64) bool {
+	offset := place - a.Start
+	return offset-math.Floor(offset) < a.Width
+}
+
+// supply decides which objects may be asked of the origin.
+//
+// The origin's leader gives a few relays, the seeds, a share of the ring each.
+// Everything else should come from other mirrors. If it doesn't, the receiver helps
+// itself to more and more of the ring. Each does so from a different place and
+// passes on what it gets, so a hole is filled before many have asked for all of it.
+type supply struct {
+	share Arc
+	luck  float64
+	// hunger grows with the time spent waiting, and shrinks as ordinary sources
+	// deliver. It outlasts a job that is abandoned, so that a receiver that keeps
+	// changing its target doesn't start the wait afresh each time.
+	hunger    time.Duration
+	updatedAt time.Time
+}
+
+// SetShare sets the objects for which the origin is as good a source as a peer.
+func (s *Scheduler) SetShare(share Arc) { s.supply.share = share }
+
+func (s *supply) patience() time.Duration {
+	if s.share.Width > 0 {
+		return seedPatience
+	}
+	return patience
+}
+
+// advance counts the time since the last call, as time spent waiting or not.
+func (s *supply) advance(now time.Time, waiting bool) {
+	elapsed := now.Sub(s.updatedAt)
+	s.updatedAt = now
+	if waiting {
+		s.hunger = min(s.hunger+elapsed, s.patience()+widening)
+	} else {
+		s.hunger = max(s.hunger-elapsed, 0)
+	}
+}
+
+// fed counts bytes from an ordinary source, on a link that carries rate.
+func (s *supply) fed(bytes int, rate float64) {
+	fedRate := min(max(rate/16, leastFedRate), mostFedRate)
+	s.hunger = max(s.hunger-timeFor(bytes, fedRate), 0)
+}
+
+// satisfied follows a job that needed no help, while the oldest other has waited
+// that long. Small jobs over a long link bring few bytes, yet starve nobody.
+func (s *supply) satisfied(waited time.Duration) { s.hunger = min(s.hunger, waited) }
+
+// starved reports whether the share has widened to the whole ring.
+func (s *supply) starved() bool { return s.hunger >= s.patience()+widening }
+
+func (s *supply) covers(place float64) bool {
+	widened := Arc{Start: s.luck, Width: float64(s.hunger-s.patience()) / float64(widening)}
+	return s.share.covers(place) || widened.covers(place)
+}

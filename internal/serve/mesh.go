@@ -1,0 +1,55 @@
+package serve
+
+import (
+	"bufio"
+	"net/http"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// offers answers GET /offers with a stream that says what this server holds.
+func (s *Server) offers(w *reply, r *http.Request, _ string) error {
+	ctx, cancel := s.untilStopping(r)
+	defer cancel()
+	w.speakProtocol()
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	err := s.Board.Offers(ctx, func(offer wire.Offer) error {
+		if _, err := w.Write(offer.Append(nil)); err != nil {
+			return err
+		}
+		return w.flush()
+	})
+	if ctx.Err() != nil {
+		return nil // this is how the stream ends
+	}
+	return err
+}
+
+// parts answers GET /parts/HEX with a record's header and some of its data. Like
+// a whole record it goes out unhashed, since whoever asks by hash checks it.
+func (s *Server) parts(w *reply, r *http.Request, hex string) error {
+	id, err := object.ParseID(hex)
+	if err != nil {
+		return badRequest(err)
+	}
+	span, err := wire.ParseSpan(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	w.speakProtocol()
+	return s.limits.buffered(w, func(out *bufio.Writer) error {
+		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
+			record, err := s.Store.Record(id, buf)
+			if err != nil { // one that is damaged counts as absent; the store has noted it
+				record = object.Record{ID: id, Codec: object.Missing}
+			}
+			body := append(record.AppendHeader(buf[:0]), span.Cut(record.Data)...)
+			w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			return body, nil
+		})
+	})
+}

@@ -1,0 +1,87 @@
+package transfer
+
+import (
+	"context"
+	"sync"
+)
+
+const (
+	// A step has up to stepBytes of blobs, and fetch.MaxBatch of them.
+	stepBytes = 4 << 20
+
+	// The pool is told of minAhead bytes, or aheadWindows of its window if that is
+	// more. It can then take objects in the order in which its sources get them.
+	minAhead     = 32 << 20
+	aheadWindows = 3
+
+	// The walker runs ahead of the sealer by an object for each leadBytes of the
+	// pool's window, within these bounds; each takes about 400 bytes. A short lead is
+	// cheaper, since sealing costs far less while what it counts is still in the
+	// store's table. A long link needs a long one, or a late object would stop the rest.
+	leadBytes = 2 << 10
+	minLead   = 16 << 10
+	maxLead   = 64 << 10
+	// stepLead is what the smallest step counts for.
+	stepLead = 128
+	maxSteps = maxLead / stepLead
+)
+
+// lookahead bounds how far the walker gets ahead of what has arrived and of what
+// is sealed. So memory stays bounded, and mirrors that copy together stay near
+// each other in the tree.
+type lookahead struct {
+	window  func() int    // of the pool
+	changed chan struct{} // wakes the walker
+
+	mu       sync.Mutex
+	fetching uint64 // bytes in the steps that have yet to arrive
+	lead     int    // objects in the steps that are not yet sealed
+}
+
+func newLookahead(window func() int) *lookahead {
+	return &lookahead{window: window, changed: make(chan struct{}, 1)}
+}
+
+// lead is the objects that a step counts for.
+func lead(s step) int { return max(len(s.blobs)+len(s.seals), stepLead) }
+
+// enter waits until a step may begin. Then arrived and sealed follow.
+func (l *lookahead) enter(ctx context.Context, s step) error {
+	for !l.admit(s) {
+		select {
+		case <-l.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *lookahead) admit(s step) bool {
+	window := l.window()
+	mostBytes := max(minAhead, aheadWindows*uint64(window))
+	mostLead := min(max(window/leadBytes, minLead), maxLead)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fetching >= mostBytes || l.lead >= mostLead {
+		return false
+	}
+	l.fetching += s.bytes
+	l.lead += lead(s)
+	return true
+}
+
+func (l *lookahead) arrived(s step) { l.change(func() { l.fetching -= s.bytes }) }
+
+func (l *lookahead) sealed(s step) { l.change(func() { l.lead -= lead(s) }) }
+
+func (l *lookahead) change(do func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	do()
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
+}
