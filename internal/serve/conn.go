@@ -36,9 +36,10 @@ type conn struct {
 
 // sending describes the response under way. It is zero for one that was not admitted.
 type sending struct {
-	host  *host
-	class trafficClass
-	bytes int // so far
+	host    *host
+	class   trafficClass
+	proxied bool // a trusted proxy passes it on
+	bytes   int  // so far
 }
 
 func newConn(socket net.Conn, l *limits, u *uplink) *conn {
@@ -76,7 +77,9 @@ func (c *conn) Read(p []byte) (int, error) { return c.head.Read(p) }
 
 func (c *conn) Write(p []byte) (written int, err error) {
 	for written < len(p) {
-		allowed, err := c.uplink.admit(c, len(p)-written)
+		// A write that waits in the kernel can't be paced either, so it is kept short.
+		want := min(len(p)-written, max(c.fitUnsent(len(p)), minWrite))
+		allowed, err := c.uplink.admit(c, want)
 		if err != nil {
 			return written, err
 		}
@@ -99,7 +102,6 @@ func (c *conn) writePatiently(p []byte) (written int, err error) {
 			c.armed = now
 			_ = c.Conn.SetWriteDeadline(now.Add(writeCheck)) // a dead connection fails the write
 		}
-		c.fitUnsent(len(p))
 		n, err := c.Conn.Write(p[written:])
 		written += n
 		c.sending.bytes += n
@@ -123,15 +125,17 @@ func (c *conn) writePatiently(p []byte) (written int, err error) {
 const (
 	allUnsent = 8 << 20
 	minUnsent = 4 << 10
+	minWrite  = 8 << 10
 )
 
-// fitUnsent gives the socket its share of allUnsent before a write.
-func (c *conn) fitUnsent(write int) {
+// fitUnsent gives the socket its share of allUnsent before a write, and returns it.
+func (c *conn) fitUnsent(write int) int {
 	limit := max(allUnsent>>bits.Len(uint(c.limits.conns.allBusy())), minUnsent)
 	if limit != c.unsentLimit && c.written.Load()+uint64(write) > minUnsent {
 		c.unsentLimit = limit
 		limitUnsent(c.Conn, limit)
 	}
+	return limit
 }
 
 // SetWriteDeadline ignores net/http, which clears the deadline after each response.

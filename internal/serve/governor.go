@@ -21,6 +21,8 @@ const (
 	minCrowd = 12
 	// manyHosts is how many must meet the queue to show that it is the server's own.
 	manyHosts = 8
+	// trickle is the part of the link, as a divisor, below which traffic needs no room made.
+	trickle = 64
 )
 
 // governor finds out that the server's link is full, and how fast readers may
@@ -46,10 +48,11 @@ type observation struct {
 	readers int          // responses under way
 	sampled bool         // some connection's wait was measured
 	queued  []netip.Addr // see [queueSamples.queuedHosts]
-	// delivered is the recent rate of all traffic, as acknowledged, or 0 if unknown.
+	// delivered is the public port's recent rate, as acknowledged, or 0 if unknown.
 	delivered units.Rate
-	// ahead is the rate of the traffic that goes before readers.
-	ahead units.Rate
+	// relayed is what was sent to mirrors, and replicated what went to or came
+	// from other origin nodes.
+	relayed, replicated units.Rate
 }
 
 // watching reports whether the governor needs [observation.delivered].
@@ -57,6 +60,11 @@ func (g *governor) watching() bool { return g.standing > 0 || g.link > 0 }
 
 // observe returns the rate for readers, or 0 for no limit.
 func (g *governor) observe(o observation) units.Rate {
+	if g.link > 0 && o.replicated > g.link/trickle && o.readers >= minCrowd {
+		// Replication has few connections and slows at the least queue, so it gets
+		// the link outright. The readers' rate is kept for afterwards.
+		return g.link / leastShare
+	}
 	queued := len(o.queued) > 0
 	switch {
 	case queued:
@@ -88,13 +96,13 @@ func (g *governor) observe(o observation) units.Rate {
 		g.rate += max(gap/4, g.rate*units.Rate(g.clear)/300)
 	}
 	g.rate = max(g.rate, g.floor(o))
-	return min(g.rate, leftOver(g.link*5/4, o.ahead))
+	return min(g.rate, leftOver(g.link*5/4, o.relayed))
 }
 
 // floor is the least that readers get. A queue that the server's own work doesn't
 // explain is another program's, to which they give up only half.
 func (g *governor) floor(o observation) units.Rate {
-	if g.dedicated || o.ahead > g.link/64 {
+	if g.dedicated || o.relayed > g.link/trickle {
 		return g.link / leastShare
 	}
 	return g.link / 2

@@ -47,7 +47,7 @@ func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 			near, far := net.Pipe()
 			defer far.Close()
 			l := newLimits(8, false)
-			c := newConn(near, l, newUplink(l.conns, 0, false))
+			c := newConn(near, l, newUplink(l.conns, 0, nil))
 			defer c.uplink.stop()
 			pause, patience := writePatience-writeCheck-time.Second, writePatience
 			if crowded {

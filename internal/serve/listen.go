@@ -94,6 +94,6 @@ func (s *Server) admit(w *reply, r *http.Request, class trafficClass) error {
 		w.last = true
 		return errBusy
 	}
-	c.sending = sending{host: h, class: class}
+	c.sending = sending{host: h, class: class, proxied: s.isProxy(addressOf(r.RemoteAddr))}
 	return nil
 }

@@ -12,11 +12,15 @@ const deliveryWindow = 5 * tick
 // reviewer is what one review of the uplink leaves for the next.
 type reviewer struct {
 	governor governor
+	courtesy courtesy
 	timer    *time.Timer
 	stopped  bool
 
-	at   time.Time
-	sent [trafficClasses]uint64
+	at       time.Time
+	sent     [trafficClasses]uint64
+	received uint64 // by replication
+	// relayed and replicated are rates that fall slowly, since such traffic comes in bursts.
+	relayed, replicated units.Rate
 
 	// deliveredBytes had been acknowledged at deliveredAt, which is zero unless
 	// the governor is watching.
@@ -58,24 +62,34 @@ func (u *uplink) review() {
 		rates[class] = units.Rate(float64(sent-r.sent[class]) / now.Sub(r.at).Seconds())
 		r.sent[class] = sent
 	}
-	publicAhead := rates[relaying] + rates[announcing]
+	var inbound units.Rate
+	if u.received != nil {
+		received := u.received()
+		inbound = units.Rate(float64(received-r.received) / now.Sub(r.at).Seconds())
+		r.received = received
+	}
+	r.relayed = max(rates[relaying]+rates[announcing], r.relayed/2)
+	r.replicated = max(rates[replicating], inbound, r.replicated/2)
 
+	readers := int(u.conns.busy[reading].Load())
+	u.proxiedPace.set(r.courtesy.observe(readers, rates[reading], r.relayed+r.replicated))
 	waits := u.sampleWaits()
 	u.readerPace.set(r.governor.observe(observation{
-		readers:   int(u.conns.busy[reading].Load()),
-		sampled:   len(waits) > 0,
-		queued:    waits.queuedHosts(),
-		delivered: u.measureDelivery(now),
-		ahead:     publicAhead + rates[replicating],
+		readers:    readers,
+		sampled:    len(waits) > 0,
+		queued:     waits.queuedHosts(),
+		delivered:  u.measureDelivery(now),
+		relayed:    r.relayed,
+		replicated: r.replicated,
 	}))
 	hosts, link := r.governor.hosts, r.governor.link
 	u.slowed.Store(&hosts)
 	u.fullAt.Store(uint64(link))
-	u.lastRate.Store(uint64(publicAhead + rates[reading]))
-	u.readerShare.set(yield(u.limit, publicAhead))
-	u.relayPace.set(yield(link, rates[replicating]))
+	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing]))
+	u.readerShare.set(yield(u.limit, r.relayed))
+	u.relayPace.set(yield(link, r.replicated))
 
-	if active || link > 0 {
+	if active || link > 0 || r.relayed > 0 {
 		u.scheduleReview()
 	} else {
 		u.reviewing.Store(false)
@@ -124,7 +138,7 @@ func (u *uplink) measureDelivery(now time.Time) units.Rate {
 	if now.Sub(r.deliveredAt) < deliveryWindow {
 		return r.delivered
 	}
-	bytes := int64(u.public() + u.sent[replicating].Load())
+	bytes := int64(u.public())
 	for _, c := range u.conns.all() {
 		if state, ok := readTCPState(c.Conn); ok {
 			bytes -= int64(c.written.Load() - state.acknowledged)

@@ -113,7 +113,11 @@ func New(c Config) *Server {
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultConnections(origin))
 	s := &Server{Config: c, limits: newLimits(c.MaxConnections, origin)}
 	s.cache = newCache(s.limits.cacheRoom)
-	s.uplink = newUplink(s.limits.conns, c.UploadLimit, origin)
+	var received func() uint64
+	if origin {
+		received = func() uint64 { return c.Node.Status().FetchedBytes }
+	}
+	s.uplink = newUplink(s.limits.conns, c.UploadLimit, received)
 	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
 	if public, err := url.Parse(c.PublicURL); err == nil {
 		s.prefix = public.Path

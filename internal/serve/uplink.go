@@ -38,6 +38,8 @@ type uplink struct {
 	limit units.Rate
 	meter meter
 	sent  [trafficClasses]atomic.Uint64
+	// received counts the bytes that replication has brought in. It is nil on a mirror.
+	received func() uint64
 
 	queues     [trafficClasses]chan struct{} // each a first-come, first-served lock
 	shortQueue chan struct{}
@@ -45,6 +47,7 @@ type uplink struct {
 	all         pacer // the upload limit
 	readerShare pacer // what other classes leave of the upload limit
 	readerPace  pacer // the governor's rate, for the hosts in slowed
+	proxiedPace pacer // the same for readers behind a proxy
 	relayPace   pacer // what replication leaves of a full link
 	slowed      atomic.Pointer[map[netip.Addr]bool]
 	lastRate    atomic.Uint64 // of the public port, in the last tick
@@ -67,20 +70,20 @@ type sample struct {
 // maxSamples is how many connections a review looks at.
 const maxSamples = 64
 
-func newUplink(conns *connTable, limit units.Rate, dedicated bool) *uplink {
-	u := &uplink{conns: conns, limit: limit, shortQueue: make(chan struct{}, 1)}
+func newUplink(conns *connTable, limit units.Rate, received func() uint64) *uplink {
+	u := &uplink{conns: conns, limit: limit, received: received, shortQueue: make(chan struct{}, 1)}
 	for class := range u.queues {
 		u.queues[class] = make(chan struct{}, 1)
 	}
 	u.all.set(limit)
 	u.meter = meter{u}
-	u.reviewer.governor.dedicated = dedicated
+	u.reviewer.governor.dedicated = received != nil
 	return u
 }
 
 // admit waits until some of the wanted bytes may be sent, and says how many.
 func (u *uplink) admit(c *conn, want int) (int, error) {
-	pacers := u.pacersFor(c.sending, make([]*pacer, 0, 3))
+	pacers := u.pacersFor(c.sending, make([]*pacer, 0, 4))
 	if len(pacers) == 0 {
 		return want, nil
 	}
@@ -118,6 +121,9 @@ func (u *uplink) pacersFor(s sending, pacers []*pacer) []*pacer {
 	case reading:
 		if u.slows(s.host) {
 			add(&u.readerPace)
+		}
+		if s.proxied {
+			add(&u.proxiedPace)
 		}
 		add(&u.readerShare)
 	case relaying:

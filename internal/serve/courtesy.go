@@ -1,0 +1,43 @@
+package serve
+
+import "github.com/harborline/slipway/internal/units"
+
+const (
+	// courtesyTicks is the longest that readers behind a proxy are slowed at a time.
+	courtesyTicks = 40
+	// courtesyRest is how many ticks of full speed earn one of those back.
+	courtesyRest = 4
+)
+
+// courtesy stands in for the [governor] where a proxy owns the sockets, so that
+// nobody can tell whether the link is full. A lasting crowd of readers is slowed
+// whenever a version is passed on, but for at most a fifth of the time.
+type courtesy struct {
+	crowded int        // ticks in a row with a crowd
+	usual   units.Rate // what the crowd takes when it isn't slowed
+	debt    int        // ticks of rest that are owed
+	// exhausted lasts from when the debt is at its limit until the urgent traffic
+	// ends or the debt is paid, so that readers aren't stopped and started.
+	exhausted bool
+}
+
+// observe returns the rate for readers, or 0 for no limit.
+func (c *courtesy) observe(readers int, read, urgent units.Rate) units.Rate {
+	c.crowded++
+	if readers < minCrowd {
+		c.crowded = 0
+	}
+	wanted := c.crowded > standingTicks && urgent > c.usual/trickle
+	if c.debt >= courtesyTicks*courtesyRest {
+		c.exhausted = true
+	} else if c.debt == 0 || !wanted {
+		c.exhausted = false
+	}
+	if wanted && !c.exhausted {
+		c.debt += courtesyRest
+		return c.usual / leastShare
+	}
+	c.debt = max(c.debt-1, 0)
+	c.usual = (3*c.usual + read) / 4
+	return 0
+}
