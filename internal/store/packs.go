@@ -49,7 +49,8 @@ type packTable struct {
 	objects   atomic.Int64                         // the sum of Objects
 	unindexed atomic.Int64                         // bytes added since the last checkpoint
 	unsynced  []*packFile
-	newNames  bool // the directory needs a sync
+	finished  disk.Pool // the packs that are no longer written
+	newNames  bool      // the directory needs a sync
 }
 
 func (t *packTable) view() map[uint32]*packFile {

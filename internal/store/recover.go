@@ -102,7 +102,7 @@ func (s *Store) restore(state checkpointState) error {
 	}
 	var packs []*packFile
 	for number, saved := range states {
-		p := &packFile{packState: saved, file: s.packDir.File(pack.Name(number), nil), synced: saved.Size, seen: s.epoch.Load()}
+		p := &packFile{packState: saved, file: s.packs.finished.Add(s.packDir.File(pack.Name(number), nil)), synced: saved.Size, seen: s.epoch.Load()}
 		if old := previous[number]; old != nil {
 			p.tainted = old.tainted
 		}

@@ -48,7 +48,13 @@ func (s *Store) syncPacks() error {
 	var g errgroup.Group
 	g.SetLimit(2 * len(s.intake))
 	for p, size := range sizes {
-		g.Go(func() error { return explain("sync "+pack.Name(p.Number), s.syncPack(p, size)) })
+		g.Go(func() error {
+			finished, err := s.syncPack(p, size)
+			if finished {
+				s.packs.finished.Add(p.file)
+			}
+			return explain("sync "+pack.Name(p.Number), err)
+		})
 	}
 	var err error
 	if newNames {
@@ -62,20 +68,21 @@ func (s *Store) syncPacks() error {
 	return failed
 }
 
-func (s *Store) syncPack(p *packFile, size int64) error {
-	err := p.file.Sync()
+// syncPack also reports whether the pack is now durable to its final length.
+func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
+	err = p.file.Sync()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
 		p.synced = size
-		return nil
+		return !p.open && size == p.Size, nil
 	}
 	// Replay prefers the copy in the later pack, so rescued objects need a new one.
 	for _, other := range s.packs.view() {
 		other.open = false
 	}
 	p.tainted = true
-	return err
+	return false, err
 }
 
 // rescue rewrites the objects of packs whose sync has failed. The system may

@@ -128,6 +128,7 @@ type File struct {
 	mu     sync.RWMutex
 	open   Handle
 	closed bool
+	pool   *Pool // or nil
 }
 
 // File wraps an open file. Given nil, it opens the file for reading at first use.
@@ -217,24 +218,30 @@ func (f *File) acquire() error {
 			return nil
 		}
 		f.mu.RUnlock()
-		if err := f.openOnce(); err != nil {
+		pool, err := f.openOnce()
+		if err != nil {
 			return err
+		}
+		if pool != nil {
+			pool.opened(f)
 		}
 	}
 }
 
-func (f *File) openOnce() error {
+// openOnce returns the pool, if any, that must be told of a new descriptor.
+func (f *File) openOnce() (*Pool, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
-		return fs.ErrClosed
+		return nil, fs.ErrClosed
 	}
 	if f.open != nil {
-		return nil
+		return nil, nil
 	}
 	open, err := f.dir.FS.Open(f.dir.Join(f.name))
-	if err == nil {
-		f.open = open
+	if err != nil {
+		return nil, err
 	}
-	return err
+	f.open = open
+	return f.pool, nil
 }
