@@ -64,10 +64,9 @@ func (s *Server) sendCached(out *bufio.Writer, chunk manifest.Chunk, part extent
 		}
 		data := plain[part.from-chunk.Offset : part.to-chunk.Offset]
 		// A write that waits for the client keeps the whole chunk in memory.
-		if len(data) > out.Available() && s.limits.spare(s.limits.memory, int64(len(plain))) {
+		if len(data) > out.Size() && s.limits.spare(s.limits.memory, int64(len(plain))) {
 			defer s.limits.memory.Release(int64(len(plain)))
-			_, err := out.Write(data)
-			return part.to, err
+			return part.to, writeThrough(out, data)
 		}
 		n, err := out.Write(data[:min(len(data), out.Available())]) // only copies
 		if err != nil {
@@ -129,7 +128,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 			if early.err != nil {
 				return early.err
 			}
-			if _, err := out.Write(early.data); err != nil {
+			if err := writeThrough(out, early.data); err != nil {
 				return err
 			}
 			s.finishEarly(early)

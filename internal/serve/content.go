@@ -22,6 +22,8 @@ type keptKind uint8
 const (
 	// keptNode is a folder's node, packed.
 	keptNode keptKind = iota
+	// keptRecord is a node as a lookup sends it.
+	keptRecord
 	// keptFolder is the top node's ID, by the hash of a tree's ID and a real path in it.
 	keptFolder
 	// keptFile is a small file's bytes, if it is one, and then any file's traits.

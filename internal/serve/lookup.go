@@ -132,18 +132,50 @@ func (p *proof) Load(ctx context.Context, id object.ID) (*manifest.Node, error) 
 	if err != nil {
 		return nil, err
 	}
-	p.send(id)
+	if p.isNew(id) {
+		p.err = p.sendNode(id)
+	}
 	return node, p.err
 }
 
 // send adds an object to the reply, unless the client has it.
 func (p *proof) send(id object.ID) {
-	switch {
-	case p.err != nil || p.known[id]:
-	case p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes:
-		p.err = errLookupFull
-	default:
-		p.known[id] = true
+	if p.isNew(id) {
 		_, p.err = p.sendIfHeld(id)
 	}
+}
+
+// isNew reports whether an object is to be sent now, and takes it for known.
+func (p *proof) isNew(id object.ID) bool {
+	if p.err != nil || p.known[id] {
+		return false
+	}
+	if p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes {
+		p.err = errLookupFull
+		return false
+	}
+	p.known[id] = true
+	return true
+}
+
+// sendNode sends a node's record through the cache, since every lookup sends the
+// same upper nodes.
+func (p *proof) sendNode(id object.ID) error {
+	s, key := p.server, keyOf(id, keptRecord)
+	record, ok := s.cache.get(key)
+	if !ok {
+		err := s.miss(p.ctx, func(scratch []byte) error {
+			o, err := readInto(p.ctx, s.Store, id, scratch)
+			if err == nil {
+				record = s.cache.put(key, o.Append(nil))
+			}
+			return err
+		})
+		if err != nil {
+			return p.ctx.Err() // the client fetches what is left out
+		}
+	}
+	p.bytes += len(record)
+	_, err := p.out.Write(record)
+	return err
 }

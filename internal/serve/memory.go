@@ -24,7 +24,7 @@ import (
 const wideResponses = 64
 
 var (
-	wideWriters   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+	wideWriters   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
 	narrowWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 )
 
@@ -43,6 +43,15 @@ func (l *limits) buffered(w io.Writer, write func(*bufio.Writer) error) error {
 		return err
 	}
 	return b.Flush()
+}
+
+// writeThrough is out.Write, but doesn't copy data that is larger than the buffer.
+func writeThrough(out *bufio.Writer, data []byte) error {
+	if len(data) > out.Size() {
+		_ = out.Flush() // an error sticks
+	}
+	_, err := out.Write(data)
+	return err
 }
 
 // spare takes some of a resource that makes a response cheaper, if it is free.

@@ -13,6 +13,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
@@ -73,10 +75,11 @@ func (s *Server) frame(title, home string) frame {
 
 // render builds a page with build and sends it. A page takes up to about a MiB.
 func (s *Server) render(w *reply, r *http.Request, name string, build func() (any, error)) error {
-	if !s.limits.pages.TryAcquire(1) {
-		return errBusy
+	release, err := acquireShare(r.Context(), 1, s.limits.pages, func(h *host) *semaphore.Weighted { return h.pages })
+	if err != nil {
+		return err
 	}
-	defer s.limits.pages.Release(1)
+	defer release()
 	data, err := build()
 	if err != nil {
 		return err
@@ -108,7 +111,7 @@ func (d homeData) Ailing() bool {
 
 func (s *Server) homePage(w *reply, r *http.Request, _ string) error {
 	data := homeData{frame: s.frame("Status", "./"), Limit: s.UploadLimit, BaseURL: s.baseURL(r)}
-	_, data.Rate = s.uplink.meter.read(time.Now())
+	data.Rate = units.Rate(s.uplink.lastRate.Load())
 	data.Status, data.Root = s.status(r.Context())
 	data.Versions = newestFirst(s.Store.Versions(), recentVersions)
 	if s.Fleet != nil {

@@ -36,7 +36,6 @@ const shortResponse = 8 << 10
 type uplink struct {
 	conns *connTable
 	limit units.Rate
-	meter meter
 	sent  [trafficClasses]atomic.Uint64
 	// received counts the bytes that replication has brought in. It is nil on a mirror.
 	received func() uint64
@@ -76,7 +75,6 @@ func newUplink(conns *connTable, limit units.Rate, received func() uint64) *upli
 		u.queues[class] = make(chan struct{}, 1)
 	}
 	u.all.set(limit)
-	u.meter = meter{u}
 	u.reviewer.governor.dedicated = received != nil
 	return u
 }

@@ -169,18 +169,14 @@ func (s *Server) baseURL(r *http.Request) string {
 	return "http://" + r.Host
 }
 
-// robotsText keeps crawlers out, since their reads would extend every version's
-// retention. wget obeys it too, and is a documented way to copy a folder.
-const robotsText = `User-agent: Wget
-Disallow:
-
-User-agent: *
-Allow: /$
-Disallow: /
-`
-
-func (s *Server) robots(w *reply, _ *http.Request, _ string) error {
-	return w.send(plainText, []byte(robotsText))
+// robots keeps crawlers out, since their reads would extend every version's retention.
+func (s *Server) robots(w *reply, r *http.Request, _ string) error {
+	// wget -r is a documented way to copy a folder. It would obey the file, and
+	// save it among those that it copies.
+	if strings.HasPrefix(r.UserAgent(), "Wget") {
+		return refusal{http.StatusNotFound, "wget may read everything"}
+	}
+	return w.send(plainText, []byte("User-agent: *\nAllow: /$\nDisallow: /\n"))
 }
 
 func (s *Server) healthz(w *reply, r *http.Request, _ string) error {
