@@ -43,10 +43,11 @@ var bugs = map[string][]edit{
 	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches folders by their path alone.
 	"mix-versions": {{"serve/content.go", "tree.Root[:]...), path...)", "tree.Root[:0]...), path...)"}},
-	// The express lane finds every copy current.
-	"never-modified": {{"serve/expressanswer.go", "weighConditions(req.header, c.etag(), modified)", "http.StatusNotModified"}},
-	// The express lane sends a zstd frame without its last byte.
-	"cut-the-frame": {{"serve/expressanswer.go", "size = uint64(len(body))", "body = body[:len(body)-1]\nsize = uint64(len(body))"}},
+	// A server finds every copy current.
+	"never-modified": {{"serve/reply.go", `weighConditions(conditions, h.Get("Etag"), modified)`,
+		`weighConditions(http.Header{"If-None-Match": {"*"}}, h.Get("Etag"), modified)`}},
+	// A small file's zstd frame is sent without its last byte.
+	"cut-the-frame": {{"serve/file.go", "w.send(plainText, frame)", "w.send(plainText, frame[:len(frame)-1])"}},
 	// An object that comes from another server isn't hashed.
 	"trust-the-relay": {{"object/object.go", " || Sum(plain) != r.ID", ""}},
 	// Nothing that is read from a pack is checked.
