@@ -32,7 +32,8 @@ func (r *run) startLiar(ctx context.Context) (err error) {
 	proxy.ModifyResponse = func(response *http.Response) error {
 		path, asker := response.Request.URL.Path, response.Request.RemoteAddr
 		byMirror := slices.ContainsFunc(r.mirrors, func(m *node) bool { return strings.HasPrefix(asker, fmt.Sprint(m.host.Addr, ":")) })
-		if path == "/watch" || path == "/lookup" || path == "/objects" && byMirror {
+		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/")
+		if slices.Contains([]string{"/watch", "/offers", "/lookup"}, path) || (content && byMirror) {
 			response.Body = garbled{response.Body}
 		}
 		return nil

@@ -30,13 +30,12 @@ const (
 	HistoryFile = "history.jsonl"
 
 	port, ports = 7000, "7000-7001"
-	// The origin feeds four mirrors. With the liar, that leaves two to be fed by relays.
-	mirrors   = 5
-	retention = 3 * time.Second
-	settle    = time.Minute
+	mirrors     = 5
+	retention   = 3 * time.Second
+	settle      = time.Minute
 )
 
-// limits keep the measuring of a mirror's link cheap.
+// limits make transfers long enough for a fault to meet them.
 var limits = []string{"--download-limit", "200Mbit", "--upload-limit", "200Mbit"}
 
 // Options describes one run.
