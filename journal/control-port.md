@@ -15,6 +15,7 @@ A connection starts as a stranger, and moves to its key's class with each call. 
 anyone is authorized. One allowance of 32 KiB for all that a stranger sends bounds both.
 
 With 8,300 connections opened in turn under a revoked key, 0.3.0 kept about 8,190 and the next publish failed. Now it lands in 0.1 s, and the leader has 40 MiB resident.
+Under 183,000 keyless connections in 12 s from the publisher's own address, each with 31 kB of an unfinished handshake, ten publishes took 42 to 85 ms and the leader peaked at 70 MiB.
 
 **Wrong guess:** that least recently used would protect what matters. A log stream is one call that never ends, so it was the first to go in its class, and calls passed on by
 a follower could fill that class. Streams now have their own, and passed-on calls count as publishers'.

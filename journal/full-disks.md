@@ -17,9 +17,18 @@ through a hard link, and takes the spare's name only after the directory is sync
 
 The ten mirrors on ext3 now all catch up, within 17 s under a retention of 20. A test keeps a store's disk full to the last byte, with no reserve, through 200 saves and four restarts, and a version still expires and is freed.
 
+An origin node and a mirror were also run on 320 MB file systems, each beside a program that took every free byte. Their reserves were deleted, and they were killed and restarted.
+
+| Packs after three of four 20 MB versions were due | ext3 | ext4 | XFS | Btrfs |
+|---|---|---|---|---|
+| On each of the two | 20 MB | 20 MB | 20 MB | **77 MB**: stuck until that program gave room back |
+
+Four mirrors that filled Btrfs volumes by themselves all caught up.
+
 **What it costs.** The catalog's files stay at their largest size: about 5 MB in all for 576 versions. The reserve is really written, 5 MiB at first and up to 160 MiB in steps of a quarter.
 
-**What it doesn't do.** Rewriting a partly live pack needs new blocks, so a program that takes every freed byte can still stop that. On file systems that copy on write, overwriting needs blocks too.
+**What it doesn't do.** Rewriting a partly live pack needs new blocks, so a program that takes every freed byte can still stop that. It can also
+take the room for the index's checkpoint, and a restart then reads every pack. On file systems that copy on write, overwriting needs blocks too.
 
 ## Status during a collection
 

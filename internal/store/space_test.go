@@ -145,7 +145,7 @@ func TestVersionsExpireOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 		return nil
 	})
 	for i := range 200 { // as a mirror counts time
-		check(t, s.SetMeta("ledger", []byte(noise(i, 500))))
+		check(t, s.SetMeta("ledger", noise(i, 500)))
 		if i%50 == 0 {
 			kill(s)
 			s = open(t, o)
