@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
 // host does a replica's slow work, each piece on a goroutine of its own, so
@@ -23,20 +25,26 @@ func (h host) run(work func() error, done func(error)) {
 func (h host) Send(to Member, e replica.Envelope) { h.node.send(to, e) }
 
 func (h host) Save(w replica.Write, done func(error)) {
-	log := h.node.log
-	mark := h.node.mark
 	h.run(func() error {
-		if !w.Marked {
-			return log.write(w)
+		err := h.save(w)
+		if disk.IsFull(err) {
+			return fail.As(replica.ErrFull, "%w", err)
 		}
-		if err := mark.set(replica.Mark{From: w.From, To: w.To, Witnesses: w.Witnesses}); err != nil {
-			return err
-		}
-		if err := log.write(w); err != nil {
-			return err
-		}
-		return mark.set(replica.Mark{From: w.To, To: w.To, Witnesses: w.Witnesses})
+		return err
 	}, done)
+}
+
+func (h host) save(w replica.Write) error {
+	if !w.Marked {
+		return h.node.log.write(w)
+	}
+	if err := h.node.mark.set(replica.Mark{From: w.From, To: w.To, Witnesses: w.Witnesses}); err != nil {
+		return err
+	}
+	if err := h.node.log.write(w); err != nil {
+		return err
+	}
+	return h.node.mark.set(replica.Mark{From: w.To, To: w.To, Witnesses: w.Witnesses})
 }
 
 func (h host) Apply(index uint64, data []byte, done func(any, error)) {

@@ -45,7 +45,7 @@ func (r *Replica) localError() error { return cmp.Or(r.diskError(), r.machine.er
 // runMachine starts the next task. It returns true if that is finished already.
 func (r *Replica) runMachine() bool {
 	m := &r.machine
-	if m.running {
+	if m.running || !r.disk.replayable {
 		return false
 	}
 	if r.snapshotDue() {

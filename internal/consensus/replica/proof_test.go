@@ -125,19 +125,24 @@ func TestWitnessesDoNotProveAnotherDisk(t *testing.T) {
 	})
 }
 
+// stopBeforeAWitness leaves one node of three running, as the witness of another.
+func (w *world) stopBeforeAWitness() (stopped, witness, absent *node) {
+	alive, dead := w.loseMinority()
+	alive[1].stopAndWait()
+	return alive[1], alive[0], dead[0]
+}
+
 func TestAWitnessTestifiesOnce(t *testing.T) {
 	run(t, 3, false, func(w *world) {
-		alive, dead := w.loseMinority()
-		witness, n := alive[0], alive[1]
-		n.stopAndWait()
+		n, witness, absent := w.stopBeforeAWitness()
 		n.reboot()
 		n.start()
 		w.await(5*second, "its proof", n.replica.proven)
 
 		w.isolate(witness)
-		dead[0].start()
+		absent.start()
 		w.commit(10 * second)
-		dead[0].crash()
+		absent.crash()
 		n.restoreLastBackup()
 		clear(w.cut)
 		w.expectUnproven(n)
@@ -148,12 +153,10 @@ func TestAWitnessTestifiesOnce(t *testing.T) {
 // The node's own mark must not prove it behind its witness's back.
 func TestAWitnessThatIsCutOffStaysRight(t *testing.T) {
 	run(t, 3, false, func(w *world) {
-		alive, dead := w.loseMinority()
-		witness, n := alive[0], alive[1]
-		n.stopAndWait()
+		n, witness, absent := w.stopBeforeAWitness()
 		w.isolate(witness)
 		n.start()
-		dead[0].start()
+		absent.start()
 		w.expectUnproven(n)
 		w.heal(5 * second)
 	})
@@ -356,5 +359,22 @@ func TestAVouchSparesTheWaitForANewDisk(t *testing.T) {
 		n[0].vouch()
 		n[1].vouch()
 		w.commit(5 * second)
+	})
+}
+
+// A commit index whose sync failed can be read back until the power is cut.
+func TestTheLogIsWrittenAgainBeforeItIsReplayed(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()[1]
+		n.crash()
+		n.diskFails = true
+		n.start()
+		w.wait(5 * second)
+		if n.replica.machine.applied > 0 || n.replica.Replaying() {
+			violated("on a failing disk it has applied %d entries, or holds up its start", n.replica.machine.applied)
+		}
+		n.diskFull = true
+		w.await(second, "it to answer from a full disk", n.replica.proven)
+		w.heal(5 * second)
 	})
 }

@@ -25,6 +25,10 @@ type disk struct {
 	// saved and commit are as of the last write that succeeded.
 	saved  Position
 	commit uint64
+	// replayable says that what the start found on disk may be applied. It may have
+	// come from a cache that a power cut would lose, so that waits for the first
+	// write. A disk that is merely full has to do without, or it could not serve.
+	replayable bool
 
 	dirty   bool    // something has changed since the last write began
 	rewrite bool    // the next write must replace the whole log
@@ -38,6 +42,9 @@ type reply struct {
 	boot    uint64
 	proven  bool // whether this node was, when it decided on the reply
 }
+
+// ErrFull is how a [Host] says that a write failed for lack of room.
+var ErrFull = errors.New("no room for the log")
 
 var errHungDisk = errors.New("write the log: one write has taken over ten seconds")
 
@@ -103,6 +110,9 @@ func (r *Replica) runDisk() {
 	r.host.Save(w, r.later(func(err error) {
 		if err != nil {
 			err = fmt.Errorf("write the log: %w", err)
+		}
+		if err == nil || errors.Is(err, ErrFull) {
+			d.replayable = true
 		}
 		if !d.end(r.now, err) {
 			// After a failed sync nothing is known of the file, so it is replaced.

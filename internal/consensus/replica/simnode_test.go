@@ -39,6 +39,7 @@ type troubles struct {
 	slowDisk, slowFetch time.Duration
 	stuckFetch          bool
 	diskFails           bool
+	diskFull            bool
 	applyFails          bool
 }
 
@@ -247,6 +248,10 @@ func (n *node) Save(w Write, done func(error)) {
 	n.writing = &w
 	n.soon(2*time.Millisecond+n.slowDisk, func() {
 		n.writing = nil
+		if n.diskFull {
+			done(ErrFull)
+			return
+		}
 		if n.diskFails {
 			if n.chance(0.3) {
 				n.write(w) // as far as the cache
@@ -273,6 +278,9 @@ func (n *node) Apply(index uint64, data []byte, done func(any, error)) {
 		s.Hash, s.Retained = s.Hash*1000003+v.Object, append(s.Retained, v)
 		n.checkState(index, s.Hash)
 		if len(s.Retained) > n.retained {
+			if n.synced.Commit < index {
+				violated("node %d frees an object at entry %d, whose commit a power cut would undo", n.ID, index)
+			}
 			gone := s.Retained[0]
 			s.Retained, n.expired[gone.Object] = s.Retained[1:], true
 			delete(n.objects, gone.Object)

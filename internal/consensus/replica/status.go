@@ -63,7 +63,8 @@ func (r *Replica) Status() Status {
 
 // Replaying reports whether the replica is still applying what its disk held.
 func (r *Replica) Replaying() bool {
-	return r.machine.applied < r.replayGoal && r.machine.err == nil
+	stuck := r.machine.err != nil || (!r.disk.replayable && r.diskError() != nil)
+	return r.machine.applied < r.replayGoal && !stuck
 }
 
 func (r *Replica) memberStatus(s member) MemberStatus {
