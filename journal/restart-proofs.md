@@ -70,3 +70,35 @@ tolerate no rollback, so nothing is promised, and only a newcomer that can be re
 A one-node origin on a backup logged that its disk was old, erased its mark, and signed a used number again. So did three nodes restored together.
 Refusing to start would fix only the first. Now a mark that is ahead of its disk is kept, void, and votes carry the log's former end. A candidate
 that is behind a majority's former logs is not elected. If two of three disks are wiped and the third has everything, it still leads and nothing is lost.
+
+## Found by rereading the warnings
+
+| The manual said | What could happen | Now |
+|---|---|---|
+| Keep each node's list of members current | The founder of a cluster that grew from one node gets a new disk and its first config. It elected itself in its first millisecond, before any peer could greet it, and began a second history (8 of 10 scripted runs). | An unproven sole voter listens for 0.5 s. That is added to a one-node origin's first start, and to each after a reboot. A founder that is also cut off is still not stopped. |
+| The mark's folder must be emptied by a reboot | A mark kept on a disk comes back with a snapshot of that disk. | The mark names the kernel's boot. |
+| Reboot a virtual machine whose memory was restored | It carries on as a proven boot that has forgotten its promises. | **Unchanged.** Peers could notice a counter in every envelope going back, but the header has no room that 0.3.0 would skip, and a peer that saw nothing since can't. |
+
+## What the simulator found
+
+It gained planned stops, vouches, stores lost under a current mark, and histories that stay at a bare majority.
+
+- A leader that was proven by a vouch did not count its own earlier acknowledgements until its next write, which never came.
+- Seed 17540 of three nodes stalled on an older fault. A sync failed, the process restarted, read the unsynced commit index from the cache, and freed an
+  object. After a power cut its snapshot named that object, and it had to lead. Now a start writes the log again before it replays it, and the simulator checks
+  every freeing against the synced commit index, which showed the fault in 1 history of 1,000. A full disk is let off, since it must still serve. A disk that
+  fails in any other way no longer serves after a restart.
+
+Each part was taken out in turn, with 500 histories of each kind and size:
+
+| Taken out | Histories that fail, of 2,000 | A script fails |
+|---|---|---|
+| The store is checked at a start with a mark | 50 | yes |
+| The log's last entries are checked too | 5 | yes |
+| A node with a lost entry votes as if without it | 2 | yes |
+| A mark that lists witnesses waits for one | 12 | yes |
+| A witness testifies once | 8 | yes |
+| Every witness must testify | 6 | no |
+| The testimony must match the disk | 0 | yes |
+| A witness searches its log | 0 | yes |
+| Two silent newcomers are waited for | 0 | yes |

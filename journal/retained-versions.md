@@ -1,0 +1,30 @@
+# What grows with the number of retained versions
+
+The rule is that from 576 versions to 5,760 a small publish and a restart may cost half as much again, and memory may not double.
+
+## Method
+
+Three nodes on loopback and tmpfs, each with `GOMAXPROCS=2`, on a shared and busy machine. Four publishers change one small file each time, in a tree of
+1,000 files. At each size a follower is killed five times and timed until it serves the head (the median is given), and then once more with an empty disk.
+Memory is the leader's peak. Each row is one run; the same build's restart ranged from 0.23 to 0.78 s at the larger size, with the machine's load and the store's last checkpoint.
+
+| At 576 and 5,760 versions | Restart (s) | Its CPU (s) | From an empty disk (s) | Leader (MiB) | Leader's CPU a publish (ms) |
+|---|---|---|---|---|---|
+| 0.3.0 | 0.21, 1.87 | 0.27, 2.16 | 1.5, 11.4 | 60, 218 | 8.2, 13.0 |
+| Lists compared in place; history fetched side by side | 0.13, 0.29 | 0.17, 0.35 | 1.6, 3.7 | 61, 208 | 8.1, 9.0 |
+| No reconciling in a replay; roots shared; replaced nodes leave the cache | 0.13, 0.23 | 0.16, 0.27 | 1.2, 4.2 | 53, 157 | 8.5, 10.0 |
+| Freed nodes leave it too | 0.18, 0.20 | 0.12, 0.22 | 1.8, 3.6 | 50, 111 | 8.9, 8.1 |
+
+## What it was
+
+- **Restart.** Each replayed entry copied every root and built two maps of them, and up to 1,024 entries are replayed. Now two sorted lists are walked in step.
+- **Rejoining.** Each version was fetched after the last, and cost several syncs. Now 16 runs of versions are fetched side by side, with one batch of pins and one of versions.
+  The first version of each run is fetched beforehand, or a large file that lived through several runs would be fetched by each.
+- **Memory.** We expected the roots, which are held three times. They are about 15 MB. Most was the store's cache of manifest nodes, filling its 48 MB with nodes that a
+  later version had replaced, or that belonged to a draft which lost a race. The garbage collector then doubles it. That part follows the number of publishes, and not what is retained.
+
+## What is left
+
+Memory grows 2.2 times and a restart's CPU 1.8 times on this tiny tree, so both **miss** the rule narrowly. A start still reads and parses every root, at about 20 µs a version, and
+each takes about 3 kB in the state, the catalog and the log's snapshot. Ending that means keeping roots on disk and out of snapshots, which is a new snapshot format that a
+0.3.0 node could not be sent. Rejoining must copy every version, so it can't be flat; it takes about 0.4 ms for each.
