@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,7 +31,10 @@ type simulated struct {
 	region  int
 	fast    bool
 	dead    bool
-	frozen  bool // it gets no new version
+	frozen  bool          // it gets no new version
+	deaf    bool          // it never takes up a share
+	cold    bool          // it has measured nothing
+	rtt     time.Duration // in place of its region's
 	claim   units.Rate
 	outcome *Outcome // of a check, if not the natural one
 	checked int
@@ -113,11 +117,11 @@ func (w *world) check(check Check) Outcome {
 }
 
 func (w *world) checkIn(m *simulated) {
-	m.OriginRTT = regionRTTs[m.region] + time.Duration(w.random.Int64N(int64(8*time.Millisecond)))
+	m.OriginRTT = cmp.Or(m.rtt, regionRTTs[m.region]) + time.Duration(w.random.Int64N(int64(8*time.Millisecond)))
 	switch {
 	case m.claim > 0:
 		m.Link.Down = m.claim
-	case !m.Advised:
+	case !m.Advised, m.cold:
 	case m.fast:
 		m.Link.Down = units.Rate(25e6 + w.random.Int64N(95e6))
 	default:
@@ -129,7 +133,9 @@ func (w *world) checkIn(m *simulated) {
 	}
 	m.advice = advice
 	m.Advised = true
-	m.Share = advice.Share
+	if !m.deaf {
+		m.Share = advice.Share
+	}
 	if len(advice.Sources) > 0 {
 		m.sources = advice.Sources
 	}
@@ -285,6 +291,9 @@ func TestSourcesAreNearStrongAndEvenlyFollowed(t *testing.T) {
 			far := i%farEvery == farEvery-1
 			if !source.fast || far != (source.region != m.region) || (i < seedsForMirror && source.Share.Empty()) {
 				t.Fatalf("source %d of %+v is %+v", i, m, source)
+			}
+			if !m.Share.Empty() && !far && i <= seedsForSeed && source.Share.Empty() {
+				t.Fatalf("source %d of a seed is no seed", i)
 			}
 			if i < 12 {
 				followers[source]++

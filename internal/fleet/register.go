@@ -129,16 +129,15 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		return advice
 	}
 	advice.Sources = r.sourcesFor(m)
-	region := r.mesh.regionOf(m)
 	if m.usable(now) {
-		advice.Share = region.shareFor(m, now)
+		advice.Share = r.mesh.regionOf(m).shareFor(m, now)
 	} else if m.awaitsCheck() {
 		advice.Share = m.Share
 	}
 	// In a fleet that is starting, the first to check in knew of few others.
 	starting := m.Mesh && now.Sub(r.grown) < 2*checkInSoon && (len(advice.Sources) < sourceCount || !m.Advised)
 	switch {
-	case starting, m.awaitsCheck(), region.mayNeed(m, now), advice.Share != m.Share, advice.Share != m.assigned:
+	case starting, m.awaitsCheck(), advice.Share != m.Share, advice.Share != m.assigned:
 		advice.Next = checkInSoon
 	case !advice.Share.Empty():
 		advice.Next = seedCheckInEvery

@@ -48,8 +48,8 @@ func (g *region) chooseSeeds(now time.Time) {
 		arcs = append(arcs, arcsOf(group, size)...)
 	}
 
-	// Seeds stay. A free place goes to whoever is furthest along, and then to
-	// whoever will hear of it first. One that has yet to hear is no seed so far.
+	// Seeds stay. A free place goes to whoever will hear of it first, and is
+	// free until they have.
 	for _, m := range g.strong {
 		if m.given.Empty() {
 			m.assigned = Share{}
@@ -57,7 +57,7 @@ func (g *region) chooseSeeds(now time.Time) {
 	}
 	candidates := slices.Clone(g.strong)
 	slices.SortStableFunc(candidates, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(b.assigned.Width, a.assigned.Width), cmp.Compare(b.Version, a.Version), a.expected.Compare(b.expected))
+		return cmp.Or(cmp.Compare(b.assigned.Width, a.assigned.Width), a.expected.Compare(b.expected))
 	})
 
 	chosen := make(map[*member]Share, count)
@@ -101,10 +101,4 @@ func (g *region) shareFor(m *member, now time.Time) Share {
 // takingOver reports whether a seed has yet to say that it holds its new arc.
 func (m *member) takingOver(now time.Time) bool {
 	return !m.Share.covers(m.assigned) && now.Sub(m.assignedAt) < handoverTime
-}
-
-// mayNeed reports whether the region's shares are moving, and may come to m next.
-func (g *region) mayNeed(m *member, now time.Time) bool {
-	moving := slices.ContainsFunc(g.seeds, func(seed *member) bool { return seed.takingOver(now) })
-	return moving && slices.Contains(g.strong, m)
 }
