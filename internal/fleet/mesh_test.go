@@ -138,6 +138,7 @@ func (w *world) checkIn(m *simulated) {
 	}
 	if len(advice.Sources) > 0 {
 		m.sources = advice.Sources
+		m.SourcesSum = SumOf(m.sources)
 	}
 	m.next = w.now.Add(time.Duration((0.6 + 0.4*w.random.Float64()) * float64(advice.Next)))
 }
@@ -205,9 +206,8 @@ func settledWorld(t testing.TB, n int) *world {
 
 func TestEachRegionFetchesOneCopyThroughItsStrongRelays(t *testing.T) {
 	w := newWorld(t, 250)
-	w.run(5 * time.Second)
-	w.wantNoHole()
-	w.run(20 * time.Second)
+	w.run(1200 * time.Millisecond)
+	w.run(20*time.Second, w.wantNoHole)
 	w.wantOneCopyForEachRegion()
 	starts := map[float64]bool{}
 	for _, m := range w.seeds() {
@@ -236,6 +236,9 @@ func TestNoiseAndANewLeaderMoveNothing(t *testing.T) {
 		}
 	}
 	w.run(40*time.Second, unchanged)
+	if sent := w.mirrors[0].advice.Sources; sent != nil {
+		t.Errorf("unchanged sources were sent again: %v", sent)
+	}
 	w.elect()
 	w.run(40*time.Second, unchanged)
 }

@@ -56,6 +56,8 @@ type Report struct {
 	OriginRTT time.Duration `json:"origin_rtt,omitempty"`
 	// Share is the share that it holds now.
 	Share Share `json:"share,omitzero"`
+	// SourcesSum is [SumOf] the sources that it was last advised.
+	SourcesSum uint64 `json:"sources_sum,omitempty"`
 	// Received counts the verified bytes from each source, by URL, since its last report.
 	Received map[string]uint64 `json:"received,omitempty"`
 }
@@ -63,7 +65,7 @@ type Report struct {
 // Advice is the origin's answer to a check-in.
 type Advice struct {
 	// Sources are the relays to fetch from, best first. If there are none, the
-	// mirror keeps those that it has.
+	// mirror keeps those that it has. They are left out when they haven't changed.
 	Sources []string `json:"sources,omitempty"`
 	// Share is the part of every version that the mirror is to fetch from the
 	// origin. It replaces the last one, even if it is empty.

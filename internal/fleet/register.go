@@ -94,6 +94,9 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	advice := r.advise(m, now)
 	m.expected = now.Add(advice.Next)
 	m.given = advice.Share
+	if SumOf(advice.Sources) == report.SourcesSum {
+		advice.Sources = nil
+	}
 	return advice, nil
 }
 

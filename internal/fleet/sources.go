@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	// One source in farEvery is from another region, which joins the regions up.
 	farEvery = 6
 )
+
+// SumOf tells two lists of sources apart in a few bytes. A list is about 1 kB, and
+// sending each mirror's at every check-in would cost the origin more than the versions do.
+func SumOf(sources []string) uint64 { return hashOf(strings.Join(sources, " ")) }
 
 // sourcesFor lists the relays for m to fetch from, best first.
 func (r *Register) sourcesFor(m *member) []string {

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,8 @@ import (
 const (
 	// checkInTimeout is stretched up to mostStretch times on a full link, where a
 	// check-in queues behind the mirror's own downloads.
-	checkInTimeout, mostStretch = 5 * time.Second, 8
+	checkInTimeout = 5 * time.Second
+	mostStretch    = 8
 	// firstAdviceWait is how long after starting a mirror holds back its current
 	// version, in case the origin says that its disk has gone back.
 	firstAdviceWait = 600 * time.Millisecond
@@ -25,15 +27,11 @@ const (
 	// promptEvery is how often a switch may bring a check-in forward. In a burst of
 	// small changes, answering one for each would cost the origin more than a copy.
 	promptEvery = 5 * time.Second
-	// mostUnreported bounds the switches that one report gives the times of.
-	mostUnreported = 64
 )
 
 // membership is a mirror's standing with the origin.
 type membership struct {
-	origin *control.Client
-	// told is the highest version that the origin has had reported under this key.
-	told    atomic.Uint64
+	origin  *control.Client
 	newest  atomic.Uint64 // the origin's version, as of the last advice
 	advised chan struct{} // closed once the first advice has come, or is late
 	settle  func()
@@ -66,7 +64,8 @@ func (f *membership) noteSwitch(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if f.switchedAt = now; len(f.unreported) < mostUnreported {
+	f.switchedAt = now
+	if len(f.unreported) < fleet.MaxEntries {
 		f.unreported[version] = now
 	}
 	if now.After(f.promptAt) {
@@ -90,7 +89,8 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	defer f.settle()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
 	for stretch := 1; ; {
-		began, received := time.Now(), m.sources.pool.Received()
+		began := time.Now()
+		received := m.sources.pool.Received()
 		advice, err := f.origin.CheckIn(f.timing(ctx), m.report())
 		if ctx.Err() != nil {
 			return
@@ -104,7 +104,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
-			m.heed(advice.Told)
+			m.heed(advice)
 			f.newest.Store(advice.Newest)
 			m.takePlace(advice)
 		}
@@ -132,14 +132,17 @@ func nextStretch(last int, took time.Duration, downloading bool) int {
 }
 
 func (m *Mirror) report() fleet.Report {
-	state, status, place := m.board.State(), m.health.status(), &m.fleet.place
+	state := m.board.State()
+	status := m.health.status()
+	place := &m.fleet.place
 	now := time.Now()
 	m.fleet.mu.Lock()
 	defer m.fleet.mu.Unlock()
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
-		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share,
+		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share, SourcesSum: fleet.SumOf(place.Sources),
+		Problem: m.health.first(storing, syncing, listening, keepingUp, cleanUp),
 	}
 	m.describeLink(&report)
 	report.Earlier = map[uint64]time.Duration{}
@@ -155,10 +158,16 @@ func (m *Mirror) report() fleet.Report {
 	return report
 }
 
-// heed takes note of the highest version that the origin has had reported.
-func (m *Mirror) heed(told uint64) {
-	if told > m.fleet.told.Load() {
-		m.fleet.told.Store(told)
+// heed takes note of what the origin knows of this mirror.
+func (m *Mirror) heed(advice fleet.Advice) {
+	var unlisted error
+	if advice.Unlisted != "" {
+		unlisted = errors.New(advice.Unlisted)
+	}
+	m.health.report(beingListed, unlisted)
+
+	if advice.Told > m.floor.version.Load() {
+		m.floor.raise(advice.Told)
 		if _, err := m.offer(); err != nil {
 			m.log.Warn("the disk is older than this mirror's last report", "cause", err)
 		}

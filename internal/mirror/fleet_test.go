@@ -134,7 +134,7 @@ func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
 			v.start(t)
 		}
 		f.await()
-		eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.told.Load() == f.version })
+		eventually(t, "a check-in with the new member", func() bool { return f.relays[0].fleet.newest.Load() == f.version })
 	})
 }
 

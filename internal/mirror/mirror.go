@@ -37,6 +37,7 @@ type Mirror struct {
 	keeper  *keeper
 	lease   *lease
 	health  *health
+	floor   *floor
 	fleet   *membership // nil without a key
 	server  *serve.Server
 
@@ -51,6 +52,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{config: c, log: log, health: &health{log: log}, newerMirrorList: make(chan *wire.Client, 1)}
+	m.floor = openFloor(repo.RootKey, c.Data, log)
 	m.sources = newSources(repo.OriginURLs(), c.DownloadLimit, log)
 	if c.Key != "" && !c.Once {
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
@@ -186,10 +188,9 @@ func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 func (m *Mirror) offer() (uint64, error) {
 	// The switch is the commit, so the store's word counts and not the board's.
 	root, _ := m.store.Newest()
-	if m.fleet != nil && root.Version > 0 {
-		if told := m.fleet.told.Load(); root.Version < told {
-			return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", root.Version, told)
-		}
+	floor := m.floor.raise(root.Version)
+	if 0 < root.Version && root.Version < floor {
+		return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", root.Version, floor)
 	}
 	return root.Version, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
@@ -236,7 +237,7 @@ func TestDiskThatWentBackOffersNoCurrentVersion(t *testing.T) {
 		for version := range uint64(3) {
 			u.publish(files{"file": {byte(version)}})
 			must(m.SyncOnce(t.Context(), time.Minute))
-			m.heed(3)
+			m.heed(fleet.Advice{Told: 3})
 			if offered, err := m.offer(); (err == nil) != (m.version() == 3) || err == nil && offered != 3 {
 				t.Errorf("holding %d, it offered %d, %v", m.version(), offered, err)
 			}

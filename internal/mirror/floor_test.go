@@ -1,0 +1,47 @@
+package mirror
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+func TestARestoredMirrorOffersNoOlderVersionThoughTheOriginIsDown(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		backup := filepath.Join(t.TempDir(), "backup")
+		check(t, os.CopyFS(backup, os.DirFS(c.Data)))
+		m = start(t, c)
+		m.await(u.publish(files{"file": {2}}))
+		m.expect("/latest", 200, []byte("2\n"))
+		m.stop()
+
+		check(t, os.RemoveAll(c.Data))
+		check(t, os.Rename(backup, c.Data))
+		u.refuse()
+		m = start(t, c)
+		m.expect("/v/1/file", 200, []byte{1})
+		if status, body := m.get("/latest"); status != 503 || !strings.Contains(string(body), "gone back") {
+			t.Errorf("/latest gives %d %s", status, body)
+		}
+	})
+}
+
+func TestAMirrorSaysWhyItIsUnlisted(t *testing.T) {
+	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
+		lost := f.keyed("lost")
+		lost.settings.Advertise = URL("http://" + testcluster.Network.NewAddress())
+		lost.start(t).await(f.version)
+		time.Sleep(20 * time.Second)
+		if problems := lost.status().Problems; len(problems) != 1 || !strings.Contains(problems[0], "refused") {
+			t.Errorf("its problems are %q", problems)
+		}
+	})
+}
