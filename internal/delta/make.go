@@ -33,31 +33,32 @@ const (
 func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int, patch io.Writer) (Stats, error) {
 	m := &maker{objects: objects, workers: workers}
 	var total Stats
-	for batch := range batches(pairs) {
-		results, err := inParallel(ctx, workers, batch, m.patchFile)
-		if err != nil {
-			return total, err
+	write := func(segments []made) error {
+		for _, s := range segments {
+			if _, err := patch.Write(append(appendNumbers(nil, len(s.encoded)), s.encoded...)); err != nil {
+				return err
+			}
+			total.Replaces += s.Replaces
+			total.Work += s.Work
 		}
-		for _, r := range slices.Concat(results...) {
-			if r.encoded == nil {
-				continue
-			}
-			if _, err := patch.Write(append(appendNumbers(nil, len(r.encoded)), r.encoded...)); err != nil {
-				return total, err
-			}
-			total.Replaces += r.Replaces
-			total.Work += r.Work
+		return nil
+	}
+	for batch := range batches(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) }) {
+		var err error
+		if len(batch) == 1 {
+			err = m.patchFile(ctx, batch[0], write)
+		} else {
+			err = m.patchSmallFiles(ctx, batch, write)
+		}
+		if err != nil {
+			return Stats{}, err
 		}
 	}
 	return total, nil
 }
 
-// batches yields pairs whose files take batchSize together, or else one alone.
-func batches(pairs []Pair) iter.Seq[[]Pair] {
-	return batchesOf(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) })
-}
-
-func batchesOf[T any](items []T, limit int, sizeOf func(T) int) iter.Seq[[]T] {
+// batches yields items whose sizes add up to at most limit, or else one alone.
+func batches[T any](items []T, limit int, sizeOf func(T) int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		for len(items) > 0 {
 			count := 1
@@ -78,10 +79,14 @@ func batchesOf[T any](items []T, limit int, sizeOf func(T) int) iter.Seq[[]T] {
 // inParallel returns the results of do for each item, in order.
 func inParallel[In, Out any](ctx context.Context, workers int, items []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
 	results := make([]Out, len(items))
-	if len(items) == 1 {
-		var err error
-		results[0], err = do(ctx, items[0])
-		return results, err
+	if workers == 1 || len(items) == 1 {
+		for i, item := range items {
+			var err error
+			if results[i], err = do(ctx, item); err != nil {
+				return nil, err
+			}
+		}
+		return results, nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
@@ -99,42 +104,56 @@ type maker struct {
 	workers int
 }
 
-// made is a segment, or nothing if encoded is nil.
+// made is an encoded segment.
 type made struct {
 	encoded []byte
 	Stats
 }
 
-func (m *maker) patchFile(ctx context.Context, p Pair) (segments []made, err error) {
+// patchSmallFiles gives each worker a file at a time, and emits the segments in order.
+func (m *maker) patchSmallFiles(ctx context.Context, pairs []Pair, emit func([]made) error) error {
+	alone := &maker{objects: m.objects, workers: 1}
+	results, err := inParallel(ctx, m.workers, pairs, func(ctx context.Context, p Pair) (all []made, _ error) {
+		err := alone.patchFile(ctx, p, func(segments []made) error {
+			all = append(all, segments...)
+			return nil
+		})
+		return all, err
+	})
+	if err != nil {
+		return err
+	}
+	return emit(slices.Concat(results...))
+}
+
+func (m *maker) patchFile(ctx context.Context, p Pair, emit func([]made) error) error {
 	dropped, added := p.changed()
 	if len(dropped) == 0 || len(added) == 0 {
-		return nil, nil
+		return nil
 	}
 	if sizeOf(p.New) > sampleFrom {
 		if saving, err := Estimate(ctx, m.objects, p); saving == 0 {
-			return nil, err
+			return err
 		}
 	}
 	c, err := m.compareGzip(ctx, p)
 	if err == nil {
-		return m.segments(ctx, c, added)
+		return m.emitSegments(ctx, c, added, emit)
 	}
 	if !errors.Is(err, errNotGzip) {
-		return nil, err
+		return err
 	}
-	for goal := range batchesOf(added, window, func(c manifest.Chunk) int { return int(c.Size) }) {
+	for goal := range batches(added, window, func(c manifest.Chunk) int { return int(c.Size) }) {
 		middle := goal[len(goal)/2]
 		both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{p.around(dropped, middle, 2*window), goal}, m.load)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		more, err := m.segments(ctx, compareBytes(both[0], both[1]), goal)
-		if err != nil {
-			return nil, err
+		if err := m.emitSegments(ctx, compareBytes(both[0], both[1]), goal, emit); err != nil {
+			return err
 		}
-		segments = append(segments, more...)
 	}
-	return segments, nil
+	return nil
 }
 
 func (m *maker) load(ctx context.Context, chunks []manifest.Chunk) (*content, error) {
@@ -206,8 +225,8 @@ func (m *maker) compareGzip(ctx context.Context, p Pair) (*comparison, error) {
 	return compareGzip(both[0].content, both[1].content, both[0].file, both[1].file), nil
 }
 
-// segments covers those chunks of a comparison's goal that are wanted, which are in order.
-func (m *maker) segments(ctx context.Context, c *comparison, wanted []manifest.Chunk) ([]made, error) {
+// emitSegments covers those chunks of a comparison's goal that are wanted, which are in order.
+func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manifest.Chunk, emit func([]made) error) error {
 	var spans []span
 	starts := c.goal.starts
 	for i, chunk := range c.goal.chunks {
@@ -221,10 +240,14 @@ func (m *maker) segments(ctx context.Context, c *comparison, wanted []manifest.C
 			spans = append(spans, span{i, i + 1})
 		}
 	}
-	return inParallel(ctx, m.workers, spans, func(ctx context.Context, chunks span) (segment made, _ error) {
+	segments, err := inParallel(ctx, m.workers, spans, func(ctx context.Context, chunks span) (segment made, _ error) {
 		if ctx.Err() == nil {
 			segment.encoded, segment.Stats = c.segment(chunks)
 		}
 		return segment, ctx.Err()
 	})
+	if err != nil {
+		return err
+	}
+	return emit(slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }))
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// MinChunk is the least that any chunk but a file's last may hold.
 	MinChunk = 4 << 10
+	// MaxTextChunk is the most that a chunk of a text file holds.
+	MaxTextChunk = 64 << 10
 	// maxUncut is the size up to which a file is one object.
 	maxUncut = 64 << 10
 )
@@ -26,7 +28,7 @@ type cutter struct {
 // Text is edited in place, so small chunks keep an edit small. Archives are
 // replaced whole, so large chunks keep the index small.
 var (
-	textCutter   = cutter{MinChunk, 16 << 10, 64 << 10, 0x8888888888888888, 0x8421084210842100}
+	textCutter   = cutter{MinChunk, 16 << 10, MaxTextChunk, 0x8888888888888888, 0x8421084210842100}
 	binaryCutter = cutter{64 << 10, 128 << 10, MaxSize, 0x9249249249249200, 0x8888888888888880}
 )
 

@@ -16,7 +16,6 @@ func peek(data []byte, bit int) uint64 {
 	return peekAtEnd(data, bit)
 }
 
-//go:noinline
 func peekAtEnd(data []byte, bit int) uint64 {
 	var word [8]byte
 	copy(word[:], data[min(bit>>3, len(data)):])

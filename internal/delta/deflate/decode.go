@@ -191,7 +191,12 @@ func (d *blockDecoder) appendCoded(tokens []byte) ([]byte, error) {
 			}
 			tokens = slices.Grow(tokens, roundBytes)
 		}
-		word := peek(data, bit)
+		var word uint64
+		if i := bit >> 3; i+8 <= len(data) { // peek is too long to be inlined
+			word = binary.LittleEndian.Uint64(data[i:]) >> (bit & 7)
+		} else {
+			word = peekAtEnd(data, bit)
+		}
 		entry := d.literals.decode(word)
 		for last := bit + spareBits; entry.symbol() < escape && entry != 0 && bit+entry.length() <= last; {
 			tokens = append(tokens, byte(entry.symbol()))

@@ -92,64 +92,45 @@ func (w *bitWriter) writeBlock(r Recipe, tokens []byte) error {
 	return nil
 }
 
-// The symbol for each length and distance, as tokens spell them.
-var (
-	lengthSymbol   = [1 << 8]uint8(symbolsOf(lengthRanges, 1<<8))
-	distanceSymbol = [1 << 15]uint8(symbolsOf(distanceRanges, 1<<15))
-)
-
-func symbolsOf(ranges []valueRange, values int) []uint8 {
-	symbols := make([]uint8, values)
-	for symbol, r := range ranges {
-		for offset := range 1 << r.extra {
-			symbols[int(r.base)+offset] = uint8(symbol)
-		}
-	}
-	return symbols
-}
-
-// splitMatch returns the parts of an escaped token that is not escapedEscape.
-func splitMatch(token uint32) (length uint8, distance uint16) {
-	return uint8(token >> 8), uint16(token>>16) % (1 << 15)
-}
-
-// writeTokens writes tokens and the end of their block. It ignores a last token
-// that is cut short.
+// writeTokens writes tokens and the end of their block.
 func (w *bitWriter) writeTokens(tokens []byte, lengths *codeLengths) {
 	var literalCodes [len(lengths.literals)]uint16
 	var distanceCodes [len(lengths.distances)]uint16
 	assignCodes(literalCodes[:], lengths.literals[:])
 	assignCodes(distanceCodes[:], lengths.distances[:])
 
+	// Each first part's code with its extra bits, and each distance symbol's code.
+	type code struct {
+		bits         uint32
+		count, total uint8 // of the code's bits, and with the extra ones
+		base         uint16
+	}
+	var firsts [firstParts]code
+	for first, s := range &spellings {
+		count := lengths.literals[s.symbol]
+		firsts[first] = code{bits: uint32(literalCodes[s.symbol]) | uint32(s.extra)<<count, total: count + s.extraBits}
+	}
+	var distances [distanceSymbols + 1]code
+	distances[distanceSymbols].base = noDistance
+	for symbol, r := range distanceRanges {
+		count := lengths.distances[symbol]
+		distances[symbol] = code{uint32(distanceCodes[symbol]), count, count + r.extra, r.base}
+	}
+
 	// This is bitWriter.write on local variables, storing a whole word each time.
 	end := len(w.bytes)
-	out := slices.Grow(w.bytes, 2*len(tokens)+8)
+	out := slices.Grow(w.bytes, 2*len(tokens)+16)
 	out = out[:cap(out)]
 	pending := w.pending
 	count := uint(w.count)
-	put := func(value uint16, bits uint8) {
-		pending |= uint64(value) << (count & 63)
-		count += uint(bits)
-	}
 	for i := 0; i < len(tokens); {
-		if literal := tokens[i]; literal != escape {
-			put(literalCodes[literal], lengths.literals[literal])
-			i++
-		} else if i+escapedSize > len(tokens) {
-			break
-		} else if token := binary.LittleEndian.Uint32(tokens[i:]); token == escapedEscape {
-			put(literalCodes[escape], lengths.literals[escape])
-			i += escapedSize
-		} else {
-			length, distance := splitMatch(token)
-			symbol := int(lengthSymbol[length])
-			put(literalCodes[firstLength+symbol], lengths.literals[firstLength+symbol])
-			put(uint16(length)-lengthRanges[symbol].base, lengthRanges[symbol].extra)
-			symbol = int(distanceSymbol[distance])
-			put(distanceCodes[symbol], lengths.distances[symbol])
-			put(distance-distanceRanges[symbol].base, distanceRanges[symbol].extra)
-			i += escapedSize
-		}
+		first, distance, size := splitToken(tokenAt(tokens, i))
+		i += size
+		pending |= uint64(firsts[first].bits) << (count & 63)
+		count += uint(firsts[first].total)
+		d := &distances[distanceSymbol[distance]]
+		pending |= (uint64(d.bits) | uint64(distance-d.base)<<(d.count&63)) << (count & 63)
+		count += uint(d.total)
 		binary.LittleEndian.PutUint64(out[end:], pending)
 		end += int(count / 8)
 		pending >>= count & 56

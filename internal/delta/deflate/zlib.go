@@ -1,9 +1,6 @@
 package deflate
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 // Many Huffman codes are equally short. This file makes the choices that zlib,
 // pigz and GNU gzip make among them, so that a patch needn't carry their blocks'
@@ -11,52 +8,46 @@ import (
 
 // zlibLengths returns the codes that zlib would choose for a block's tokens.
 func zlibLengths(tokens []byte) (c codeLengths) {
-	var literals [literalSymbols]int
-	var distances [distanceSymbols]int
-	literals[endOfBlock] = 1
+	var firsts [firstParts]int
+	var distances [distanceSymbols + 1]int
 	for i := 0; i < len(tokens); {
-		if tokens[i] != escape {
-			literals[tokens[i]]++
-			i++
-			continue
-		}
-		if i+escapedSize > len(tokens) {
-			break
-		}
-		if token := binary.LittleEndian.Uint32(tokens[i:]); token == escapedEscape {
-			literals[escape]++
-		} else {
-			length, distance := splitMatch(token)
-			literals[firstLength+int(lengthSymbol[length])]++
-			distances[distanceSymbol[distance]]++
-		}
-		i += escapedSize
+		first, distance, size := splitToken(tokenAt(tokens, i))
+		firsts[first]++
+		distances[distanceSymbol[distance]]++
+		i += size
+	}
+	var literals [literalSymbols]int
+	literals[endOfBlock] = 1
+	for first, count := range firsts {
+		literals[spellings[first].symbol] += count
 	}
 	chooseLengths(c.literals[:], literals[:], maxCodeBits)
-	chooseLengths(c.distances[:], distances[:], maxCodeBits)
+	chooseLengths(c.distances[:], distances[:distanceSymbols], maxCodeBits)
 	return c
 }
 
-// A subtree is a leaf or an inner node of a Huffman tree.
-type subtree struct {
-	weight, height int
-	symbol         int // of a leaf, or -1
-	parent         *subtree
-	depth          int
+// A subtree is a node of a Huffman tree: its weight, its height and its number,
+// from the high bits down. A leaf's number is its symbol.
+type subtree uint64
+
+func newSubtree(weight, height, number int) subtree {
+	return subtree(weight)<<24 | subtree(height)<<16 | subtree(number)
 }
+
+func (s subtree) weight() int { return int(s >> 24) }
+func (s subtree) height() int { return int(uint8(s >> 16)) }
+func (s subtree) number() int { return int(uint16(s)) }
+
+// noHeavier compares weights, and then heights.
+func (s subtree) noHeavier(other subtree) bool { return s>>16 <= other>>16 }
 
 // chooseLengths sets the length of each symbol's code from how often it occurs.
 func chooseLengths(lengths []uint8, counts []int, maxBits int) {
-	nodes := make([]subtree, 0, 2*len(counts))
-	var heap subtreeHeap
-	add := func(s subtree) *subtree {
-		nodes = append(nodes, s)
-		return &nodes[len(nodes)-1]
-	}
+	heap := make(subtreeHeap, 0, literalSymbols)
 	highest := -1
 	for symbol, count := range counts {
 		if count > 0 {
-			heap = append(heap, add(subtree{weight: count, symbol: symbol}))
+			heap = append(heap, newSubtree(count, 0, symbol))
 			highest = symbol
 		}
 	}
@@ -66,46 +57,50 @@ func chooseLengths(lengths []uint8, counts []int, maxBits int) {
 			highest++
 			symbol = highest
 		}
-		heap = append(heap, add(subtree{weight: 1, symbol: symbol}))
+		heap = append(heap, newSubtree(1, 0, symbol))
 	}
 	for i := len(heap)/2 - 1; i >= 0; i-- {
-		heap.sink(i)
+		heap.sink(i, heap[i])
 	}
 
-	lightestFirst := make([]*subtree, 0, cap(nodes)) // all but the root
-	for len(heap) > 1 {
+	const firstInner = literalSymbols
+	var parents, depths [2 * literalSymbols]int
+	lightestFirst := make([]int, 0, len(parents)) // all nodes but the root
+	for inner := firstInner; len(heap) > 1; inner++ {
 		first := heap[0]
-		heap[0] = heap[len(heap)-1]
+		last := heap[len(heap)-1]
 		heap = heap[:len(heap)-1]
-		heap.sink(0)
+		heap.sink(0, last)
 		second := heap[0]
-		heap[0] = add(subtree{weight: first.weight + second.weight, height: max(first.height, second.height) + 1, symbol: -1})
-		first.parent = heap[0]
-		second.parent = heap[0]
-		heap.sink(0)
-		lightestFirst = append(lightestFirst, first, second)
+		heap.sink(0, newSubtree(first.weight()+second.weight(), max(first.height(), second.height())+1, inner))
+		parents[first.number()] = inner
+		parents[second.number()] = inner
+		lightestFirst = append(lightestFirst, first.number(), second.number())
 	}
 
 	var leavesAt [maxCodeBits + 1]int
 	tooDeep := 0
 	for _, node := range slices.Backward(lightestFirst) {
-		node.depth = min(node.parent.depth+1, maxBits)
-		if node.parent.depth == maxBits {
+		depth := depths[parents[node]] + 1
+		if depth > maxBits {
+			depth = maxBits
 			tooDeep++
 		}
-		if node.symbol >= 0 {
-			lengths[node.symbol] = uint8(node.depth)
-			leavesAt[node.depth]++
+		depths[node] = depth
+		if node < firstInner {
+			lengths[node] = uint8(depth)
+			leavesAt[depth]++
 		}
 	}
 	if tooDeep > 0 {
-		limitLengths(lengths, lightestFirst, leavesAt[:maxBits+1], tooDeep)
+		symbols := slices.DeleteFunc(lightestFirst, func(node int) bool { return node >= firstInner })
+		limitLengths(lengths, symbols, leavesAt[:maxBits+1], tooDeep)
 	}
 }
 
 // limitLengths makes room at the last level for the nodes that fell below it,
 // and then gives the longest codes to the lightest symbols.
-func limitLengths(lengths []uint8, lightestFirst []*subtree, leavesAt []int, tooDeep int) {
+func limitLengths(lengths []uint8, lightestFirst, leavesAt []int, tooDeep int) {
 	last := len(leavesAt) - 1
 	for ; tooDeep > 0; tooDeep -= 2 {
 		depth := last - 1
@@ -117,39 +112,31 @@ func limitLengths(lengths []uint8, lightestFirst []*subtree, leavesAt []int, too
 		leavesAt[last]--
 	}
 	depth := last
-	for _, node := range lightestFirst {
-		if node.symbol < 0 {
-			continue
-		}
+	for _, symbol := range lightestFirst {
 		for leavesAt[depth] == 0 {
 			depth--
 		}
 		leavesAt[depth]--
-		lengths[node.symbol] = uint8(depth)
+		lengths[symbol] = uint8(depth)
 	}
 }
 
 // subtreeHeap has the lightest on top. container/heap breaks ties differently.
-type subtreeHeap []*subtree
+type subtreeHeap []subtree
 
-func (h subtreeHeap) noHeavier(i, j int) bool {
-	if h[i].weight != h[j].weight {
-		return h[i].weight < h[j].weight
-	}
-	return h[i].height <= h[j].height
-}
-
-func (h subtreeHeap) sink(i int) {
+// sink puts s in place i, or as far below as it belongs.
+func (h subtreeHeap) sink(i int, s subtree) {
 	for child := 2*i + 1; child < len(h); child = 2*i + 1 {
-		if child+1 < len(h) && h.noHeavier(child+1, child) {
-			child++
+		if child+1 < len(h) {
+			child += oneIf(h[child+1].noHeavier(h[child]))
 		}
-		if h.noHeavier(i, child) {
-			return
+		if s.noHeavier(h[child]) {
+			break
 		}
-		h[i], h[child] = h[child], h[i]
+		h[i] = h[child]
 		i = child
 	}
+	h[i] = s
 }
 
 // A headerItem is a header symbol with its extra bits.

@@ -1,0 +1,68 @@
+package delta
+
+import (
+	"context"
+	"io"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// Between servers a patch travels as a folder of ordinary objects, whose one file has this name.
+const fileName = "patch"
+
+// WriteTree cuts a patch into objects, which are only lent to put. It returns
+// their folder, or the zero ID if the patch is empty.
+func WriteTree(ctx context.Context, patch io.Reader, put func(object.Object) error) (object.ID, error) {
+	file, err := manifest.StreamFile(patch, manifest.PutFunc(put))
+	if err != nil || file.Size == 0 {
+		return object.ID{}, err
+	}
+	onlyFile := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: fileName, New: file}, nil) }
+	folder, err := manifest.Tree{}.Apply(ctx, onlyFile, manifest.ApplyOptions{Stamp: 1, Put: put})
+	return folder.Root.Tree, err
+}
+
+// OpenTree returns a reader of what WriteTree was given. It holds one chunk at a time.
+func OpenTree(ctx context.Context, objects object.Getter, tree object.ID) (io.Reader, error) {
+	nodes := manifest.NewCache(objects, 1<<20)
+	file, err := manifest.Tree{Nodes: nodes, Root: tree}.Lookup(ctx, fileName)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := ChunksOf(ctx, nodes, file)
+	return &chunkReader{ctx: ctx, objects: objects, chunks: chunks}, err
+}
+
+// ChunksOf lists all of a file's chunks, as for a [Pair].
+func ChunksOf(ctx context.Context, nodes manifest.Loader, file manifest.Entry) (chunks []manifest.Chunk, _ error) {
+	for chunk, err := range manifest.Chunks(ctx, nodes, file, 0) {
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks, nil
+}
+
+type chunkReader struct {
+	ctx     context.Context
+	objects object.Getter
+	chunks  []manifest.Chunk
+	unread  []byte
+}
+
+func (r *chunkReader) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 {
+		if len(r.chunks) == 0 {
+			return 0, io.EOF
+		}
+		if r.unread, err = manifest.ReadChunk(r.ctx, r.objects, r.chunks[0]); err != nil {
+			return 0, err
+		}
+		r.chunks = r.chunks[1:]
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
