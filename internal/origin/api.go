@@ -26,6 +26,7 @@ func (n *node) routes() http.Handler {
 	control.Begin.Handle(mux, n.begin)
 	control.HandleMissing(mux, n.held)
 	control.HandleUpload(mux, n.upload)
+	control.Rebuild.Handle(mux, n.rebuild)
 	control.HandleForetell(mux, n.foretell)
 	control.HandlePublish(mux, n.publish)
 	control.Settle.Handle(mux, n.settle)

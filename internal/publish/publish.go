@@ -41,6 +41,7 @@ type Origin interface {
 	Begin(ctx context.Context) (control.Ticket, error)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
+	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	Foretell(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
@@ -78,6 +79,9 @@ type Publisher struct {
 	// intent, if set, is how a retry recognises this request. Other requests are
 	// known by their changes, but a revert's differ once it has landed.
 	intent string
+	// Of the attempt under way.
+	bases  *bases
+	opaque *opaqueIndexes
 }
 
 // A Command is something that the user wants run in a directory.
@@ -138,6 +142,9 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	defer cancel()
 	edits := workcopy.NewEdits(p.StateDir)
 	defer edits.Close()
+	p.bases = openBases(p.StateDir)
+	defer p.bases.close()
+	p.opaque = newOpaqueIndexes()
 	ticket, outcome, err := p.prepare(ctx, read, m, edits)
 	if err == nil && outcome == nil {
 		outcome, err = p.send(ctx, ticket, edits)
@@ -153,6 +160,7 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	if err := p.acknowledge(ctx, *outcome, ticket); err != nil {
 		return err
 	}
+	p.noteOpaque(*outcome)
 	if err := m.forget(edits, !outcome.Repeated); err != nil {
 		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
 	}
@@ -185,7 +193,7 @@ func (p *Publisher) prepare(attempt context.Context, read source, m memory, edit
 				return err
 			}
 		}
-		uploads := newUploader(ctx, attempt, work, p.Origin, begin, &p.Progress.sent)
+		uploads := p.newUploader(ctx, attempt, work, begin)
 		if err := read(ctx, input{edits, uploads.newLane, begin}); err != nil {
 			return err
 		}

@@ -34,5 +34,8 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	if err != nil { // that was the whole file
 		return manifest.StreamFile(bytes.NewReader(head), sink)
 	}
+	if l, uploading := sink.(*lane); uploading {
+		return l.streamFile(path, screen)
+	}
 	return manifest.StreamFile(screen, sink)
 }

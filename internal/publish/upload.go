@@ -33,6 +33,10 @@ type uploader struct {
 	sent   *atomic.Uint64
 	slots  chan struct{} // one for each batch in flight
 
+	bases    *bases
+	opaque   *opaqueIndexes
+	patching sync.Mutex // one patch is made at a time, which bounds the memory
+
 	// Spares, with room for all that the lanes and slots can hold.
 	batches     chan *batch
 	compressors chan *object.Compressor
@@ -43,9 +47,9 @@ type uploader struct {
 }
 
 // newUploader returns an uploader whose work is done when work.Wait returns.
-func newUploader(ctx, hints context.Context, work *errgroup.Group, origin Origin, begin func() (control.Ticket, error), sent *atomic.Uint64) *uploader {
+func (p *Publisher) newUploader(ctx, hints context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) *uploader {
 	return &uploader{
-		ctx: ctx, hints: hints, work: work, origin: origin, begin: begin, sent: sent,
+		ctx: ctx, hints: hints, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, bases: p.bases, opaque: p.opaque,
 		slots:       make(chan struct{}, batchesInFlight),
 		batches:     make(chan *batch, workcopy.Workers()+batchesInFlight),
 		compressors: make(chan *object.Compressor, batchesInFlight),
@@ -173,15 +177,25 @@ func (u *uploader) send(request string, batch []object.Object) error {
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	records, size := u.compress(batch, missing)
-	err = u.origin.Upload(u.ctx, request, records)
+	return u.upload(request, u.compress(batch, missing))
+}
+
+func (u *uploader) upload(request string, records []object.Record) error {
+	size := 0
+	for _, record := range records {
+		size += len(record.Data)
+	}
+	ended := u.bases.timeUpload()
+	err := u.origin.Upload(u.ctx, request, records)
+	ended(size)
 	u.sent.Add(uint64(size))
+	u.opaque.count(records)
 	return err
 }
 
-// compress returns the wanted objects, which are in the batch's order, and their
-// size. It writes over their plain bytes.
-func (u *uploader) compress(batch []object.Object, wanted []object.ID) (records []object.Record, size int) {
+// compress returns the wanted objects, which are in the batch's order. It
+// writes over their plain bytes.
+func (u *uploader) compress(batch []object.Object, wanted []object.ID) (records []object.Record) {
 	c := reuse(u.compressors)
 	defer func() { u.compressors <- c }()
 	records = make([]object.Record, 0, len(wanted))
@@ -189,10 +203,10 @@ func (u *uploader) compress(batch []object.Object, wanted []object.ID) (records 
 		if len(records) < len(wanted) && o.ID == wanted[len(records)] {
 			record := c.Compress(o).Record
 			record.Data = o.Plain[:copy(o.Plain, record.Data)]
-			records, size = append(records, record), size+len(record.Data)
+			records = append(records, record)
 		}
 	}
-	return records, size
+	return records
 }
 
 // claim drops the objects that some batch, this one included, is already sending.

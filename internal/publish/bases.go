@@ -1,0 +1,110 @@
+package publish
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// slowRate is the bytes a second below which making a patch is sooner than sending the file.
+	slowRate = 50e6 / 8
+	// minMeasured is the least upload that tells a link's rate.
+	minMeasured = 1 << 20
+	// remeasureAfter is when files are next sent whole, to see whether the link is still slow.
+	remeasureAfter = 24 * time.Hour
+	// basesCapacity bounds the copies. One publish may renew half of them.
+	basesCapacity = 512 << 20
+
+	basesDir = "bases"
+	slowFile = "slow-link" // in basesDir; it holds the rate, for people
+)
+
+// bases is a folder of copies of large files, as they were last published, to
+// make patches against. It exists only while the link to the origin is slow.
+//
+// Nothing in it is trusted. A patch names its bases by hash, so a stale or
+// damaged copy only makes one that the origin can't use. No error is worth reporting.
+type bases struct {
+	dir     string
+	keeping bool // the link was slow when last measured
+	recent  bool // and that was lately
+	added   atomic.Int64
+
+	mu       sync.Mutex
+	uploads  int       // under way
+	since    time.Time // that some have been
+	busy     time.Duration
+	uploaded int
+}
+
+func openBases(stateDir string) *bases {
+	b := &bases{dir: filepath.Join(stateDir, basesDir)}
+	if marker, err := os.Stat(filepath.Join(b.dir, slowFile)); err == nil {
+		b.keeping = true
+		b.recent = time.Since(marker.ModTime()) < remeasureAfter
+	}
+	return b
+}
+
+// fileFor names the copy of a path.
+func (b *bases) fileFor(path string) string {
+	return filepath.Join(b.dir, object.Sum([]byte(path)).String())
+}
+
+// timeUpload measures the link. Call the result when the upload has ended.
+func (b *bases) timeUpload() (ended func(bytes int)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.uploads == 0 {
+		b.since = time.Now()
+	}
+	b.uploads++
+	return func(bytes int) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.uploaded += bytes
+		b.uploads--
+		if b.uploads == 0 {
+			b.busy += time.Since(b.since)
+		}
+	}
+}
+
+// close records what the uploads showed of the link, and drops the oldest copies.
+func (b *bases) close() {
+	if b.uploaded >= minMeasured {
+		rate := float64(b.uploaded) / b.busy.Seconds()
+		if rate >= slowRate {
+			_ = os.RemoveAll(b.dir)
+			return
+		}
+		_ = errors.Join(os.MkdirAll(b.dir, 0o700), os.WriteFile(filepath.Join(b.dir, slowFile), []byte(strconv.Itoa(int(rate))+" B/s\n"), 0o600))
+	}
+	if b.added.Load() == 0 {
+		return
+	}
+	entries, _ := os.ReadDir(b.dir)
+	var copies []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && entry.Name() != slowFile {
+			copies = append(copies, info)
+		}
+	}
+	slices.SortFunc(copies, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	room := int64(basesCapacity)
+	for _, info := range copies {
+		room -= info.Size()
+		if room < 0 {
+			_ = os.Remove(filepath.Join(b.dir, info.Name()))
+		}
+	}
+}
