@@ -19,6 +19,9 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 		return s.Newest.Version > w.After || w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq || w.Whole > 0 && s.Whole >= w.Whole
 	})
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
+	if w.After > 0 && s.Newest.Version > w.After {
+		a.PatchNote = b.PatchNote(ctx, w.After)
+	}
 	if !w.Nodes || w.After == 0 || s.Newest.Version <= w.After {
 		return a, nil
 	}

@@ -49,6 +49,9 @@ type State struct {
 	HeartbeatNote []byte
 	Mirrors       trust.MirrorList
 	MirrorsNote   []byte
+	Patches       PatchNotes
+	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
+	undecided uint64
 	// Changed is closed when the Board has a later State.
 	Changed <-chan struct{}
 }

@@ -229,5 +229,6 @@ func askHead(ctx context.Context, source *wire.Client, board *bulletin.Board, fr
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}
+	_, _ = board.PostPatch(head.PatchNote) // there is usually none
 	return board.PostRoot(head.Root)
 }

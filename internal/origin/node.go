@@ -127,6 +127,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 		return err
 	}
 
+	defer r.patches.Close()
 	r.disk.fs = cmp.Or(o.FS, store.OS)
 
 	logConfig := c.logConfig(o.Dir, o.Logger)
@@ -157,7 +158,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group.Go(func() error { <-ctx.Done(); return raft.Close() })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, n.watchForRecovery, func(ctx context.Context) {
+	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, r.patches.Run, n.watchForRecovery, func(ctx context.Context) {
 		transfer.Repair(ctx, objects, peers.pool, o.Logger)
 	}} {
 		group.Go(func() error { loop(ctx); return nil })

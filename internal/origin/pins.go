@@ -81,8 +81,8 @@ func (p *pins) sweep(applied uint64, needed func() (map[object.ID]bool, error)) 
 			delete(p.claims, tree)
 		}
 	}
-	for _, tree := range p.store.Pins() {
-		if p.claims[tree] == nil {
+	for name, tree := range p.store.Pins() {
+		if name == tree.String() && p.claims[tree] == nil { // patches have pins of their own
 			unclaimed = append(unclaimed, tree)
 		}
 	}

@@ -208,6 +208,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		if verdict, err = p.judge(checking, n.head()); err != nil || verdict.Next == nil {
 			return err
 		}
+		n.patches.Prepare(n.head().Tree, verdict.Next.Tree)
 		group.Go(func() error { return p.pin(verdict) })
 		// Under ctx, so that the slower peers carry on after the majority is done.
 		if !p.intake.spread(ctx, verdict.Next.Tree, p.newNodes) && n.store.Stats().Damaged > 0 {

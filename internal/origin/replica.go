@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -19,14 +20,15 @@ import (
 // A replica is the log's state machine: the agreed state, and the store and the
 // bulletin board that follow it.
 type replica struct {
-	store  *store.Store
-	board  *bulletin.Board
-	peers  *peers
-	leases *leases
-	pins   *pins
-	disk   diskHealth
-	log    *slog.Logger
-	first  *trust.Chain // as far as key list 1
+	store   *store.Store
+	board   *bulletin.Board
+	peers   *peers
+	leases  *leases
+	pins    *pins
+	patches *patch.Maker
+	disk    diskHealth
+	log     *slog.Logger
+	first   *trust.Chain // as far as key list 1
 
 	mu    sync.RWMutex
 	state *state.State
@@ -54,9 +56,13 @@ func newReplica(c Config, objects *store.Store, peers *peers, log *slog.Logger) 
 	if err != nil {
 		return nil, err
 	}
+	patches, err := patch.NewMaker(objects, board, leases.forPatch, log)
+	if err != nil {
+		return nil, err
+	}
 	return &replica{
 		store: objects, board: board, peers: peers, log: log, first: first,
-		leases: leases, pins: newPins(objects),
+		leases: leases, pins: newPins(objects), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}, nil
 }
@@ -150,6 +156,7 @@ func (r *replica) reconcile() (err error) {
 	}
 	// The head is durable on a majority, so mirrors needn't wait for this disk.
 	if head.Version > r.board.State().Newest.Version {
+		r.beginPatch(head)
 		if _, err := r.board.PostRoot(head.Note); err != nil {
 			return fmt.Errorf("announce version %d: %w", head.Version, err)
 		}

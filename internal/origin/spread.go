@@ -119,6 +119,7 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 	if err := n.fetchTree(ctx, order.Tree, pool, chainWait); err != nil {
 		return err
 	}
+	n.patches.Prepare(n.head().Tree, order.Tree)
 	return n.store.Sync()
 }
 

@@ -53,13 +53,18 @@ func (s *Server) mirrors(w *reply, r *http.Request, _ string) error {
 }
 
 func (s *Server) head(w *reply, r *http.Request, _ string) error {
-	root, release, err := s.acquireLatest(r.Context(), r.URL.Query().Has("fresh"))
+	fresh := r.URL.Query().Has("fresh")
+	root, release, err := s.acquireLatest(r.Context(), fresh)
 	if err != nil {
 		return err
 	}
 	release()
 	state := s.Board.State()
-	return s.sendJSON(w, r, wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()})
+	head := wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()}
+	if fresh {
+		head.PatchNote = s.Board.PatchNote(r.Context(), 0)
+	}
+	return s.sendJSON(w, r, head)
 }
 
 func (s *Server) watch(w *reply, r *http.Request, _ string) error {

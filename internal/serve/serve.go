@@ -154,6 +154,7 @@ var routes = []route{
 	{wire.PathOffers, "offers", http.MethodGet, announcing, (*Server).offers},
 	{wire.PathLookup, "lookup", http.MethodPost, reading, (*Server).lookup},
 	{wire.PathWatch, "watch", http.MethodGet, announcing, (*Server).watch},
+	{wire.PathPatches, "patches", http.MethodGet, announcing, (*Server).patches},
 	{wire.PathHead, "head", http.MethodGet, reading, (*Server).head},
 	{wire.PathObject, "object", http.MethodGet, reading, (*Server).object},
 	{wire.PathRoot, "root", http.MethodGet, reading, (*Server).root},

@@ -124,6 +124,7 @@ func (d *download) write(ctx context.Context, b *batch) error {
 	spans := make([]span, 0, len(b.parts))
 	for _, p := range b.parts {
 		if p.length > 0 {
+			p.rebuilding.Do(func() { d.session.rebuild(ctx, p.Item) })
 			spans = append(spans, span{p.Entry, p.from, p.to})
 		}
 	}

@@ -29,7 +29,8 @@ func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix)
 // take turns by mu.
 type output struct {
 	manifest.Item
-	length uint64 // of its content: 0 for all but files
+	rebuilding sync.Once // from patches, before any part is fetched
+	length     uint64    // of its content: 0 for all but files
 
 	mu      sync.Mutex
 	temp    string

@@ -120,6 +120,7 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 		st.listed = 0
 		st.ahead = min(length, st.limit)
 		if offset == 0 {
+			st.session.rebuild(st.ctx, st.item)
 			st.ahead = max(st.ahead, minAhead)
 			if cacheable(st.item.Entry) && len(st.session.reader.cachedList(st.item.Path)) > 0 {
 				st.ahead = st.limit // it was read before, so all its changes are asked for at once

@@ -43,6 +43,9 @@ type SyncOptions struct {
 	// Later, unless nil, names files to leave until all else has arrived, by the ID
 	// in their entry. It may change its mind.
 	Later func(object.ID) bool
+	// BeforeLast, unless nil, must be closed before the files left for later are
+	// fetched. Meanwhile someone else may put their objects in the store.
+	BeforeLast <-chan struct{}
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
 	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
@@ -71,6 +74,12 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			w := &walker{supply: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
+			} else if o.BeforeLast != nil {
+				select {
+				case <-o.BeforeLast:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
 			}
 			if err := w.run(ctx, tree); err != nil {
 				return err

@@ -87,9 +87,7 @@ func (c *Chain) Latest() KeyList {
 // OpenRoot verifies that a root was signed by the key whose range holds its version.
 func (c *Chain) OpenRoot(signed []byte) (SignedRoot, error) {
 	var r Root
-	kept, err := c.openOnline(signed, &r, &r.Repository, func(k OnlineKey) bool {
-		return k.First <= r.Version && r.Version <= k.Last
-	})
+	kept, err := c.openOnline(signed, &r, &r.Repository, func(k OnlineKey) bool { return k.signs(r.Version) })
 	if errors.Is(err, ErrRetiredKey) && c.abandoned(signed, r.Version) {
 		return SignedRoot{}, fmt.Errorf("version %d: %w", r.Version, ErrAbandoned)
 	}

@@ -18,6 +18,8 @@ type Head struct {
 	KeySeq    uint64 `json:"key_seq"` // the server's newest key list
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
+	// PatchNote is the newest patch note. Only a fresh head has it.
+	PatchNote Note `json:"patch_note,omitempty"`
 }
 
 // Note is a signed note. Notes are UTF-8, so JSON carries them as text.
@@ -118,6 +120,8 @@ type Announcement struct {
 	Heartbeat Note   `json:"heartbeat,omitempty"`
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
+	// PatchNote is the newest patch note, if that is for a version above Watch.After.
+	PatchNote Note `json:"patch_note,omitempty"`
 	// Nodes are the manifest nodes new in Root since Watch.After, parents
 	// first. They are a shortcut only: the server leaves them out when they are
 	// too many or it can't tell, and the follower fetches whatever it lacks.

@@ -1,0 +1,108 @@
+// Package patch moves a version's changes as patches, where that pays.
+// docs/patches.md tells the whole story; package delta has the format.
+//
+// An origin node's [Maker] pairs each new file with an older one, samples the
+// pairs, and only then says in a signed note that a patch is coming. So a change
+// that no patch would shrink costs a mirror nothing. A mirror's [Follower] gets
+// the patch, rebuilds objects into its store, and keeps the patch for others.
+//
+// A patch is a tiny tree of ordinary objects. It is only a shortcut: the sync that
+// runs beside it decides what a version needs, and fetches whatever is left.
+package patch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// prefix and a version name a patch's pin, and its note in the store's metadata.
+	prefix = "patch/"
+	// sweepEvery is how long a patch may outlast its version.
+	sweepEvery = 2 * time.Second
+)
+
+func nameOf(version uint64) string { return prefix + strconv.FormatUint(version, 10) }
+
+// A shelf keeps each patch, across restarts, until its version expires.
+type shelf struct {
+	store *store.Store
+	board *bulletin.Board
+}
+
+// openShelf posts the notes of the patches that a store holds.
+func openShelf(s *store.Store, board *bulletin.Board) (shelf, error) {
+	sh := shelf{s, board}
+	for _, version := range sh.versions() {
+		note, err := s.Meta(nameOf(version))
+		if err != nil {
+			return sh, err
+		}
+		_, _ = board.PostPatch(note) // a crash may have kept it from being saved
+	}
+	return sh, nil
+}
+
+// versions lists those whose patches are kept, oldest first.
+func (s shelf) versions() (versions []uint64) {
+	for name := range maps.Keys(s.store.Pins()) {
+		number, ours := strings.CutPrefix(name, prefix)
+		if version, err := strconv.ParseUint(number, 10, 64); ours && err == nil {
+			versions = append(versions, version)
+		}
+	}
+	slices.Sort(versions)
+	return versions
+}
+
+// keep takes a patch whose objects are all in the store.
+func (s shelf) keep(p trust.SignedPatch) error {
+	if err := s.store.Pin(nameOf(p.Version), p.Tree); err != nil {
+		return fmt.Errorf("keep the patch to version %d: %w", p.Version, err)
+	}
+	return s.store.SetMeta(nameOf(p.Version), p.Note)
+}
+
+// Sweep lets go of the patches whose versions have expired.
+func (s shelf) Sweep() error {
+	for _, version := range s.versions() {
+		_, release, err := s.store.Acquire(version)
+		if err == nil {
+			release()
+		}
+		if !errors.Is(err, fail.ErrExpired) {
+			continue
+		}
+		s.board.DropPatches(version)
+		// The pin goes last, since it is how the rest is found.
+		if err := s.store.SetMeta(nameOf(version), nil); err != nil {
+			return err
+		}
+		if err := s.store.Unpin(nameOf(version)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Run sweeps until ctx ends. It sleeps while there is no patch.
+func (s shelf) Run(ctx context.Context) {
+	for delay.For(ctx, sweepEvery) {
+		_ = s.Sweep() // the next one tries again
+		if len(s.versions()) == 0 {
+			_, _ = s.board.Wait(ctx, func(state *bulletin.State) bool { return len(state.Patches) > 0 })
+		}
+	}
+}

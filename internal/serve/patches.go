@@ -1,0 +1,47 @@
+package serve
+
+import (
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// patches answers GET /patches.
+func (s *Server) patches(w *reply, r *http.Request, _ string) error {
+	query, err := wire.ParsePatchQuery(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	ctx, cancel := s.untilStopping(r)
+	defer cancel()
+	notes := s.Board.AwaitPatches(ctx, query)
+
+	var answer wire.Patches
+	var size int64
+	for _, p := range notes {
+		answer.Notes = append(answer.Notes, p.Note)
+		size += int64(len(p.Note))
+	}
+	last := notes.Last()
+	withObjects := query.Objects && !last.Tree.IsZero() && last.Size <= wire.MaxPatchBytes
+	if withObjects {
+		size += int64(last.Size)
+	}
+	release, err := acquireShare(r.Context(), 2*size, s.limits.bodies, func(h *host) *semaphore.Weighted { return h.bodies })
+	if err != nil {
+		return err
+	}
+	defer release()
+	if withObjects {
+		answer.Objects = s.Board.PatchObjects(r.Context(), last.Tree)
+	}
+	body, err := answer.Encode()
+	if err != nil {
+		return err
+	}
+	w.speakProtocol()
+	_, err = w.Write(body)
+	return err
+}
