@@ -23,6 +23,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
+| | [whole-sets](whole-sets.md) | How does a publish that sends part of a tree avoid signing a broken one? |
+| | [source-trees](source-trees.md) | What do real trees and archives need: exclusions, times, secrets and the guard on deletions? |
+| | [renames](renames.md) | How can a renamed directory cost no bytes for its files, and still get new times? |
 | Fleet | [baseline](baseline.md) | How slow is it with no relays, and how fast are the peers? |
 | | [fleet-tree](fleet-tree.md) | How are mirrors arranged to feed each other? |
 | | [link-rates](link-rates.md) | How does the plan learn links and distances, and follow a change? |

@@ -39,4 +39,4 @@ those is a range whose ends fall inside nodes.
   that from being a round trip each.
 - **The cheap rename is not realised.** The last row was the expected prize, but an entry's stamp must be that of the version which put it at its
   path, or `wget -N` and rsync would keep a newer file that the rename replaced. So a publish restamps all that it moves. Renaming a folder of
-  500,000 files sends no content, but rewrites all of its manifest. [Performance](../docs/performance.md) has the time.
+  500,000 files sends no content, but rewrites all of its manifest. Each end now [works that out for itself](renames.md).

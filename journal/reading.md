@@ -32,6 +32,6 @@ scan's excerpts, the draft or the patches, and these runs found none either:
 - `publish` and `checkout` sent SIGINT or SIGKILL after 30 to 400 ms. Each next run finished the job, and no change landed twice.
 
 **Left as they are.** The last two are from reading alone.
-- A tar with a GNU volume label or an incremental dump's directories is refused, by name and type.
+- A tar with a GNU volume label or an incremental dump's directories is refused, by name and type. ([Since accepted](source-trees.md#archives).)
 - A read-ahead that failed during an outage gives its error to the next read of that place, even if the servers are back. Repeating the read works.
 - Opening a named pipe that has no writer, as `--tar` or `--paths-from`, still takes a second signal to end.

@@ -12,17 +12,22 @@ import (
 // A pattern is one line in gitignore's syntax.
 type pattern struct {
 	expression *regexp.Regexp
-	anchored   bool // it matches a whole path, and not a name at any depth
+	dir        string // that it is relative to
+	anchored   bool   // it matches a path from dir, and not a name at any depth
+	deep       bool   // that path may have several names
 	dirsOnly   bool
 	negated    bool
 }
 
+// matches judges a name in dir, which lies within the pattern's own.
 func (p pattern) matches(dir, name string, isDir bool) bool {
 	switch {
 	case p.dirsOnly && !isDir:
 		return false
-	case p.anchored:
-		return p.expression.MatchString(manifest.Join(dir, name))
+	case p.deep:
+		return p.expression.MatchString(strings.TrimPrefix(manifest.Join(dir, name)[len(p.dir):], "/"))
+	case p.anchored && dir != p.dir:
+		return false
 	}
 	return p.expression.MatchString(name)
 }
@@ -37,15 +42,13 @@ func compilePattern(dir, text string) (p pattern, err error) {
 	text, p.dirsOnly = strings.CutSuffix(text, "/")
 	p.anchored = strings.Contains(text, "/")
 	text = strings.TrimPrefix(text, "/")
+	p.deep = strings.Contains(text, "/") || (p.anchored && text == "**")
+	p.dir = dir
 	if !utf8.ValidString(text) {
 		return p, errors.New("the pattern is not UTF-8")
 	}
 
 	expression := "(?s)^"
-	if p.anchored && dir != "" {
-		// Package regexp reads each byte that isn't UTF-8 as this conversion does.
-		expression += regexp.QuoteMeta(string([]rune(dir))) + "/"
-	}
 	parts := strings.Split(text, "/")
 	for i, part := range parts {
 		last := i == len(parts)-1
