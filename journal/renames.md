@@ -16,6 +16,7 @@ manifest nodes are new. A mirror fetched 40 to 80 bytes for each file, and the p
 Restamping is a pure function of a subtree and a stamp. Before a sync, a mirror or follower goes down the changed nodes that cover 1,000 entries or more. For a
 directory that is new, it looks in its newest version for one with about as many entries, compares the first leaf, takes the stamp from there, and builds the
 nodes. No message announces a rename, and nothing is trusted: a wrong guess makes nodes that no tree names. A copy with edits fetches just the nodes that differ.
+An announcement leaves out the nodes of a version that has such a directory; otherwise a copy of under 25,000 files would still arrive that way.
 
 Matching on size and count alone would have been simpler. It misses the usual case, a copy with its `Release` signed again, and the directory's own stamp is the
 wrong one for a mirror that skipped to a later edit.

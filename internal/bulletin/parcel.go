@@ -36,6 +36,10 @@ func (b *Board) pack(old, newest object.ID) (p parcel, final bool) {
 	if err != nil || len(added) == 0 {
 		return newParcel(added, nil), err == nil
 	}
+	// A follower makes a copy's nodes itself. An error is a node that is yet to come.
+	if copied, _ := manifest.LikelyCopy(context.Background(), b.store.Nodes(), old, newest); copied {
+		return parcel{}, true
+	}
 	dropped, _ := b.newNodes(newest, old) // any bases will do
 	return newParcel(added, object.NewPatch(added, dropped)), true
 }

@@ -29,6 +29,9 @@ type scouted struct {
 
 // scouting runs walk beside a scout that fetches the tree's missing nodes.
 func (s supply) scouting(ctx context.Context, tree object.ID, walk func(context.Context, *scouted) error) error {
+	if err := s.rebuildCopies(ctx, tree); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	running, ended := context.WithCancel(context.Background())
 	go func() {

@@ -13,9 +13,6 @@ import (
 // the original need not offer the files' objects, which the origin has, nor even
 // read a file that has only moved. See journal/renames.md.
 
-// minCopy is the fewest entries that make a directory worth a search of the record.
-const minCopy = 1000
-
 // maxOriginals bounds the recorded directories that a new one is compared with.
 const maxOriginals = 16
 
@@ -42,7 +39,7 @@ func (c *Copies) Found() bool { return len(c.originals) > 0 }
 func (w *worker) findOriginal(parent *folder, name string) string {
 	dir := sizedDir{path: manifest.Join(parent.path, name)}
 	sample := dir.measure(parent, name)
-	if dir.count < minCopy {
+	if dir.count < manifest.MinCopy {
 		return ""
 	}
 	c := w.Copies
@@ -126,7 +123,7 @@ func largeDirs(record *cursor) (large []sizedDir) {
 	var open []sizedDir // those above the current entry
 	closeUntil := func(path string) {
 		for len(open) > 0 && !manifest.Within(path, open[len(open)-1].path) {
-			if dir := open[len(open)-1]; dir.count >= minCopy-minCopy/10 {
+			if dir := open[len(open)-1]; dir.count >= manifest.MinCopy-manifest.MinCopy/10 {
 				large = append(large, dir)
 			}
 			open = open[:len(open)-1]
