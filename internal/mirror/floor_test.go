@@ -28,8 +28,9 @@ func TestARestoredMirrorOffersNoOlderVersionThoughTheOriginIsDown(t *testing.T) 
 		u.refuse()
 		m = start(t, c)
 		m.expect("/v/1/file", 200, []byte{1})
-		if status, body := m.get("/latest"); status != 503 || !strings.Contains(string(body), "gone back") {
-			t.Errorf("/latest gives %d %s", status, body)
+		m.expect("/latest", 503, nil)
+		if problems := m.status().Problems; !strings.Contains(strings.Join(problems, "\n"), "gone back") {
+			t.Errorf("its problems are %q", problems)
 		}
 	})
 }
