@@ -46,8 +46,9 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if st.HeartbeatAt = board.Heartbeat.Time; !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
 		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
 	}
-	if versions := s.Store.Versions(); len(versions) > 0 {
-		st.Oldest, st.Retained = versions[0].Version, len(versions)
+	if versions := s.Store.SettledVersions(ctx); len(versions) > 0 {
+		st.Oldest = versions[0]
+		st.Retained = len(versions)
 	}
 	stats := s.Store.Stats()
 	st.Damaged = stats.Damaged
