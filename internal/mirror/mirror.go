@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -34,6 +35,7 @@ type Mirror struct {
 	store   *store.Store
 	board   *bulletin.Board
 	sources *sources
+	patches *patch.Follower
 	keeper  *keeper
 	lease   *lease
 	health  *health
@@ -83,6 +85,9 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.board, err = bulletin.Open(m.store, chain); err != nil {
 		return err
 	}
+	if m.patches, err = patch.NewFollower(m.store, m.board, m.sources.pool, m.sources.ranked, m.log); err != nil {
+		return err
+	}
 	if m.lease, err = openLease(m.store); err != nil {
 		return err
 	}
@@ -124,6 +129,7 @@ func (m *Mirror) Close() error {
 	if m.fleet != nil {
 		m.fleet.origin.Close()
 	}
+	m.patches.Close()
 	m.sources.close()
 	return m.store.Close()
 }
@@ -149,6 +155,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.watch,
 		m.followOffers,
 		m.lookAround,
+		m.patches.Run,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },

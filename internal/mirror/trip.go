@@ -112,7 +112,7 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 		}
 		stop()
 	})
-	err := transfer.Sync(ctx, f.store, f.sources.pool, t.target.Tree, options)
+	err := f.patches.Sync(ctx, f.version(), t.target.Root, options)
 	stop()
 	beside.Wait()
 	resume()

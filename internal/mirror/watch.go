@@ -67,6 +67,7 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
+	m.patches.Heard(source, a.PatchNote)
 	if err := m.announce(ctx, a, w.After); err != nil {
 		return fmt.Errorf("%s announced a bad root: %w", source, err)
 	}
