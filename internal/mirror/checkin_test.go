@@ -3,6 +3,9 @@ package mirror
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/release"
 )
 
 func TestCheckInsGetMoreTimeOnlyWhileTheMirrorFillsItsLink(t *testing.T) {
@@ -25,4 +28,21 @@ func TestCheckInsGetMoreTimeOnlyWhileTheMirrorFillsItsLink(t *testing.T) {
 			t.Fatalf("after call %d the stretch is %d, want %d", i, stretch, call.want)
 		}
 	}
+}
+
+func TestTheOriginLearnsTheRateOfAMirrorFedThroughProxies(t *testing.T) {
+	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
+		version := f.Publish(map[string]string{"large": string(noise(9, 16<<20))})
+		for _, relay := range f.relays {
+			relay.await(version)
+		}
+		m := f.keyed("new")
+		m.settings.DownloadLimit = 12.5e6
+		m.start(t).await(version)
+		time.Sleep(15 * time.Second)
+		status := must(admin.ReadStatus(t.Context(), f.Repo, time.Second))
+		if got := status.Mirrors[0]; got.Name != "new" || got.Link.Down < 8e6 || got.Link.Down > 16e6 || got.Release != release.Version {
+			t.Errorf("the origin has %+v", got)
+		}
+	})
 }

@@ -120,7 +120,7 @@ func (v *volunteer) start(t *testing.T) *volunteer {
 }
 
 func (v *volunteer) proxy(t *testing.T) string {
-	front := newServer(t, &httputil.ReverseProxy{
+	proxy := &httputil.ReverseProxy{
 		Rewrite:       func(r *httputil.ProxyRequest) { r.SetURL(v.address.Load()) },
 		Transport:     http.DefaultClient.Transport,
 		FlushInterval: -1,
@@ -133,7 +133,8 @@ func (v *volunteer) proxy(t *testing.T) string {
 			}
 			return nil
 		},
-	})
+	}
+	front := newServer(t, http.MaxBytesHandler(proxy, 1<<20)) // nginx's default limit
 	v.address.Store(new(url.URL))
 	return front.URL
 }

@@ -10,6 +10,16 @@ import (
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
+// TestMain keeps the mirrors' marks out of the host's own directory for them.
+func TestMain(m *testing.M) {
+	marks := must(os.MkdirTemp("", "marks"))
+	defer os.RemoveAll(marks)
+	if err := os.Setenv("SLIPWAY_MARK_DIR", marks); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 func TestARestoredMirrorOffersNoOlderVersionThoughTheOriginIsDown(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		c := u.config()

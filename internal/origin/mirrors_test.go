@@ -103,7 +103,7 @@ func TestTheMirrorListFollowsGrantsAndOutlastsTheLeader(t *testing.T) {
 }
 
 func TestOnlyMirrorsThatServeRightAndCurrentBytesAreListed(t *testing.T) {
-	for name, content := range map[string]string{"small": "genuine", "large": strings.Repeat("0123456789abcdef.", 100_000)} {
+	for name, content := range map[string]string{"small": "genuine", "large": strings.Repeat("abcdefghijklmnopq", 100_000)} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) { checkManyMirrors(t, c, content) })
 		})
