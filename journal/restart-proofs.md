@@ -53,7 +53,7 @@ and nobody can fetch from it. The cure was to empty its folder by hand.
 |---|---|
 | Cut the log | Raft has no call for it, and a node that deletes entries on its own judgement is a new way to lose one. |
 | A leader whose followers can't fetch takes its entry for lost | Unsafe. The fault may be the network's, while the other holder of a committed entry is the one that was wiped. |
-| **Once every peer has said that it lacks an object, vote as if the log ended before that entry** | Chosen. Nothing is deleted until a leader overwrites it in the usual way. |
+| **Once every peer has said that it lacks an object, vote as if the log ended at the commit index** | Chosen. Nothing is deleted until a leader overwrites it in the usual way. |
 
 Such a vote keeps the standing that its sender had when it was cast, so it counts only where every member's does. The simulator's operator, who
 wiped a stuck leader, is gone: random histories must now end without one.
@@ -84,6 +84,8 @@ that is behind a majority's former logs is not elected. If two of three disks ar
 It gained planned stops, vouches, stores lost under a current mark, and histories that stay at a bare majority.
 
 - A leader that was proven by a vouch did not count its own earlier acknowledgements until its next write, which never came.
+- A node with a lost entry first voted as if its log ended just before that entry. In 2 histories of 20,000 an earlier uncommitted entry kept its log the longest,
+  so it neither stood nor voted.
 - Seed 17540 of three nodes stalled on an older fault. A sync failed, the process restarted, read the unsynced commit index from the cache, and freed an
   object. After a power cut its snapshot named that object, and it had to lead. Now a start writes the log again before it replays it, and the simulator checks
   every freeing against the synced commit index, which showed the fault in 1 history of 1,000. A full disk is let off, since it must still serve. A disk that

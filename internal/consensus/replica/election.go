@@ -79,7 +79,7 @@ func (r *Replica) tickElection() {
 	if r.now < r.election.due || r.now < r.election.restUntil {
 		return
 	}
-	if r.listening() || r.diskError() != nil || r.lostEntry() != 0 {
+	if r.listening() || r.diskError() != nil || r.holdsLostEntry() {
 		return
 	}
 	firstTry := r.election.due == 0
@@ -134,8 +134,7 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 		return
 	}
 	end := r.endAt(r.lastIndex())
-	lost := r.lostEntry()
-	if lost != 0 && !candidateEnd(m).before(r.endAt(lost-1)) {
+	if r.holdsLostEntry() && !candidateEnd(m).before(r.endAt(r.hard.Commit)) {
 		// Raft compares whole logs, so it is told that the candidate's is as long.
 		m = proto.CloneOf(m)
 		m.LogTerm = &end.Term

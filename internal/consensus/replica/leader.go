@@ -142,7 +142,7 @@ func (r *Replica) tickLeader() {
 		r.stepDown("no quorum has answered its heartbeats")
 	case r.diskError() != nil:
 		r.yield(fmt.Sprint("it can't ", r.diskError()))
-	case r.lostEntry() != 0:
+	case r.holdsLostEntry():
 		r.yield("it has lost the only copy of an entry's objects")
 	case r.now-r.leaderState.lastAble > 2*silenceTicks && r.hasSuccessor():
 		r.yield("it can't take proposals, and a follower would do better")

@@ -159,23 +159,21 @@ func (r *Replica) checkRetained() {
 	}))
 }
 
-// lostEntry returns the index of an entry in this log that can never commit,
-// because no member has its objects. It returns zero if none is known.
+// holdsLostEntry reports whether this log has an entry that can never commit,
+// because no member has its objects.
 //
 // Such an entry was never acknowledged: that takes a majority with the objects,
-// and only a minority may lose them. A node that holds one must not lead, and
-// votes as if its log ended before it. That is as safe as an empty disk, for the
-// node is not proven, and losing objects has already put it in that minority.
-func (r *Replica) lostEntry() uint64 {
+// and only a minority may lose them. A node that holds one must not lead. So that
+// another can, it votes as if its log ended at its commit index. That is as safe
+// as an empty disk, for the node is not proven, and losing objects has already put
+// it in that minority.
+func (r *Replica) holdsLostEntry() bool {
 	p := &r.proof
 	if !errors.Is(p.checkEntry.err, ErrLost) {
-		return 0
+		return false
 	}
 	e := p.unchecked[0]
-	if e.GetIndex() <= r.hard.Commit || !r.holds(e.GetIndex(), e.GetTerm()) {
-		return 0
-	}
-	return e.GetIndex()
+	return e.GetIndex() > r.hard.Commit && r.holds(e.GetIndex(), e.GetTerm())
 }
 
 func (r *Replica) otherVoters() (voters []Member) {

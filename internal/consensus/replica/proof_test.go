@@ -68,12 +68,15 @@ func TestAnEntryWhoseOnlyCopyIsLostBlocksNobody(t *testing.T) {
 	forSizes(t, func(w *world) {
 		n := w.found()
 		w.isolate(n[0])
-		n[0].propose()
+		for range 1 + w.random.IntN(3) { // only the last is lost
+			n[0].propose()
+		}
 		w.wait(tick)
 		for _, each := range n {
 			each.reboot()
 		}
-		n[0].rollBack(backup{disk: n[0].disk})
+		delete(n[0].objects, w.proposed)
+		n[0].rollBack(backup{disk: n[0].disk, objects: n[0].objects})
 		w.heal(5 * second)
 	})
 }
