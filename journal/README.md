@@ -14,6 +14,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
+| | [retained-versions](retained-versions.md) | What makes a restart, a rejoin and memory grow with the versions kept? |
 | | [recovery](recovery.md) | What does a recovery keep, and what stops the nodes that it left behind? |
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |

@@ -25,6 +25,9 @@ Memory is the leader's peak. Each row is one run; the same build's restart range
 
 ## What is left
 
-Memory grows 2.2 times and a restart's CPU 1.8 times on this tiny tree, so both **miss** the rule narrowly. A start still reads and parses every root, at about 20 µs a version, and
+Memory grows 2.2 times and a restart's CPU 1.8 times on this tiny tree, so both **miss** the rule. With changes spread over a tree of 200,000 files the miss is
+wider: 85 and 239 MiB, and restarts of 0.11 and 0.26 s (0.29 and 0.55 s in a busier run). There the cache fills with nodes that are still current, which is its job, and it stops at its limit.
+
+A start still reads and parses every root, at about 20 µs a version, and
 each takes about 3 kB in the state, the catalog and the log's snapshot. Ending that means keeping roots on disk and out of snapshots, which is a new snapshot format that a
 0.3.0 node could not be sent. Rejoining must copy every version, so it can't be flat; it takes about 0.4 ms for each.
