@@ -26,7 +26,7 @@ linters:
             - &delay github.com/harborline/slipway/internal/delay
             - &release github.com/harborline/slipway/internal/release
         formats:
-          files: ["**/internal/{object,manifest,delta,trust,retention}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,retention,schedule}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -37,6 +37,7 @@ linters:
               &delta github.com/harborline/slipway/internal/delta,
               &trust github.com/harborline/slipway/internal/trust,
               &retention github.com/harborline/slipway/internal/retention,
+              &schedule github.com/harborline/slipway/internal/schedule,
             ]
         parts:
           files: ["**/internal/{config,credential,pathlist,pinlist,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
@@ -44,7 +45,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule,
               &config github.com/harborline/slipway/internal/config,
               &credential github.com/harborline/slipway/internal/credential,
               &pathlist github.com/harborline/slipway/internal/pathlist,
@@ -62,7 +63,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -76,7 +77,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -89,12 +90,12 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]
         decisions:
-          files: ["**/internal/{object,manifest,delta,trust,retention,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,retention,schedule,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }

@@ -68,7 +68,7 @@ func NewPool(o PoolOptions) *Pool {
 		scheduler: schedule.New(schedule.Options{
 			IdleTimeout: cmp.Or(o.IdleTimeout, defaultIdleTimeout),
 			Limit:       o.Limit,
-			Luck:        rand.Float64(),
+			Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}),
 		jobs:     map[*schedule.Job]*job{},
 		requests: map[*schedule.Request]*request{},

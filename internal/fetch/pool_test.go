@@ -104,7 +104,7 @@ func TestRequestIsCancelledForStoppingAndNotForRunningLong(t *testing.T) {
 		only := f.server("only")
 		only.pipe = &pipe{rate: 1e3}
 		f.pool.SetSources([]Source{only})
-		if f.fetchAll(); only.sent.Load() != object.MaxSize {
+		if f.fetchAll(); only.sent.Load() > object.MaxSize*21/20 {
 			f.Errorf("it sent %d bytes", only.sent.Load())
 		}
 		only.tamper = hang

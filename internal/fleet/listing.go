@@ -84,20 +84,27 @@ func (r *Register) weights(now time.Time) map[*member]units.Rate {
 	slices.Sort(claims)
 	typical := claims[(len(claims)-1)/2]
 
-	seen := map[*member]units.Rate{}
-	for _, witness := range r.sorted {
-		if witness.alive(now) {
-			for source, rate := range witness.sourceRates {
-				seen[source] += min(rate, typical/witnesses)
-			}
-		}
-	}
+	seen := r.served(now, typical/witnesses)
 	weights := map[*member]units.Rate{}
 	for _, m := range r.sorted {
 		weight := min(cmp.Or(m.claimed, typical), max(typical, seen[m]))
 		weights[m] = 1 << (bits.Len64(uint64(weight)) - 1) // rounded down, so that noise seldom changes the list
 	}
 	return weights
+}
+
+// served returns the rate at which each relay has been seen to send. No one
+// witness adds more than most.
+func (r *Register) served(now time.Time, most units.Rate) map[*member]units.Rate {
+	served := map[*member]units.Rate{}
+	for _, witness := range r.sorted {
+		if witness.alive(now) {
+			for source, rate := range witness.sourceRates {
+				served[source] += min(rate, most)
+			}
+		}
+	}
+	return served
 }
 
 // recordSources divides the rate at which m last received among its sources. All

@@ -31,7 +31,9 @@ type member struct {
 
 	// claimed is how fast it says that it is; zero if it has never said.
 	claimed units.Rate
-	// rate is the same, up to ampleRate.
+	// served is how fast its followers say that it has sent to them, in all.
+	served units.Rate
+	// rate is how fast it is taken to send, up to ampleRate.
 	rate units.Rate
 	// weight follows rate only when that halves or doubles, so noise moves no list.
 	weight units.Rate
@@ -66,7 +68,15 @@ func (m *member) record(report Report, now time.Time) {
 	if report.Link.Up > 0 {
 		m.claimed = min(m.claimed, report.Link.Up)
 	}
-	m.rate = min(m.claimed, ampleRate)
+	m.rerate()
+}
+
+// rerate works out how fast the mirror can send. What its followers have got from
+// it is the best evidence: while a change spreads, a fast link receives little faster
+// than a middling one, since the change is not yet there to be had. For a relay that
+// few follow, half of what it receives at stands in.
+func (m *member) rerate() {
+	m.rate = min(max(m.served, m.claimed/2), cmp.Or(m.Link.Up, ampleRate), ampleRate)
 	if m.rate > 0 && (m.rate > 2*m.weight || 2*m.rate < m.weight) {
 		m.weight = m.rate
 	}

@@ -12,7 +12,7 @@ const (
 	// arrangeEvery is how long an arrangement is used while no relay comes or goes.
 	arrangeEvery = 500 * time.Millisecond
 
-	// ampleRate caps what a relay can claim. A gigabit link reaches it.
+	// ampleRate caps what a relay counts for. A gigabit link reaches it.
 	ampleRate units.Rate = 32e6
 	// A relay becomes strong within the first factor of its region's best few,
 	// and stays so within the second. The gap keeps noise from moving it.
@@ -42,6 +42,7 @@ func (g *mesh) regionOf(m *member) *region { return g.regions[g.centres.nearest(
 // arrange sorts the usable relays into regions, and chooses the seeds.
 func (r *Register) arrange(now time.Time) {
 	r.age(now)
+	r.rateRelays(now)
 	var relays []*member
 	for _, m := range r.sorted {
 		if m.usable(now) {
@@ -70,6 +71,15 @@ func (r *Register) arrange(now time.Time) {
 		}
 	}
 	r.mesh = next
+}
+
+// rateRelays brings up to date what each relay has been seen to send at.
+func (r *Register) rateRelays(now time.Time) {
+	served := r.served(now, ampleRate/witnesses)
+	for _, m := range r.sorted {
+		m.served = served[m]
+		m.rerate()
+	}
 }
 
 // dealGroups gives each region a group of seeds, and any that are left to the largest.
@@ -128,13 +138,13 @@ func (g *region) findStrong(due uint64) {
 }
 
 // bestFew returns a value that the best few members reach: so many that a
-// handful of liars can't set it, or half of a small set.
+// handful of liars can't set it, or a quarter of a small set.
 func bestFew[T cmp.Ordered](members []*member, value func(*member) T) T {
 	values := make([]T, len(members))
 	for i, m := range members {
 		values[i] = value(m)
 	}
 	slices.Sort(values)
-	better := min(len(values)/2, max(3, len(values)/20))
+	better := min(len(values)/4, max(3, len(values)/20))
 	return values[len(values)-1-better]
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -20,11 +21,13 @@ const (
 	// spoken of, before that peer is asked. Each further peer waits as long again.
 	headStart = 100 * time.Millisecond
 
-	// A seed keeps warmConnections open to each origin node, since a new one would
-	// cost every publish a round trip on its longest path. Proxies commonly close
-	// a connection that has been idle for a minute.
-	warmConnections = 8
-	warmEvery       = 50 * time.Second
+	// A distant seed keeps connections open to the origin: its share of warmRing, and
+	// up to mostWarm to each node. A new one would cost every publish a round trip on
+	// its longest path. Proxies commonly close one that has been idle for a minute.
+	warmRing  = 900
+	mostWarm  = 32
+	warmFrom  = 40 * time.Millisecond
+	warmEvery = 50 * time.Second
 )
 
 // followOffers listens to the offers of whichever sources the mirror follows,
@@ -135,12 +138,31 @@ func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *
 
 // keepWarm keeps connections to an origin node open, until ctx ends.
 func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
-	for ctx.Err() == nil {
+	var warmed time.Time
+	for open := 0; delay.For(ctx, reviewPeersEvery); {
+		wanted := m.sources.warmConnections(origin)
+		if wanted <= open && time.Since(warmed) < warmEvery {
+			continue
+		}
 		var pings sync.WaitGroup
-		for range warmConnections {
+		for range wanted {
 			pings.Go(func() { _ = origin.Ping(m.timing(ctx, origin)) }) // a fetch will find out as much
 		}
 		pings.Wait()
-		delay.For(ctx, jitter(warmEvery*4/5))
+		open = wanted
+		warmed = time.Now()
 	}
+}
+
+// warmConnections is how many to keep open to an origin node.
+func (s *sources) warmConnections(origin *wire.Client) int {
+	distant := slices.ContainsFunc(s.pool.Stats(), func(stat fetch.SourceStats) bool {
+		return stat.Source == origin && stat.RoundTrip > warmFrom
+	})
+	if !distant {
+		return 1
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(1+int(s.share.Width*warmRing)/len(s.originNodes), mostWarm)
 }

@@ -36,8 +36,8 @@ type sources struct {
 	found, advised, drawn []string
 	rested                map[string]time.Time // candidates that are passed over, and until when
 	peers                 []*wire.Client
-	seed                  bool     // the mirror has a share to fetch from the origin
-	listed                []string // the origin's nodes in the signed list
+	share                 fleet.Share // what it fetches from the origin, if it is a seed
+	listed                []string    // the origin's nodes in the signed list
 	originNodes           []*wire.Client
 	// The source that is being watched for announcements, and how to stop that.
 	watched     string
@@ -64,7 +64,7 @@ func (s *sources) advise(urls []string, share fleet.Share) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.advised = urls
-	s.seed = !share.Empty()
+	s.share = share
 	s.arrange()
 }
 
@@ -160,7 +160,7 @@ func (s *sources) ranked() []*wire.Client {
 func (s *sources) followed() []*wire.Client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.seed || len(s.peers) < 2 {
+	if !s.share.Empty() || len(s.peers) < 2 {
 		return slices.Concat(s.peers, s.originNodes)
 	}
 	return s.peers
@@ -172,7 +172,7 @@ func (s *sources) announcer() *wire.Client {
 	stats := s.pool.Stats()
 	for _, stat := range stats {
 		source := stat.Source.(*wire.Client)
-		if stat.Failures == 0 && (!s.seed || slices.Contains(s.originNodes, source)) {
+		if stat.Failures == 0 && (s.share.Empty() || slices.Contains(s.originNodes, source)) {
 			return source
 		}
 	}

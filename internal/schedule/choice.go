@@ -9,9 +9,12 @@ const (
 	// standbyHandicap is how much slower than a standby the source before it must
 	// be for the standby to get work.
 	standbyHandicap = 400 * time.Millisecond
-	// probeAfter is how long an object waits for an offer before a peer is asked
-	// for it on the off chance, and how long a peer that didn't have it is left alone.
-	probeAfter = 500 * time.Millisecond
+	// A peer may hold objects that it offered before anyone listened. So once an
+	// object has waited probeAfter for an offer, or nothing has come for probeHunger,
+	// peers are asked on the off chance. One that lacks it is left for probePause.
+	probeAfter  = 2 * time.Second
+	probeHunger = 600 * time.Millisecond
+	probePause  = 500 * time.Millisecond
 )
 
 // choice picks sources at one moment. It sorts them into sets once, so that the
@@ -142,7 +145,8 @@ func (c *choice) holders(w *Want) sourceSet {
 // has offered it for a while, those are the peers that may be probed.
 func (c *choice) candidates(w *Want) (candidates sourceSet, probe bool) {
 	holders := c.holders(w)
-	if holders == 0 && w.job.Version > 0 && c.now.Sub(w.job.added) >= probeAfter {
+	overdue := c.supply.hunger >= probeHunger || c.now.Sub(w.job.added) >= probeAfter
+	if holders == 0 && w.job.Version > 0 && overdue {
 		return c.probeable & c.free &^ (c.backedOff | w.refused | w.job.abandoned), true
 	}
 	// A job's first request doesn't wait for other jobs' requests, which may be stuck.

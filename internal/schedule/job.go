@@ -15,7 +15,7 @@ const (
 	partSize = 14_000
 	// unknownSize stands in for the size of an object that its caller doesn't
 	// know. Most of those are the manifest nodes of small folders.
-	unknownSize = 256
+	unknownSize = 128
 	// maxStrikes is how many outages of one source a job sits through.
 	maxStrikes = 2
 )
@@ -158,6 +158,11 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		}
 	}
 	job.open = slices.Clone(job.wants)
+	if job.Version > 0 && slices.ContainsFunc(s.sources, isPeer) {
+		// Turned, and not shuffled, so that a source still reads neighbours together.
+		turn := s.random.IntN(len(job.open))
+		job.open = slices.Concat(job.open[turn:], job.open[:turn])
+	}
 	job.missing = len(job.wants)
 	s.jobs = append(s.jobs, job)
 	return job
@@ -199,3 +204,5 @@ func (s *Scheduler) finish(w *Want) {
 func placeOf(id object.ID) float64 {
 	return float64(binary.BigEndian.Uint32(id[:])) / (1 << 32)
 }
+
+func isPeer(s *Source) bool { return s.Role == Peer }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -44,6 +45,8 @@ type Request struct {
 	bytes  int  // plain bytes asked for
 	probe  bool // the source hasn't offered them
 	quiet  bool // the link was idle, so the reply's delay is not of this receiver's making
+
+	nominal time.Duration // its source's, when it was made
 
 	state     state
 	cancelled bool
@@ -91,6 +94,9 @@ func (r *Request) Complete() bool { return r.answered >= r.count() }
 // owed is roughly how many bytes are still to come.
 func (r *Request) owed() int { return max(r.bytes-r.received, 0) }
 
+// claim is the request's part of the window, in bytes a second.
+func (r *Request) claim() float64 { return float64(r.owed()) / r.nominal.Seconds() }
+
 // count is the number of objects or parts asked for.
 func (r *Request) count() int { return max(len(r.Wants), r.To-r.From) }
 
@@ -105,6 +111,7 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 	r.Job.requests++
 	r.number = r.Job.requests
 	r.quiet = len(s.requests) == 0 || (s.requests[0].quiet && s.requests[0].created.Equal(now))
+	r.nominal = r.Source.nominal()
 	r.created = now
 	r.sent = now
 	r.lastByte = now
@@ -117,7 +124,7 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 		r.Job.running++
 	}
 	r.Source.running++
-	s.window.asked += r.owed()
+	s.window.claimed += r.claim()
 	s.window.requests++
 	s.requests = append(s.requests, r)
 	r.due = s.deadline(r, now)
@@ -125,7 +132,8 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 
 // expected is how long a request should take from a source that is not busy.
 func (s *Scheduler) expected(r *Request) time.Duration {
-	return r.Source.nominal() + timeFor(minRequests*max(r.bytes, r.received), s.window.rate())
+	bytes := max(r.bytes, r.received)
+	return r.Source.slowStart(bytes) + slack + timeFor(minRequests*bytes, s.window.rate())
 }
 
 // deadline is when a request becomes late. A source that is known to be slow gets
@@ -194,7 +202,9 @@ func (s *Scheduler) markLate(r *Request, now time.Time) {
 	s.leaveWindow(r)
 	r.state = late
 	source := r.Source
-	source.limit = max(source.limit-max(source.limit/4, 1), min(minLimit, source.limit))
+	if source.Role != LastResort {
+		source.limit = max(source.limit-max(source.limit/4, 1), min(minLimit, source.limit))
+	}
 	source.grownRequest = min(source.grownRequest, r.bytes/2)
 	// If the source has answered others meanwhile, only this connection lost a packet.
 	if source.lastAnswered.Before(r.created) {
@@ -204,7 +214,7 @@ func (s *Scheduler) markLate(r *Request, now time.Time) {
 
 func (s *Scheduler) leaveWindow(r *Request) {
 	if r.state == onTime {
-		s.window.asked -= r.owed()
+		s.window.claimed -= r.claim()
 		s.window.requests--
 	}
 }
@@ -248,6 +258,32 @@ func (s *Scheduler) releaseOldest(now time.Time) bool {
 	return true
 }
 
+// releaseOutclassed releases the requests that would hold up the end of a transfer,
+// and reports whether there were any: those whose objects a much quicker source has
+// come to offer, and can bring first.
+func (s *Scheduler) releaseOutclassed(choice *choice) (found bool) {
+	for _, r := range s.requests {
+		if r.state == released || r.cancelled || r.Complete() || r.Source.bit == 0 || s.window.full() {
+			continue
+		}
+		quicker := choice.outclassed[bits.TrailingZeros64(r.Source.bit)]
+		last := r.Wants[len(r.Wants)-1]
+		if !last.done && choice.holders(last)&choice.free&quicker != 0 && !s.nearlyDue(r, choice.now) {
+			s.leaveWindow(r)
+			s.release(r, choice.now)
+			found = true
+		}
+	}
+	return found
+}
+
+// nearlyDue reports whether a request that is on time should end within a flight
+// to a near source.
+func (s *Scheduler) nearlyDue(r *Request, now time.Time) bool {
+	left := scale(s.expected(r), r.Source.Slowness(now)) - now.Sub(r.sent)
+	return left.Abs() < shortFlight
+}
+
 // Progress is what a request has brought so far.
 type Progress struct {
 	Sent     time.Time // when it got a connection, or zero
@@ -269,10 +305,11 @@ func (s *Scheduler) Progress(r *Request, p Progress, now time.Time) {
 		r.lastByte = now
 	}
 	if more := p.Bytes - r.received; more > 0 {
-		if r.state == onTime {
-			s.window.asked -= min(more, r.owed())
-		}
+		before := r.claim()
 		r.received = p.Bytes
+		if r.state == onTime {
+			s.window.claimed -= before - r.claim()
+		}
 		r.lastByte = later(r.lastByte, p.LastByte)
 		r.Source.lastByte = now
 		s.window.received(more, now)
@@ -289,7 +326,7 @@ func (s *Scheduler) Replied(r *Request, after time.Duration, now time.Time) {
 	} else {
 		r.Source.roundTrip.lower(after)
 	}
-	s.window.sawReply(r.bytes, after-r.Source.RoundTrip(), r.Source.nominal())
+	s.window.sawReply(r, after-r.Source.RoundTrip())
 }
 
 // GotPart notes that a request brought part i. It reports whether the part was
@@ -346,7 +383,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	source.running--
 	if r.probe {
 		source.probing = false
-		source.nextProbe = now.Add(probeAfter)
+		source.nextProbe = now.Add(probePause)
 	} else {
 		r.Job.running--
 	}
@@ -396,7 +433,7 @@ func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 			source.stalledUntil = now.Add(stallTime)
 		}
 		source.ahead = 0
-		source.nextProbe = now.Add(probeAfter)
+		source.nextProbe = now.Add(probePause)
 		return
 	}
 	if r.probe {

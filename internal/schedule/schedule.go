@@ -21,6 +21,7 @@ package schedule
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,14 +43,15 @@ type Options struct {
 	IdleTimeout time.Duration
 	// Limit is the most that the caller will read. Zero means no limit.
 	Limit units.Rate
-	// Luck, in [0, 1), is where on the ring a widened share begins. It should
-	// be random, so that starved mirrors fetch different objects and then trade.
-	Luck float64
+	// Random makes receivers that want the same objects ask for different ones
+	// first, so that they can then trade.
+	Random *rand.Rand
 }
 
 // Scheduler is the state of one receiver. It is not safe for concurrent use.
 type Scheduler struct {
 	idleTimeout time.Duration
+	random      *rand.Rand
 
 	sources  []*Source               // in the caller's order
 	known    map[string]*Source      // those too that were sources once
@@ -65,10 +67,11 @@ type Scheduler struct {
 func New(o Options) *Scheduler {
 	return &Scheduler{
 		idleTimeout: o.IdleTimeout,
+		random:      o.Random,
 		known:       map[string]*Source{},
 		awaited:     map[object.Hint][]*Want{},
 		window:      newWindow(o.Limit),
-		supply:      supply{luck: o.Luck},
+		supply:      supply{widenFrom: o.Random.Float64()},
 	}
 }
 
@@ -97,8 +100,8 @@ func (s *Scheduler) Next(now time.Time) Plan {
 
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
-	if s.releaseOldest(now) {
-		plan.Start = s.ask(choice, now) // there were none, or they would be on time
+	if s.releaseOldest(now) || s.releaseOutclassed(choice) {
+		plan.Start = append(plan.Start, s.ask(choice, now)...)
 	}
 	for _, job := range s.jobs {
 		if job.hopeless(choice) {
@@ -172,8 +175,11 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 	first := wants[0]
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
 	size := source.requestSize(&s.window, choice.now)
+	if source.Role == LastResort && s.supply.share.covers(first.place) {
+		size = min(size, s.shareRequestSize(source, choice))
+	}
 
-	tooLarge := first.size > size && !source.wholeIsQuick(&s.window)
+	tooLarge := first.size > size
 	if (tooLarge || first.begun()) && first.divisible() && !source.wholeOnly(choice.now) {
 		// The parts that remain are spread evenly, which leaves no runt.
 		unasked := first.unasked()
@@ -196,6 +202,18 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 		r.bytes += want.size
 	}
 	return r
+}
+
+// shareRequestSize spreads a seed's share over all the connections that the origin
+// allows. A whole region waits for it, and a request of one part takes a distant
+// origin one round trip where a larger one takes two.
+func (s *Scheduler) shareRequestSize(origin *Source, choice *choice) int {
+	if !origin.distant() {
+		return maxRequest
+	}
+	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
+	share := int(s.supply.share.Width * float64(s.window.backlog))
+	return max(ceilDiv(share/connections, partSize), 1) * partSize
 }
 
 // wake returns the next time at which a decision could change by itself.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -24,8 +25,10 @@ const (
 	// TCP returns to slow start when a connection has been idle for about coolAfter.
 	coldRequest = 3 * partSize
 	coolAfter   = time.Second
-	// nearRequest is the least size of a request where whole objects are quick.
-	nearRequest = 256 << 10
+	// A request to a near source may take more round trips, up to shortFlight.
+	// maxRounds of slow start carry the largest object.
+	shortFlight = 80 * time.Millisecond
+	maxRounds   = 5
 	// maxRequest is large enough that a request's own cost no longer shows.
 	maxRequest = 4 << 20
 
@@ -251,15 +254,25 @@ func (s *Source) RoundTrip() time.Duration { return s.roundTrip.get() }
 
 func (s *Source) assumedRoundTrip() time.Duration { return cmp.Or(s.RoundTrip(), guessedRoundTrip) }
 
-// wholeIsQuick reports whether a whole object takes little longer than a part.
-// That needs a fast link, and a round trip so short that the four or so of a new
-// connection's slow start are less than a queue.
-func (s *Source) wholeIsQuick(w *window) bool {
-	return 4*s.assumedRoundTrip() <= slack && timeFor(nearRequest, w.rate()) <= 4*slack
+// flight is how long a request to the source is meant to take. More, smaller
+// requests would cost CPU, and fewer, larger ones would leave a long tail.
+func (s *Source) flight() time.Duration {
+	roundTrip := s.assumedRoundTrip()
+	return max(2*roundTrip, min(shortFlight, maxRounds*roundTrip))
 }
 
+// distant reports whether even two round trips make a long flight.
+func (s *Source) distant() bool { return s.flight() > shortFlight }
+
 // nominal is how long a request should take, apart from the time of its bytes.
-func (s *Source) nominal() time.Duration { return 2*s.assumedRoundTrip() + slack }
+func (s *Source) nominal() time.Duration { return s.flight() + slack }
+
+// slowStart is how long a new connection takes to be asked for so many bytes and
+// to bring them, but no longer than a flight.
+func (s *Source) slowStart(bytes int) time.Duration {
+	rounds := bits.Len(uint(ceilDiv(bytes, partSize)))
+	return min(time.Duration(rounds)*s.assumedRoundTrip(), s.flight())
+}
 
 // Slowness is how long the source has lately taken to answer, as a multiple of
 // what its distance explains. With no news it returns to 1.
@@ -279,17 +292,18 @@ func (s *Source) Latency(now time.Time) time.Duration {
 	return scale(s.nominal(), s.Slowness(now)) + s.handicap
 }
 
-// requestSize is how many bytes to ask of the source at once. A request stays a
-// small share of the window, so that no one connection holds up much.
+// requestSize is how many bytes to ask of the source at once: what a connection in
+// slow start carries in one flight, or more if its connections have shown that they
+// can. Growth stops at a small share of the window and of what is left to fetch, so
+// that no one connection holds up much.
 func (s *Source) requestSize(w *window, now time.Time) int {
 	if now.Sub(s.lastAnswered) > coolAfter+s.nominal() && s.running == 0 {
 		s.grownRequest = 0
 	}
-	size := min(w.size()/16, maxRequest)
-	if !s.wholeIsQuick(w) {
-		return max(min(size, s.grownRequest), coldRequest)
-	}
-	return max(size, nearRequest)
+	rounds := float64(s.flight()) / float64(s.assumedRoundTrip())
+	cold := min(partSize*(math.Exp2(rounds)-1), w.rate()*shortFlight.Seconds()/minRequests)
+	grown := min(s.grownRequest, w.size()/16, w.backlog/96, maxRequest)
+	return max(coldRequest, int(cold), grown)
 }
 
 // recentMin is the lowest sample of the last one or two periods of roundTripLife

@@ -35,8 +35,8 @@ func (a Arc) covers(place float64) bool {
 // itself to more and more of the ring. Each does so from a different place and
 // passes on what it gets, so a hole is filled before many have asked for all of it.
 type supply struct {
-	share Arc
-	luck  float64
+	share     Arc
+	widenFrom float64 // a random place on the ring
 	// hunger grows with the time spent waiting, and shrinks as ordinary sources
 	// deliver. It outlasts a job that is abandoned, so that a receiver that keeps
 	// changing its target doesn't start the wait afresh each time.
@@ -79,6 +79,6 @@ func (s *supply) satisfied(waited time.Duration) { s.hunger = min(s.hunger, wait
 func (s *supply) starved() bool { return s.hunger >= s.patience()+widening }
 
 func (s *supply) covers(place float64) bool {
-	widened := Arc{Start: s.luck, Width: float64(s.hunger-s.patience()) / float64(widening)}
+	widened := Arc{Start: s.widenFrom, Width: float64(s.hunger-s.patience()) / float64(widening)}
 	return s.share.covers(place) || widened.covers(place)
 }

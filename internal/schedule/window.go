@@ -13,15 +13,19 @@ const (
 	slack = 30 * time.Millisecond
 	// A reply that starts later than its round trip by over queueTarget has met a queue.
 	queueTarget = slack / 2
-	// maxGain bounds the window, as a multiple of its least.
+	// The bounds on the window's gain.
+	minGain = 1.0
 	maxGain = 4.0
+	// leastRate, in bytes a second, keeps the window open after a time of tiny replies.
+	leastRate = 16e3
 	// minRequests may be in flight whatever the window, so that the link doesn't
 	// idle between one and the next.
 	minRequests = 2
 
 	// Until a rate has been measured, the link is assumed to carry firstWindow in
 	// the time of a request. If it is in fact 1 Mbit/s, that takes under 3 s.
-	firstWindow = 8 * coldRequest
+	firstWindow    = 8 * coldRequest
+	guessedNominal = 2*guessedRoundTrip + slack
 	// A sample of the rate spans at least shortSample. With fewer than sampleBytes
 	// it spans longSample, since a slow link's bytes come in bursts.
 	shortSample = 100 * time.Millisecond
@@ -31,17 +35,19 @@ const (
 	rateSamples = 8
 )
 
-// window bounds the bytes that are asked for and not late.
+// window bounds the requests that aren't late. Each claims the rate at which it
+// would have to arrive to be in time, so far and near ones weigh alike on the link.
 //
 // TCP can't do this: each connection carries one short burst after another and
 // never learns its share, so together they would overrun the link's queue. The
-// least window is what the link carries in the time that a request should take.
-// Cold or lossy connections need more, so the window grows while replies start
-// promptly, and shrinks back when they queue.
+// claims may add up to the link's rate times a gain. Cold or lossy connections
+// need more than a gain of 1, so it rises while replies start promptly, and falls
+// when they queue.
 type window struct {
-	backlog  int  // bytes that are wanted
-	asked    int  // bytes still to come, of requests that aren't late
-	requests int  // and the number of those
+	backlog  int     // bytes that are wanted
+	claimed  float64 // bytes a second, by the requests that aren't late
+	requests int     // the number of those
+	gain     float64
 	limited  bool // more would have been asked for, had the window had room
 	// saturated says that more was to be had than the window or the sources' limits
 	// allowed, so that what arrives shows what the link can do.
@@ -50,7 +56,6 @@ type window struct {
 	limit   units.Rate    // zero for none
 	rates   []float64     // the latest samples, in bytes a second
 	nominal time.Duration // of the sources that have been answering, smoothed
-	grown   int           // the size that the replies' delays have led to
 
 	// The sample that is being taken. It begins with a byte's arrival.
 	sampleStart     time.Time
@@ -59,7 +64,7 @@ type window struct {
 }
 
 func newWindow(limit units.Rate) window {
-	return window{limit: limit, nominal: 4 * slack}
+	return window{limit: limit, gain: minGain, nominal: guessedNominal}
 }
 
 func (w *window) measured() float64 {
@@ -78,24 +83,22 @@ func (w *window) rate() float64 {
 	return rate
 }
 
-func (w *window) least() int { return int(w.rate() * w.nominal.Seconds()) }
+// size is about how many bytes are in flight when the window is full.
+func (w *window) size() int { return int(w.gain * w.rate() * w.nominal.Seconds()) }
 
-func (w *window) size() int {
-	least := w.least()
-	return max(min(w.grown, maxGain*least), least, coldRequest)
+func (w *window) full() bool {
+	return w.requests >= minRequests && w.claimed >= w.gain*max(w.rate(), leastRate)
 }
 
-func (w *window) full() bool { return w.requests >= minRequests && w.asked >= w.size() }
-
-// sawReply adjusts the window for a reply of that many bytes, which began after
-// a queue of that length.
-func (w *window) sawReply(bytes int, queue, nominal time.Duration) {
-	size := w.size()
-	w.nominal += (nominal - w.nominal) / 8
+// sawReply adjusts the gain for a reply that began after a queue of that length.
+// A window's worth of replies changes it by half.
+func (w *window) sawReply(r *Request, queue time.Duration) {
+	w.nominal += (r.nominal - w.nominal) / 8
+	step := float64(r.bytes) / r.nominal.Seconds() / w.rate() / 2
 	if queue > queueTarget {
-		w.grown = size - bytes/2
+		w.gain = max(w.gain-step, minGain)
 	} else if w.limited {
-		w.grown = size + bytes/2
+		w.gain = min(w.gain+step, maxGain)
 	}
 }
 

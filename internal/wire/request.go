@@ -38,7 +38,7 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.MaxIdleConns = 192
-	t.MaxIdleConnsPerHost = 48
+	t.MaxIdleConnsPerHost = 32
 	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart
 	t.DialContext = coalescing(quietly(t.DialContext), uint64(window))
 	t.Protocols = new(http.Protocols)
