@@ -45,9 +45,9 @@ ten in a folder. The copy has one file added.
 | 200,000 nested, copied | 21,223 | 10 | 10,494 | 8 |
 
 ## What it costs
-On loopback it is slower, since counting, folding and restamping each run on one core before the rest begins. For 200,000 files a publish took 3.4 to 4.9 s against
-2.2 to 3.5, and a mirror 1.7 to 2.8 s against 1.2 to 2.1 (single runs, on a machine with a load of 50). The mirror's 0.7 s buys 8 to 10 MB, so it pays on links
-up to about 100 Mbit/s, and the fleet no longer carries 600 copies.
+On loopback it is slower, since counting, folding and restamping each run on one core before the rest begins. Renaming 200,000 files took the publisher 3.8 and 4.1 s
+against 2.9 and 2.7, and a mirror 2.2 and 2.2 s against 2.2 and 1.8 (two alternating runs, on four cores of a busy machine). The publisher's 1.2 s saves 30 MB, so it
+pays on links up to about 200 Mbit/s. Compressing the rebuilt nodes was tried first and dropped, since they are mostly hashes.
 
 The publisher still sends a change for each file with `--paths-from`, `--base`, `--keep-times` or a tar; for a copy that lacks some of the original's files; and for a copy
-made inside another new directory. Disks still take the new nodes.
+made inside another new directory. Disks still take the new nodes, and the leader still sends its followers the first 1,024 of them.

@@ -61,7 +61,7 @@ func bare(e manifest.Entry) manifest.Entry {
 }
 
 // Unfold merges the changes that the folds stand for into the listed ones.
-func (f *Folding) Unfold(ctx context.Context, head manifest.Tree, listed changeSeq) changeSeq {
+func (f *Folding) Unfold(ctx context.Context, head manifest.Tree, listed changeSeq) iter.Seq2[manifest.Change, error] {
 	return func(yield func(manifest.Change, error) bool) {
 		next, stop := iter.Pull2(listed)
 		defer stop()

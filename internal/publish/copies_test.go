@@ -26,7 +26,10 @@ func (c *changeCounter) option(p *Publisher) {
 }
 
 func (c *changeCounter) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
-	for range changes {
+	for _, err := range changes {
+		if err != nil {
+			return control.Outcome{}, err
+		}
 		c.sent++
 	}
 	return c.Origin.Publish(ctx, request, changes)

@@ -102,8 +102,8 @@ func (d *sizedDir) measure(parent *folder, name string) (sample []known) {
 			return sample
 		}
 		for _, name := range names {
-			e, err := dir.stat(name)
-			if err != nil || dir.excludes(known{}, e) {
+			e, skip, err := dir.examine(&known{Entry: manifest.Entry{Name: name}})
+			if skip || err != nil {
 				continue
 			}
 			d.count++

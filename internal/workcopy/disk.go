@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
 )
 
 // A fingerprint is a file's change time, modification time, inode and size.
@@ -56,11 +55,11 @@ func (f fingerprint) settle() fingerprint {
 // A folder is an open directory of the tree. Everything on disk is reached one
 // name at a time from such a handle, so no symlink is ever followed.
 type folder struct {
-	root  string // the tree, for messages
-	path  string
-	fd    int // negative for a folder that is not on disk, which holds nothing
-	users atomic.Int32
-	rules *pathlist.Rules // what a scan leaves out here
+	root       string // the tree, for messages
+	path       string
+	fd         int // negative for a folder that is not on disk, which holds nothing
+	users      atomic.Int32
+	exclusions exclusions
 	// In a scan, isNew says that the record lacks the folder, and original names
 	// the recorded one that it seems to be a copy of.
 	isNew    bool

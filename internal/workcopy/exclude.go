@@ -1,9 +1,11 @@
 package workcopy
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -11,17 +13,32 @@ import (
 	"github.com/harborline/slipway/internal/pathlist"
 )
 
-// enter opens a subdirectory for a scan, with the rules that hold in it.
+// enter opens a subdirectory for a scan.
 func (f *folder) enter(name string) (*folder, error) {
+	outer, err := f.rules()
+	if err != nil {
+		return nil, err
+	}
 	sub, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
-	if sub.rules, err = sub.readIgnoreFile(f.rules); err != nil {
-		sub.release()
-		return nil, err
-	}
+	sub.exclusions.rules = outer
 	return sub, nil
+}
+
+// exclusions are a folder's rules. Until read is done they lack its own ignore
+// file, which a scan never needs in a folder of unchanged files.
+type exclusions struct {
+	read  sync.Once
+	rules *pathlist.Rules
+	err   error
+}
+
+func (f *folder) rules() (*pathlist.Rules, error) {
+	x := &f.exclusions
+	x.read.Do(func() { x.rules, x.err = f.readIgnoreFile(x.rules) })
+	return x.rules, x.err
 }
 
 // readIgnoreFile adds the folder's ignore file, if it has one, to the rules.
@@ -43,13 +60,22 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 	return rules.With(f.path, file)
 }
 
-// excludes reports whether a scan leaves out a name, given its record and its stat.
-func (f *folder) excludes(old, now known) bool {
-	kind := now.Kind
-	if kind == manifest.Absent {
-		kind = old.Kind
+// examine is stat for a scan, given the name's record. It reports whether the
+// name needs no more attention, since it is unchanged or is left out.
+func (f *folder) examine(old *known) (now known, skip bool, _ error) {
+	now, statErr := f.stat(old.Name)
+	if statErr == nil && old.vouchesFor(now) {
+		return now, true, nil
 	}
-	return f.rules.Excludes(f.path, now.Name, kind == manifest.Dir)
+	rules, err := f.rules()
+	if err != nil {
+		return now, false, err
+	}
+	kind := cmp.Or(now.Kind, old.Kind)
+	if rules.Excludes(f.path, now.Name, kind == manifest.Dir) {
+		return now, true, nil
+	}
+	return now, false, statErr
 }
 
 // Filter returns what a scan of a tree leaves out, whether or not it is on disk.

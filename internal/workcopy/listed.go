@@ -55,11 +55,9 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 // adds the directory if that is new, and deletes it if it has left the disk and
 // all that it held is listed.
 func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool, _ error) {
-	now, err := dir.stat(old.Name)
+	now, skip, err := dir.examine(&old)
 	switch {
-	case dir.excludes(old, now):
-		return false, nil
-	case err != nil:
+	case skip || err != nil: // no path leads through an unchanged file
 		return false, err
 	case now.Kind == manifest.Dir:
 		sub, err := dir.enter(old.Name)
@@ -85,11 +83,9 @@ func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool
 func (w *worker) visitListed(dir *folder, entries []known) error {
 	w.Tally.Paths.Add(uint64(len(entries)))
 	for _, old := range entries {
-		now, err := dir.stat(old.Name)
+		now, skip, err := dir.examine(&old)
 		switch {
-		case dir.excludes(old, now):
-			continue
-		case err != nil:
+		case skip || err != nil:
 		case old.Kind == manifest.Absent && now.Kind == manifest.Absent && w.Unknown != nil:
 			err = w.Unknown(manifest.Join(dir.path, old.Name))
 		default:

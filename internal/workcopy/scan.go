@@ -110,10 +110,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 	if err != nil {
 		return err
 	}
-	if root.rules, err = root.readIgnoreFile(s.Exclude); err != nil {
-		root.release()
-		return err
-	}
+	root.exclusions.rules = s.Exclude
 	c := &crew{Scan: s, tasks: make(chan task, 4*Workers())}
 	c.ctx, c.abort = context.WithCancelCause(parent)
 	defer c.abort(nil)
@@ -238,11 +235,8 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 }
 
 func (w *worker) visitName(dir *folder, old *excerpted, beneath excerpt) error {
-	now, err := dir.stat(old.Name)
-	if old.vouchesFor(now) || dir.excludes(old.known, now) {
-		return nil
-	}
-	if err != nil {
+	now, skip, err := dir.examine(&old.known)
+	if skip || err != nil {
 		return err
 	}
 	return w.compare(dir, old.known, now, beneath, old.omitted)
@@ -250,9 +244,6 @@ func (w *worker) visitName(dir *folder, old *excerpted, beneath excerpt) error {
 
 // visit compares one name, and everything beneath it, with its record.
 func (w *worker) visit(dir *folder, old, now known) error {
-	if old.vouchesFor(now) {
-		return nil
-	}
 	return w.compare(dir, old, now, nil, old.Kind == manifest.Dir)
 }
 
