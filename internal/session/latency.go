@@ -15,9 +15,6 @@ import (
 const (
 	// latencyKept is how long a measurement counts.
 	latencyKept = 7 * 24 * time.Hour
-	// typicalReply is the size of reply by which mirrors are compared. It makes a
-	// weak uplink count as distance: 20 ms at 50 Mbit/s, and 200 ms at 5.
-	typicalReply = 128 << 10
 	// nearMargin is how much slower than the quickest mirror another may be, at the
 	// least, and still be near. It is wider than the spread within a continent's
 	// well-connected hosts, and narrower than an ocean.
@@ -64,9 +61,7 @@ func (l *latencies) quickest() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.expire()
-	return slices.SortedFunc(maps.Keys(l.measured), func(a, b string) int {
-		return cmp.Compare(l.measured[a].Latency, l.measured[b].Latency)
-	})
+	return slices.SortedFunc(maps.Keys(l.measured), l.compare)
 }
 
 // sample is one request's timing.
@@ -121,9 +116,8 @@ func (l *latencies) rank(mirrors []trust.Mirror) (r ranking) {
 	l.expire()
 	anyFresh := slices.ContainsFunc(mirrors, func(m trust.Mirror) bool { return m.Fresh })
 	var measured []string
-	cost := map[string]time.Duration{} // the time to get a typical reply
 	for _, m := range mirrors {
-		known, ok := l.measured[m.URL]
+		_, ok := l.measured[m.URL]
 		switch {
 		case anyFresh && !m.Fresh:
 			r.stale = append(r.stale, m.URL)
@@ -131,23 +125,26 @@ func (l *latencies) rank(mirrors []trust.Mirror) (r ranking) {
 			r.unmeasured = append(r.unmeasured, m.URL)
 		default:
 			measured = append(measured, m.URL)
-			cost[m.URL] = known.Latency + time.Duration(typicalReply/float64(m.Capacity())*float64(time.Second))
 		}
 	}
 	if len(measured) == 0 {
 		return r
 	}
 
-	byCost := func(a, b string) int { return cmp.Compare(cost[a], cost[b]) }
-	best := slices.MinFunc(measured, byCost)
-	limit := cost[best] + max(nearMargin, l.measured[best].Latency/2)
+	best := l.measured[slices.MinFunc(measured, l.compare)].Latency
+	limit := best + max(nearMargin, best/2)
 	for _, url := range measured {
-		if cost[url] <= limit {
+		if l.measured[url].Latency <= limit {
 			r.near = append(r.near, url)
 		} else {
 			r.far = append(r.far, url)
 		}
 	}
-	slices.SortStableFunc(r.far, byCost)
+	slices.SortStableFunc(r.far, l.compare)
 	return r
+}
+
+// compare puts the quicker of two measured mirrors first. The caller holds mu.
+func (l *latencies) compare(a, b string) int {
+	return cmp.Compare(l.measured[a].Latency, l.measured[b].Latency)
 }

@@ -126,15 +126,15 @@ func TestAClientThatMovesFindsItsNewNeighbours(t *testing.T) {
 	})
 }
 
-func TestAWeakUplinkCountsAsDistance(t *testing.T) {
+func TestRankPutsCurrentBeforeNearAndNearBeforeHeavy(t *testing.T) {
 	l := loadLatencies("")
-	l.record([]sample{{url: "weak", latency: 5 * time.Millisecond}, {url: "strong", latency: nearby}, {url: "behind", latency: time.Millisecond}})
+	l.record([]sample{{url: "heavy", latency: distant}, {url: "light", latency: nearby}, {url: "behind", latency: time.Millisecond}})
 	got := l.rank([]trust.Mirror{
-		{URL: "weak", Uplink: 5e6 / 8, Fresh: true},
-		{URL: "strong", Uplink: 500e6 / 8, Fresh: true},
+		{URL: "heavy", Uplink: 500e6 / 8, Fresh: true},
+		{URL: "light", Fresh: true},
 		{URL: "behind", Uplink: 500e6 / 8},
 	})
-	if !slices.Equal(got.near, []string{"strong"}) || !slices.Equal(got.far, []string{"weak"}) || !slices.Equal(got.stale, []string{"behind"}) {
+	if !slices.Equal(got.near, []string{"light"}) || !slices.Equal(got.far, []string{"heavy"}) || !slices.Equal(got.stale, []string{"behind"}) {
 		t.Errorf("ranked %+v", got)
 	}
 }

@@ -3,8 +3,6 @@ package trust
 import (
 	"cmp"
 	"slices"
-
-	"github.com/harborline/slipway/internal/units"
 )
 
 // ParseMirrors decodes a mirror list without checking who signed it. It is for
@@ -17,24 +15,19 @@ func ParseMirrors(note []byte) (MirrorList, error) {
 	return list, nil
 }
 
-// Capacity is the mirror's uplink, or a modest guess if it hasn't been measured.
-func (m Mirror) Capacity() units.Rate {
-	const unmeasured = 10e6 / 8
-	return cmp.Or(m.Uplink, unmeasured)
-}
-
 // Shuffle returns the mirrors in a random order, with those that were keeping up
 // before the others. A mirror's chance to come early is in proportion to its
-// capacity, so readers who each shuffle the list load the mirrors evenly. exp
+// uplink, so readers who each shuffle the list load the mirrors evenly. exp
 // gives exponentially distributed numbers.
 func Shuffle(mirrors []Mirror, exp func() float64) []Mirror {
+	const unmeasured = 10e6 / 8
 	type entrant struct {
 		Mirror
 		key float64
 	}
 	entrants := make([]entrant, len(mirrors))
 	for i, m := range mirrors {
-		entrants[i] = entrant{m, exp() / float64(m.Capacity())}
+		entrants[i] = entrant{m, exp() / cmp.Or(float64(m.Uplink), unmeasured)}
 	}
 	slices.SortFunc(entrants, func(a, b entrant) int {
 		switch {

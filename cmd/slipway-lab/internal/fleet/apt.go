@@ -56,6 +56,9 @@ func (o Apt) Run(ctx context.Context, site *Site, out io.Writer) error {
 	if err := writeAptRepository(tree, site.Tree.Seed); err != nil {
 		return err
 	}
+	if err := signRelease(ctx, site.Scratch, filepath.Join(tree, "dists/stable")); err != nil {
+		return err
+	}
 	c, err := cluster.Init(ctx, cluster.Options{Binary: o.Binary, Dir: site.Scratch, Logs: site.Logs, Retention: time.Hour,
 		Place: site.Origin.Do, Origins: []string{fmt.Sprintf("%s:%d", site.Origin.Addr, originPort)}})
 	if err != nil {
@@ -192,7 +195,7 @@ func timeInstall(ctx context.Context, site *Site, region roster.Region, setUp ap
 	conf += fmt.Sprintf(`Dir "%s"; Dir::State::status "%[1]s/status"; APT::Architecture "amd64"; APT::Sandbox::User ""; Acquire::Retries "0"; Acquire::Languages "none";`, dir)
 	err = writeFiles(dir, map[string][]byte{
 		"apt.conf":             []byte(conf + "\n"),
-		"etc/apt/sources.list": []byte("deb [trusted=yes] " + url + " stable main\n"),
+		"etc/apt/sources.list": []byte("deb [signed-by=" + site.Scratch + "/key.gpg] " + url + " stable main\n"),
 		"status":               nil, "var/lib/apt/lists/lock": nil, "var/cache/apt/archives/lock": nil,
 	})
 	if err != nil {
@@ -236,6 +239,15 @@ func writeAptRepository(dir string, seed uint64) error {
 	files["dists/stable/Release"] = fmt.Appendf(nil, "Suite: stable\nComponents: main\nArchitectures: amd64\nDate: %s\nSHA256:\n %x %d main/binary-amd64/Packages\n %x %d main/binary-amd64/Packages.gz\n",
 		time.Now().UTC().Format(time.RFC1123), sha256.Sum256(index.Bytes()), index.Len(), sha256.Sum256(packed.Bytes()), packed.Len())
 	return writeFiles(dir, files)
+}
+
+// signRelease writes InRelease, and its key as key.gpg in home. Without that file,
+// apt would ask every server in its list for it, one after another.
+func signRelease(ctx context.Context, home, suite string) error {
+	const script = `gpg --batch --passphrase '' --quick-generate-key lab ed25519 sign never &&
+		gpg --export >"$HOME/key.gpg" && gpg --clearsign -o "$1/InRelease" "$1/Release"`
+	_, err := process.Command{Path: "sh", Args: []string{"-c", script, "sh", suite}, Env: []string{"HOME=" + home}}.Output(ctx)
+	return err
 }
 
 func writeFiles(dir string, files map[string][]byte) (err error) {
