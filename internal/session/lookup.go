@@ -150,8 +150,12 @@ func (s *Session) SaveTop(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	_ = s.locate(ctx, nil, wire.Content) // an early lookup of "" brings it
-	if o, err := s.Get(ctx, s.root.Tree); err == nil {
+	_ = s.locate(ctx, nil, wire.Content) // waits for any early lookup, which may bring it
+	if !s.recent.has(s.root.Tree) {
+		top := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: wire.Content, Paths: []string{""}}
+		_ = s.await(ctx, s.reader.startLookup(ctx, s.holder, s.memory, top, 1))
+	}
+	if o, ok := s.recent.get(s.root.Tree); ok {
 		s.save(o)
 	}
 }
