@@ -189,6 +189,6 @@ func askNode(ctx context.Context, url string) (s Status, err error) {
 	}
 	list, _ := node.Mirrors(ctx) // a new leader may have none yet
 	s.listed = bytes.Count(list, []byte("\nmirror "))
-	s.View, err = node.Fleet(ctx)
+	err = node.Fleet(ctx, &s.View)
 	return s, err
 }

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -66,11 +65,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-// Fleet returns an origin node's copy of the leader's view of the mirrors.
-func (c *Client) Fleet(ctx context.Context) (fleet.View, error) {
-	var view fleet.View
-	err := c.do(ctx, request{path: PathFleet, versioned: true}, decodeJSON(&view, maxFleetView))
-	return view, err
+// Fleet decodes into view an origin node's copy of the leader's view of the
+// mirrors. The caller brings the type, a fleet.View, so that clients needn't
+// import that package.
+func (c *Client) Fleet(ctx context.Context, view any) error {
+	return c.do(ctx, request{path: PathFleet, versioned: true}, decodeJSON(view, maxFleetView))
 }
 
 // Root returns a version's signed root. It counts as a read of that version,
