@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
@@ -17,9 +15,9 @@ import (
 )
 
 const (
-	// requestBytes is the most content in one request. One TCP connection has
-	// about this much in flight, so a distant server needs several at once.
-	requestBytes = 4 << 20
+	// batchBytes is how much content is handed to the pool at a time, where more is
+	// to follow. The pool cuts it into requests.
+	batchBytes = 4 << 20
 	// A file larger than maxCachedFile bypasses the disk cache, and a session
 	// adds at most cacheAllowance, so that no download flushes the index out.
 	maxCachedFile  = cacheCapacity / 4
@@ -216,17 +214,17 @@ func (s *Session) readRun(ctx context.Context, r run, buffer []byte) error {
 }
 
 // fetchPieces calls each for every piece, by its index, with its object from memory
-// or a server. Calls may be concurrent.
+// or a server.
 func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int, object.Object) error) error {
 	if len(pieces) == 0 {
 		return nil
 	}
 	uses := make(map[object.ID][]piece, len(pieces))
-	var distinct []piece
+	var items []fetch.Item
 	for _, p := range pieces {
 		uses[p.ID] = append(uses[p.ID], p)
 		if len(uses[p.ID]) == 1 {
-			distinct = append(distinct, p)
+			items = append(items, fetch.Item{ID: p.ID, Size: int(p.Size)})
 		}
 	}
 	deliver := func(o object.Object) (err error) {
@@ -241,33 +239,5 @@ func (s *Session) fetchPieces(ctx context.Context, pieces []piece, each func(int
 		}
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, ids := range s.cutRequests(distinct) {
-		s.requests.Add(1)
-		group.Go(func() error {
-			defer s.requests.Add(-1)
-			return s.fetch(ctx, ids, deliver)
-		})
-	}
-	return group.Wait()
-}
-
-// cutRequests spreads pieces over the connections that are idle, or over as many more
-// requests as their size and number take.
-func (s *Session) cutRequests(pieces []piece) (requests [][]object.ID) {
-	var total, size uint64
-	for _, p := range pieces {
-		total += p.Size
-	}
-	conns := connsFor(int(total), int(s.conns.Load()-s.requests.Load()))
-	share := (total + uint64(conns) - 1) / uint64(conns)
-	for _, p := range pieces {
-		if len(requests) == 0 || size >= share || size+p.Size > requestBytes || len(requests[len(requests)-1]) == fetch.MaxBatch {
-			requests = append(requests, nil)
-			size = 0
-		}
-		requests[len(requests)-1] = append(requests[len(requests)-1], p.ID)
-		size += p.Size
-	}
-	return requests
+	return s.fetch(ctx, items, deliver)
 }

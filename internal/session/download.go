@@ -29,7 +29,7 @@ type Hooks struct {
 	Done func(manifest.Item, *unix.Stat_t) error
 }
 
-// batch is the work of about one request: small items, or part of a large file.
+// batch is about batchBytes of work: small items, or part of a large file.
 type batch struct {
 	parts    []part
 	size     uint64
@@ -93,8 +93,8 @@ func cut(items iter.Seq2[manifest.Item, error], emit func(*batch) error) error {
 			out.length = item.Size
 		}
 		for from := uint64(0); ; {
-			to := min(from+requestBytes, out.length)
-			if len(b.parts) == fetch.MaxBatch || b.size+to-from > requestBytes {
+			to := min(from+batchBytes, out.length)
+			if len(b.parts) == fetch.MaxBatch || b.size+to-from > batchBytes {
 				if err := emit(b); err != nil {
 					return err
 				}
@@ -152,10 +152,7 @@ func (d *download) write(ctx context.Context, b *batch) error {
 			}
 		}
 	}
-	var mu sync.Mutex // guards at
 	fill := func(i int, content []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
 		return d.fill(at, owners[i], content, pieces[i].Offset)
 	}
 	remote, runs := d.session.plan(pieces)

@@ -26,7 +26,7 @@ func get(t *testing.T, s *Session, dir string, paths ...string) error {
 func TestDownloadCopiesExactly(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		tree := files{
-			"big": testrepo.Binary(1, 2*requestBytes+1), "twin": testrepo.Binary(1, 2*requestBytes+1), "text": testrepo.Text(1, 1<<20),
+			"big": testrepo.Binary(1, 2*batchBytes+1), "twin": testrepo.Binary(1, 2*batchBytes+1), "text": testrepo.Text(1, 1<<20),
 			"empty": "", "void": testrepo.Folder, "bin/run": "#!/bin/sh", "link": "-> /etc/passwd", "odd/\xff\n\x1b": "odd",
 			strings.Repeat("n", 255): "long",
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
@@ -173,7 +174,7 @@ func (p *prefetcher) round(ctx context.Context, pending []pendingNode, size int)
 		ids[i] = l.id
 	}
 	nodes := make(map[object.ID]*manifest.Node, len(now))
-	if p.session.fetch(ctx, ids, func(o object.Object) (err error) {
+	if p.session.fetch(ctx, fetch.Unsized(ids...), func(o object.Object) (err error) {
 		if !p.recursive { // the names in a listing are often opened next
 			p.session.recent.add(o)
 		}

@@ -15,7 +15,7 @@ package session
 //  4. The first good answer starts a short timer, and whoever is silent when that
 //     runs out is dropped. So a dead, frozen or distant mirror costs no more.
 //  5. The timings are saved, and the mirrors ranked again. Those that offered the
-//     chosen version serve the session, and the rest stand by.
+//     chosen version share the session's transfers, and the rest stand by.
 //
 // Further waves go out only while no answer is good enough: more mirrors, then the
 // origin, and last the spares, which aren't on the list.
@@ -26,6 +26,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
@@ -39,6 +40,9 @@ const (
 	// The first wave has nearAsked near mirrors and explored untimed ones.
 	nearAsked = 4
 	explored  = 2
+	// maxPeers is how many of the mirrors that offered the version share a session's
+	// transfers. More would add handshakes, and no speed.
+	maxPeers = 4
 	// widestWave is the first wave of a client that knows too few near mirrors. It
 	// misses a region that has a fifth of the fleet about once in a thousand times.
 	widestWave = 32
@@ -54,9 +58,11 @@ type serverSet struct {
 	// those in repo.toml, and those that have answered this client before.
 	spares []server
 
-	firstWave  int            // how many of the mirrors are asked at once
-	shuffled   []trust.Mirror // the list that the mirrors come from
-	originURLs []string       // recognises an origin node, also among named servers
+	firstWave  int                      // how many of the mirrors are asked at once
+	peers      int                      // how many of them share the transfers
+	roundTrips map[server]time.Duration // of those that have answered
+	shuffled   []trust.Mirror           // the list that the mirrors come from
+	originURLs []string                 // recognises an origin node, also among named servers
 }
 
 func (set serverSet) named() bool { return len(set.origins) == 0 }
@@ -91,18 +97,18 @@ func (set serverSet) inOrder(servers []server) []server {
 	})
 }
 
-// preferring puts the given servers before the other mirrors, except for origin
-// nodes, which stay the last resort.
+// preferring puts the given servers before the other mirrors, as the ones to share
+// the transfers. Origin nodes stay the last resort.
 func (set serverSet) preferring(best ...server) serverSet {
-	if !set.named() {
-		best = slices.DeleteFunc(slices.Clone(best), set.isOrigin)
-	} else {
+	if set.named() {
 		best = slices.DeleteFunc(slices.Clone(best), func(c server) bool { return !slices.Contains(set.mirrors, c) })
+		set.mirrors = slices.Concat(best, without(set.mirrors, best))
+		return set
 	}
-	set.mirrors = slices.Concat(best, without(set.mirrors, best))
-	if !set.named() {
-		set.mirrors = set.mirrors[:min(len(set.mirrors), sampleSize)]
-	}
+	best = slices.DeleteFunc(slices.Clone(best), set.isOrigin)
+	mirrors := slices.Concat(best, without(set.mirrors, best))
+	set.mirrors = mirrors[:min(len(mirrors), sampleSize)]
+	set.peers = min(len(best), maxPeers)
 	return set
 }
 
@@ -149,7 +155,15 @@ func (set serverSet) feed(pool *fetch.Pool) {
 		}
 		return out
 	}
-	pool.SetSources(sources(set.mirrors), sources(set.origins)...)
+	peers := min(max(set.peers, 1), len(set.mirrors))
+	pool.Use(fetch.Sources{
+		Peers:       sources(set.mirrors[:peers]),
+		Standbys:    sources(set.mirrors[peers:]),
+		LastResorts: sources(set.origins),
+	})
+	for c, roundTrip := range set.roundTrips {
+		pool.SawRoundTrip(c, roundTrip)
+	}
 }
 
 // chooseServers is known, after fetching the mirror list if the client has none.
@@ -229,6 +243,12 @@ func shuffle(urls []string) []string {
 // learn saves how quickly the set's mirrors replied, and returns the set with
 // them ranked accordingly.
 func learn[T any](ctx context.Context, r *Reader, set serverSet, replies []reply[T]) serverSet {
+	set.roundTrips = map[server]time.Duration{}
+	for _, reply := range replies {
+		if reply.answered {
+			set.roundTrips[reply.from] = reply.latency
+		}
+	}
 	if set.named() || ctx.Err() != nil {
 		return set
 	}

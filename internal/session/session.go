@@ -32,7 +32,6 @@ type Session struct {
 	early      atomic.Pointer[lookupCall] // begun before the session, until it is awaited
 	patience   time.Duration              // with a lookup that isn't moving
 	conns      atomic.Int32               // connections open to the pool's first source
-	requests   atomic.Int32               // for pieces, under way
 	listingRun listingRun
 
 	*memory
@@ -97,48 +96,54 @@ func (s *Session) Load(ctx context.Context, id object.ID) (*manifest.Node, error
 
 // Get returns one verified object.
 func (s *Session) Get(ctx context.Context, id object.ID) (got object.Object, err error) {
-	err = s.fetch(ctx, []object.ID{id}, func(o object.Object) error {
+	err = s.fetch(ctx, fetch.Unsized(id), func(o object.Object) error {
 		got = o
 		return nil
 	})
 	return got, err
 }
 
-// fetch calls each once for every distinct id, never concurrently. It is the
+// fetch calls each once for every distinct item, never concurrently. It is the
 // only way by which a session gets content that it must have.
-func (s *Session) fetch(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
+func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
 	if err := s.hold.begin(ctx); err != nil {
 		return err
 	}
 	defer s.hold.end()
-	var remote []object.ID
-	seen := make(map[object.ID]bool, len(ids))
-	for _, id := range ids {
-		if seen[id] {
+	var remote []fetch.Item
+	wanted := make(map[object.ID]fetch.Item, len(items))
+	for _, item := range items {
+		if _, repeat := wanted[item.ID]; repeat {
 			continue
 		}
-		seen[id] = true
-		if o, ok := s.recent.get(id); !ok {
-			remote = append(remote, id)
+		wanted[item.ID] = item
+		if o, ok := s.recent.get(item.ID); !ok {
+			remote = append(remote, item)
 		} else if err := each(o); err != nil {
 			return err
 		}
 	}
-	for retried := false; len(remote) > 0; retried = true {
-		err := s.reader.pool.Fetch(ctx, remote, each)
-		incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
-		if !ok {
-			return err
-		}
-		if !retried {
-			remote = incomplete.IDs
-			err = s.findAnotherHolder(ctx, err)
-		}
-		if err != nil {
-			return fmt.Errorf("version %d: %w", s.root.Version, err)
-		}
+	if len(remote) == 0 {
+		return nil
 	}
-	return nil
+
+	err := s.reader.pool.FetchItems(ctx, remote, each)
+	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
+	if !ok {
+		return err
+	}
+	if err := s.findAnotherHolder(ctx, err); err != nil {
+		return fmt.Errorf("version %d: %w", s.root.Version, err)
+	}
+	var left []fetch.Item
+	for _, id := range incomplete.IDs {
+		left = append(left, wanted[id])
+	}
+	err = s.reader.pool.FetchItems(ctx, left, each)
+	if _, ok := errors.AsType[*fetch.IncompleteError](err); ok {
+		return fmt.Errorf("version %d: %w", s.root.Version, err)
+	}
+	return err
 }
 
 // findAnotherHolder follows a fetch that fell short. It looks for a server that still
@@ -163,7 +168,7 @@ func (s *Session) findAnotherHolder(ctx context.Context, cause error) error {
 
 // keep fetches objects into memory.
 func (s *Session) keep(ctx context.Context, ids []object.ID) error {
-	return s.fetch(ctx, ids, func(o object.Object) error {
+	return s.fetch(ctx, fetch.Unsized(ids...), func(o object.Object) error {
 		s.recent.add(o)
 		return nil
 	})

@@ -129,7 +129,7 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 		if err := st.extend(offset + st.ahead); err != nil {
 			return nil, err
 		}
-	} else if offset+st.ahead-min(st.ahead/2, requestBytes) >= st.next && st.next < st.item.Size {
+	} else if offset+st.ahead-min(st.ahead/2, batchBytes) >= st.next && st.next < st.item.Size {
 		st.ahead = min(max(4*st.ahead, length, minAhead), st.limit)
 		if err := st.extend(offset + st.ahead); err != nil {
 			return nil, err
