@@ -112,7 +112,7 @@ func TestTwentyFiveFilesTakeFourRoundTrips(t *testing.T) {
 		for i := range 2000 {
 			name := fmt.Sprintf("pool/%d/pkg%d/file", i%7, i)
 			if tree[name] = name; i%80 == 0 {
-				tree[name], names = testrepo.Text(uint64(i), 100*i), append(names, name)
+				tree[name], names = testrepo.Text(uint64(i), 12*i), append(names, name)
 			}
 		}
 		repo.Publish(tree)

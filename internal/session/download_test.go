@@ -58,8 +58,8 @@ func TestDownloadCopiesExactly(t *testing.T) {
 				t.Errorf("%q has %d bytes, mode %v and time %v", item.Path, len(got), info.Mode(), info.ModTime())
 			}
 		}
-		if n := repo.Origin.Requests(wire.PathObjects); n > 40 {
-			t.Errorf("%d requests", n)
+		if n := repo.Origin.Requests(wire.PathObjects); n > len(tree)/10 {
+			t.Errorf("%d requests for %d files", n, len(tree))
 		}
 	})
 }

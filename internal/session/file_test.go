@@ -68,11 +68,13 @@ func TestManyReadersOfACachedFile(t *testing.T) {
 		file := s.Open(t.Context(), must(s.ResolveToRead(t.Context(), "index")))
 		defer file.Close()
 
-		before := repo.Origin.Requests(wire.PathObjects)
+		const latency = 100 * time.Millisecond
+		repo.Origin.Break(away(latency))
+		start := time.Now()
 		var got strings.Builder
 		must(io.Copy(&got, io.NewSectionReader(file, 0, int64(len(content)))))
-		if n := repo.Origin.Requests(wire.PathObjects) - before; got.String() != content || n != 1 {
-			t.Errorf("small reads gave %d bytes in %d requests; want the file, and its changes at once", got.Len(), n)
+		if took := time.Since(start); got.String() != content || took != latency {
+			t.Errorf("small reads gave %d bytes in %v; want the file, and its changes at once", got.Len(), took)
 		}
 		var readers sync.WaitGroup
 		for seed := range uint64(maxStreams + 4) {

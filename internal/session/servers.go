@@ -14,8 +14,8 @@ package session
 //     does, asks up to 32, so that some are likely to be in its region.
 //  4. The first good answer starts a short timer, and whoever is silent when that
 //     runs out is dropped. So a dead, frozen or distant mirror costs no more.
-//  5. The timings are saved, and the mirrors ranked again. Those that offered the
-//     chosen version share the session's transfers, and the rest stand by.
+//  5. The timings are saved, and the mirrors ranked again. Up to four of those that
+//     answered share the session's transfers, and the rest stand by.
 //
 // Further waves go out only while no answer is good enough: more mirrors, then the
 // origin, and last the spares, which aren't on the list.
@@ -40,7 +40,7 @@ const (
 	// The first wave has nearAsked near mirrors and explored untimed ones.
 	nearAsked = 4
 	explored  = 2
-	// maxPeers is how many of the mirrors that offered the version share a session's
+	// maxPeers is how many of the mirrors that answered share a session's
 	// transfers. More would add handshakes, and no speed.
 	maxPeers = 4
 	// widestWave is the first wave of a client that knows too few near mirrors. It
@@ -97,8 +97,8 @@ func (set serverSet) inOrder(servers []server) []server {
 	})
 }
 
-// preferring puts the given servers before the other mirrors, as the ones to share
-// the transfers. Origin nodes stay the last resort.
+// preferring puts the given servers first among the mirrors that will share the
+// transfers. Origin nodes stay the last resort.
 func (set serverSet) preferring(best ...server) serverSet {
 	if set.named() {
 		best = slices.DeleteFunc(slices.Clone(best), func(c server) bool { return !slices.Contains(set.mirrors, c) })
@@ -106,6 +106,12 @@ func (set serverSet) preferring(best ...server) serverSet {
 		return set
 	}
 	best = slices.DeleteFunc(slices.Clone(best), set.isOrigin)
+	// A mirror that answered with an older version still has nearly every object.
+	for _, c := range without(set.mirrors, best) {
+		if _, answered := set.roundTrips[c]; answered {
+			best = append(best, c)
+		}
+	}
 	mirrors := slices.Concat(best, without(set.mirrors, best))
 	set.mirrors = mirrors[:min(len(mirrors), sampleSize)]
 	set.peers = min(len(best), maxPeers)
