@@ -32,3 +32,10 @@ runner's own. Losing only the store needed no operator, so it also became one of
 The drills were written from the design and the manual, not from the fixes. `left-behind` at once failed 3 seeds of 5 on a build that passed the plain
 reproduction. With the cut still in place, a publisher that keeps no state was acknowledged by the old nodes in about one try of four, though it could
 reach the recovered node too. It takes a load to show that, since each try is a race.
+
+## Where a drill was wrong
+
+In one `backup` run of 45 drills, the power failed 30 ms after an acknowledgement. Mirrors had that version's root and none had all of it, so `recover`
+refused and named the `--up-to` that gives it up, as the manual says. The drill took the refusal for a failure. Its operator now follows that advice. What
+the recovery owes is unchanged: every version that a mirror was seen to offer, or with a majority of disks every one that was acknowledged.
+Half of the seeds now lose the disks just after a large publish, since 24 more runs didn't meet the case by chance.

@@ -16,6 +16,9 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 )
 
+// bulk is the size of a file that takes a while to copy.
+const bulk = 12e6
+
 type disaster struct {
 	name    string
 	origins []int // the sizes that the seed chooses from
@@ -45,7 +48,7 @@ func Drills() (names []string) {
 // replaceStores gives each node in turn an old, empty or damaged store beside its current
 // log, and goes on as soon as the leader calls it healthy. A copy takes several seconds.
 func (d *drill) replaceStores() error {
-	const bulk, downlink, uplink = 12e6, 20 * roster.Mbit, 1000 * roster.Mbit
+	const downlink, uplink = 20 * roster.Mbit, 1000 * roster.Mbit
 	for _, n := range d.members {
 		if _, err := d.takeBackup(n); err != nil {
 			return err
@@ -172,6 +175,9 @@ func (d *drill) loseEveryDisk() (n *node, backedUp uint64, err error) {
 		return nil, 0, err
 	}
 	d.publishAWhile()
+	if d.oneIn(2) { // so that mirrors have heard of a version that none has whole
+		d.ledger.AddBulk(d.ctx, bulk)
+	}
 	err = errors.Join(d.cutPower(d.members...), n.restore(n.backups[0]))
 	d.note(n, history.RollBack, "")
 	return n, backedUp, err

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
@@ -21,6 +23,10 @@ const (
 	drillRetention = time.Hour
 	// resumeLimit is how soon publishing must go on once the operator has done what the manual says.
 	resumeLimit = 30 * time.Second
+	// maxGivenUp is more versions than the drills' publishers have under way at once.
+	maxGivenUp = 5
+
+	exitUnavailable = 6
 )
 
 // A drill is a disaster that needs the operator, whose part it plays by the manual.
@@ -30,6 +36,9 @@ type drill struct {
 	ledger    *workload.Ledger
 	usersRepo string // the repo.toml that was handed out
 }
+
+// upToAdvice is how "recover" says to go on without a version that nobody has whole.
+var upToAdvice = regexp.MustCompile(`give it up with --up-to (\d+)`)
 
 // errAbandoned ends a drill whose record already says what went wrong.
 var errAbandoned = errors.New("the drill was abandoned")
@@ -167,6 +176,17 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	command := n.Command
 	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
 	output, err := command.Output(d.ctx)
+	// A version that was on its way to the mirrors has to be given up by name. That excuses
+	// nothing: the judge still asks for all up to kept.
+	for tries := 1; tries < maxGivenUp && cluster.ExitCode(err) == exitUnavailable; tries++ {
+		advice := upToAdvice.FindStringSubmatch(err.Error())
+		if advice == nil {
+			break
+		}
+		f.Detail = advice[0]
+		command.Args = append(command.Args, "--up-to", advice[1])
+		output, err = command.Output(d.ctx)
+	}
 	var result struct{ Version uint64 }
 	if err == nil {
 		err = json.Unmarshal([]byte(output), &result)
@@ -176,7 +196,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 		return f, errAbandoned
 	}
 	f.Fresh = result.Version
-	f.Detail = output
+	f.Detail += output
 	d.members = []*node{n}
 	return f, n.Start()
 }
