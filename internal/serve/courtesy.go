@@ -3,15 +3,17 @@ package serve
 import "github.com/harborline/slipway/internal/units"
 
 const (
-	// courtesyTicks is the longest that readers behind a proxy are slowed at a time.
-	courtesyTicks = 40
+	// courtesyTicks is the longest that readers are slowed in vain at a time.
+	courtesyTicks = 100
 	// courtesyRest is how many ticks of full speed earn one of those back.
 	courtesyRest = 4
 )
 
 // courtesy stands in for the [governor] where a proxy owns the sockets, so that
 // nobody can tell whether the link is full. A lasting crowd of readers is slowed
-// whenever a version is passed on, but for at most a fifth of the time.
+// whenever a version is passed on. If that traffic takes up about what they gave
+// up, the link is full. Otherwise they were slowed in vain, which may happen for at
+// most a fifth of the time.
 type courtesy struct {
 	crowded int        // ticks in a row with a crowd
 	usual   units.Rate // what the crowd takes when it isn't slowed
@@ -34,10 +36,12 @@ func (c *courtesy) observe(readers int, read, urgent units.Rate) units.Rate {
 		c.exhausted = false
 	}
 	if wanted && !c.exhausted {
-		c.debt += courtesyRest
+		if urgent < c.usual/2 || urgent > c.usual*3/2 {
+			c.debt += courtesyRest
+		}
 		return c.usual / leastShare
 	}
 	c.debt = max(c.debt-1, 0)
-	c.usual = (3*c.usual + read) / 4
+	c.usual = (7*c.usual + read) / 8
 	return 0
 }

@@ -150,7 +150,12 @@ func TestReadersBehindAProxyMakeWayBriefly(t *testing.T) {
 	if got := run(20, minCrowd, usual/10); got != 20 {
 		t.Errorf("a publish was made way for in %d ticks of 20", got)
 	}
-	if got := run(10_000, minCrowd, usual); got > 2050 {
-		t.Errorf("endless relaying slowed readers for %d ticks of 10,000", got)
+	if got := run(1000, minCrowd, usual); got != 1000 {
+		t.Errorf("relaying that filled the link was made way for in %d ticks of 1,000", got)
+	}
+	for _, urgent := range []units.Rate{usual / 10, usual * 10} {
+		if got := run(10_000, minCrowd, urgent); got > 2100 {
+			t.Errorf("endless relaying at %v slowed readers for %d ticks of 10,000", urgent, got)
+		}
 	}
 }
