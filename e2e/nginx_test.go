@@ -25,6 +25,8 @@ http {
             proxy_pass http://%s/;
             proxy_http_version 1.1;
             proxy_buffering off;
+            proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
+            proxy_set_header Slipway-Connection $connection;
         }
     }
 }`

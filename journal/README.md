@@ -41,6 +41,10 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
+| | [whole-sessions](whole-sessions.md) | Do a second HTTP server and an allocator pay in whole sessions, and where is the roofline? |
+| | [fair-shares](fair-shares.md) | How does a server stay open to all, in bounded memory and files? |
+| | [readers-last](readers-last.md) | How do readers give way on a full link, with no setting? |
+| | [unpinned](unpinned.md) | How do unchanged machines and caches live with versions? |
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
 | | [client-lookups](client-lookups.md) | How do 25 files arrive in three round trips, verified? |

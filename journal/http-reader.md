@@ -10,6 +10,8 @@ were each pinned to the same two cores, with their data in tmpfs. The tree is th
 wrk's rate counts the requests that its first threads make while the others load the list, which
 flatters both servers alike. So the server's CPU time per request is given too.
 
+The express lane and the cache's allocator were [later taken out](whole-sessions.md).
+
 ## Small files in a small tree: the express lane
 
 On `net/http` with a 20 MiB cache of verified files, the first version did a third of nginx's rate.

@@ -24,4 +24,4 @@ stayed, and a publish of a few bytes took 18 s. They would also slow the failove
 So the queue must stay empty, and the node now has the cap that mirrors had. It covers the public port only.
 
 **What it costs.** Readers got 81 Mbit/s instead of 95, and the operator must know the link's rate. With no limit set, a crowd can still stop publishing, though nothing
-acknowledged is at risk. A node could find the rate by watching the round trip to its peers, but that is a congestion control of our own.
+acknowledged is at risk. A node could find the rate by watching the round trip to its peers, but that is a congestion control of our own, which [came later](readers-last.md).

@@ -26,6 +26,7 @@ contents:
   # dnf's own folder for plugins depends on the release of Python; see docs/reading.md.
   - { src: packaging/dnf/slipway.py, dst: /usr/share/slipway/dnf/slipway.py }
   - { src: packaging/pacman/pacman, dst: /usr/share/slipway/pacman }
+  - { src: packaging/nginx/cache.conf, dst: /usr/share/slipway/nginx-cache.conf }
   - { src: docs, dst: /usr/share/doc/slipway, type: tree }
   - { src: packaging/prometheus/alerts.yml, dst: /usr/share/slipway/alerts.yml }
   - { src: LICENSE, dst: /usr/share/doc/slipway/copyright }

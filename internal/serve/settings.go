@@ -18,7 +18,7 @@ type Settings struct {
 	// plain mirror is being replaced. See journal/unpinned.md.
 	Unpinned []Alias `toml:"unpinned,omitempty"`
 	// TrustedProxies are believed about a client's address, as loopback always is.
-	TrustedProxies []Network `toml:"trusted_proxies,omitempty"`
+	TrustedProxies []Network `toml:"trusted_proxy,omitempty"`
 	// AccessLog is a file that gets a line for each request, or "-" for standard
 	// output. It is off by default because it stores clients' addresses and grows
 	// without limit. Turn it on for download counts. See journal/fair-shares.md.
