@@ -14,8 +14,8 @@ import (
 )
 
 // decisionWait is the longest that an announcement waits to say whether a patch
-// is coming. For all but very large changes that is known before the commit.
-const decisionWait = 200 * time.Millisecond
+// is coming. That is known before the commit, unless thousands of files changed.
+const decisionWait = 2 * time.Second
 
 // PatchNotes are those of recent versions, oldest first.
 type PatchNotes []trust.SignedPatch
@@ -72,7 +72,7 @@ func (b *Board) DropPatches(through uint64) {
 	})
 }
 
-// Deciding makes announcements wait, briefly, until decided is called. The origin
+// Deciding makes announcements wait until decided is called. The origin
 // calls it before it posts a root whose patch note may be about to follow.
 func (b *Board) Deciding(version uint64) (decided func()) {
 	b.update(func(s *State) bool {

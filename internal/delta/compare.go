@@ -14,7 +14,7 @@ import (
 type comparison struct {
 	source
 	goal *content
-	// Both are nil unless the contents are whole gzip files.
+	// Both are nil unless the contents are from gzip files.
 	oldGzip, newGzip *deflate.File
 }
 
@@ -79,8 +79,8 @@ func (c *comparison) segment(chunks span) ([]byte, Stats) {
 	s.check = checksumOf(ids)
 
 	encoded := s.encode()
-	// A patch is compressed like any file, so its literals shrink about as the target did.
-	sent := len(encoded) - len(s.literals) + int(int64(len(s.literals))*int64(stored)/int64(len(target)))
+	// A patch is compressed like any file, so its literals shrink about as the objects did.
+	sent := len(encoded) - len(s.literals) + int(int64(len(s.literals))*int64(stored)/int64(len(output)))
 	if sent > stored-stored/4 || !rebuilds(encoded, memory, output) {
 		return nil, Stats{}
 	}

@@ -33,23 +33,26 @@ func Estimate(ctx context.Context, objects object.Getter, p Pair) (uint64, error
 		share, err = sampleGzip(ctx, objects, p)
 	}
 	if err == nil && share == 0 {
-		sample := added[len(added)/2]
-		share, err = sampleBytes(ctx, objects, p.around(dropped, sample, sampleReach), sample)
+		var compression float64
+		share, compression, err = sampleBytes(ctx, objects, p, dropped, added)
+		share *= compression
 	}
 	return uint64(share * float64(sizeOf(added))), err
 }
 
-// sampleBytes returns the bytes that a patch would save for each byte of a chunk.
-func sampleBytes(ctx context.Context, objects object.Getter, bases []manifest.Chunk, sample manifest.Chunk) (float64, error) {
-	base, err := load(ctx, objects, bases)
+// sampleBytes takes one added chunk. It returns the chunk's similarity to the
+// dropped ones near it, and its stored size over its plain size.
+func sampleBytes(ctx context.Context, objects object.Getter, p Pair, dropped, added []manifest.Chunk) (alike, compression float64, _ error) {
+	sample := added[len(added)/2]
+	base, err := load(ctx, objects, p.around(dropped, sample, sampleReach))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	o, err := objects.Get(ctx, sample.ID)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return similarity(base.bytes, o.Plain) * float64(len(o.Data)) / float64(o.Size), nil
+	return similarity(base.bytes, o.Plain), float64(len(o.Data)) / float64(o.Size), nil
 }
 
 // sampleGzip compares the first tokens of two files: no others can be found without reading on.
@@ -65,8 +68,7 @@ func sampleGzip(ctx context.Context, objects object.Getter, p Pair) (float64, er
 			return 0, err
 		}
 		sample := start.bytes[:min(len(start.bytes), gzipSample)]
-		file, _ := deflate.Parse(sample, gzipLimits(len(sample))) // it ends at the cut
-		tokens[i] = file.Tokens
+		tokens[i] = deflate.Join(sample, deflate.ParsePiece(sample, 0, len(sample), gzipLimits(len(sample)))).Tokens
 	}
 	return similarity(tokens[0], tokens[1]), nil
 }

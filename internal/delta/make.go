@@ -2,23 +2,18 @@ package delta
 
 import (
 	"context"
-	"errors"
 	"io"
 	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/delta/deflate"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
 const (
-	// MaxGzip is the largest gzip file that is compared by its tokens. That takes
-	// about six times its size in memory.
-	MaxGzip = 64 << 20
-	// window is how much of any other file is compared at a time, against twice
+	// window is how much of a file is compared by bytes at a time, against twice
 	// as much of the old one.
 	window = 8 << 20
 	// segmentSize is the output at which a segment is closed.
@@ -136,11 +131,8 @@ func (m *maker) patchFile(ctx context.Context, p Pair, emit func([]made) error) 
 			return err
 		}
 	}
-	c, err := m.compareGzip(ctx, p)
-	if err == nil {
-		return m.emitSegments(ctx, c, added, emit)
-	}
-	if !errors.Is(err, errNotGzip) {
+	added, err := m.patchGzip(ctx, p, dropped, added, emit)
+	if err != nil {
 		return err
 	}
 	for goal := range batches(added, window, func(c manifest.Chunk) int { return int(c.Size) }) {
@@ -149,7 +141,7 @@ func (m *maker) patchFile(ctx context.Context, p Pair, emit func([]made) error) 
 		if err != nil {
 			return err
 		}
-		if err := m.emitSegments(ctx, compareBytes(both[0], both[1]), goal, emit); err != nil {
+		if _, err := m.emitSegments(ctx, compareBytes(both[0], both[1]), goal, emit); err != nil {
 			return err
 		}
 	}
@@ -179,54 +171,9 @@ func (p Pair) around(dropped []manifest.Chunk, c manifest.Chunk, size int) []man
 	return dropped
 }
 
-// errNotGzip is a pair that can't be compared by its tokens.
-var errNotGzip = errors.New("not two sound gzip files within the limits")
-
-// gzipLimits is generous to real compressors, and bounds what a contrived file can cost.
-func gzipLimits(size int) deflate.Limits {
-	return deflate.Limits{Tokens: 3*size + maxTokens, Blocks: size/128 + 64}
-}
-
-// beginsAsGzip reports whether a pair may be compared by its tokens.
-func (p Pair) beginsAsGzip(ctx context.Context, objects object.Getter) (bool, error) {
-	if max(sizeOf(p.Old), sizeOf(p.New)) > MaxGzip {
-		return false, nil
-	}
-	first, err := objects.Get(ctx, p.New[0].ID)
-	return deflate.IsGzip(first.Plain), err
-}
-
-func (m *maker) compareGzip(ctx context.Context, p Pair) (*comparison, error) {
-	gzip, err := p.beginsAsGzip(ctx, m.objects)
-	if err != nil {
-		return nil, err
-	}
-	if !gzip {
-		return nil, errNotGzip
-	}
-	type parsed struct {
-		content *content
-		file    *deflate.File
-	}
-	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{p.Old, p.New}, func(ctx context.Context, chunks []manifest.Chunk) (parsed, error) {
-		c, err := m.load(ctx, chunks)
-		if err != nil {
-			return parsed{}, err
-		}
-		file, err := deflate.Parse(c.bytes, gzipLimits(len(c.bytes)))
-		if err != nil {
-			return parsed{}, errNotGzip
-		}
-		return parsed{c, file}, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return compareGzip(both[0].content, both[1].content, both[0].file, both[1].file), nil
-}
-
-// emitSegments covers those chunks of a comparison's goal that are wanted, which are in order.
-func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manifest.Chunk, emit func([]made) error) error {
+// emitSegments covers those chunks of a comparison's goal that are wanted, which are
+// in order. It returns those that it couldn't shrink.
+func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manifest.Chunk, emit func([]made) error) (left []manifest.Chunk, _ error) {
 	var spans []span
 	starts := c.goal.starts
 	for i, chunk := range c.goal.chunks {
@@ -247,7 +194,12 @@ func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manife
 		return segment, ctx.Err()
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return emit(slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }))
+	for i, s := range segments {
+		if s.encoded == nil {
+			left = append(left, c.goal.chunks[spans[i].first:spans[i].end]...)
+		}
+	}
+	return left, emit(slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }))
 }

@@ -1,102 +1,12 @@
 package deflate
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 )
 
-// A Block is a stretch of a gzip file: a deflate block, or what lies between two
-// deflate streams. Offsets in the file count bits.
-type Block struct {
-	Coding Coding // never ZlibCoded, which takes [File.Recipe] to find out
-	// The head runs from Start to Body, and the coded tokens from there to End.
-	Start, Body, End int
-	// The block's tokens are File.Tokens[From:To].
-	From, To int
-}
-
-// A File is a gzip file with its tokens. Its blocks cover it from the start.
-type File struct {
-	data   []byte
-	Blocks []Block
-	Tokens []byte
-}
-
 // Limits bound the memory and time that decoding takes.
 type Limits struct{ Tokens, Blocks int }
-
-// IsGzip reports whether data begins as a gzip member does.
-func IsGzip(data []byte) bool { return bytes.HasPrefix(data, []byte{0x1f, 0x8b, 8}) }
-
-// Parse decodes all the members of a gzip file. It checks no checksum. With an
-// error, it returns the blocks before the fault too.
-func Parse(data []byte, limits Limits) (*File, error) {
-	f := &File{data: data, Tokens: make([]byte, 0, min(limits.Tokens, 2*len(data)))}
-	d := &blockDecoder{bitReader: bitReader{data: data}, limit: limits.Tokens}
-	const trailerSize = 8
-	for member := 0; member == 0 || IsGzip(data[member:]); {
-		size, ok := headerSize(data[member:])
-		if !ok {
-			return f, ErrMalformed
-		}
-		d.bit = 8 * (member + size)
-		f.addFraming(d.bit)
-		for last := false; !last; {
-			if len(f.Blocks) >= limits.Blocks {
-				return f, ErrTooLarge
-			}
-			block, tokens, err := d.decode(f.Tokens)
-			if err != nil {
-				return f, err
-			}
-			f.Blocks = append(f.Blocks, block)
-			f.Tokens = tokens
-			last = peek(data, block.Start)&1 == 1
-		}
-		d.align()
-		member = min(d.bit/8+trailerSize, len(data))
-	}
-	f.addFraming(8 * len(data))
-	return f, nil
-}
-
-// addFraming covers the file from its last block to a bit offset.
-func (f *File) addFraming(end int) {
-	start := 0
-	if len(f.Blocks) > 0 {
-		start = f.Blocks[len(f.Blocks)-1].End
-	}
-	f.Blocks = append(f.Blocks, Block{Framing, start, end, end, len(f.Tokens), len(f.Tokens)})
-}
-
-// headerSize measures the header of a gzip member (RFC 1952, section 2.3).
-func headerSize(member []byte) (size int, ok bool) {
-	const fixedSize = 10
-	const hasChecksum, hasExtra, hasName, hasComment = 2, 4, 8, 16
-	if !IsGzip(member) || len(member) < fixedSize+2 {
-		return 0, false
-	}
-	flags := member[3]
-	size = fixedSize
-	if flags&hasExtra != 0 {
-		size += 2 + int(binary.LittleEndian.Uint16(member[size:]))
-	}
-	for _, text := range []byte{hasName, hasComment} {
-		if flags&text == 0 {
-			continue
-		}
-		length := bytes.IndexByte(member[min(size, len(member)):], 0)
-		if length < 0 {
-			return 0, false
-		}
-		size += length + 1
-	}
-	if flags&hasChecksum != 0 {
-		size += 2
-	}
-	return size, size <= len(member)
-}
 
 // A Run is consecutive deflate blocks, from a bit offset.
 type Run struct{ Start, Blocks int }

@@ -50,14 +50,22 @@ func compress(plain []byte, level int, header gzip.Header) []byte {
 	return out.Bytes()
 }
 
+func parse(data []byte, pieceSize int) *File {
+	var pieces []Piece
+	for from := 0; from < len(data); from += pieceSize {
+		pieces = append(pieces, ParsePiece(data, from, min(from+pieceSize, len(data)), roomy))
+	}
+	return Join(data, pieces...)
+}
+
 // roundTrip checks that a file can be made again, and returns its recipes.
 func roundTrip(t rapid.TB, data []byte) (recipes []Recipe) {
 	t.Helper()
-	file, err := Parse(data, roomy)
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := parse(data, 20_000)
 	for _, b := range file.Blocks {
+		if b.Coding == Framing && b.End-b.Start > 8*100 {
+			t.Fatalf("bits %d to %d weren't parsed", b.Start, b.End)
+		}
 		recipes = append(recipes, file.Recipe(b))
 	}
 	again, err := Encode(nil, 0, recipes, file.Tokens)
@@ -127,10 +135,7 @@ func TestZlibsChoicesStayAsReleased(t *testing.T) {
 
 func TestRunsDecodeFromAnyBlock(t *testing.T) {
 	data := compress(mixture(4, 400_000), gzip.DefaultCompression, gzip.Header{})
-	file, err := Parse(data, roomy)
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := parse(data, len(data))
 	for _, b := range file.Blocks[1 : len(file.Blocks)-1] {
 		tokens, err := AppendTokens(nil, data[b.Start/8:(b.End+7)/8], []Run{{b.Start % 8, 1}}, roomy)
 		if err != nil || !bytes.Equal(tokens, file.Tokens[b.From:b.To]) {
@@ -142,22 +147,22 @@ func TestRunsDecodeFromAnyBlock(t *testing.T) {
 func TestLimitsStopAParse(t *testing.T) {
 	data := compress(make([]byte, 1<<20), gzip.HuffmanOnly, gzip.Header{})
 	for _, limits := range []Limits{{Tokens: 1000, Blocks: 1000}, {Tokens: 1 << 24, Blocks: 3}} {
-		if _, err := Parse(data, limits); !errors.Is(err, ErrTooLarge) {
+		if p := ParsePiece(data, 0, len(data), limits); len(p.tokens) > limits.Tokens || len(p.blocks) > limits.Blocks {
+			t.Errorf("with %+v: got %d blocks", limits, len(p.blocks))
+		}
+		if _, err := AppendTokens(nil, data, []Run{{80, 10}}, limits); !errors.Is(err, ErrTooLarge) {
 			t.Errorf("with %+v: got %v", limits, err)
 		}
 	}
 }
 
-// Whatever parses has recipes that can be followed.
+// Any bytes have recipes that can be followed.
 func FuzzParse(f *testing.F) {
 	for level := gzip.HuffmanOnly; level <= 1; level++ {
 		f.Add(compress(mixture(5, 2000), level, gzip.Header{Name: "a"}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		file, err := Parse(data, roomy)
-		if err != nil {
-			return
-		}
+		file := parse(data, 500)
 		var recipes []Recipe
 		for _, b := range file.Blocks {
 			recipes = append(recipes, file.Recipe(b))
@@ -184,8 +189,6 @@ func BenchmarkParse(b *testing.B) {
 	data := compress(mixture(6, 4<<20), gzip.DefaultCompression, gzip.Header{})
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		if _, err := Parse(data, roomy); err != nil {
-			b.Fatal(err)
-		}
+		parse(data, 1<<20)
 	}
 }

@@ -53,15 +53,16 @@ type decoding uint16
 func (d decoding) symbol() int { return int(d >> 4) }
 func (d decoding) length() int { return int(d & 15) }
 
-// possible reports whether a prefix code can have these lengths. It may leave codes unused.
-func possible(lengths []uint8) bool {
+// unused returns how many of the longest codes these lengths leave room for. It
+// is negative if no prefix code can have them.
+func unused(lengths []uint8) int {
 	room := 1 << maxCodeBits
 	for _, length := range lengths {
 		if length > 0 {
 			room -= 1 << (maxCodeBits - length)
 		}
 	}
-	return room >= 0
+	return room
 }
 
 // A decoder finds the symbol that some bits begin with.
@@ -126,7 +127,7 @@ func readLengths(r *bitReader, blockType int) (c codeLengths, err error) {
 	for _, symbol := range headerOrder[:4+r.read(4)] {
 		headerLengths[symbol] = uint8(r.read(3))
 	}
-	if !possible(headerLengths[:]) {
+	if unused(headerLengths[:]) < 0 {
 		return c, ErrMalformed
 	}
 	var header decoder
@@ -155,7 +156,7 @@ func readLengths(r *bitReader, blockType int) (c codeLengths, err error) {
 			lengths = append(lengths, length)
 		}
 	}
-	if len(lengths) > literals+distances || r.overrun() || !possible(lengths[:literals]) || !possible(lengths[literals:]) {
+	if len(lengths) > literals+distances || r.overrun() || unused(lengths[:literals]) < 0 || unused(lengths[literals:]) < 0 {
 		return c, ErrMalformed
 	}
 	copy(c.literals[:], lengths[:literals])
