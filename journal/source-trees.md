@@ -7,7 +7,8 @@ The patterns are gitignore's, translated to regular expressions. A test writes 1
 `git ls-files`. One thing differs on purpose: git passes over a malformed pattern, and here that would publish what was meant to stay out, so it is an error.
 
 Ignore files count in every folder, and inside a tar, since one that is silently not obeyed is a leak. Looking for one in every directory added 15% to the CPU time of a scan
-that found nothing, so a folder's is read only when something in it has changed or is a directory.
+that found nothing, so a folder's is read only when something in it has changed or is a directory. That is still 5% of a profile, and with 100,000 files
+on a busy machine such a scan took 0.21 to 0.23 s against 0.3.0's 0.19.
 In a tar the file may come after the members that it names, so its patterns apply once all is read, and those members' bytes are uploaded in vain.
 
 | An excluded path that is already published | |

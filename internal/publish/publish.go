@@ -210,6 +210,9 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 	p.Progress.committing.Store(true)
 	request := p.Request
 	request.ID = ticket.ID
+	if (request.Sync || request.KeepTimes) && !ticket.Unfolds { // all three came with one release
+		return nil, errors.New("nothing was published: --sync and --keep-times need an origin of release 0.4.0 or later")
+	}
 	var body changes
 	request.Folding, body = edits.Folded(string(request.Scope))
 	if request.Folding == nil && request.Revert == 0 {
