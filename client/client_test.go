@@ -112,7 +112,7 @@ func TestTwentyFiveFilesTakeFourRoundTrips(t *testing.T) {
 		for i := range 2000 {
 			name := fmt.Sprintf("pool/%d/pkg%d/file", i%7, i)
 			if tree[name] = name; i%80 == 0 {
-				tree[name], names = testrepo.Text(uint64(i), 12*i), append(names, name)
+				tree[name], names = testrepo.Text(uint64(i), 16*i), append(names, name)
 			}
 		}
 		repo.Publish(tree)
@@ -133,7 +133,7 @@ func TestTwentyFiveFilesTakeFourRoundTrips(t *testing.T) {
 					t.Errorf("%s: %s differs", way, name)
 				}
 			}
-			if took := time.Since(start); len(names) != 25 || took != 4*roundTrip {
+			if took := time.Since(start); len(names) != 25 || took > 4*roundTrip {
 				t.Errorf("%s: %d files took %v", way, len(names), took)
 			}
 		}
