@@ -19,7 +19,9 @@ import (
 
 const (
 	nodeTimeout = 2 * time.Second
-	pollEvery   = 100 * time.Millisecond
+	// followerPatience is how long the followers get once the leader has answered.
+	followerPatience = 200 * time.Millisecond
+	pollEvery        = 100 * time.Millisecond
 )
 
 // Status is the origin and its fleet, as one node sees them. It comes from the
@@ -163,10 +165,17 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	for _, address := range repo.Origins {
 		ask(address)
 	}
+	var fullLinks []string
 	for heard := 0; heard != len(asked); heard++ { // asked grows
-		switch a := <-answers; {
+		a := <-answers
+		if a.LinkFull && !a.led() {
+			fullLinks = append(fullLinks, "the link of "+a.Name+" is full, so its readers are being slowed")
+		}
+		switch {
+		case best.led():
 		case a.led():
-			return a.Status, a.err
+			best, err = a.Status, a.err
+			defer time.AfterFunc(followerPatience, cancel).Stop()
 		case a.err != nil && best.Role == "":
 			err = fmt.Errorf("no origin node answers: %w", a.err)
 		case a.err != nil:
@@ -179,6 +188,7 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 			}
 		}
 	}
+	best.Problems = append(best.Problems, fullLinks...)
 	return best, err
 }
 

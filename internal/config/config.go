@@ -94,12 +94,18 @@ func checkValues(path string, text []byte, settings reflect.Type) error {
 		keys.Next()
 		for _, field := range reflect.VisibleFields(settings) {
 			name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			if !strings.EqualFold(cmp.Or(name, field.Name), string(keys.Node().Data)) {
+				continue
+			}
+			line := parser.Shape(keys.Node().Raw).Start.Line
 			unit, ok := reflect.New(field.Type).Interface().(encoding.TextUnmarshaler)
-			if !ok || !strings.EqualFold(cmp.Or(name, field.Name), string(keys.Node().Data)) {
+			if !ok && field.Type.Kind() == reflect.Slice {
+				return fail.As(fail.ErrUsage, "%s:%d: %s is a list: put [ and ] around its value", path, line, name)
+			} else if !ok {
 				continue
 			}
 			if err := unit.UnmarshalText(setting.Value().Data); err != nil {
-				return fail.As(fail.ErrUsage, "%s:%d: %w", path, parser.Shape(keys.Node().Raw).Start.Line, err)
+				return fail.As(fail.ErrUsage, "%s:%d: %w", path, line, err)
 			}
 		}
 	}

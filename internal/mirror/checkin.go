@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -142,7 +143,7 @@ func (m *Mirror) report() fleet.Report {
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
 		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share, SourcesSum: fleet.SumOf(place.Sources),
-		Problem: m.health.first(storing, syncing, listening, keepingUp, cleanUp),
+		Problem: cmp.Or(m.health.first(storing, syncing, listening, keepingUp, cleanUp), m.server.LinkProblem()),
 	}
 	m.describeLink(&report)
 	report.Earlier = map[uint64]time.Duration{}

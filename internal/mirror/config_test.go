@@ -17,6 +17,7 @@ func TestConfigMistakesAreNamedByLine(t *testing.T) {
 	for _, mistake := range []string{
 		`listen = "8080"`, `listen = 8080`, `advertise = "example.org"`, `download_limit = "10"`, `download_limit = 10`,
 		`disk_limit = "1,5GB"`, `once = "yes"`, `upload-limit = "1Mbit"`, `seed = /srv`,
+		`unpinned = "/debian=apt"`, `unpinned = ["debian"]`, `trusted_proxy = ["proxy"]`,
 	} {
 		check(t, os.WriteFile(path, []byte("data = \"copy\"\n"+mistake+"\n"), 0o644))
 		if _, err := LoadConfig(path); !errors.Is(err, fail.ErrUsage) || !strings.Contains(err.Error(), "mirror.toml:2:") {

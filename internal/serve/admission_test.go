@@ -20,16 +20,17 @@ type lobby struct {
 
 func newLobby(size int) *lobby { return &lobby{connTable: newConnTable(size, 1)} }
 
-func (l *lobby) connect(host int) (c, evicted *conn) {
+func (l *lobby) connect(host int) *conn {
 	l.now = l.now.Add(time.Millisecond)
-	c = &conn{peer: hostNumber(host)}
-	return c, l.add(c, l.now)
+	c := &conn{peer: hostNumber(host)}
+	l.add(c, l.now)
+	return c
 }
 
 // ask sends requests on new connections, and returns how many were admitted.
 func (l *lobby) ask(host, requests int, class trafficClass) (admitted int) {
 	for range requests {
-		c, _ := l.connect(host)
+		c := l.connect(host)
 		if h, _ := l.begin(c, c.peer, class, l.now); h != nil {
 			admitted++
 		} else {
@@ -74,7 +75,7 @@ func TestAnHonestCrowdIsNotCutAndLeavesRoomForMirrors(t *testing.T) {
 func TestWaitingConnectionsGiveWayByWaste(t *testing.T) {
 	l := newLobby(100)
 	for range connsPerHost {
-		c, _ := l.connect(1)
+		c := l.connect(1)
 		l.begin(c, c.peer, relaying, l.now)
 		l.end(c, l.now)
 	}

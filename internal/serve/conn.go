@@ -131,7 +131,9 @@ const (
 // fitUnsent gives the socket its share of allUnsent before a write, and returns it.
 func (c *conn) fitUnsent(write int) int {
 	limit := max(allUnsent>>bits.Len(uint(c.limits.conns.allBusy())), minUnsent)
-	if limit != c.unsentLimit && c.written.Load()+uint64(write) > minUnsent {
+	// Most connections never send that much, and are spared the system call.
+	reachable := c.written.Load()+uint64(write) > uint64(limit)
+	if reachable && (limit < c.unsentLimit || limit > 2*c.unsentLimit) {
 		c.unsentLimit = limit
 		limitUnsent(c.Conn, limit)
 	}

@@ -100,18 +100,6 @@ func (s *site) Latest(context.Context, bool) (uint64, error) { return s.board.St
 func (s *site) Hold(version uint64)                          { s.held.Store(version, true) }
 func (s *site) Status() wire.Status                          { return *s.status.Load() }
 
-// onHold has each read of a version call hook.
-func onHold(hook func(version uint64)) func(*Config) {
-	return func(c *Config) { c.Node = hookedNode{c.Node, hook} }
-}
-
-type hookedNode struct {
-	Node
-	hook func(version uint64)
-}
-
-func (n hookedNode) Hold(version uint64) { n.hook(version) }
-
 type faultyStore struct {
 	*store.Store
 	site *site
