@@ -91,6 +91,9 @@ It gained planned stops, vouches, stores lost under a current mark, and historie
   every freeing against the synced commit index, which showed the fault in 1 history of 1,000. A full disk is let off, since it must still serve. A disk that
   fails in any other way no longer serves after a restart.
 
+After the last fix, seeds 1 to 20,000 on three nodes and on five showed no violation and no stall, in a million faults. So did 10,000 of each size at a bare
+majority, just before the fix to the vote of a node with a lost entry.
+
 Each part was taken out in turn, with 500 histories of each kind and size:
 
 | Taken out | Histories that fail, of 2,000 | A script fails |
