@@ -47,6 +47,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [unpinned](unpinned.md) | How do unchanged machines and caches live with versions? |
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
+| | [client-choice](client-choice.md) | How does a client find near mirrors, without piling onto a few? |
+| | [stock-recipes](stock-recipes.md) | How are rsync, dnf and pacman kept from wrong results, and readers from stopping? |
 | | [client-lookups](client-lookups.md) | How do 25 files arrive in three round trips, verified? |
 | | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |
 | | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
