@@ -144,6 +144,15 @@ func TestRunsDecodeFromAnyBlock(t *testing.T) {
 	}
 }
 
+func TestWhatOnlyLooksLikeABlockIsPassedOver(t *testing.T) {
+	sound := compress(mixture(7, 200_000), gzip.HuffmanOnly, gzip.Header{})
+	decoy := compress(bytes.Repeat([]byte("Package: decoy\n"), 1000), gzip.HuffmanOnly, gzip.Header{})[10:200]
+	data := slices.Concat(decoy, sound[10:])
+	if p := ParsePiece(data, 0, len(data), roomy); len(p.blocks) == 0 || p.blocks[len(p.blocks)-1].End < 8*(len(data)-9) {
+		t.Fatalf("parsed only %+v", p.blocks)
+	}
+}
+
 func TestLimitsStopAParse(t *testing.T) {
 	data := compress(make([]byte, 1<<20), gzip.HuffmanOnly, gzip.Header{})
 	for _, limits := range []Limits{{Tokens: 1000, Blocks: 1000}, {Tokens: 1 << 24, Blocks: 3}} {

@@ -5,8 +5,13 @@ import (
 	"encoding/binary"
 )
 
-// searchReach is how many bytes [ParsePiece] looks through for a block.
-const searchReach = 256 << 10
+const (
+	// searchReach is how many bytes [ParsePiece] looks through for a block.
+	searchReach = 256 << 10
+	// A guess at a block is believed once provingBlocks follow from it. maxGuesses are tried.
+	provingBlocks = 3
+	maxGuesses    = 8
+)
 
 // A Block is a stretch of a gzip file: a deflate block, or whatever lies
 // between two. Offsets in the file count bits.
@@ -38,26 +43,53 @@ func IsGzip(data []byte) bool { return bytes.HasPrefix(data, []byte{0x1f, 0x8b, 
 // that the next piece wouldn't find. It stops at a fault or a limit, and checks no checksum.
 //
 // Unless a member begins at from, it has to guess where a block does. A wrong
-// guess is very rare, and costs only likeness: those blocks too can be made again.
+// guess that passes costs only likeness: those blocks too can be made again.
 func ParsePiece(data []byte, from, to int, limits Limits) Piece {
-	p := Piece{tokens: make([]byte, 0, min(limits.Tokens, 2*(to-from)))}
 	d := &blockDecoder{bitReader: bitReader{data: data, bit: 8 * from}, limit: limits.Tokens}
-	more := d.skipHeader() || d.findBlock(8*min(to, from+searchReach))
-	for more && len(p.blocks) < limits.Blocks && (d.bit < 8*to || !beginsBlock(data, d.bit)) {
-		block, tokens, err := d.decode(p.tokens)
-		if err != nil {
+	expected := min(limits.Tokens, 2*(to-from))
+	if d.skipHeader() {
+		p, _ := d.parse(expected, 8*to, limits.Blocks)
+		return p
+	}
+	var longest Piece
+	for range maxGuesses {
+		if !d.findBlock(8 * min(to, from+searchReach)) {
 			break
+		}
+		guess := d.bit
+		p, complete := d.parse(expected, 8*to, limits.Blocks)
+		if complete || len(p.blocks) >= provingBlocks {
+			return p
+		}
+		if len(p.tokens) > len(longest.tokens) {
+			longest = p
+		}
+		d.bit = guess + 1
+	}
+	return longest
+}
+
+// parse decodes blocks, for about so many bytes of tokens. complete says that it
+// reached the next piece, which begins at a bit offset, or the end of the data.
+func (d *blockDecoder) parse(expected, next, maxBlocks int) (p Piece, complete bool) {
+	p.tokens = make([]byte, 0, expected)
+	for d.bit < next || !beginsBlock(d.data, d.bit) {
+		block, tokens, err := d.decode(p.tokens)
+		if err != nil || len(p.blocks) == maxBlocks {
+			return p, false
 		}
 		p.blocks = append(p.blocks, block)
 		p.tokens = tokens
-		if last := peek(data, block.Start)&1 == 1; last {
+		if last := peek(d.data, block.Start)&1 == 1; last {
 			const trailerBits = 64
 			d.align()
 			d.bit += trailerBits
-			more = d.skipHeader()
+			if !d.skipHeader() {
+				return p, d.bit == 8*len(d.data)
+			}
 		}
 	}
-	return p
+	return p, true
 }
 
 // Join puts the pieces of data together, in order. What they don't cover is Framing.
@@ -137,7 +169,7 @@ func (d *blockDecoder) findBlock(end int) bool {
 }
 
 // beginsBlock reports whether a bit offset has a dynamic block's header whose
-// codes leave nothing unused, as every compressor's do and chance hardly ever does.
+// codes leave nothing unused, as a compressor's do and chance seldom does.
 func beginsBlock(data []byte, bit int) bool {
 	const countBits = typeBits + 5 + 5 + 4
 	head := peek(data, bit)
