@@ -48,6 +48,10 @@ The first swarm connected only to the ten neighbours that it was told of. Peer e
 
 Leaving it off would have flattered Slipway by a third, so it is on. Its other settings beyond the benchmark's were not tried one by one.
 
+One setting was a handicap. With several connections allowed from one address, each retry of a neighbour opened a duplicate, and each end closed a
+different one of the two. In a swarm of four, 2 runs of 6 then left a mirror unserved for over 10 s; at the default, none of 12 did. The table is from
+before that, and its second row is 3.3 and 3.1 s both ways when run alternately. At the default, each member needs an address of its own.
+
 Each host works out the torrents from the seed and the schedule, so nothing has to tell it of them while the run is on. The Python binding's
 `wait_for_alert` crashed one session in a few dozen; the script waits on a pipe instead.
 

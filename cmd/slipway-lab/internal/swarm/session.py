@@ -36,7 +36,6 @@ session = lt.session({
     "min_reconnect_time": 1,
     "max_failcount": 31,
     "inactivity_timeout": 86400,
-    "allow_multiple_connections_per_ip": True,
     # Enough is read ahead, and asked for, to fill a long path.
     "send_buffer_low_watermark": 1 << 20,
     "send_buffer_watermark": 4 << 20,
