@@ -44,6 +44,8 @@ type PoolOptions struct {
 	IdleTimeout time.Duration
 	// Limit is that of the sources' [Transport], if it has one.
 	Limit units.Rate
+	// Eager suits a pool that is used for seconds. See [schedule.Options].
+	Eager bool
 }
 
 // Pool fetches objects from a set of sources. It is safe for concurrent use, and
@@ -68,6 +70,7 @@ func NewPool(o PoolOptions) *Pool {
 		scheduler: schedule.New(schedule.Options{
 			IdleTimeout: cmp.Or(o.IdleTimeout, defaultIdleTimeout),
 			Limit:       o.Limit,
+			Eager:       o.Eager,
 			Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}),
 		jobs:     map[*schedule.Job]*job{},

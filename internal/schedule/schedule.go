@@ -43,6 +43,10 @@ type Options struct {
 	IdleTimeout time.Duration
 	// Limit is the most that the caller will read. Zero means no limit.
 	Limit units.Rate
+	// Eager starts with a wide window. That takes a quarter off a client's session,
+	// which is over before a narrow one has widened. It is off for mirrors, which
+	// measure their links once and may have very slow ones. See journal/mesh.md.
+	Eager bool
 	// Random makes receivers that want the same objects ask for different ones
 	// first, so that they can then trade.
 	Random *rand.Rand
@@ -52,6 +56,7 @@ type Options struct {
 type Scheduler struct {
 	idleTimeout time.Duration
 	random      *rand.Rand
+	firstLimit  int // of a new source
 
 	sources  []*Source               // in the caller's order
 	known    map[string]*Source      // those too that were sources once
@@ -65,14 +70,20 @@ type Scheduler struct {
 
 // New returns a Scheduler with no sources.
 func New(o Options) *Scheduler {
-	return &Scheduler{
+	s := &Scheduler{
 		idleTimeout: o.IdleTimeout,
 		random:      o.Random,
+		firstLimit:  firstLimit,
 		known:       map[string]*Source{},
 		awaited:     map[object.Hint][]*Want{},
 		window:      newWindow(o.Limit),
 		supply:      supply{widenFrom: o.Random.Float64()},
 	}
+	if o.Eager {
+		s.firstLimit = eagerLimit
+		s.window.first = eagerWindow
+	}
+	return s
 }
 
 // Plan is what the caller must do now.

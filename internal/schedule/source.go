@@ -19,6 +19,7 @@ const (
 	// each that is answered in time, and falls by a quarter for each that is late.
 	minLimit   = 2
 	firstLimit = 8
+	eagerLimit = 24
 	maxLimit   = 32
 
 	// coldRequest is what a connection in slow start carries in two round trips.
@@ -121,7 +122,7 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 			continue
 		}
 		if source == nil {
-			source = &Source{slowness: 1, limit: firstLimit}
+			source = &Source{slowness: 1, limit: s.firstLimit}
 			s.known[spec.Name] = source
 		}
 		source.Spec = spec

@@ -12,7 +12,8 @@ const (
 	// slack is the queueing that a request is allowed on top of its round trips.
 	slack = 30 * time.Millisecond
 	// A reply that starts later than its round trip by over queueTarget has met a queue.
-	queueTarget = slack / 2
+	queueTarget  = slack / 2
+	queueSamples = 8
 	// The bounds on the window's gain.
 	minGain = 1.0
 	maxGain = 4.0
@@ -25,6 +26,7 @@ const (
 	// Until a rate has been measured, the link is assumed to carry firstWindow in
 	// the time of a request. If it is in fact 1 Mbit/s, that takes under 3 s.
 	firstWindow    = 8 * coldRequest
+	eagerWindow    = 48 * coldRequest
 	guessedNominal = 2*guessedRoundTrip + slack
 	// A sample of the rate spans at least shortSample. With fewer than sampleBytes
 	// it spans longSample, since a slow link's bytes come in bursts.
@@ -53,9 +55,11 @@ type window struct {
 	// allowed, so that what arrives shows what the link can do.
 	saturated bool
 
-	limit   units.Rate    // zero for none
-	rates   []float64     // the latest samples, in bytes a second
-	nominal time.Duration // of the sources that have been answering, smoothed
+	limit   units.Rate      // zero for none
+	first   int             // bytes, until the rate has been measured
+	rates   []float64       // the latest samples, in bytes a second
+	queues  []time.Duration // that the latest replies met
+	nominal time.Duration   // of the sources that have been answering, smoothed
 
 	// The sample that is being taken. It begins with a byte's arrival.
 	sampleStart     time.Time
@@ -64,7 +68,7 @@ type window struct {
 }
 
 func newWindow(limit units.Rate) window {
-	return window{limit: limit, gain: minGain, nominal: guessedNominal}
+	return window{limit: limit, first: firstWindow, gain: minGain, nominal: guessedNominal}
 }
 
 func (w *window) measured() float64 {
@@ -76,7 +80,7 @@ func (w *window) measured() float64 {
 
 // rate is what the link is taken to carry, in bytes a second.
 func (w *window) rate() float64 {
-	rate := cmp.Or(w.measured(), firstWindow/w.nominal.Seconds())
+	rate := cmp.Or(w.measured(), float64(w.first)/w.nominal.Seconds())
 	if w.limit > 0 {
 		return min(rate, float64(w.limit))
 	}
@@ -91,11 +95,13 @@ func (w *window) full() bool {
 }
 
 // sawReply adjusts the gain for a reply that began after a queue of that length.
-// A window's worth of replies changes it by half.
+// A window's worth of replies changes it by half. A busy source delays its own
+// replies, and a full link all of them, so the shortest recent queue is the link's.
 func (w *window) sawReply(r *Request, queue time.Duration) {
 	w.nominal += (r.nominal - w.nominal) / 8
 	step := float64(r.bytes) / r.nominal.Seconds() / w.rate() / 2
-	if queue > queueTarget {
+	w.queues = append(w.queues[max(0, len(w.queues)+1-queueSamples):], queue)
+	if slices.Min(w.queues) > queueTarget {
 		w.gain = max(w.gain-step, minGain)
 	} else if w.limited {
 		w.gain = min(w.gain+step, maxGain)

@@ -104,7 +104,7 @@ func Open(o Options) (*Reader, error) {
 		floor:     state.floor(o.OwnFloor),
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
-		pool:      fetch.NewPool(fetch.PoolOptions{Logger: o.Logger}),
+		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()
