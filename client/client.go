@@ -29,6 +29,8 @@ var (
 	ErrUnavailable = fail.ErrUnavailable
 	// ErrCorrupt is something that servers gave only in a form that failed verification.
 	ErrCorrupt = fail.ErrCorrupt
+	// ErrTakenDown is a file whose bytes the repository's admin has withdrawn.
+	ErrTakenDown = fail.ErrTakenDown
 )
 
 // Options configures a Client. The zero value is right for most programs.

@@ -21,7 +21,8 @@ Try it with "slipway up".
 
 Exit codes: 0 done, 1 other failure, 2 usage, 3 conflict, 4 no such path or
 version, 5 version expired, 6 no server can give it now, 7 failed verification,
-8 a publish whose outcome is unknown (running it again is safe).`
+8 a publish whose outcome is unknown (running it again is safe),
+9 taken down.`
 
 // commands holds a constructor for each command; each command's file adds its own.
 var commands []func() *cobra.Command
@@ -81,6 +82,7 @@ func exitCode(err error) int {
 	}{
 		{fail.ErrUnknownOutcome, 8},
 		{fail.ErrUsage, 2},
+		{fail.ErrTakenDown, 9},
 		{fail.ErrConflict, 3},
 		{fail.ErrExpired, 5},
 		{fail.ErrCorrupt, 7},

@@ -16,9 +16,13 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	ctx, cancel := context.WithTimeout(ctx, w.Wait)
 	defer cancel()
 	s, _ := b.Wait(ctx, func(s *State) bool {
+		if w.Takedowns > 0 && s.Takedowns.Serial >= w.Takedowns {
+			return true
+		}
 		return s.Newest.Version > w.After || w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq || w.Whole > 0 && s.Whole >= w.Whole
 	})
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
+	a.Takedowns = s.Takedowns.Serial
 	if w.After > 0 && s.Newest.Version > w.After {
 		a.PatchNote = b.PatchNote(ctx, w.After)
 	}

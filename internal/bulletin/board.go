@@ -1,9 +1,9 @@
 // Package bulletin holds the signed documents that a server passes on: the key
-// chain, the newest known root, the heartbeat and the mirror list.
+// chain, the newest known root, the heartbeat, the mirror list and the takedowns.
 //
 // Everything on a Board has been verified against its chain, and is replaced
 // only by something newer. Posting a root waits for no disk, so that it crosses
-// a relay at once; only key lists are durable on return, and Run saves the rest.
+// a relay at once; only key lists and takedowns are durable on return, and Run saves the rest.
 //
 // A root is announced with the manifest nodes that are new in it, as a patch
 // against those that they replace. It is made once, and relays pass it on
@@ -34,6 +34,8 @@ type Store interface {
 	Record(id object.ID, buf []byte) (object.Record, error)
 	object.Getter
 	Put(o object.Object) error
+	Withdraw(orders []trust.Order) error
+	Erase(ctx context.Context) error
 }
 
 // State is an unchanging view of a Board. Absent documents are zero.
@@ -50,6 +52,9 @@ type State struct {
 	Mirrors       trust.MirrorList
 	MirrorsNote   []byte
 	Patches       PatchNotes
+	Takedowns     trust.SignedTakedowns
+	// Erased is the serial of the last Takedowns whose bytes have left the disk.
+	Erased uint64
 	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
 	undecided uint64
 	// Changed is closed when the Board has a later State.
@@ -70,6 +75,9 @@ type Board struct {
 	state    atomic.Pointer[State]
 	parcels  parcels
 	arrivals arrivals
+
+	withdrawing sync.Mutex
+	withdrawn   uint64 // the serial of the orders that the store has
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}

@@ -49,6 +49,8 @@ func (b *Board) PostPatch(note []byte) (trust.SignedPatch, error) {
 	b.update(func(s *State) bool {
 		i, known := s.Patches.search(p.Version)
 		switch {
+		case s.Takedowns.CoversPatch(p.Version):
+			return false
 		case !known:
 			s.Patches = slices.Insert(slices.Clone(s.Patches), i, p)
 			s.Patches = s.Patches[max(0, len(s.Patches)-wire.MaxPatchNotes):]

@@ -38,6 +38,9 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	}
 	b := &Board{store: s, changed: make(chan struct{})}
 	b.state.Store(&State{Chain: chain, Changed: b.changed})
+	if err := b.loadTakedowns(); err != nil {
+		return nil, err
+	}
 	if root, ok := s.Newest(); ok {
 		b.PostWhole(root)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+"github.com/harborline/slipway/internal/fail"
 )
 
 const maxReply = 16 << 20
@@ -74,6 +75,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	}
 	var failure Failure
 	if json.Unmarshal(reply, &failure) != nil {
+if status == http.StatusNotFound {
+return fail.As(ErrNoSuchCall, "%s has no call %s: it may run an earlier release", a.node, path)
+}
 		return fmt.Errorf("%s answered %d to %s", a.node, status, path)
 	}
 	if failure.Kind == "" && !failure.Decided { // the node's own trouble, such as a full disk

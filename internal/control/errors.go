@@ -19,6 +19,8 @@ var (
 	// ErrForgotten is a request so old that the origin no longer knows whether
 	// it landed. It will not land now.
 	ErrForgotten = errors.New("request too old")
+	// ErrNoSuchCall is a call that the node's release doesn't have.
+	ErrNoSuchCall = errors.New("no such call")
 	// ErrHeadMoved is a rotation that a publish overtook.
 	ErrHeadMoved = errors.New("the head moved")
 )
@@ -52,6 +54,7 @@ var kinds = []struct {
 	{ErrMassDelete, "mass-delete", http.StatusPreconditionRequired},
 	{ErrForgotten, "forgotten", http.StatusGone},
 	{ErrHeadMoved, "head-moved", http.StatusConflict},
+	{fail.ErrTakenDown, "taken-down", http.StatusUnavailableForLegalReasons},
 	{fail.ErrUsage, "usage", http.StatusBadRequest},
 	{fail.ErrConflict, "conflict", http.StatusConflict},
 	{fail.ErrExpired, "expired", http.StatusGone},

@@ -21,6 +21,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrCorrupt is data that failed a hash, signature or format check.
 	ErrCorrupt = errors.New("failed verification")
+	// ErrTakenDown is a file whose bytes a signed order has withdrawn.
+	ErrTakenDown = errors.New("taken down")
 	// ErrUnknownOutcome is a publish that may or may not have been saved.
 	ErrUnknownOutcome = errors.New("outcome unknown")
 )

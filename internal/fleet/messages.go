@@ -43,6 +43,8 @@ type Report struct {
 	Earlier map[uint64]time.Duration `json:"earlier,omitempty"`
 	// Root is the newest signed root that it has seen.
 	Root []byte `json:"root,omitempty"`
+	// Erased is the serial of the last takedown orders that it has carried out.
+	Erased uint64 `json:"erased,omitempty"`
 	// Left is how many bytes its target still lacks.
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
@@ -77,6 +79,8 @@ type Advice struct {
 	Told uint64 `json:"told"`
 	// Newest is the origin's newest version. The register leaves it to its caller.
 	Newest uint64 `json:"newest,omitempty"`
+	// Takedowns is the serial of the origin's takedown orders. The register leaves it to its caller.
+	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
 }

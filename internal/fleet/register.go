@@ -41,6 +41,8 @@ type Register struct {
 	due     uint64             // the newest version that every mirror has had time to get
 
 	mesh mesh
+	// takedownInForce keeps the mirrors that can't comply off the list.
+	takedownInForce bool
 	// grown is when a relay last appeared, or became usable.
 	grown time.Time
 	// inherited says that some mirror had advice from an earlier leader.
@@ -85,6 +87,7 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	r.recordSources(m, report)
 	oldWeight := m.weight
 	m.record(report, now)
+	m.barred = r.takedownInForce && m.tooOld()
 	r.noteUsable(m, wasUsable, now)
 	// This answer is the only chance for some time to make m a seed.
 	mayBecomeSeed := m.usable(now) && m.weight != oldWeight

@@ -71,6 +71,8 @@ type MirrorView struct {
 	// Problem and Release are the mirror's own word.
 	Problem string `json:"problem,omitempty"`
 	Release string `json:"release,omitempty"`
+	// Erased is as in its [Report].
+	Erased uint64 `json:"erased,omitempty"`
 	// Listed says that it is offered to clients, with that Weight. If a check from
 	// outside keeps it off the list, Unlisted says why.
 	Listed   bool       `json:"listed"`
@@ -100,7 +102,7 @@ func (r *Register) View(now time.Time) View {
 	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release,
+			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased,
 			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link, Share: m.Share,
 		}
 		if v.Listed {

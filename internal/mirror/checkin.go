@@ -108,6 +108,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			m.heed(advice)
 			f.newest.Store(advice.Newest)
 			m.takePlace(advice)
+			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
 		f.settle()
 
@@ -143,8 +144,9 @@ func (m *Mirror) report() fleet.Report {
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
 		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share, SourcesSum: fleet.SumOf(place.Sources),
-		Problem: cmp.Or(m.health.first(storing, syncing, listening, keepingUp, cleanUp), m.server.LinkProblem()),
+		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp), m.server.LinkProblem()),
 	}
+	report.Erased = state.Erased
 	m.describeLink(&report)
 	report.Earlier = map[uint64]time.Duration{}
 	for version, at := range m.fleet.unreported {

@@ -226,6 +226,9 @@ func askHead(ctx context.Context, source *wire.Client, board *bulletin.Board, fr
 	if err == nil {
 		err = board.FetchKeyLists(ctx, head.KeySeq, source.KeyList)
 	}
+	if err == nil {
+		err = board.CatchUpTakedowns(ctx, head.Takedowns, source)
+	}
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}

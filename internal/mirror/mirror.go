@@ -156,6 +156,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.followOffers,
 		m.lookAround,
 		m.patches.Run,
+		m.enforceTakedowns,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },

@@ -74,7 +74,7 @@ func (m *Mirror) tidy(ctx context.Context, elapsed time.Duration) error {
 	if err := errors.Join(m.keeper.advance(elapsed), m.keeper.dropUnserved()); err != nil {
 		return err
 	}
-	return errors.Join(m.patches.Sweep(), m.store.Collect(ctx))
+	return errors.Join(m.patches.Sweep(), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
 }
 
 // Head asks the origin for its newest version, for up to timeout.

@@ -100,10 +100,16 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 		f.noteReplaced(ctx, t, t.replaced.by) // or a restart would begin with what was put off
 		options.Later = t.replaced.has
 	}
+	orders := f.board.State().Takedowns.Serial
 	var beside sync.WaitGroup
 	var cause error
 	resume := func() {}
 	beside.Go(func() { f.keepHeld(ctx, t) })
+	beside.Go(func() {
+		if f.awaitTakedown(ctx, orders) {
+			stop()
+		}
+	})
 	beside.Go(func() {
 		cause = f.reviews(ctx, t)
 		if ctx.Err() == nil && !errors.Is(cause, errMoot) {
@@ -116,7 +122,8 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 	stop()
 	beside.Wait()
 	resume()
-	if err != nil && (f.trip != t || errors.Is(cause, errNewPlan)) {
+	takenDown := f.board.State().Takedowns.Serial > orders
+	if err != nil && (f.trip != t || takenDown || errors.Is(cause, errNewPlan)) {
 		return errNewPlan
 	}
 	return err

@@ -28,7 +28,7 @@ func (m *Mirror) watch(ctx context.Context) {
 		done()
 
 		after := m.board.State()
-		news := after.Newest.Version > before.Newest.Version || after.Chain != before.Chain
+		news := after.Newest.Version > before.Newest.Version || after.Chain != before.Chain || after.Takedowns.Serial > before.Takedowns.Serial
 		switch {
 		case interrupted:
 		case err != nil:
@@ -60,11 +60,15 @@ func (m *Mirror) hear(ctx context.Context, source *wire.Client, wait time.Durati
 func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) error {
 	known := m.board.State()
 	w.After, w.KeySeq = known.Newest.Version, known.Chain.Seq()
+	w.Takedowns = known.Takedowns.Serial + 1
 	a, err := source.Watch(ctx, w)
 	if err != nil {
 		return err
 	}
 	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
+		return fmt.Errorf("%s: %w", source, err)
+	}
+	if err := m.board.CatchUpTakedowns(ctx, a.Takedowns, source); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
 	m.patches.Heard(source, a.PatchNote)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -33,6 +34,8 @@ var errWrongBytes = errors.New("its bytes differ from the origin's")
 type Checker struct {
 	Store *store.Store
 	Chain func() *trust.Chain
+	// TakenDown, unless nil, reports whether mirrors are to refuse the file with that SHA-256.
+	TakenDown func(object.ID) bool
 	// Origins returns the origin nodes' URLs. Where they are decides which
 	// addresses a mirror may have.
 	Origins func() []string
@@ -79,7 +82,9 @@ func (c Checker) check(ctx context.Context, client *http.Client, check fleet.Che
 	defer release()
 	// An error here is the origin's own, such as damage that awaits repair.
 	if file, err := pickSample(ctx, c.Store, own.Tree); err == nil {
-		if err := compare(ctx, client, check.URL+"/v/"+strconv.FormatUint(own.Version, 10), file); err != nil {
+		err := compare(ctx, client, check.URL+"/v/"+strconv.FormatUint(own.Version, 10), file)
+		excused := c.TakenDown != nil && c.TakenDown(file.sum)
+		if err != nil && !excused {
 			return fleet.Outcome{}, err
 		}
 	}

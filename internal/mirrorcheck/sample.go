@@ -16,6 +16,7 @@ const sampleSize = 4 << 10
 // A sample is a few bytes of one file.
 type sample struct {
 	path   string
+	sum    object.ID // of the whole file
 	offset uint64
 	bytes  []byte
 	whole  bool   // they are all of the file
@@ -28,7 +29,7 @@ func pickSample(ctx context.Context, s *store.Store, tree object.ID) (sample, er
 	if err != nil {
 		return sample{}, err
 	}
-	picked := sample{path: file.Path}
+	picked := sample{path: file.Path, sum: file.Sum}
 	if file.Size > sampleSize {
 		picked.offset = rand.Uint64N(file.Size - sampleSize + 1)
 	}

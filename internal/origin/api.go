@@ -35,6 +35,9 @@ func (n *node) routes() http.Handler {
 	administer(n, mux, control.AddGrant, func(g control.Grant) state.Command { return state.Command{Grant: &g} })
 	administer(n, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })
 	administer(n, mux, control.Rotate, func(r control.Rotation) state.Command { return state.Command{Rotate: &r} })
+	control.TakeDown.Handle(mux, n.takeDown)
+	administer(n, mux, control.LiftTakedown, func(id uint64) state.Command { return state.Command{Lift: id} })
+	control.ReadTakedowns.Handle(mux, n.readTakedowns)
 	control.ReadKeys.Handle(mux, n.readKeys)
 	control.ReadCluster.Handle(mux, n.readCluster)
 	control.AddMember.Handle(mux, n.addMember)
@@ -59,6 +62,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	relayCall.Handle(calls, n.relay)
 	toldCall.Handle(calls, n.ownTold)
 	roomCall.Handle(calls, n.room)
+	progressCall.Handle(calls, n.ownProgress)
 	fitCall.Handle(calls, n.fitToLead)
 	fleetCall.Handle(calls, func(context.Context, control.Caller, control.None) (fleet.View, error) { return n.ownFleet() })
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
@@ -197,6 +201,7 @@ func (n *node) checkIn(ctx context.Context, from control.Caller, report fleet.Re
 	}
 	advice, err := t.register.CheckIn(grant.Name, report, time.Now())
 	advice.Newest = n.board.State().Newest.Version
+	advice.Takedowns = n.board.State().Takedowns.Serial
 	return advice, err
 }
 

@@ -26,7 +26,10 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 		return err
 	}
 	r.peers.prefer(from)
-	upload := uploadName(command.By, command.Publish.ID)
+if err := r.needTakedowns(ctx, command.Publish.Takedowns); err != nil {
+return err
+}
+upload := uploadName(command.By, command.Publish.ID)
 	defer r.leases.use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
 	if r.disk.noteFetch(err); err != nil {
@@ -42,6 +45,9 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 		return err
 	}
 	r.peers.prefer(from)
+	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
+		return err
+	}
 	return r.fetchVersions(ctx, restored.Roots(), index)
 }
 
@@ -123,5 +129,9 @@ func (r *replica) fetchTree(ctx context.Context, tree object.ID, pool *fetch.Poo
 	}
 	defer close(done)
 	defer r.syncing.Delete(tree)
-	return transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
+	err := transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
+	if refusals(err) > 0 && r.fetchTakedowns(ctx) {
+		return transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
+	}
+	return err
 }

@@ -38,13 +38,17 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 	return verdict, err
 }
 
+// refusalKinds are the failures of a publish that the log records as its outcome.
+var refusalKinds = []error{fail.ErrConflict, fail.ErrTakenDown, control.ErrDenied, control.ErrMassDelete, errOlderIndex}
+
 // draft is judge without the proof that the store has the tree's content.
 func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
 	n := p.node
 	if _, release, err := n.store.Acquire(head.Version); err == nil { // a long publish may outlast its retention
 		p.onClose(release)
 	}
-	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version}
+	orders := n.takedowns().Takedowns
+	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version, Takedowns: orders.Serial}
 	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
 	var renames control.HashRenames
 	options := manifest.ApplyOptions{
@@ -53,6 +57,9 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 			p.newBytes += c.New.Size
 			renames.Note(c)
 			if err := state.Permit(p.grant, c); err != nil {
+				return err
+			}
+			if err := p.refuseTakenDown(orders, c); err != nil {
 				return err
 			}
 			return p.checkIndexDate(ctx, c)
@@ -78,7 +85,7 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 	if err = cmp.Or(storing.finish(), err); err == nil {
 		err = p.guardDeletes(ctx, head.Root, result.Deleted-renames.Count())
 	}
-	if errors.Is(err, fail.ErrConflict) || errors.Is(err, control.ErrDenied) || errors.Is(err, control.ErrMassDelete) || errors.Is(err, errOlderIndex) {
+	if slices.ContainsFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) }) {
 		refusal, _ := control.Describe(err)
 		verdict.Refusal = &refusal
 		return verdict, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/mirrorcheck"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -53,6 +54,7 @@ func (n *node) grantedMirrors() map[string]bool {
 // checkMirrors runs the checks from outside that the register asks for, until the term ends.
 func (n *node) checkMirrors(t *term) {
 	checker := mirrorcheck.Checker{Store: n.store, Chain: n.board.Chain, Origins: n.originURLs}
+	checker.TakenDown = func(file object.ID) bool { return n.takedowns().Check(file) != nil }
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	var running atomic.Int64
@@ -73,6 +75,7 @@ func (n *node) checkMirrors(t *term) {
 
 // nextList returns the mirror list as it should be, and whether to sign it in place of posted.
 func (n *node) nextList(t *term, posted trust.MirrorList, now time.Time) (list trust.MirrorList, due bool) {
+	t.register.SetTakedownInForce(n.takedowns().InForce())
 	granted := n.grantedMirrors()
 	revoked := func(m trust.Mirror) bool { return !granted[m.Name] }
 	list = trust.MirrorList{Repository: n.config.Repo.Name, Time: now, Origins: n.originURLs()}

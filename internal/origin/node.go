@@ -158,7 +158,7 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	group.Go(func() error { <-ctx.Done(); return raft.Close() })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, r.patches.Run, n.watchForRecovery, func(ctx context.Context) {
+	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, r.patches.Run, n.enforceTakedowns, n.watchForRecovery, func(ctx context.Context) {
 		transfer.Repair(ctx, objects, peers.pool, o.Logger)
 	}} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -107,7 +107,17 @@ func (p *peers) setSources(members []consensus.Member) {
 	}
 }
 
-func (p *peers) source(m consensus.Member) fetch.Source {
+// readers returns a client of the public protocol for each source, best first.
+func (p *peers) readers() (readers []*wire.Client) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.sources {
+		readers = append(readers, p.source(m))
+	}
+	return readers
+}
+
+func (p *peers) source(m consensus.Member) *wire.Client {
 	return wire.NewClient("https://"+m.Addr+peerReads, &http.Client{Transport: fetch.Transport(p.transport, 0)})
 }
 

@@ -21,6 +21,9 @@ import (
 
 func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
 	r.peers.prefer(peers...)
+	if err := r.board.AdoptTakedowns(r.takedowns()); err != nil && !errors.Is(err, store.ErrFull) {
+		return err
+	}
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
 		return err
 	}
@@ -78,6 +81,10 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	upload := uploadName(command.By, command.Publish.ID)
 	defer r.leases.drop(upload)
 	defer r.leases.use(upload)()
+	r.peers.prefer(peers...) // for their takedowns
+if command.Publish != nil {
+_ = r.needTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
+}
 	pool := r.poolOf(peers)
 	err = r.fetchTree(ctx, tree, pool, 0)
 	if err == nil && r.store.Stats().Damaged > 0 {
@@ -95,11 +102,11 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 // mendTree replaces the damaged objects of a sealed tree. Only a walk through all
 // of its nodes can tell those from damaged garbage.
 func (r *replica) mendTree(ctx context.Context, tree object.ID, pool *fetch.Pool) error {
-	for id, err := range manifest.NewNodes(ctx, r.store.Nodes(), object.ID{}, tree) {
+	for id, err := range manifest.NewNodes(ctx, r.store.NodesLessWithdrawn(), object.ID{}, tree) {
 		if err != nil {
 			return err
 		}
-		node, err := r.store.Nodes().Load(ctx, id)
+		node, err := r.store.NodesLessWithdrawn().Load(ctx, id)
 		if err != nil {
 			return err
 		}

@@ -158,7 +158,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 	}
 	defer endTurn()
 	for {
-		if head := p.node.head(); head.Version != verdict.Head {
+		if head := p.node.head(); head.Version != verdict.Head || p.node.takedowns().Serial != verdict.Takedowns {
 			if result, known := p.decision(); known { // a retry overtook its original
 				return result
 			}
@@ -218,6 +218,9 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		return nil
 	})
 	err = group.Wait()
+	if verdict.Refusal != nil && errors.Is(verdict.Refusal.Err(), fail.ErrTakenDown) {
+		return verdict, nil // the check may have found those bytes erased again
+	}
 	return verdict, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // A Recovery makes one stopped node the only member of a new cluster, with
@@ -129,6 +131,9 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 		return nil, fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
 	}
 
+	if err := gatherTakedowns(ctx, board, log, found.Sources); err != nil {
+		return nil, err
+	}
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.Logger})
 	pool.SetSources(found.Sources)
 	done.Lost, err = r.gather(ctx, objects, pool, done.Plan.Content, log.Kept(done.Plan))
@@ -146,9 +151,26 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 		return nil, err
 	}
 	return &state.Recover{
-		Lists: state.Lists(chain), Secret: secret, Plan: done.Plan, Lost: done.Lost,
+		Lists: state.Lists(chain), Secret: secret, Plan: done.Plan, Lost: done.Lost, Takedowns: board.State().Takedowns.Orders,
 		Stamp: time.Now().Unix(), Retention: time.Duration(r.Config.Retention),
 	}, nil
+}
+
+// gatherTakedowns puts the newest orders that the log or any source has into force.
+func gatherTakedowns(ctx context.Context, board *bulletin.Board, log *state.State, sources []fetch.Source) error {
+	if err := board.AdoptTakedowns(log.Takedowns()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, source := range sources {
+		if server, ok := source.(*wire.Client); ok {
+			asking.Go(func() { _ = board.FetchTakedowns(ctx, server) }) // most have none
+		}
+	}
+	asking.Wait()
+	return nil
 }
 
 // gather makes the content and the kept versions whole in the store. It can do

@@ -112,10 +112,11 @@ func (r *replica) change(index uint64, edit func()) {
 	r.mu.Lock()
 	before := r.state.Roots()
 	keys := r.state.Chain()
+	orders := r.state.Takedowns().Serial
 	edit()
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
-	changed := keys != r.state.Chain() || len(made) > 0 || len(expired) > 0
+	changed := keys != r.state.Chain() || orders != r.state.Takedowns().Serial || len(made) > 0 || len(expired) > 0
 	head := r.state.Head().Version
 	r.mu.Unlock()
 	// A store that is ahead of the state shows that the log is being replayed. The
@@ -153,6 +154,9 @@ func (r *replica) reconcile() (err error) {
 		if err := r.board.PostKeyList(chain.Note(seq)); err != nil {
 			return fmt.Errorf("key list %d: %w", seq, err)
 		}
+	}
+	if err := r.board.AdoptTakedowns(r.takedowns()); err != nil {
+		return fmt.Errorf("takedowns: %w", err)
 	}
 	// The head is durable on a majority, so mirrors needn't wait for this disk.
 	if head.Version > r.board.State().Newest.Version {

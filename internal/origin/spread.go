@@ -27,6 +27,8 @@ type fetchOrder struct {
 	// From are the members to ask, in order. The first may still be fetching too,
 	// and the last is the leader.
 	From []uint64 `json:"from"`
+// Takedowns is the serial of the orders that Tree was judged under.
+Takedowns uint64 `json:"takedowns,omitempty"`
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -49,7 +51,7 @@ func (f *forwarder) spread(ctx context.Context, tree object.ID, newNodes []objec
 	counts := make(chan bool, len(chain))
 	from := []uint64{n.config.ID}
 	for _, m := range chain {
-		order := fetchOrder{Upload: f.upload, Objects: objects, Tree: tree, From: from}
+		order := fetchOrder{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: n.takedowns().Serial}
 		from = []uint64{m.ID, n.config.ID}
 		go func() {
 			f.awaitParcels(ctx, m.ID)
@@ -108,7 +110,10 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 		}
 		defer func() { n.leases.receive(order.Upload, int(pool.Received())) }()
 	}
-	lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
+	if err := n.needTakedowns(ctx, order.Takedowns); err != nil {
+return err
+}
+lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
 		held, _ := n.store.Has(id) // Put meets the same error
 		return held
 	})

@@ -75,9 +75,16 @@ func (s shelf) keep(p trust.SignedPatch) error {
 	return s.store.SetMeta(nameOf(p.Version), p.Note)
 }
 
-// Sweep lets go of the patches whose versions have expired.
+// Sweep lets go of the patches whose versions have expired, and shreds those that
+// may hold bytes which have been taken down.
 func (s shelf) Sweep() error {
 	for _, version := range s.versions() {
+		if s.board.State().Takedowns.CoversPatch(version) {
+			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Shred(nameOf(version))); err != nil {
+				return err
+			}
+			continue
+		}
 		_, release, err := s.store.Acquire(version)
 		if err == nil {
 			release()

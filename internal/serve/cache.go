@@ -56,6 +56,13 @@ func (c *cache) get(key cacheKey) (value []byte, ok bool) {
 	return c.entries.Get(key)
 }
 
+func (c *cache) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries.Purge()
+	c.size = 0
+}
+
 // put keeps a copy of value, and returns the copy.
 func (c *cache) put(key cacheKey, value []byte) []byte {
 	value = bytes.Clone(value)

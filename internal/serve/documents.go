@@ -61,6 +61,7 @@ func (s *Server) head(w *reply, r *http.Request, _ string) error {
 	release()
 	state := s.Board.State()
 	head := wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()}
+	head.Takedowns = state.Takedowns.Serial
 	if fresh {
 		head.PatchNote = s.Board.PatchNote(r.Context(), 0)
 	}

@@ -21,6 +21,9 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return errors.Join(err, ln.Close())
 	}
 	defer closeLog()
+	forgetting, stopForgetting := context.WithCancel(ctx)
+	defer stopForgetting()
+	go s.forgetTakenDown(forgetting)
 	var open sync.WaitGroup
 	server := &http.Server{
 		Handler:        s,

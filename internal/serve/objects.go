@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -26,7 +27,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
 			o, err := readInto(r.Context(), s.Store, id, buf)
 			if errors.Is(err, fail.ErrNotFound) {
-				return nil, refusal{http.StatusNotFound, "this server has no such object"}
+				return nil, cmp.Or[error](s.Board.State().Takedowns.Check(id), refusal{http.StatusNotFound, "this server has no such object"})
 			}
 			h.Set("Content-Length", strconv.Itoa(o.Size))
 			return o.Plain, err

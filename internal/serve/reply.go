@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -141,12 +142,15 @@ type unavailable struct{ error }
 func (s *Server) refuse(w *reply, r *http.Request, err error) {
 	h := w.Header()
 	clear(h)
+	s.mentionTakedowns(h)
 	w.status = http.StatusServiceUnavailable
 	if e, ok := errors.AsType[refusal](err); ok {
 		w.status = e.status
 	} else if e, ok := errors.AsType[wrongMethod](err); ok {
 		w.status = http.StatusMethodNotAllowed
 		h.Set("Allow", e.allow)
+	} else if errors.Is(err, fail.ErrTakenDown) {
+		w.status = http.StatusUnavailableForLegalReasons
 	} else if _, ok := errors.AsType[*manifest.NoPathError](err); ok {
 		w.status = http.StatusNotFound
 	}

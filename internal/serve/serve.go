@@ -162,6 +162,7 @@ var routes = []route{
 	{wire.PathKeyList, "keys", http.MethodGet, reading, (*Server).keyList},
 	{wire.PathHeartbeat, "heartbeat", http.MethodGet, reading, (*Server).heartbeat},
 	{wire.PathMirrors, "mirrors", http.MethodGet, reading, (*Server).mirrors},
+	{wire.PathTakedowns, "takedowns", http.MethodGet, announcing, (*Server).takedowns},
 	{"/latest", "latest", http.MethodGet, reading, (*Server).latest},
 	{"/latest/", "latest", http.MethodGet, reading, (*Server).latestPath},
 	{"/robots.txt", "robots", http.MethodGet, reading, (*Server).robots},
@@ -233,6 +234,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	if rt.method == http.MethodGet && conditional(r.Header) {
 		w.conditions = r.Header
 	}
+	s.mentionTakedowns(w.Header())
 	err := s.admit(w, r, rt.classFor(r))
 	if err == nil {
 		err = s.dispatch(rt, w, r, rest)

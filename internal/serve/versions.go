@@ -113,10 +113,10 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 // sendPath sends the file or the listing that a path leads to.
 func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path string) error {
 	c, err := s.open(r.Context(), root, path)
-	if err != nil {
+	defer s.close(&c)
+	if err := s.checkTakedown(c.file, err); err != nil {
 		return err
 	}
-	defer s.close(&c)
 	if c.file.Kind == manifest.File {
 		return s.file(w, r, &c)
 	}

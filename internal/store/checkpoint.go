@@ -24,7 +24,8 @@ type checkpointState struct {
 	Counted    []object.ID
 	Damaged    int
 	Scrubbed   uint32
-	Forgetting bool // a recount had begun to clear the counts
+	Withdrawn  withdrawals `json:",omitempty"`
+	Forgetting bool        // a recount had begun to clear the counts
 }
 
 // checkpoint saves the index, and deletes the packs that it no longer points into.
@@ -85,6 +86,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,
 		Forgetting: s.forgetting,
+		Withdrawn:  s.withdrawals(),
 	}
 	for _, p := range s.packs.all() {
 		state.Packs = append(state.Packs, p.packState)

@@ -74,21 +74,32 @@ func (s *Store) uncount() error {
 		return nil
 	}
 	for tree := range s.counted {
-		if s.roots.isHeld(tree) {
-			continue
-		}
-		found, err := s.index.Get(tree)
-		if err != nil {
+		if err := s.uncountTree(tree); err != nil {
 			return err
 		}
-		s.dropRef(found.Item)
-		delete(s.counted, tree)
 	}
+	return nil
+}
+
+// uncountTree is uncount for one tree. It needs mu.
+func (s *Store) uncountTree(tree object.ID) error {
+	if !s.counted[tree] || s.roots.isHeld(tree) {
+		return nil
+	}
+	found, err := s.index.Get(tree)
+	if err != nil {
+		return err
+	}
+	s.dropRef(found.Item)
+	delete(s.counted, tree)
 	return nil
 }
 
 // dropRef needs mu.
 func (s *Store) dropRef(item index.Item) {
+	if item.Refs == 0 {
+		return // a takedown has cleared its count
+	}
 	e := item.Entry
 	e.Refs--
 	if s.set(item, e); e.Refs == 0 {

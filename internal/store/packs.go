@@ -25,7 +25,7 @@ type packState struct {
 	Live    int64 // the bytes of frames that entries point to
 	Objects int64
 	Loose   int64 // objects with no reference
-	Flawed  bool  // it has damage or a torn end, so compaction should retire it
+	Flawed  bool  // it has damage, a torn end or withdrawn bytes, so compaction should retire it
 }
 
 // packFile is a pack in use. Its fields change under [Store.mu].

@@ -54,20 +54,23 @@ func (s *Store) PinAll(trees map[string]object.ID) error {
 // Unpin drops a pin if it exists. It does not wait for the disk, so a power cut
 // may bring the pin back, with its tree.
 func (s *Store) Unpin(name string) error {
-	return s.edit(func() error {
-		tree, ok := s.roots.pins[name]
-		if !ok {
-			return nil
-		}
-		if err := s.record(s.catalog.SetLazily, pinPrefix+name, nil); err != nil {
-			return err
-		}
-		defer s.unhold(tree)
-		s.roots.Lock()
-		defer s.roots.Unlock()
-		delete(s.roots.pins, name)
+	return s.edit(func() error { return s.unpin(name, s.catalog.SetLazily) })
+}
+
+// unpin needs editing.
+func (s *Store) unpin(name string, set func(string, []byte) error) error {
+	tree, ok := s.roots.pins[name]
+	if !ok {
 		return nil
-	})
+	}
+	if err := s.record(set, pinPrefix+name, nil); err != nil {
+		return err
+	}
+	defer s.unhold(tree)
+	s.roots.Lock()
+	defer s.roots.Unlock()
+	delete(s.roots.pins, name)
+	return nil
 }
 
 // Pins returns the pinned trees by name.

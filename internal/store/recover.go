@@ -50,6 +50,9 @@ func (s *Store) recover(saved []byte) error {
 			return err
 		}
 	}
+	if err := s.applyWithdrawals(); err != nil {
+		s.log.Warn("store could not apply its takedowns", "error", err)
+	}
 	if len(cut) > 0 {
 		if err := s.inspect(context.Background(), cut...); err != nil {
 			return err
@@ -62,6 +65,7 @@ func (s *Store) recover(saved []byte) error {
 	if err := s.countHeld(context.Background()); err != nil {
 		s.log.Warn("store could not check its versions", "error", err)
 	}
+	_ = s.shredWithdrawn(true) // before the collector, which would leave the bytes in their packs
 	return nil
 }
 
@@ -86,6 +90,7 @@ func (s *Store) restore(state checkpointState) error {
 		s.counted[tree] = true
 	}
 	s.forgetting, s.deadEnd = state.Forgetting, nil
+	s.withdrawn.Store(&state.Withdrawn)
 	s.doubtHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
 

@@ -258,6 +258,9 @@ type child struct {
 func (s *Store) children(node *manifest.Node) ([]child, error) {
 	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
 	for ref := range node.Refs() {
+		if s.Withdrawn(ref) {
+			continue
+		}
 		ref.Stamp = 0
 		refs = append(refs, ref)
 	}

@@ -8,6 +8,7 @@
 // The invariants, from which the order of every write follows:
 //
 //   - A sealed node's children are all present, and each counts it once.
+//     An entry that has been taken down has no child.
 //   - A tree is sealed and its packs are synced before the catalog names it.
 //   - An object is freed only when nothing counts it and no open lease shields it.
 //   - A checkpoint is saved only after the packs and the catalog it relies on.
@@ -90,7 +91,8 @@ type Store struct {
 	// close it or rebuild its index. Reads do not take it.
 	gate       sync.RWMutex
 	closed     atomic.Bool
-	rebuilding atomic.Bool // a miss in the index proves nothing
+	rebuilding atomic.Bool                 // a miss in the index proves nothing
+	withdrawn  atomic.Pointer[withdrawals] // changes only while the gate is held alone
 
 	collecting     sync.Mutex
 	checkpointing  sync.Mutex

@@ -94,7 +94,7 @@ func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tr
 	g.SetLimit(parallelism())
 	before := v.problems
 	var stopped error
-	for id, err := range manifest.NewNodes(ctx, v.store.nodes, checked, tree) {
+	for id, err := range manifest.NewNodes(ctx, v.store.NodesLessWithdrawn(), checked, tree) {
 		if stopped = err; err != nil {
 			break
 		}

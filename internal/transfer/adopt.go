@@ -49,7 +49,7 @@ func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adop
 	}
 	group.Go(func() error {
 		defer close(files)
-		for item, err := range (manifest.Tree{Nodes: s.Nodes(), Root: tree}).Walk(ctx, "") {
+		for item, err := range (manifest.Tree{Nodes: s.NodesLessWithdrawn(), Root: tree}).Walk(ctx, "") {
 			if err != nil {
 				return err
 			}

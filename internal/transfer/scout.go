@@ -217,7 +217,8 @@ func (s *scout) expand(ctx context.Context, parent place) error {
 	}
 	var index uint32
 	for ref := range node.Refs() {
-		if index++; ref.Node {
+		index++
+		if ref.Node && !s.store.Withdrawn(ref) {
 			path := binary.BigEndian.AppendUint32([]byte(parent.path), index)
 			if err := s.consider(place{string(path), ref.ID}); err != nil {
 				return err

@@ -134,8 +134,11 @@ func children(node *manifest.Node, parent manifest.Ref) iter.Seq[manifest.Ref] {
 	}
 }
 
-// holds reports whether the store has all of ref.
+// holds reports whether the store has all that it should of ref.
 func holds(s *store.Store, ref manifest.Ref) (bool, error) {
+	if s.Withdrawn(ref) {
+		return true, nil
+	}
 	if ref.Node {
 		return s.Whole(ref.ID)
 	}

@@ -18,6 +18,8 @@ type Head struct {
 	KeySeq    uint64 `json:"key_seq"` // the server's newest key list
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
+	// Takedowns is the serial of the server's takedown orders.
+	Takedowns uint64 `json:"takedowns,omitempty"`
 	// PatchNote is the newest patch note. Only a fresh head has it.
 	PatchNote Note `json:"patch_note,omitempty"`
 }
@@ -47,6 +49,9 @@ type Watch struct {
 	// Whole, unless 0, wakes the follower once the server holds a version at
 	// least this high whole.
 	Whole uint64
+	// Takedowns, unless 0, wakes the follower once the server has orders with at
+	// least this serial.
+	Takedowns uint64
 	// Wait is the longest silence. Zero means MaxWait.
 	Wait time.Duration
 }
@@ -65,6 +70,9 @@ func (w Watch) query() url.Values {
 	if w.Whole > 0 {
 		q.Set("whole", strconv.FormatUint(w.Whole, 10))
 	}
+	if w.Takedowns > 0 {
+		q.Set("takedowns", strconv.FormatUint(w.Takedowns, 10))
+	}
 	if w.Wait > 0 {
 		q.Set("wait", w.Wait.String())
 	}
@@ -76,12 +84,13 @@ func ParseWatch(q url.Values) (Watch, error) {
 	after, errAfter := ParseNumber(q, "after")
 	keys, errKeys := ParseNumber(q, "keys")
 	whole, errWhole := ParseNumber(q, "whole")
+	takedowns, errTakedowns := ParseNumber(q, "takedowns")
 	wait, errWait := ParseWait(q)
 	if wait == 0 {
 		wait = MaxWait
 	}
-	return Watch{After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Wait: wait},
-		errors.Join(errAfter, errKeys, errWhole, errWait)
+	return Watch{After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Takedowns: takedowns, Wait: wait},
+		errors.Join(errAfter, errKeys, errWhole, errTakedowns, errWait)
 }
 
 // ParseNumber reads a query's named number, which is 0 when absent.
@@ -120,6 +129,8 @@ type Announcement struct {
 	Heartbeat Note   `json:"heartbeat,omitempty"`
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
+	// Takedowns is the serial of the server's takedown orders.
+	Takedowns uint64 `json:"takedowns,omitempty"`
 	// PatchNote is the newest patch note, if that is for a version above Watch.After.
 	PatchNote Note `json:"patch_note,omitempty"`
 	// Nodes are the manifest nodes new in Root since Watch.After, parents

@@ -11,8 +11,13 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// format is the version of the encoding of commands and snapshots.
-const format = 1
+// The formats of commands and snapshots. Release 0.3.0 reads only the first, and
+// passes over fields that it doesn't know. So whatever it must not pass over has the
+// second, at which it stops with an error.
+const (
+	firstFormat  = 1
+	secondFormat = 2
+)
 
 // A Command is one entry of the log. Exactly one of its actions is set.
 type Command struct {
@@ -29,6 +34,10 @@ type Command struct {
 	Rotate  *control.Rotation `json:"rotate,omitempty"`
 	Recover *Recover          `json:"recover,omitempty"`
 	Witness []byte            `json:"witness,omitempty"` // a signed root that somebody showed
+
+	// These need the second format.
+	Takedown *Takedown `json:"takedown,omitempty"`
+	Lift     uint64    `json:"lift,omitempty"` // an order's ID
 }
 
 // A Publish is the leader's verdict on a request, given the head that it saw.
@@ -36,6 +45,8 @@ type Publish struct {
 	ID   string `json:"id"`
 	Name string `json:"name,omitempty"`
 	Head uint64 `json:"head"`
+	// Takedowns is the serial of the orders that it saw.
+	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Refusal, if set, is why the request does not land.
 	Refusal *control.Failure `json:"refusal,omitempty"`
 	// Next is the version to make, or nil if there is nothing to change.
@@ -72,7 +83,10 @@ type Tick struct {
 
 // Encode returns the command as the log stores it.
 func (c Command) Encode() ([]byte, error) {
-	c.Format = format
+	c.Format = firstFormat
+	if c.Takedown != nil || c.Lift != 0 {
+		c.Format = secondFormat
+	}
 	return json.Marshal(c)
 }
 
@@ -95,8 +109,8 @@ func (c Command) Tree() object.ID {
 }
 
 func checkFormat(found int) error {
-	if found != format {
-		return fmt.Errorf("the origin's log has format %d; this program reads format %d", found, format)
+	if found != firstFormat && found != secondFormat {
+		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, secondFormat)
 	}
 	return nil
 }

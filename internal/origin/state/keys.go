@@ -59,10 +59,13 @@ func signerFor(chain *trust.Chain, secret string) (trust.Signer, error) {
 
 func (s *State) adopt(chain *trust.Chain, secret string) error {
 	signer, err := signerFor(chain, secret)
-	if err == nil {
-		s.chain, s.signer, s.Secret = chain, signer, secret
+	if err != nil {
+		return err
 	}
-	return err
+	s.chain = chain
+	s.signer = signer
+	s.Secret = secret
+	return s.signOrders(s.takedowns.Orders)
 }
 
 func (s *State) found(secret string) error {

@@ -34,7 +34,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	if result, known := s.Decision(by, p.ID, p.Name); known {
 		return result
 	}
-	if p.Head != s.Head().Version {
+	if p.Head != s.Head().Version || p.Takedowns != s.takedowns.Serial {
 		return Result{Err: ErrStale}
 	}
 	err := s.MayPublish(by)

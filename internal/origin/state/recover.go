@@ -17,6 +17,8 @@ type Recover struct {
 	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
 	Secret string   `json:"secret"`
 	Plan   Plan     `json:"plan"`
+	// Takedowns are the newest orders that the log or any server had.
+	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Lost are the versions, of the log's or the plan's, that no server has whole.
 	Lost      []uint64      `json:"lost"`
 	Stamp     int64         `json:"stamp"`
@@ -123,6 +125,9 @@ func (s *State) recover(r Recover) error {
 		return err
 	}
 
+	if err := s.signOrders(r.Takedowns); err != nil {
+		return err
+	}
 	var doubtful []uint64
 	for _, root := range s.roots {
 		if root.Version > r.Plan.Certain {
@@ -142,6 +147,9 @@ func (s *State) recover(r Recover) error {
 		Tree: content.Tree, Size: content.Size, Count: content.Count,
 		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
 		Message: fmt.Sprintf("recovered from version %d", content.Version),
+	}
+	for _, order := range r.Takedowns { // or what is published next would count as erased
+		draft.Stamp = max(draft.Stamp, order.Stamp+1)
 	}
 	if err := s.addVersion("recover", draft); err != nil {
 		return err

@@ -27,6 +27,8 @@ type State struct {
 	chain  *trust.Chain
 	signer trust.Signer
 	roots  []trust.SignedRoot // the retained versions, oldest first
+
+	takedowns trust.SignedTakedowns
 }
 
 // stored is the part of a State that a snapshot holds as it is.
@@ -40,9 +42,10 @@ type stored struct {
 }
 
 type snapshot struct {
-	Format int      `json:"format"`
-	Lists  [][]byte `json:"lists"`
-	Roots  []string `json:"roots"`
+	Format    int      `json:"format"`
+	Lists     [][]byte `json:"lists"`
+	Roots     []string `json:"roots"`
+	Takedowns string   `json:"takedowns,omitempty"`
 	stored
 }
 
@@ -54,12 +57,18 @@ func New(chain *trust.Chain) *State {
 
 // Snapshot encodes the state. It holds the online key.
 func (s *State) Snapshot() ([]byte, error) {
-	snap := snapshot{Format: format, Lists: Lists(s.chain), stored: s.stored}
+	snap := snapshot{Format: firstFormat, Lists: Lists(s.chain), Takedowns: string(s.takedowns.Note), stored: s.stored}
+	if s.NeedsSecondFormat() {
+		snap.Format = secondFormat
+	}
 	for _, root := range s.roots {
 		snap.Roots = append(snap.Roots, string(root.Note))
 	}
 	return json.Marshal(&snap)
 }
+
+// NeedsSecondFormat reports whether the state holds what release 0.3.0 can't read.
+func (s *State) NeedsSecondFormat() bool { return s.takedowns.Serial > 0 }
 
 // Restore undoes Snapshot. The chain holds the first key list. Any roots that the
 // caller has at hand, oldest first, are shared and not parsed again.
@@ -79,6 +88,9 @@ func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*Stat
 		}
 	}
 	if s.roots, err = parseRoots(snap.Roots, parsed); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	if s.takedowns, err = trust.ParseTakedowns([]byte(snap.Takedowns)); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
 	s.Requests.reindex()
@@ -111,7 +123,7 @@ type Result struct {
 	Err error
 }
 
-// ErrStale is a publish that was worked out against an earlier head. Its
+// ErrStale is a command that was worked out against an earlier head or orders. Its
 // request stays undecided.
 var ErrStale = errors.New("the head has moved")
 
@@ -135,6 +147,10 @@ func (s *State) Apply(c Command) Result {
 		err = s.rotate(c.By, *c.Rotate)
 	case c.Recover != nil:
 		err = s.recover(*c.Recover)
+	case c.Takedown != nil:
+		err = s.takeDown(c.By, *c.Takedown)
+	case c.Lift != 0:
+		err = s.lift(c.By, c.Lift)
 	case c.Witness != nil:
 		s.witness(c.Witness)
 	}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func init() { register(newTakedownCommand) }
+
+// complianceWait is how long a takedown waits for the servers that are in touch.
+const complianceWait = time.Minute
+
+func newTakedownCommand() *cobra.Command {
+	var request control.Takedown
+	var lift uint64
+	cmd := &cobra.Command{
+		Use:   "takedown [PATH --reason TEXT | --lift ID]",
+		Short: "Withdraw a file's bytes from every version and server",
+		Long: `Withdraw the bytes that PATH has, under every name and from every version.
+Servers erase them and answer 451 with the reason, and publishing them again is
+refused. It prints the order's ID, and then reports who has complied.
+
+Erasing can't be undone: --lift only lets the bytes be published again.
+With no arguments it lists the orders, and who has complied.`,
+		Example: `  slipway takedown pool/x/xz_5.6.1.deb --reason "backdoor, CVE-2024-3094"
+  slipway takedown --lift 1`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	cmd.Flags().StringVar(&request.Reason, "reason", "", "the `text` that readers are given")
+	cmd.Flags().Uint64Var(&request.Version, "version", 0, "look PATH up in version `N` (default: the newest)")
+	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the order with this `ID`")
+	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
+	cmd.MarkFlagsMutuallyExclusive("lift", "version")
+	cmd.RunE = asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+		hasPath := len(args) == 1
+		switch {
+		case hasPath != cmd.Flags().Changed("reason"), !hasPath && cmd.Flags().Changed("version"):
+			return fail.As(fail.ErrUsage, "a takedown needs both a PATH and --reason")
+		case hasPath:
+			request.Path = control.Path(args[0])
+			return runTakedown(cmd, a, request)
+		case cmd.Flags().Changed("lift"):
+			if err := a.Lift(cmd.Context(), lift); err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]uint64{"lifted": lift}, fmt.Sprintf("lifted takedown %d: its bytes may be published again", lift))
+		}
+		return listTakedowns(cmd, a)
+	})
+	return cmd
+}
+
+func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) error {
+	order, err := a.TakeDown(cmd.Context(), request)
+	if err != nil {
+		return err
+	}
+	report, err := a.Compliance(cmd.Context(), complianceWait)
+	if err != nil {
+		return fmt.Errorf("takedown %d is in force, but there is no report on it: %w", order.ID, err)
+	}
+	if !shared.json {
+		cmd.PrintErrln(describeOrder(order))
+		cmd.PrintErrln(describeCompliance(report.Servers))
+	}
+	return printResult(cmd, struct {
+		trust.Order
+		Servers []control.ServerCompliance `json:"servers"`
+	}{order, report.Servers}, fmt.Sprint(order.ID))
+}
+
+func listTakedowns(cmd *cobra.Command, a *admin.Admin) error {
+	report, err := a.Compliance(cmd.Context(), 0)
+	if err != nil {
+		return err
+	}
+	if len(report.Orders) == 0 {
+		return printResult(cmd, report, "nothing has been taken down")
+	}
+	var text strings.Builder
+	for _, order := range report.Orders {
+		fmt.Fprintln(&text, describeOrder(order))
+	}
+	return printResult(cmd, report, text.String()+describeCompliance(report.Servers))
+}
+
+func describeOrder(order trust.Order) string {
+	standing := "in force"
+	switch {
+	case order.Lifted:
+		standing = "lifted"
+	case len(order.Objects) == 0:
+		standing = "in force, but not erased, as another file contains all of it"
+	}
+	return fmt.Sprintf("takedown %d of SHA-256 %s is %s: %q", order.ID, order.File, standing, order.Reason)
+}
+
+// describeCompliance counts the servers that have complied, and names the others.
+func describeCompliance(servers []control.ServerCompliance) string {
+	explanations := map[control.ComplianceState]string{
+		control.Pending: "has not finished erasing",
+		control.Silent:  "is not in touch; it erases the bytes when it is back",
+		control.TooOld:  "runs release 0.3.0 and can't comply; it is unlisted while an order is in force",
+	}
+	var complied int
+	var others strings.Builder
+	for _, s := range servers {
+		if s.State == control.Complied {
+			complied++
+		} else {
+			fmt.Fprintf(&others, "\n  %s %s %s", s.Role, s.Name, explanations[s.State])
+		}
+	}
+	return fmt.Sprintf("%d of %d servers have complied%s", complied, len(servers), others.String())
+}

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const compliancePoll = 250 * time.Millisecond
+
+// TakeDown withdraws a file's bytes. Asked again, it returns the same order.
+func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
+	if err := a.fenceOldCluster(ctx); err != nil {
+		return trust.Order{}, err
+	}
+	return control.TakeDown.Do(ctx, a.origin, request)
+}
+
+// Lift lets an order's bytes be published again.
+func (a *Admin) Lift(ctx context.Context, id uint64) error {
+	if id == 0 {
+		return fail.As(fail.ErrUsage, "takedowns are numbered from 1")
+	}
+	if err := a.fenceOldCluster(ctx); err != nil {
+		return err
+	}
+	_, err := control.LiftTakedown.Do(ctx, a.origin, id)
+	return err
+}
+
+// Compliance returns the orders and each server's state, once none that is in
+// touch is still at work or wait has passed.
+func (a *Admin) Compliance(ctx context.Context, wait time.Duration) (control.Compliance, error) {
+	pending := func(s control.ServerCompliance) bool { return s.State == control.Pending }
+	deadline := time.Now().Add(wait)
+	for {
+		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
+		if err != nil || !slices.ContainsFunc(report.Servers, pending) || !time.Now().Before(deadline) {
+			return report, err
+		}
+		delay.For(ctx, compliancePoll)
+	}
+}

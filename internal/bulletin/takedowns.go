@@ -1,0 +1,138 @@
+package bulletin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	takedownsKey = "bulletin/takedowns"
+	// enforceEvery is how soon a failed erasure is tried again, and how long bytes
+	// that arrive against an order may stay.
+	enforceEvery = 5 * time.Second
+)
+
+func (b *Board) loadTakedowns() error {
+	note, err := b.store.Meta(takedownsKey)
+	if err != nil {
+		return err
+	}
+	// Orders stay in force after their key has retired, until the new key's arrive.
+	saved, err := trust.ParseTakedowns(note)
+	if err != nil {
+		return fmt.Errorf("saved takedowns: %w", err)
+	}
+	b.update(func(s *State) bool {
+		s.Takedowns = saved
+		return true
+	})
+	return nil
+}
+
+// PostTakedowns verifies the orders and, if they are the newest so far, adopts them.
+func (b *Board) PostTakedowns(note []byte) error {
+	orders, err := b.Chain().OpenTakedowns(note)
+	if err != nil {
+		return err
+	}
+	return b.AdoptTakedowns(orders)
+}
+
+// AdoptTakedowns puts trusted orders into force, durably, unless the Board has later ones.
+func (b *Board) AdoptTakedowns(orders trust.SignedTakedowns) error {
+	if orders.Serial <= b.State().Takedowns.Serial {
+		return nil
+	}
+	b.update(func(s *State) bool {
+		if orders.Serial <= s.Takedowns.Serial {
+			return false
+		}
+		s.Takedowns = orders
+		s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool { return orders.CoversPatch(p.Version) })
+		return true
+	})
+	return b.withdraw()
+}
+
+// withdraw saves the orders, and has the store follow them.
+func (b *Board) withdraw() error {
+	b.withdrawing.Lock()
+	defer b.withdrawing.Unlock()
+	orders := b.State().Takedowns
+	if orders.Serial == b.withdrawn {
+		return nil
+	}
+	if err := errors.Join(b.store.SetMeta(takedownsKey, orders.Note), b.store.Withdraw(orders.Orders)); err != nil {
+		return err
+	}
+	b.withdrawn = orders.Serial
+	return nil
+}
+
+// FetchTakedowns posts a server's orders, with any key lists that they need.
+func (b *Board) FetchTakedowns(ctx context.Context, source *wire.Client) error {
+	note, err := source.Takedowns(ctx)
+	if err != nil {
+		return fmt.Errorf("takedowns: %w", err)
+	}
+	for {
+		if err := b.PostTakedowns(note); !errors.Is(err, trust.ErrUnknownKey) {
+			return err
+		}
+		if err := b.FetchKeyLists(ctx, b.Chain().Seq()+1, source.KeyList); err != nil {
+			return err
+		}
+	}
+}
+
+// CatchUpTakedowns fetches the orders of a server that claims that serial, if the
+// Board's are older. It must come before any root from that server is posted.
+func (b *Board) CatchUpTakedowns(ctx context.Context, serial uint64, source *wire.Client) error {
+	if serial <= b.State().Takedowns.Serial {
+		return nil
+	}
+	err := b.FetchTakedowns(ctx, source)
+	if errors.Is(err, trust.ErrRetiredKey) {
+		return nil // the source lags a rotation
+	}
+	return err
+}
+
+// Erase takes the bytes that the orders name off the disk, and then raises
+// [State.Erased]. sweepPatches shreds the patches that they cover.
+func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
+	serial := b.State().Takedowns.Serial
+	if serial == 0 {
+		return nil
+	}
+	if err := errors.Join(b.withdraw(), sweepPatches(), b.store.Erase(ctx)); err != nil {
+		return fmt.Errorf("erase what was taken down: %w", err)
+	}
+	b.update(func(s *State) bool {
+		raised := serial > s.Erased
+		s.Erased = max(s.Erased, serial)
+		return raised
+	})
+	return nil
+}
+
+// Enforce calls Erase for each new note, and now and then after that, until ctx ends.
+// It reports each outcome.
+func (b *Board) Enforce(ctx context.Context, sweepPatches func() error, report func(error)) {
+	if _, err := b.Wait(ctx, func(s *State) bool { return s.Takedowns.Serial > 0 }); err != nil {
+		return
+	}
+	for ctx.Err() == nil {
+		serial := b.State().Takedowns.Serial
+		report(b.Erase(ctx, sweepPatches))
+		waiting, cancel := context.WithTimeout(ctx, enforceEvery)
+		_, _ = b.Wait(waiting, func(s *State) bool { return s.Takedowns.Serial > serial })
+		cancel()
+	}
+}

@@ -1,0 +1,41 @@
+package control
+
+import "github.com/harborline/slipway/internal/trust"
+
+// The admin's calls for takedowns.
+const (
+	TakeDown      Call[Takedown, trust.Order] = "/v1/takedowns/add"
+	LiftTakedown  Call[uint64, None]          = "/v1/takedowns/lift"
+	ReadTakedowns Call[None, Compliance]      = "/v1/takedowns"
+)
+
+// A Takedown names the file to withdraw.
+type Takedown struct {
+	Path    Path   `json:"path"`
+	Version uint64 `json:"version,omitempty"` // 0 for the newest
+	Reason  string `json:"reason"`
+}
+
+// Compliance is the orders, and how far each server has got with them.
+type Compliance struct {
+	Orders  []trust.Order      `json:"orders"`
+	Servers []ServerCompliance `json:"servers"`
+}
+
+// ServerCompliance is an origin node's or a mirror's own word.
+type ServerCompliance struct {
+	Name  string          `json:"name"`
+	Role  string          `json:"role"` // "origin" or "mirror"
+	State ComplianceState `json:"state"`
+}
+
+// ComplianceState says whether a server has erased what the orders name.
+type ComplianceState string
+
+// The states. A Silent server complies before it next takes a version.
+const (
+	Complied ComplianceState = "complied"
+	Pending  ComplianceState = "pending"
+	Silent   ComplianceState = "silent"
+	TooOld   ComplianceState = "too-old" // release 0.3.0 knows nothing of orders
+)

@@ -1,0 +1,40 @@
+package mirror
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/bulletin"
+)
+
+// enforceTakedowns erases what the orders name, and reports that, until ctx ends.
+func (m *Mirror) enforceTakedowns(ctx context.Context) {
+	var reported uint64
+	m.board.Enforce(ctx, m.patches.Sweep, func(err error) {
+		if ctx.Err() != nil {
+			return
+		}
+		m.health.report(erasing, err)
+		erased := m.board.State().Erased
+		if m.fleet != nil && erased > reported {
+			reported = erased
+			m.fleet.prompt()
+		}
+	})
+}
+
+// takedownsFromOrigin fetches the orders that a check-in has told of, in case the
+// mirror's sources hold them back.
+func (m *Mirror) takedownsFromOrigin(ctx context.Context, serial uint64) {
+	for _, origin := range m.sources.origins() {
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		_ = m.board.CatchUpTakedowns(asking, serial, origin) // the next node may answer
+		cancel()
+	}
+}
+
+// awaitTakedown reports whether orders after that serial came before ctx ended. A
+// transfer under way may then be waiting for bytes that nobody has.
+func (m *Mirror) awaitTakedown(ctx context.Context, serial uint64) bool {
+	_, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Takedowns.Serial > serial })
+	return err == nil
+}

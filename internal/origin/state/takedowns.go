@@ -1,0 +1,68 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A Takedown is an order as the leader drew it up, from the versions up to Head.
+type Takedown struct {
+	Order trust.Order  `json:"order"` // with no ID or stamp yet
+	Path  control.Path `json:"path"`  // as the admin named it
+	Head  uint64       `json:"head"`
+}
+
+// Takedowns returns the orders, signed under the current key.
+func (s *State) Takedowns() trust.SignedTakedowns { return s.takedowns }
+
+func (s *State) takeDown(by credential.Identity, t Takedown) error {
+	if _, err := s.Authorize(by, credential.Admin); err != nil {
+		return err
+	}
+	if s.takedowns.Check(t.Order.File) != nil {
+		return nil //nolint:nilerr // it is in force already
+	}
+	if t.Head != s.Head().Version {
+		return ErrStale
+	}
+	t.Order.ID = uint64(len(s.takedowns.Orders)) + 1
+	t.Order.Stamp = s.Head().Stamp
+	return s.signOrders(append(slices.Clip(s.takedowns.Orders), t.Order))
+}
+
+func (s *State) lift(by credential.Identity, id uint64) error {
+	if _, err := s.Authorize(by, credential.Admin); err != nil {
+		return err
+	}
+	if id > uint64(len(s.takedowns.Orders)) {
+		return fail.As(fail.ErrNotFound, "there is no takedown %d", id)
+	}
+	orders := slices.Clone(s.takedowns.Orders)
+	orders[id-1].Lifted = true
+	return s.signOrders(orders)
+}
+
+// signOrders replaces the orders, or signs them again under a new key.
+func (s *State) signOrders(orders []trust.Order) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	var changes uint32
+	for _, order := range orders {
+		changes++
+		if order.Lifted {
+			changes++
+		}
+	}
+	serial := trust.TakedownSerial(s.chain.Seq(), changes)
+	signed, err := s.signer.SignTakedowns(trust.Takedowns{Repository: s.chain.Repository(), Serial: serial, Orders: orders})
+	if err != nil {
+		return fail.As(fail.ErrUsage, "%w", err)
+	}
+	s.takedowns = signed
+	return nil
+}

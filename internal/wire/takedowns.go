@@ -1,0 +1,15 @@
+package wire
+
+import "context"
+
+const (
+	// PathTakedowns gives the signed takedown orders.
+	PathTakedowns = "/takedowns"
+	// HeaderTakedowns gives their serial, on every reply of a server that has any.
+	HeaderTakedowns = "Slipway-Takedowns"
+)
+
+// Takedowns returns the server's signed takedown orders.
+func (c *Client) Takedowns(ctx context.Context) ([]byte, error) {
+	return c.document(ctx, PathTakedowns)
+}
