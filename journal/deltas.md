@@ -88,4 +88,4 @@ A client 40 changes behind fetches 96 chunks of the stand-in's index, or 191 of 
 
 That looks like most of the fleet's traffic, but the one client in ten that is new takes 13.8 MB. The mean session's index would go from 2.2 MB to 1.4,
 a third less. Clients are at hundreds of different versions, so little can be shared, and a session that costs a mirror 2.5 ms would cost it ten
-times that. It was not built.
+times that. It was not built. Clients now use [the mirrors' own patches](content-patches.md#clients-and-publishers) for compressed indexes.
