@@ -48,8 +48,8 @@ type host struct {
 	waiting, busy int
 	bodies        *semaphore.Weighted // its share of limits.bodies
 	pages         *semaphore.Weighted // its share of limits.pages
-	// turns is its places in the queue for a full link.
-	turns chan struct{}
+	// turns is its places in each class's queue for a full link.
+	turns [trafficClasses]chan struct{}
 }
 
 // connsPerHost is how many connections one mirror or client may reasonably use.
@@ -187,7 +187,9 @@ func (t *connTable) enter(c *conn, address netip.Addr, s slot) *host {
 			address: address,
 			bodies:  semaphore.NewWeighted(t.bodyShare),
 			pages:   semaphore.NewWeighted(maxPages / 2),
-			turns:   make(chan struct{}, connsPerHost),
+		}
+		for class := range s.host.turns {
+			s.host.turns[class] = make(chan struct{}, connsPerHost)
 		}
 		t.hosts[address] = s.host
 	}

@@ -89,7 +89,7 @@ func (u *uplink) admit(c *conn, want int) (int, error) {
 	if c.sending.class == reading && c.sending.bytes+want <= shortResponse {
 		queues[0] = u.shortQueue
 	} else if c.sending.host != nil {
-		queues = []chan struct{}{c.sending.host.turns, queues[0]}
+		queues = []chan struct{}{c.sending.host.turns[c.sending.class], queues[0]}
 	}
 	for _, queue := range queues {
 		select {

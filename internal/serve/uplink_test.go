@@ -113,6 +113,23 @@ func TestShortAndUrgentResponsesNeverWaitBehindDownloads(t *testing.T) {
 	})
 }
 
+// A mirror may share its address with clients, behind a NAT or a proxy.
+func TestUrgentResponsesDoNotWaitBehindTheirOwnHostsDownloads(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		l.flood(1, 200, reading)
+		for _, class := range []trafficClass{announcing, relaying} {
+			time.Sleep(4 * time.Second)
+			c := l.open(1, class)
+			start := time.Now()
+			must(c.Write(make([]byte, 2000)))
+			if took := time.Since(start); took > 30*time.Millisecond {
+				t.Errorf("class %d waited %v", class, took)
+			}
+			check(c.Close())
+		}
+	})
+}
+
 // net/http sends the end of a response after its handler has returned.
 func TestAResponseKeepsItsClassToItsLastByte(t *testing.T) {
 	s := newSite(t)
