@@ -44,7 +44,10 @@ func newBenchCommand() *cobra.Command {
 			return err
 		}
 		return network.Isolate(cmd.Context(), memory, func(hub *network.Hub, scratch string) (err error) {
-			if o.Scratch, o.Data, o.OnDisk = scratch, scratch, *disk != ""; o.OnDisk {
+			o.Scratch = scratch
+			o.Data = scratch
+			o.OnDisk = *disk != ""
+			if o.OnDisk {
 				if o.Data, err = os.MkdirTemp(*disk, "slipway-lab-"); err != nil {
 					return err
 				}

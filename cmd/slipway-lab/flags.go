@@ -19,7 +19,8 @@ import (
 )
 
 func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {
-	s, flags := &lag.Schedule{Kind: standin.Routine}, cmd.Flags()
+	s := &lag.Schedule{Kind: standin.Routine}
+	flags := cmd.Flags()
 	flags.Var(&s.Kind, "change", "small, routine, or large with a small one right behind it")
 	flags.IntVar(&s.Count, "count", 100, "publishes to count")
 	flags.DurationVar(&s.Interval, "interval", lag.StandardInterval, "time from one publish being due to the next")
@@ -79,7 +80,9 @@ func reporting(cmd *cobra.Command, out string, measure func(out string, report *
 
 // runOnSite makes cmd build the standard fleet and run a system on it.
 func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fleet.Report) error) {
-	schedule, tree, out := addScheduleFlags(cmd), addScaleFlags(cmd, 500, 1e6), addOutFlag(cmd)
+	schedule := addScheduleFlags(cmd)
+	tree := addScaleFlags(cmd, 500, 1e6)
+	out := addOutFlag(cmd)
 	mirrors := cmd.Flags().Int("mirrors", 600, "mirrors in the fleet")
 	distant := cmd.Flags().Bool("distant", false, "put round trips of 10 to 150 ms between fast mirrors, and up to 300 ms to slow ones")
 	uneven := cmd.Flags().Int("uneven", 0, "give each mirror one rate for both directions together, from `MBIT` to 2.4 times that")

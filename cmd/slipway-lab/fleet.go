@@ -41,7 +41,8 @@ func newFleetCommand() *cobra.Command {
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
 	runOnSite(cmd, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
-		if o.Strikes.Stall = *signal == "STOP"; !o.Strikes.Stall && *signal != "KILL" {
+		o.Strikes.Stall = *signal == "STOP"
+		if !o.Strikes.Stall && *signal != "KILL" {
 			return errors.New("--kill-signal must be KILL or STOP")
 		}
 		o.MirrorEnv = append(o.MirrorEnv, "GOMAXPROCS="+*cores)

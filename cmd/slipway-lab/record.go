@@ -44,13 +44,16 @@ that they send and get. Have every server back by the end: each is then read in 
 	flags.StringSliceVar(&header.Mirrors, "mirror", nil, "a mirror's `URL` (repeatable)")
 	flags.Uint64Var(&header.Seed, "seed", 0, "what the choices follow from (default: random)")
 	flags.DurationVar(&o.Settle, "settle", time.Minute, "how long publishers, and then servers, get to finish")
-	length, out := flags.Duration("for", time.Minute, "how long to start new work"), flags.StringP("out", "o", "history.jsonl", "the `file` to write")
+	length := flags.Duration("for", time.Minute, "how long to start new work")
+	out := flags.StringP("out", "o", "history.jsonl", "the `file` to write")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		repo, err := config.LoadRepo(o.CLI.Repo)
 		if err != nil {
 			return err
 		}
-		header.Origins, header.Seed, header.Folder = repo.OriginURLs(), cmp.Or(header.Seed, rand.Uint64N(1e9)), fmt.Sprintf("lab-%08x", rand.Uint32())
+		header.Origins = repo.OriginURLs()
+		header.Seed = cmp.Or(header.Seed, rand.Uint64N(1e9))
+		header.Folder = fmt.Sprintf("lab-%08x", rand.Uint32())
 		for i, url := range header.Mirrors {
 			header.Mirrors[i] = strings.TrimSuffix(url, "/")
 		}
@@ -86,13 +89,15 @@ func newJudgeCommand() *cobra.Command {
 			return err
 		}
 		for _, url := range *replaced {
-			if url = strings.TrimSuffix(url, "/"); !slices.Contains(h.Mirrors, url) {
+			url = strings.TrimSuffix(url, "/")
+			if !slices.Contains(h.Mirrors, url) {
 				return fmt.Errorf("--replaced: %s is none of the recorded mirrors, %q", url, h.Mirrors)
 			}
 			h.Faults = append(h.Faults, history.Fault{Span: history.Span{End: history.Never}, Kind: history.Wipe, Server: url})
 		}
 		verdict := judge.Judge(h)
-		if fmt.Fprint(cmd.OutOrStdout(), verdict); len(verdict.Violations) > 0 {
+		fmt.Fprint(cmd.OutOrStdout(), verdict)
+		if len(verdict.Violations) > 0 {
 			return errBroken
 		}
 		return nil

@@ -32,12 +32,16 @@ func newSlowCommand() *cobra.Command {
 	out := addOutFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		return network.Isolate(cmd.Context(), 8e9, func(hub *network.Hub, scratch string) (err error) {
-			if o.Out = *out; o.Out == "" {
+			o.Out = *out
+			if o.Out == "" {
 				if o.Out, err = os.MkdirTemp("", "slipway-slow-"); err != nil {
 					return err
 				}
 			}
-			o.Hub, o.Scratch, o.Report, o.Seed = hub, scratch, cmd.OutOrStdout(), cmp.Or(o.Seed, rand.Uint64N(1e9))
+			o.Hub = hub
+			o.Scratch = scratch
+			o.Report = cmd.OutOrStdout()
+			o.Seed = cmp.Or(o.Seed, rand.Uint64N(1e9))
 			fmt.Fprintf(cmd.ErrOrStderr(), "seed %d; logs are in %s\n", o.Seed, o.Out)
 			return slow.Run(cmd.Context(), o, names)
 		})

@@ -69,7 +69,8 @@ func checkout(cmd *cobra.Command, flags *readFlags, o workcopy.Options, discard 
 		var tally workcopy.Tally
 		stop := progress.Show(cmd.ErrOrStderr(), tally.String)
 		err := wc.Checkout(ctx, s, discard, &tally)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		version := s.Root().Version

@@ -41,7 +41,8 @@ func stateDir() string { return cmp.Or(shared.state, os.Getenv("SLIPWAY_STATE"))
 func timeout() time.Duration { return time.Duration(shared.timeout) }
 
 func required(value, flag, variable string) (string, error) {
-	if value = cmp.Or(value, os.Getenv(variable)); value == "" {
+	value = cmp.Or(value, os.Getenv(variable))
+	if value == "" {
 		return "", fail.As(fail.ErrUsage, "give %s FILE or set %s", flag, variable)
 	}
 	return value, nil

@@ -23,7 +23,8 @@ func newGrantCommand() *cobra.Command {
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror)},
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
-			role, name := args[0], args[1]
+			role := args[0]
+			name := args[1]
 			if err := a.Grant(cmd.Context(), credential.Role(role), name, prefixes, file); err != nil {
 				return err
 			}

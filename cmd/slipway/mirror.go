@@ -126,7 +126,8 @@ func syncOnce(cmd *cobra.Command, m *mirror.Mirror) error {
 		return fmt.Sprintf("version %d: %v left, at %v", p.Target, units.Bytes(p.BytesLeft), units.Rate(p.BytesPerSecond))
 	})
 	synced, err := m.SyncOnce(cmd.Context(), timeout())
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	return printResult(cmd, synced, strconv.FormatUint(synced.Version, 10))

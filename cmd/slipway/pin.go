@@ -55,7 +55,8 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 	}
 	o.dir = paths[0]
 	var tool pinlist.Tool
-	switch flags := cmd.Flags(); {
+	flags := cmd.Flags()
+	switch {
 	case o.renew && o.write == "":
 		return fail.As(fail.ErrUsage, "--renew needs --write")
 	case flags.Changed("for"):

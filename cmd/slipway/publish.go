@@ -71,7 +71,8 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 			return fail.As(fail.ErrUsage, "--%s is empty", flag.name)
 		}
 	}
-	switch deletes := len(o.delete) > 0; {
+	deletes := len(o.delete) > 0
+	switch {
 	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes:
 		return fail.As(fail.ErrUsage, "give either TREE or --tar FILE")
 	case given("paths-from") && !hasTree:

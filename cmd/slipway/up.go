@@ -29,7 +29,9 @@ a small sample. It runs until interrupted. Run again, it resumes.`,
 			if o.Program, err = os.Executable(); err != nil {
 				return err
 			}
-			o.Retention, o.Timeout, o.Notices = time.Duration(retention), timeout(), cmd.ErrOrStderr()
+			o.Retention = time.Duration(retention)
+			o.Timeout = timeout()
+			o.Notices = cmd.ErrOrStderr()
 			return localcluster.Run(cmd.Context(), o, func(c localcluster.Cluster) error { return printResult(cmd, c, c.Welcome()) })
 		},
 	}

@@ -92,7 +92,8 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 }
 
 func newSigner(name string) (secret string, signer trust.Signer, err error) {
-	if secret, _, err = trust.GenerateKey(name); err == nil {
+	secret, _, err = trust.GenerateKey(name)
+	if err == nil {
 		signer, err = trust.NewSigner(secret)
 	}
 	return secret, signer, err

@@ -111,8 +111,11 @@ func (a *Admin) record(cluster control.Cluster) (err error) {
 	for _, name := range files {
 		file := filepath.Join(dir, name)
 		node, unreadable := origin.LoadConfig(file)
-		if node.Members = cluster.Members; unreadable == nil && node.Cluster == cluster.Name && node.Address() != "" {
-			node.Repo, node.OnlineKey = repo, "" // the cluster is founded
+		node.Members = cluster.Members
+		if unreadable == nil && node.Cluster == cluster.Name && node.Address() != "" {
+			// the cluster is founded
+			node.Repo = repo
+			node.OnlineKey = ""
 			err = errors.Join(err, node.Save(file))
 		}
 	}

@@ -152,7 +152,8 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 		Status
 		err error
 	}
-	answers, asked := make(chan answer, 2*len(repo.Origins)), map[string]bool{}
+	answers := make(chan answer, 2*len(repo.Origins))
+	asked := map[string]bool{}
 	ask := func(address string) {
 		if !asked[address] && len(asked) < cap(answers) {
 			asked[address] = true
@@ -174,13 +175,15 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 		switch {
 		case best.led():
 		case a.led():
-			best, err = a.Status, a.err
+			best = a.Status
+			err = a.err
 			defer time.AfterFunc(followerPatience, cancel).Stop()
 		case a.err != nil && best.Role == "":
 			err = fmt.Errorf("no origin node answers: %w", a.err)
 		case a.err != nil:
 		default:
-			best, err = a.Status, errors.New("the origin has no leader")
+			best = a.Status
+			err = errors.New("the origin has no leader")
 			for _, m := range a.Members {
 				if m.Leader {
 					ask(m.Address)
@@ -194,7 +197,8 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 
 func askNode(ctx context.Context, url string) (s Status, err error) {
 	node := wire.NewClient(url, http.DefaultClient)
-	if s.Status, err = node.Status(ctx); err != nil || !s.led() {
+	s.Status, err = node.Status(ctx)
+	if err != nil || !s.led() {
 		return s, err
 	}
 	list, _ := node.Mirrors(ctx) // a new leader may have none yet

@@ -19,7 +19,7 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 		if w.Takedowns > 0 && s.Takedowns.Serial >= w.Takedowns {
 			return true
 		}
-		return s.Newest.Version > w.After || w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq || w.Whole > 0 && s.Whole >= w.Whole
+		return s.Newest.Version > w.After || (w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq) || (w.Whole > 0 && s.Whole >= w.Whole)
 	})
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
 	a.Takedowns = s.Takedowns.Serial
@@ -34,7 +34,8 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 		pack = func() (parcel, bool) { return b.pack(old, s.Newest.Tree) }
 	}
 	p := b.parcels.get(span{w.After, s.Newest.Version}, pack)
-	if a.Patched = w.Patch && p.patch != nil; a.Patched {
+	a.Patched = w.Patch && p.patch != nil
+	if a.Patched {
 		return a, p.patch
 	}
 	return a, p.records
@@ -106,7 +107,8 @@ func (ps *parcels) get(s span, pack func() (p parcel, final bool)) parcel {
 
 func (ps *parcels) add(next *shelved) {
 	ps.recent = slices.DeleteFunc(ps.recent, func(e *shelved) bool { return e.span == next.span || e.to < next.to })
-	if ps.recent = append(ps.recent, next); len(ps.recent) > maxParcels {
+	ps.recent = append(ps.recent, next)
+	if len(ps.recent) > maxParcels {
 		ps.recent = slices.Delete(ps.recent, 0, 1)
 	}
 }

@@ -149,7 +149,8 @@ func (b *Board) PostKeyList(note []byte) (err error) {
 		s.Chain = chain
 		// What a retired key signed would only be refused by those we gave it to.
 		if _, err := chain.OpenHeartbeat(s.HeartbeatNote); err != nil {
-			s.Heartbeat, s.HeartbeatNote = trust.Heartbeat{}, nil
+			s.Heartbeat = trust.Heartbeat{}
+			s.HeartbeatNote = nil
 		}
 		if _, err := chain.OpenMirrors(s.MirrorsNote); err != nil {
 			s.MirrorsNote = nil
@@ -198,7 +199,8 @@ func (b *Board) PostWhole(root trust.SignedRoot) {
 		if root.Version == s.Newest.Version {
 			b.arrivals.supersede()
 		}
-		s.Whole, s.BehindSince = root.Version, time.Time{}
+		s.Whole = root.Version
+		s.BehindSince = time.Time{}
 		for _, seen := range b.recent {
 			if seen.version > s.Whole {
 				s.BehindSince = seen.at
@@ -215,7 +217,8 @@ func (b *Board) sight(s *State, root trust.SignedRoot) bool {
 		return false
 	}
 	now := time.Now()
-	if s.Newest = root; s.BehindSince.IsZero() {
+	s.Newest = root
+	if s.BehindSince.IsZero() {
 		s.BehindSince = now
 	}
 	b.recent = append(b.recent[max(0, len(b.recent)+1-maxSightings):], sighting{root.Version, root.Tree, now})
@@ -230,10 +233,11 @@ func (b *Board) PostHeartbeat(note []byte) error {
 	}
 	b.update(func(s *State) bool {
 		order := cmp.Or(cmp.Compare(beat.KeySeq, s.Heartbeat.KeySeq), cmp.Compare(beat.Version, s.Heartbeat.Version))
-		if order < 0 || order == 0 && !Supersedes(beat.Time, s.Heartbeat.Time) {
+		if order < 0 || (order == 0 && !Supersedes(beat.Time, s.Heartbeat.Time)) {
 			return false
 		}
-		s.Heartbeat, s.HeartbeatNote = beat, note
+		s.Heartbeat = beat
+		s.HeartbeatNote = note
 		return true
 	})
 	return nil
@@ -250,7 +254,8 @@ func (b *Board) PostMirrors(note []byte) error {
 			return false
 		}
 		changed := string(note) != string(s.MirrorsNote)
-		s.Mirrors, s.MirrorsNote = list, note
+		s.Mirrors = list
+		s.MirrorsNote = note
 		return changed
 	})
 	return nil
@@ -260,5 +265,5 @@ func (b *Board) PostMirrors(note []byte) error {
 // signed at held. One from the future gives way to any other, or an origin
 // whose clock once jumped ahead would look frozen until that day came.
 func Supersedes(signed, held time.Time) bool {
-	return signed.After(held) || time.Until(held) > time.Minute && !signed.Equal(held)
+	return signed.After(held) || (time.Until(held) > time.Minute && !signed.Equal(held))
 }

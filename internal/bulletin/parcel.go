@@ -19,7 +19,8 @@ type parcel struct {
 func newParcel(nodes []object.Record, patch object.Patch) parcel {
 	var records []byte
 	for _, node := range nodes {
-		if records = node.Append(records); len(records) > wire.MaxAnnouncedBytes {
+		records = node.Append(records)
+		if len(records) > wire.MaxAnnouncedBytes {
 			return parcel{}
 		}
 	}
@@ -57,7 +58,8 @@ func (b *Board) newNodes(from, to object.ID) (nodes []object.Record, _ error) {
 		if err != nil {
 			return nodes, err
 		}
-		if room -= object.MaxHeaderSize + len(node.Data); room < 0 {
+		room -= object.MaxHeaderSize + len(node.Data)
+		if room < 0 {
 			return nil, nil
 		}
 		nodes = append(nodes, node)

@@ -77,7 +77,8 @@ func parseLog(b []byte) (logContents, error) {
 	for {
 		contents.unread = len(rest)
 		var body []byte
-		if body, rest, ok = cutRecord(rest); !ok {
+		body, rest, ok = cutRecord(rest)
+		if !ok {
 			contents.damaged = containsRecord(rest)
 			return contents, nil
 		}

@@ -184,7 +184,8 @@ func (n *Node) Handler(peer func(*http.Request) (id uint64, ok bool)) http.Handl
 			return
 		}
 		from, ok := peer(req)
-		switch query := req.URL.Query(); {
+		query := req.URL.Query()
+		switch {
 		case !ok:
 			http.Error(w, "only origin nodes may call this", http.StatusForbidden)
 		case query.Get("cluster") != n.cluster || query.Get("to") != fmt.Sprint(n.id):

@@ -81,7 +81,9 @@ func Describe(err error) (Failure, int) {
 	f := Failure{Message: err.Error()}
 	_, f.Decided = errors.AsType[Decided](err)
 	if retry, ok := errors.AsType[*RetryError](err); ok {
-		f.Kind, f.Leader, f.Proposed = kindRetry, retry.Leader, retry.Proposed
+		f.Kind = kindRetry
+		f.Leader = retry.Leader
+		f.Proposed = retry.Proposed
 		return f, http.StatusServiceUnavailable
 	}
 	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {

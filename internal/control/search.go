@@ -56,7 +56,8 @@ func noFields() io.Reader { return strings.NewReader("{}") }
 // retry runs call against the leader until it gives anything but a RetryError,
 // or nothing has advanced for the client's timeout.
 func (s *search) retry(parent context.Context, call func(*attempt) error) error {
-	c, timeout := s.client, s.client.stretched(s.client.timeout)
+	c := s.client
+	timeout := s.client.stretched(s.client.timeout)
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	stalled := time.AfterFunc(timeout, cancel)
@@ -151,7 +152,8 @@ func (s *search) note(try *attempt, err error) {
 		s.silences++
 	}
 	if try.answered || !s.answered { // what a node says tells more than another's refused connection
-		s.reason, s.answered = fmt.Errorf("%s: %w", try.node, err), try.answered
+		s.reason = fmt.Errorf("%s: %w", try.node, err)
+		s.answered = try.answered
 	}
 }
 

@@ -98,7 +98,8 @@ func issue(authority *Credential, role Role, name string) (*Credential, error) {
 		BasicConstraintsValid: true,
 	}
 	if authority == nil {
-		template.IsCA, template.MaxPathLenZero = true, true
+		template.IsCA = true
+		template.MaxPathLenZero = true
 		template.KeyUsage |= x509.KeyUsageCertSign
 		authority = &Credential{certificate: template, secret: secret}
 	}

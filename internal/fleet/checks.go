@@ -74,7 +74,8 @@ func (m *member) listed(now time.Time) bool {
 
 // whyUnlisted explains what the checks hold against m, if anything.
 func (m *member) whyUnlisted() string {
-	switch passed := m.checks.passed; {
+	passed := m.checks.passed
+	switch {
 	case m.barred:
 		return "a takedown is in force, and release 0.3.0 can't comply: upgrade it"
 	case passed == nil:

@@ -120,8 +120,11 @@ func (r *Register) View(now time.Time) View {
 	}
 	for _, s := range r.spreads {
 		v := SpreadView{Version: s.version, Published: s.published, Reached: len(s.lags)}
-		if slices.Sort(s.lags); v.Reached > 0 {
-			v.Median, v.P90, v.Slowest = s.lags[v.Reached/2], s.lags[v.Reached*9/10], s.lags[v.Reached-1]
+		slices.Sort(s.lags)
+		if v.Reached > 0 {
+			v.Median = s.lags[v.Reached/2]
+			v.P90 = s.lags[v.Reached*9/10]
+			v.Slowest = s.lags[v.Reached-1]
 		}
 		view.Spreads = append(view.Spreads, v)
 	}

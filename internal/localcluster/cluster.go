@@ -151,18 +151,21 @@ func (o *Options) prepare(c Cluster) error {
 	first, err := origin.LoadConfig(filepath.Join(o.Dir, admin.NodeFile(0)))
 	_, absent := os.Stat(c.Repo)
 	fresh := errors.Is(absent, fs.ErrNotExist)
-	origins, port := defaultOrigins, defaultPort
+	origins := defaultOrigins
+	port := defaultPort
 	if !fresh {
 		if err != nil {
 			return err
 		}
 		address, _ := netip.ParseAddrPort(first.Address())
-		origins, port = len(first.Members), int(address.Port())
+		origins = len(first.Members)
+		port = int(address.Port())
 		if cmp.Or(o.Origins, origins) != origins || cmp.Or(o.Port, port) != port {
 			return fail.As(fail.ErrUsage, "%s holds a cluster with --origins %d --port %d; for another, give a new --data", o.Dir, origins, port)
 		}
 	}
-	o.Origins, o.Port = cmp.Or(o.Origins, origins), cmp.Or(o.Port, port)
+	o.Origins = cmp.Or(o.Origins, origins)
+	o.Port = cmp.Or(o.Port, port)
 	if o.Origins < 1 || o.Origins > maxOrigins || o.Mirrors < 0 || o.Port < 1 || o.Mirrors > math.MaxUint16+1-o.Port-2*o.Origins {
 		return fail.As(fail.ErrUsage, "give 1 to %d --origins, 0 or more --mirrors, and a --port with room for them all", maxOrigins)
 	}
@@ -204,7 +207,8 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 	}
 	defer a.Close()
 	for i := range o.Mirrors {
-		name, url := fmt.Sprint("mirror-", i), "http://"+o.mirrorAddress(i)
+		name := fmt.Sprint("mirror-", i)
+		url := "http://" + o.mirrorAddress(i)
 		key := filepath.Join(o.Dir, name+".key")
 		if _, err := os.Stat(key); errors.Is(err, fs.ErrNotExist) {
 			if err := a.Grant(ctx, credential.Mirror, name, nil, key); err != nil {

@@ -43,13 +43,15 @@ func (p *processes) start(name string, args ...string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancels = append(p.cancels, cancel)
 	cmd := p.command(ctx, args)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	p.pids[name] = cmd.Process.Pid
 	p.running.Go(func() {
-		if _ = cmd.Wait(); ctx.Err() == nil {
+		_ = cmd.Wait()
+		if ctx.Err() == nil {
 			p.died(fmt.Errorf("%s has stopped (%v); its log is %s", name, cmd.ProcessState, log.Name()))
 		}
 	})

@@ -16,7 +16,8 @@ import (
 func writeSample(dir string) error {
 	files := map[string]string{"README": "A sample tree. Change something here, and publish it again.\n"}
 	for _, name := range []string{"anchor-1.0", "bilge-2.4", "capstan-0.9"} {
-		path, content := "packages/"+name+".txt", "This stands for the package "+name+".\n"
+		path := "packages/" + name + ".txt"
+		content := "This stands for the package " + name + ".\n"
 		files[path] = content
 		files["index"] += fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(content)), path)
 	}

@@ -151,7 +151,9 @@ func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, how po
 	if top.ID != dir.Tree {
 		dir.Stamp = a.Stamp
 	}
-	dir.Tree, dir.Size, dir.Count = top.ID, top.Size, top.Count
+	dir.Tree = top.ID
+	dir.Size = top.Size
+	dir.Count = top.Count
 	return dir, err
 }
 
@@ -214,13 +216,15 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 		}
 		var held Entry
 		if len(entries) > 0 && entries[0].Name == name {
-			held, entries = entries[0], entries[1:]
+			held = entries[0]
+			entries = entries[1:]
 		}
 		e, err := r.rewriteEntry(ctx, Join(r.dir, name), held, r.how)
 		if err != nil {
 			return err
 		}
-		if e.Name = name; e.Kind != Absent {
+		e.Name = name
+		if e.Kind != Absent {
 			r.out.addEntry(&e)
 		}
 	}
@@ -259,7 +263,8 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 	after := c.New
 	after.Stamp = a.Stamp
 	after.Count = 0
-	switch occupied := dir.Count > 0; {
+	occupied := dir.Count > 0
+	switch {
 	case occupied && removesDir && !cleared:
 		a.conflicts.add(path)
 		return held, nil
@@ -348,7 +353,8 @@ type ConflictError struct {
 }
 
 func (e *ConflictError) add(path string) {
-	if e.Total++; len(e.Paths) < maxConflictPaths {
+	e.Total++
+	if len(e.Paths) < maxConflictPaths {
 		e.Paths = append(e.Paths, path)
 	}
 }

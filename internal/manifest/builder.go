@@ -60,13 +60,14 @@ func (b *builder) open(height int) *openNode {
 
 func (b *builder) added(height int, item Link) {
 	n := &b.levels[height]
-	if n.items++; n.items == 1 {
+	n.items++
+	if n.items == 1 {
 		n.total.First = item.First
 	}
 	n.total.ID = item.ID
 	n.total.Size += item.Size
 	n.total.Count += item.Count
-	if n.items == maxNodeItems || len(n.data) >= fullNodeSize || n.items >= minNodeItems && b.cutsAfter(height, item) {
+	if n.items == maxNodeItems || len(n.data) >= fullNodeSize || (n.items >= minNodeItems && b.cutsAfter(height, item)) {
 		b.close(height)
 	}
 }

@@ -54,7 +54,8 @@ func StreamFile(r io.Reader, sink Sink) (Entry, error) {
 		return b.file, err
 	}
 	top, err := b.list.finish()
-	b.file.Sum, b.file.Tree = object.ID(b.whole.Sum(nil)), top.ID
+	b.file.Sum = object.ID(b.whole.Sum(nil))
+	b.file.Tree = top.ID
 	return b.file, err
 }
 
@@ -87,7 +88,8 @@ func (b *fileBuilder) take(run *object.Run) error {
 		b.file.Sum = only.ID
 		return b.sink.Put(only)
 	default:
-		b.whole, b.list = sha256.New(), builder{chunkList: true, put: b.putNode}
+		b.whole = sha256.New()
+		b.list = builder{chunkList: true, put: b.putNode}
 		if run.Last {
 			b.sum(run)
 			return b.name(run)
@@ -99,7 +101,9 @@ func (b *fileBuilder) take(run *object.Run) error {
 
 func (b *fileBuilder) startStages() {
 	stages, ctx := errgroup.WithContext(context.Background())
-	b.stages, b.stopped, b.runs = stages, ctx.Done(), make(chan *object.Run, 1)
+	b.stages = stages
+	b.stopped = ctx.Done()
+	b.runs = make(chan *object.Run, 1)
 	summed := make(chan *object.Run, 1)
 	stages.Go(func() error {
 		defer close(summed)

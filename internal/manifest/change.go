@@ -45,7 +45,8 @@ func ReadChange(r *bufio.Reader) (Change, error) {
 	}
 	in := decoder{rest: string(data)}
 	c := Change{Path: in.text(), Old: in.entry(), New: in.entry()}
-	if in.require(in.rest == "", "bytes left over"); in.err != nil {
+	in.require(in.rest == "", "bytes left over")
+	if in.err != nil {
 		return Change{}, fail.As(fail.ErrCorrupt, "malformed change to %.200q: %w", c.Path, in.err)
 	}
 	return c, nil

@@ -101,21 +101,25 @@ func (c *cursor) advance(ctx context.Context, nodes Loader) (Entry, error) {
 // leads reports whether p must be read no later than other: it starts at a
 // lower name, or at the same name and is at least as coarse.
 func (p *piece) leads(other *piece) bool {
-	return p != nil && (other == nil || p.first < other.first || p.first == other.first && p.height >= other.height)
+	return p != nil && (other == nil || p.first < other.first || (p.first == other.first && p.height >= other.height))
 }
 
 // compare merges two directories by name, stepping over the nodes they share.
 func (d *differ) compare(ctx context.Context, dir string, from, to object.ID) error {
-	older, newer := newCursor(from), newCursor(to)
+	older := newCursor(from)
+	newer := newCursor(to)
 	for len(older)+len(newer) > 0 {
-		a, b := older.next(), newer.next()
+		a := older.next()
+		b := newer.next()
 		if a != nil && b != nil && a.entry == nil && a.node == b.node {
-			older, newer = older[:len(older)-1], newer[:len(newer)-1]
+			older = older[:len(older)-1]
+			newer = newer[:len(newer)-1]
 			continue
 		}
 		var c Change
 		var err error
-		readOlder, readNewer := a.leads(b), b.leads(a)
+		readOlder := a.leads(b)
+		readNewer := b.leads(a)
 		if readOlder {
 			c.Old, err = older.advance(ctx, d.nodes)
 		}
@@ -142,7 +146,8 @@ func (d *differ) compareChunkLists(ctx context.Context, from, to object.ID) erro
 	if from == to {
 		return nil
 	}
-	older, newer := newCursor(from), newCursor(to)
+	older := newCursor(from)
+	newer := newCursor(to)
 	for height := anyHeight; len(newer) > 0; {
 		var err error
 		if older, err = d.openLevel(ctx, older, height, func(object.ID) error { return nil }); err != nil {

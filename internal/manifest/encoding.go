@@ -86,7 +86,8 @@ func decode(data []byte) (*Node, error) {
 	n := &Node{ChunkList: data[1] == chunkListNode, Height: int(data[2])}
 	in := decoder{rest: string(data[headerSize:])} // names share this one copy
 	const typicalItem = 48
-	items, previous := min(len(data)/typicalItem+1, maxNodeItems), ""
+	items := min(len(data)/typicalItem+1, maxNodeItems)
+	previous := ""
 	leaf := !n.ChunkList && n.Height == 0
 	if leaf {
 		n.Entries = make([]Entry, 0, items)
@@ -107,7 +108,7 @@ func decode(data []byte) (*Node, error) {
 			in.require(n.Height > 0 || link.Size <= object.MaxSize, "a chunk is oversized")
 			n.Links = append(n.Links, link)
 		}
-		in.require(n.ChunkList || name > previous && nameFault(name) == "", "a name is illegal or out of order")
+		in.require(n.ChunkList || (name > previous && nameFault(name) == ""), "a name is illegal or out of order")
 		in.require(len(n.Entries)+len(n.Links) <= maxNodeItems, "too many items")
 		previous = name
 	}
@@ -127,7 +128,8 @@ func (d *decoder) require(ok bool, fault string) {
 }
 
 func (d *decoder) take(n uint64) string {
-	if d.require(n <= uint64(len(d.rest)), "cut short"); d.err != nil {
+	d.require(n <= uint64(len(d.rest)), "cut short")
+	if d.err != nil {
 		return ""
 	}
 	field := d.rest[:n]
@@ -137,7 +139,7 @@ func (d *decoder) take(n uint64) string {
 
 func (d *decoder) number() uint64 {
 	n, size := binary.Uvarint([]byte(d.rest[:min(len(d.rest), binary.MaxVarintLen64)]))
-	d.require(size == 1 || size > 1 && d.rest[size-1] != 0, "a number is cut short or padded")
+	d.require(size == 1 || (size > 1 && d.rest[size-1] != 0), "a number is cut short or padded")
 	d.require(n <= math.MaxInt64, "a number is too large")
 	d.take(uint64(size))
 	return n
@@ -156,14 +158,18 @@ func (d *decoder) entry() (e Entry) {
 	if tag == uint64(Absent) {
 		return e
 	}
-	e.Kind, e.Exec, e.Stamp = Kind(tag&kindBits), tag&execFlag != 0, int64(d.number())
+	e.Kind = Kind(tag & kindBits)
+	e.Exec = tag&execFlag != 0
+	e.Stamp = int64(d.number())
 	switch tag &^ execFlag {
 	case uint64(File), uint64(File) | treeFlag:
-		e.Size, e.Sum = d.number(), d.id()
+		e.Size = d.number()
+		e.Sum = d.id()
 	case uint64(Symlink):
 		e.Target = d.text()
 	case uint64(Dir), uint64(Dir) | treeFlag:
-		e.Size, e.Count = d.number(), d.number()
+		e.Size = d.number()
+		e.Count = d.number()
 	default:
 		d.require(false, "unknown entry type")
 	}
@@ -181,7 +187,8 @@ func (d *decoder) link(chunkList bool) Link {
 	if chunkList {
 		d.require(link.Size > 0 && link.Size <= MaxFileSize, "a chunk's size is outside the limits")
 	} else {
-		link.Count, link.First = d.number(), d.text()
+		link.Count = d.number()
+		link.First = d.text()
 	}
 	return link
 }

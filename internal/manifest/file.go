@@ -29,7 +29,8 @@ func Chunks(ctx context.Context, nodes Loader, file Entry, offset uint64) iter.S
 			start := span.Offset
 			for _, link := range n.Links {
 				part := Chunk{link.ID, start, link.Size}
-				switch start += link.Size; {
+				start += link.Size
+				switch {
 				case start <= offset:
 				case n.Height > 0:
 					err = descend(part, n.Height-1)
@@ -57,7 +58,8 @@ func Chunks(ctx context.Context, nodes Loader, file Entry, offset uint64) iter.S
 func (n *Node) checkSpan(span Chunk, fileSize uint64) error {
 	end := span.Offset
 	for _, link := range n.Links {
-		if end += link.Size; link.Size < object.MinChunk && end != fileSize {
+		end += link.Size
+		if link.Size < object.MinChunk && end != fileSize {
 			return fail.As(fail.ErrCorrupt, "malformed manifest: chunk list %s has an undersized chunk", span.ID)
 		}
 	}

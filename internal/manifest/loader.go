@@ -100,7 +100,7 @@ func load(ctx context.Context, nodes Loader, id object.ID, chunkList bool, heigh
 }
 
 func checkPlace(id object.ID, rightType bool, height, expected int) error {
-	if !rightType || expected != anyHeight && height != expected {
+	if !rightType || (expected != anyHeight && height != expected) {
 		return fail.As(fail.ErrCorrupt, "malformed manifest: node %s has the wrong type or height", id)
 	}
 	return nil

@@ -8,7 +8,8 @@ func AppendEntry(dst []byte, e Entry) []byte { return appendEntry(dst, &e) }
 // ParseEntry undoes [AppendEntry], and returns what follows the entry.
 func ParseEntry(data string) (e Entry, rest string, err error) {
 	in := decoder{rest: data}
-	if e = in.entry(); in.err != nil {
+	e = in.entry()
+	if in.err != nil {
 		return Entry{}, "", fail.As(fail.ErrCorrupt, "malformed entry: %w", in.err)
 	}
 	return e, in.rest, nil

@@ -38,7 +38,8 @@ func (n *Node) Pack(dst []byte) Packed {
 // Search is [Node.Search]. The result shares no memory with p.
 func (p Packed) Search(name string) (step Step) {
 	count := int(p[1])
-	step.Height, step.ChunkList = int(p[0]), count == 0
+	step.Height = int(p[0])
+	step.ChunkList = count == 0
 	if step.ChunkList {
 		return step
 	}
@@ -46,11 +47,13 @@ func (p Packed) Search(name string) (step Step) {
 	offset := func(i int) int { return int(binary.LittleEndian.Uint16(p[2+2*i:])) }
 	nameAt := func(at int) []byte { return items[at+1:][:items[at]] }
 	i := max(0, sort.Search(count, func(i int) bool { return string(nameAt(offset(i))) > name })-1)
-	end, found := len(items), nameAt(offset(i))
+	end := len(items)
+	found := nameAt(offset(i))
 	if i+1 < count {
 		end = offset(i + 1)
 	}
-	switch rest := items[offset(i)+1+len(found) : end]; {
+	rest := items[offset(i)+1+len(found) : end]
+	switch {
 	case step.Height > 0:
 		copy(step.Next[:], rest)
 	case string(found) == name:

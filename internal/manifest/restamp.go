@@ -58,7 +58,8 @@ func (t Tree) Restamp(ctx context.Context, dir Entry, stamp int64, put func(obje
 // Lookalikes returns the directories that hold as many entries as dir, give or
 // take a tenth, nearest in size first. It reads only nodes that lead to that many.
 func (t Tree) Lookalikes(ctx context.Context, dir Entry) ([]Entry, error) {
-	least, most := dir.Count-dir.Count/10, dir.Count+dir.Count/10
+	least := dir.Count - dir.Count/10
+	most := dir.Count + dir.Count/10
 	var found []Entry
 	for pending := []object.ID{t.Root}; len(pending) > 0; pending = pending[1:] {
 		if pending[0].IsZero() {

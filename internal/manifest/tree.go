@@ -75,7 +75,8 @@ func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) 
 		if step.Height == 0 {
 			return step.Entry, nil
 		}
-		id, height = step.Next, step.Height-1
+		id = step.Next
+		height = step.Height - 1
 	}
 	return Entry{}, nil
 }
@@ -124,7 +125,8 @@ func (n *Node) linkFor(name string) int {
 // a link elsewhere changes what the path reads as.
 func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
-	links, linkStamp := 0, int64(0)
+	links := 0
+	linkStamp := int64(0)
 	for rest, more := path, true; more; {
 		var name string
 		name, rest, more = strings.Cut(rest, "/")
@@ -156,8 +158,10 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 			if more {
 				rest = "/" + rest
 			}
-			rest, more = e.Target+rest, true
-			links, linkStamp = links+1, max(linkStamp, e.Stamp)
+			rest = e.Target + rest
+			more = true
+			links++
+			linkStamp = max(linkStamp, e.Stamp)
 		}
 	}
 	names := make([]string, 0, 8)

@@ -54,7 +54,8 @@ func (m *Mirror) follow(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if m.health.reportSync(err); err != nil {
+		m.health.reportSync(err)
+		if err != nil {
 			f.recover(ctx, err)
 		}
 	}
@@ -67,7 +68,9 @@ func (m *Mirror) newFollower() *follower {
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
 			f.aim(root)
-			f.trip.cutoffs, f.trip.superseded, f.trip.replaced.by = saved.Cutoffs, saved.Superseded, saved.ReplacedBy
+			f.trip.cutoffs = saved.Cutoffs
+			f.trip.superseded = saved.Superseded
+			f.trip.replaced.by = saved.ReplacedBy
 		}
 	}
 	if f.trip == nil && m.board.State().Newest.Version <= m.version() {
@@ -122,7 +125,8 @@ func (f *follower) switched(t *trip) {
 		f.outpaced = 0
 		f.health.report(keepingUp, nil)
 	case took >= settlingTime:
-		if f.outpaced++; f.outpaced >= outpacedAfter {
+		f.outpaced++
+		if f.outpaced >= outpacedAfter {
 			f.health.report(keepingUp, fmt.Errorf("the last %d versions were each superseded before they had arrived", f.outpaced))
 		}
 	}
@@ -137,9 +141,11 @@ func (f *follower) switched(t *trip) {
 
 // recover chooses what to try after a failure, and pauses first.
 func (f *follower) recover(ctx context.Context, cause error) {
-	t, full := f.trip, errors.Is(cause, store.ErrFull)
+	t := f.trip
+	full := errors.Is(cause, store.ErrFull)
 	stalled := t.progress()
-	stalled.BytesPerSecond, stalled.SecondsLeft = 0, 0
+	stalled.BytesPerSecond = 0
+	stalled.SecondsLeft = 0
 	f.health.setProgress(stalled)
 	switch {
 	case full:
@@ -150,8 +156,10 @@ func (f *follower) recover(ctx context.Context, cause error) {
 	f.retry.pause(ctx)
 	f.reviewSources()
 
-	next, newest := t.target, f.board.State().Newest
-	switch err := f.holdAtOrigin(ctx, t.target.Version); {
+	next := t.target
+	newest := f.board.State().Newest
+	err := f.holdAtOrigin(ctx, t.target.Version)
+	switch {
 	case err == nil && (!full || newest.Size >= t.target.Size):
 	case err == nil || full || errors.Is(err, fail.ErrExpired):
 		next = newest

@@ -23,8 +23,8 @@ const (
 	checkingIn
 	beingListed
 	cleanUp
-erasing
-activities
+	erasing
+	activities
 )
 
 // complaints says how each activity's failure is put to the operator, and how
@@ -40,7 +40,7 @@ var complaints = [activities]struct {
 	checkingIn:  {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
 	beingListed: {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
 	cleanUp:     {"old versions can't be cleaned up", "cleaning up again", 0},
-erasing: {"a file that was taken down can't be erased", "it has been erased", 0},
+	erasing:     {"a file that was taken down can't be erased", "it has been erased", 0},
 }
 
 // health is what a mirror says of itself. It logs each problem once when it
@@ -63,7 +63,8 @@ type problem struct {
 func (h *health) report(a activity, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	p, words := &h.problems[a], complaints[a]
+	p := &h.problems[a]
+	words := complaints[a]
 	if err == nil {
 		if p.logged {
 			h.log.Info(words.recovered)

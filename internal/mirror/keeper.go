@@ -68,7 +68,8 @@ func (k *keeper) rouse() {
 func (k *keeper) switched(root trust.SignedRoot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.Ledger.Add(root.Version, root.Retention); len(k.Ledger.Terms) == 2 {
+	k.Ledger.Add(root.Version, root.Retention)
+	if len(k.Ledger.Terms) == 2 {
 		k.rouse() // with one version there was no time to count
 	}
 }

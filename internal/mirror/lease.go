@@ -34,7 +34,8 @@ func openLease(s *store.Store) (*lease, error) {
 
 // spare makes renew and release let go of nothing for the next d.
 func (l *lease) spare(d time.Duration) error {
-	l.spared.From, l.spared.For = time.Now(), d
+	l.spared.From = time.Now()
+	l.spared.For = d
 	return saveMeta(l.store, sparedKey, l.spared)
 }
 
@@ -53,7 +54,8 @@ func (l *lease) add() error {
 	if err := l.store.Lease(name); err != nil {
 		return err
 	}
-	l.names, l.since = append(l.names, name), time.Now()
+	l.names = append(l.names, name)
+	l.since = time.Now()
 	return nil
 }
 

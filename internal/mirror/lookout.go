@@ -61,7 +61,7 @@ func (m *Mirror) askAround(ctx context.Context) {
 	known := m.board.State()
 	for _, url := range trust.Draw(otherRelays(known.Mirrors.Mirrors, m.config.Advertise), 1, rand.ExpFloat64) {
 		root, err := askHead(ctx, wire.NewClient(url, m.sources.http), m.board, false)
-		if err == nil && (root.Version > known.Newest.Version || root.Version > m.version() && m.health.failing(syncing)) {
+		if err == nil && (root.Version > known.Newest.Version || (root.Version > m.version() && m.health.failing(syncing))) {
 			m.sources.setFound(url)
 		}
 	}

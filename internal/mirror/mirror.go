@@ -116,7 +116,8 @@ func (m *Mirror) claim(repo config.Repo) error {
 	}
 	switch owner.RootKey {
 	case "":
-		owner.Name, owner.RootKey = repo.Name, repo.RootKey
+		owner.Name = repo.Name
+		owner.RootKey = repo.RootKey
 		return saveMeta(m.store, ownerKey, owner)
 	case repo.RootKey:
 		return nil
@@ -205,7 +206,8 @@ func (m *Mirror) offer() (uint64, error) {
 
 func (n node) Status() wire.Status {
 	status := n.health.status()
-	status.Role, status.FetchedBytes = "mirror", n.sources.pool.Received()
+	status.Role = "mirror"
+	status.FetchedBytes = n.sources.pool.Received()
 	for _, source := range n.sources.ranked() {
 		status.Sources = append(status.Sources, source.String())
 	}

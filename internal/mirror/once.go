@@ -52,7 +52,8 @@ func (m *Mirror) mend(ctx context.Context) error {
 			return nil
 		}
 		err := transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
-		if err = errors.Join(err, m.store.Collect(ctx)); err != nil || len(m.store.Incomplete()) == 0 {
+		err = errors.Join(err, m.store.Collect(ctx))
+		if err != nil || len(m.store.Incomplete()) == 0 {
 			return err
 		}
 	}
@@ -116,7 +117,9 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	})
 
 	f := m.newFollower()
-	moved, fetched, madeRoom := time.Now(), uint64(0), false
+	moved := time.Now()
+	fetched := uint64(0)
+	madeRoom := false
 	for m.version() < version {
 		if f.trip == nil {
 			f.aim(m.board.State().Newest)
@@ -124,7 +127,8 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 		t := f.trip
 		err := f.advance(ctx)
 		if now := t.fetched.Load(); now != fetched {
-			moved, fetched = time.Now(), now
+			moved = time.Now()
+			fetched = now
 		}
 		full := errors.Is(err, store.ErrFull)
 		switch {
@@ -135,8 +139,11 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 		case full && madeRoom, time.Since(moved) > timeout:
 			return fmt.Errorf("version %d: %w", t.target.Version, err)
 		}
-		if f.recover(ctx, err); full {
-			if madeRoom, err = true, m.tidy(ctx, 0); err != nil {
+		f.recover(ctx, err)
+		if full {
+			madeRoom = true
+			err = m.tidy(ctx, 0)
+			if err != nil {
 				return err
 			}
 		}

@@ -16,7 +16,8 @@ func (s *sources) setOrigins(listed []string) {
 	if s.originNodes != nil && slices.Equal(listed, s.listed) {
 		return
 	}
-	s.listed, s.originNodes = listed, nil
+	s.listed = listed
+	s.originNodes = nil
 	unlisted := slices.DeleteFunc(slices.Clone(s.configured), func(url string) bool { return slices.Contains(listed, url) })
 	for _, urls := range [][]string{listed, unlisted} {
 		for _, i := range rand.Perm(len(urls)) { // spreads the fleet over the nodes

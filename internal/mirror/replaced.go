@@ -28,12 +28,13 @@ func (r *replaced) has(id object.ID) bool {
 
 // noteReplaced compares a first copy's target with a newer tree.
 func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
-	r, start := &t.replaced, time.Now()
+	r := &t.replaced
+	start := time.Now()
 	if f.version() > 0 {
 		r.files.Store(nil)
 		return
 	}
-	if newer.IsZero() || newer == r.by && r.files.Load() != nil || start.Before(r.next) {
+	if newer.IsZero() || (newer == r.by && r.files.Load() != nil) || start.Before(r.next) {
 		return
 	}
 	defer func() { r.next = time.Now().Add(surveyShare * time.Since(start)) }()
@@ -43,7 +44,8 @@ func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
 			return // the next announcement or survey brings the missing node
 		}
 		if old, _ := change.Old.Ref(); change.Old.Kind == manifest.File && change.Old.Sum != change.New.Sum {
-			if files[old.ID] = true; len(files) == mostReplaced {
+			files[old.ID] = true
+			if len(files) == mostReplaced {
 				break
 			}
 		}

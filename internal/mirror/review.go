@@ -35,14 +35,17 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 	race := retention.Race{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
 	var other *retention.Backlog
 	// Sizes don't tell which is nearer: a mistake may replace bytes and add none.
-	if t.backlog != nil && (!race.KeepTarget() || t.compared != newest.Version && time.Now().After(t.nextSurvey)) {
+	if t.backlog != nil && (!race.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextSurvey))) {
 		if found, err := f.paced(ctx, t, newest); err == nil {
-			t.compared, other = newest.Version, found
-			race.Left, race.NewestLeft = t.left(), found.Bytes
+			t.compared = newest.Version
+			other = found
+			race.Left = t.left()
+			race.NewestLeft = found.Bytes
 		}
 	}
 	if !race.KeepTarget() {
-		if f.jump(newest, other); race.Moot() {
+		f.jump(newest, other)
+		if race.Moot() {
 			return errMoot
 		}
 		if !race.InReach() {
@@ -51,7 +54,8 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 		return errNewPlan
 	}
 	if t.cutoffs == nil && t.backlog != nil {
-		if t.cutoffs = t.backlog.Cutoffs(t.pace, period); t.cutoffs != nil {
+		t.cutoffs = t.backlog.Cutoffs(t.pace, period)
+		if t.cutoffs != nil {
 			t.savedAt = time.Time{}
 			return errNewPlan
 		}
@@ -86,7 +90,7 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 	expiries := f.keeper.expiries.Load()
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
 	unknown := t.backlog == nil && (f.version() > 0 || t.pace.Outlasts(t.left(), min(longTrip, t.target.Retention/2)))
-	if !unknown && expiries == f.expiries || !t.scouted.Load() || time.Now().Before(t.nextSurvey) {
+	if (!unknown && expiries == f.expiries) || !t.scouted.Load() || time.Now().Before(t.nextSurvey) {
 		return
 	}
 	// A failed survey is tried again, and the sync reports what it too runs into.
@@ -95,7 +99,9 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 		found, err := f.paced(ctx, t, t.target)
 		if err == nil {
 			// The survey overtakes the sync at once, so it saw little of what came meanwhile.
-			t.backlog, t.total, f.expiries = found, before+found.Bytes, expiries
+			t.backlog = found
+			t.total = before + found.Bytes
+			f.expiries = expiries
 		}
 		return err
 	})

@@ -22,7 +22,8 @@ func (m *Mirror) watch(ctx context.Context) {
 	wait := time.Millisecond // the first answer brings the heartbeat, news or not
 	for ctx.Err() == nil {
 		source, watching, done := m.sources.pickAnnouncer(ctx)
-		before, start := m.board.State(), time.Now()
+		before := m.board.State()
+		start := time.Now()
 		err := m.hear(watching, source, wait)
 		interrupted := watching.Err() != nil
 		done()
@@ -59,7 +60,8 @@ func (m *Mirror) hear(ctx context.Context, source *wire.Client, wait time.Durati
 // poll asks one source for news. It fills in w with what the mirror knows.
 func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) error {
 	known := m.board.State()
-	w.After, w.KeySeq = known.Newest.Version, known.Chain.Seq()
+	w.After = known.Newest.Version
+	w.KeySeq = known.Chain.Seq()
 	w.Takedowns = known.Takedowns.Serial + 1
 	a, err := source.Watch(ctx, w)
 	if err != nil {
@@ -91,7 +93,7 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 // mirror's sync and wakes the mirrors that it feeds, before any content is here.
 func (m *Mirror) announce(ctx context.Context, a wire.Announcement, since uint64) error {
 	// Only a claim to be newer is worth checking, or blaming the source for.
-	if claimed, err := trust.ParseRoot(a.Root); len(a.Root) == 0 || err == nil && claimed.Version <= since {
+	if claimed, err := trust.ParseRoot(a.Root); len(a.Root) == 0 || (err == nil && claimed.Version <= since) {
 		return nil
 	}
 	return m.board.Relay(ctx, a, since)

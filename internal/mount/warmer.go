@@ -93,7 +93,8 @@ func (w *warmer) store(ctx context.Context, dir inode, from uint64, deep bool) e
 	err = cmp.Or(err, dir.session.PrefetchEntries(ctx, entries))
 	for i := 0; i < len(files) && err == nil; i++ {
 		var content []byte
-		if content, err = manifest.ReadChunk(ctx, dir.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size}); err == nil {
+		content, err = manifest.ReadChunk(ctx, dir.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size})
+		if err == nil {
 			w.kernel.InodeNotifyStoreCache(dir.with(files[i]).number(), 0, content)
 		}
 	}

@@ -29,8 +29,10 @@ func (c *Compressor) Compress(o Object) Object {
 	if c.encoder == nil {
 		c.encoder = must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
 	}
-	if c.frame = c.encoder.EncodeAll(o.Plain, c.frame[:0]); len(c.frame) <= o.Size-o.Size/16 {
-		o.Codec, o.Data = Zstd, c.frame
+	c.frame = c.encoder.EncodeAll(o.Plain, c.frame[:0])
+	if len(c.frame) <= o.Size-o.Size/16 {
+		o.Codec = Zstd
+		o.Data = c.frame
 	}
 	return o
 }

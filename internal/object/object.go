@@ -34,7 +34,8 @@ func New(plain []byte) Object {
 // Clone returns the object with Data in memory of its own. Plain moves with it
 // only under the raw codec.
 func (o Object) Clone() Object {
-	if o.Data = bytes.Clone(o.Data); o.Codec == Raw {
+	o.Data = bytes.Clone(o.Data)
+	if o.Codec == Raw {
 		o.Plain = o.Data
 	}
 	return o

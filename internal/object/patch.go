@@ -108,7 +108,8 @@ func (p Patch) Apply(ctx context.Context, held Getter) ([]Record, error) {
 	objects := make([]Record, len(sizes))
 	for i, size := range sizes {
 		n := binary.BigEndian.Uint32(size)
-		objects[i], plain = New(plain[:n:n]).Record, plain[n:]
+		objects[i] = New(plain[:n:n]).Record
+		plain = plain[n:]
 	}
 	return objects, nil
 }

@@ -101,7 +101,8 @@ func readHeader(in interface {
 	if _, err = io.ReadFull(in, fixed[:]); err != nil {
 		return Record{}, 0, err
 	}
-	r.ID, r.Codec = ID(fixed[:]), Codec(fixed[len(ID{})])
+	r.ID = ID(fixed[:])
+	r.Codec = Codec(fixed[len(ID{})])
 	if r.Size, err = readLength(in); err != nil {
 		return Record{}, 0, err
 	}
@@ -122,7 +123,8 @@ func readLength(in io.ByteReader) (int, error) {
 		if b == 0 && shift > 0 {
 			break
 		}
-		if n |= int(b&0x7f) << shift; b < 0x80 {
+		n |= int(b&0x7f) << shift
+		if b < 0x80 {
 			return n, nil
 		}
 	}

@@ -46,7 +46,9 @@ func cutterFor(head []byte) cutter {
 // cut returns the length of the chunk that starts data. If that is all of data,
 // and under c.max, more bytes might lengthen it.
 func (c cutter) cut(data []byte) int {
-	start, normal, end := min(c.min, len(data)), min(c.normal, len(data)), min(c.max, len(data))
+	start := min(c.min, len(data))
+	normal := min(c.normal, len(data))
+	end := min(c.max, len(data))
 	n, hash := roll(data[start:normal], 0, c.strict)
 	if start+n < normal {
 		return start + n
@@ -57,7 +59,8 @@ func (c cutter) cut(data []byte) int {
 
 // roll adds bytes to the gear hash, and counts those before the one that clears mask.
 func roll(data []byte, hash, mask uint64) (int, uint64) {
-	gear, i := &fastcdc.G, 0
+	gear := &fastcdc.G
+	i := 0
 	for ; i < len(data)-1; i += 2 { // two at a time halves the chain of dependent sums
 		first := gear[data[i]]
 		both := 2*first + gear[data[i+1]]
@@ -67,7 +70,8 @@ func roll(data []byte, hash, mask uint64) (int, uint64) {
 		hash = 4*hash + both
 	}
 	for ; i < len(data); i++ {
-		if hash = 2*hash + gear[data[i]]; hash&mask == 0 {
+		hash = 2*hash + gear[data[i]]
+		if hash&mask == 0 {
 			return i, hash
 		}
 	}
@@ -95,7 +99,8 @@ func SplitRuns(r io.Reader, emit func(*Run) error) error {
 		for n := 0; err == nil && held < len(run.memory); held += n {
 			n, err = r.Read(run.memory[held:])
 		}
-		if run.Last = errors.Is(err, io.EOF); err != nil && !run.Last {
+		run.Last = errors.Is(err, io.EOF)
+		if err != nil && !run.Last {
 			return err
 		}
 		rest := run.memory[:held]
@@ -107,7 +112,8 @@ func SplitRuns(r io.Reader, emit func(*Run) error) error {
 			if n == len(rest) && !run.Last {
 				break
 			}
-			run.Chunks, rest = append(run.Chunks, rest[:n:n]), rest[n:]
+			run.Chunks = append(run.Chunks, rest[:n:n])
+			rest = rest[n:]
 		}
 		if run.Last {
 			return emit(run)

@@ -45,7 +45,8 @@ func (f *foresight) foretell(leaves []control.Leaf) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, leaf := range leaves[:min(len(leaves), maxForetold-f.count)] {
-		if f.count++; f.checker.knows(leaf.Before) {
+		f.count++
+		if f.checker.knows(leaf.Before) {
 			f.ready = append(f.ready, leaf)
 		} else {
 			f.waiting[leaf.Before] = append(f.waiting[leaf.Before], leaf.ID)
@@ -79,7 +80,9 @@ func (f *foresight) takeReady() (leaf control.Leaf, ok bool) {
 		f.workers--
 		return leaf, false
 	}
-	leaf, f.ready, f.count = f.ready[0], f.ready[1:], f.count-1
+	leaf = f.ready[0]
+	f.ready = f.ready[1:]
+	f.count--
 	return leaf, true
 }
 
@@ -92,7 +95,9 @@ func (f *foresight) takeAfter(leaf control.Leaf) (_ control.Leaf, found bool) {
 	if len(next) == 0 {
 		return leaf, false
 	}
-	if f.waiting[through], f.count = next[1:], f.count-1; len(next) == 1 {
+	f.waiting[through] = next[1:]
+	f.count--
+	if len(next) == 1 {
 		delete(f.waiting, through)
 	}
 	return control.Leaf{ID: next[0], Before: through}, true

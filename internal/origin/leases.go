@@ -55,7 +55,8 @@ type use struct {
 func openLeases(s *store.Store, retention time.Duration) (*leases, error) {
 	l := &leases{store: s, idle: min(max(retention/4, 10*time.Second), time.Hour), uses: map[string]*use{}, tallies: map[string]*tally{}, refused: map[string]bool{}}
 	for _, name := range s.Leases() { // work cut off by a restart may be taken up again
-		l.uses[name], l.current = &use{own: true, lease: name, began: time.Now(), last: time.Now()}, name
+		l.uses[name] = &use{own: true, lease: name, began: time.Now(), last: time.Now()}
+		l.current = name
 		l.tallies[name] = &tally{sent: map[string]uint64{}}
 	}
 	if l.current == "" {
@@ -160,18 +161,22 @@ func (l *leases) rotate(now time.Time) error {
 	err := l.store.Lease(next)
 	l.mu.Lock()
 	if err == nil {
-		l.current, l.tallies[next] = next, &tally{sent: map[string]uint64{}}
+		l.current = next
+		l.tallies[next] = &tally{sent: map[string]uint64{}}
 	}
 	needed := map[string]bool{l.current: true}
 	for name, u := range l.uses {
 		// When room is short, work that is at fault, old or paused loses what it has.
 		// That costs only time, since a tree that lacks an object can't be pinned.
 		short := len(l.refused) > 0
-		if l.refused[publisherOf(name)] || short && now.Sub(u.began) > l.idle {
-			u.lease, u.began, u.done = l.current, now, u.done || u.active == 0
+		if l.refused[publisherOf(name)] || (short && now.Sub(u.began) > l.idle) {
+			u.lease = l.current
+			u.began = now
+			u.done = u.done || u.active == 0
 		}
-		idle, lapses := now.Sub(u.last), !u.own || short || len(l.uses) > crowded
-		if u.active == 0 && (u.done || idle > l.idle || lapses && idle > borrowedFor) {
+		idle := now.Sub(u.last)
+		lapses := !u.own || short || len(l.uses) > crowded
+		if u.active == 0 && (u.done || idle > l.idle || (lapses && idle > borrowedFor)) {
 			delete(l.uses, name)
 		} else {
 			needed[u.lease] = true

@@ -131,7 +131,9 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	r.disk.fs = cmp.Or(o.FS, store.OS)
 
 	logConfig := c.logConfig(o.Dir, o.Logger)
-	logConfig.MarkDir, logConfig.Client, logConfig.Identify = o.MarkDir, peers.http, nodeID
+	logConfig.MarkDir = o.MarkDir
+	logConfig.Client = peers.http
+	logConfig.Identify = nodeID
 	raft, err := consensus.Start(logConfig, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {
 		return fmt.Errorf("%s: %w; after a recovery, every node but the survivor starts with an empty folder", o.Dir, err)
@@ -142,8 +144,10 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
-	n.checker, n.compressors.New = newChecker(objects), func() any { return new(object.Compressor) }
-	n.uploading.each, n.publishing.each = uploadsAtOnce, publishesAtOnce
+	n.checker = newChecker(objects)
+	n.compressors.New = func() any { return new(object.Compressor) }
+	n.uploading.each = uploadsAtOnce
+	n.publishing.each = publishesAtOnce
 	defer n.background.Wait()
 	n.observe()
 	n.loadFence()

@@ -82,9 +82,11 @@ func (p *peers) prefer(members ...consensus.Member) {
 
 // follow makes the members the only ones to fetch from, their leader first.
 func (p *peers) follow(status consensus.Status) {
-	members, catchingUp := []consensus.Member{status.Leader}, false
+	members := []consensus.Member{status.Leader}
+	catchingUp := false
 	for _, m := range status.Members {
-		members, catchingUp = append(members, m.Member), catchingUp || m.CatchingUp
+		members = append(members, m.Member)
+		catchingUp = catchingUp || m.CatchingUp
 	}
 	p.catchingUp.Store(catchingUp)
 	p.mu.Lock()

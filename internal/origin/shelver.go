@@ -32,7 +32,8 @@ func (n *node) newShelver(ctx context.Context) *shelver {
 }
 
 func (s *shelver) put(node object.Object) error {
-	if s.run = append(s.run, node); len(s.run) == shelfNodes {
+	s.run = append(s.run, node)
+	if len(s.run) == shelfNodes {
 		s.dispatch()
 	}
 	return nil
@@ -42,7 +43,8 @@ func (s *shelver) dispatch() {
 	run := s.run
 	s.run = nil
 	s.workers.Go(func() (err error) {
-		w, compressor := s.store.NewWriter(), s.compressors.Get().(*object.Compressor)
+		w := s.store.NewWriter()
+		compressor := s.compressors.Get().(*object.Compressor)
 		defer s.compressors.Put(compressor)
 		for _, node := range run {
 			err = cmp.Or(err, w.Put(compressor.Compress(node)))

@@ -70,12 +70,15 @@ func (s *spool) advance(bytes int, end error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.changed)
-	s.size, s.end, s.changed = s.size+int64(bytes), end, make(chan struct{})
+	s.size += int64(bytes)
+	s.end = end
+	s.changed = make(chan struct{})
 }
 
 // close waits for the body to end.
 func (s *spool) close() {
-	if s.filling.Wait(); s.file != nil {
+	s.filling.Wait()
+	if s.file != nil {
 		s.file.Close()
 	}
 }
@@ -90,7 +93,9 @@ type spoolReader struct {
 func (r *spoolReader) Read(p []byte) (int, error) {
 	for {
 		r.mu.Lock()
-		left, end, changed := r.size-r.offset, r.end, r.changed
+		left := r.size - r.offset
+		end := r.end
+		changed := r.changed
 		r.mu.Unlock()
 		if left > 0 {
 			n, err := r.kept.ReadAt(p[:min(int64(len(p)), left)], r.offset)

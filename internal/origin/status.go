@@ -20,7 +20,8 @@ func (n *node) Ready() error {
 	if err := n.leftBehind(); err != nil {
 		return fail.As(fail.ErrUnavailable, "%v", err)
 	}
-	switch status := n.standing.Load(); {
+	status := n.standing.Load()
+	switch {
 	case status.Removed:
 		return fail.As(fail.ErrUnavailable, "this node is no longer a member of the origin")
 	case !status.Proven:
@@ -50,7 +51,8 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 
 // Status fills in the node's part of /status.
 func (n *node) Status() wire.Status {
-	standing, behind := n.standing.Load(), n.behind()
+	standing := n.standing.Load()
+	behind := n.behind()
 	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.pool.Received() + n.peers.chained.Load(), DiskFull: errors.Is(behind, store.ErrFull)}
 	status.NewestKnown = n.newestInLog()
 	for _, problem := range []string{waitingFor(*standing), n.halt()} {

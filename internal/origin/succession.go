@@ -86,7 +86,8 @@ func roomFor(bytes uint64) question {
 // say yes. The slower calls run on, since cancelling one closes its connection.
 func (n *node) poll(ctx context.Context, timeout time.Duration, needed int, ask question) bool {
 	members := n.raft.Status().Members
-	answers, asked := make(chan bool, len(members)), 0
+	answers := make(chan bool, len(members))
+	asked := 0
 	for _, m := range members {
 		if m.Voter && m.Proven && m.ID != n.config.ID {
 			asked++

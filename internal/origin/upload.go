@@ -30,7 +30,8 @@ func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (
 
 // receive admits one call of an upload, and shields the objects that it touches.
 func (n *node) receive(ctx context.Context, from control.Caller, request string) (t *term, end func(), err error) {
-	if t, _, err = n.admit(ctx, from, credential.Publisher); err == nil {
+	t, _, err = n.admit(ctx, from, credential.Publisher)
+	if err == nil {
 		err = state.CheckRequestID(request)
 	}
 	if err != nil {
@@ -100,7 +101,8 @@ func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pa
 		if err != nil {
 			return err
 		}
-		if taken = taken.with(len(record.Data), record.ID); taken.reaches(parcelBytes) {
+		taken = taken.with(len(record.Data), record.ID)
+		if taken.reaches(parcelBytes) {
 			if err := flush(); err != nil {
 				return err
 			}

@@ -175,7 +175,8 @@ func findCandidates(ctx context.Context, nodes manifest.Loader, from, to object.
 }
 
 func pairOf(ctx context.Context, nodes manifest.Loader, older, newer manifest.Entry) (p delta.Pair, err error) {
-	if p.Old, err = delta.ChunksOf(ctx, nodes, older); err == nil {
+	p.Old, err = delta.ChunksOf(ctx, nodes, older)
+	if err == nil {
 		p.New, err = delta.ChunksOf(ctx, nodes, newer)
 	}
 	return p, err

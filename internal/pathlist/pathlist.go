@@ -32,7 +32,8 @@ func Clean(p string) (string, error) {
 	if strings.Contains(p, "..") && slices.Contains(strings.Split(p, "/"), "..") {
 		return "", fmt.Errorf(`%q leaves the tree: it holds ".."`, p)
 	}
-	if p = path.Clean(p); p == "." {
+	p = path.Clean(p)
+	if p == "." {
 		return "", nil
 	}
 	return p, manifest.CheckPath(p)
@@ -42,7 +43,8 @@ func Clean(p string) (string, error) {
 // with ctx, even while the list is a pipe that has nothing to give.
 func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		source, label := stdin, "standard input"
+		source := stdin
+		label := "standard input"
 		if name != "-" {
 			file, err := os.Open(name)
 			if err != nil {
@@ -50,7 +52,8 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 				return
 			}
 			defer file.Close()
-			source, label = file, name
+			source = file
+			label = name
 		}
 		r, w := io.Pipe()
 		defer r.Close()
@@ -60,7 +63,8 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 			w.CloseWithError(err)
 		}()
 		for p, err := range parse(r, label, nul) {
-			if err = cmp.Or(context.Cause(ctx), err); !yield(p, err) || err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+			if !yield(p, err) || err != nil {
 				return
 			}
 		}
@@ -71,16 +75,19 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 // byte order mark, any kind of line end and blank lines.
 func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		unit, split := "entry", splitNUL
+		unit := "entry"
+		split := splitNUL
 		if !nul {
-			r, unit, split = config.Text(r), "line", splitLines
+			r = config.Text(r)
+			unit = "line"
+			split = splitLines
 		}
 		scanner := bufio.NewScanner(r)
 		scanner.Split(split)
 		n := 1
 		refuse := func(err error) { yield("", fail.As(fail.ErrUsage, "%s, %s %d: %w", name, unit, n, err)) }
 		for ; scanner.Scan(); n++ {
-			if text := scanner.Text(); text == "" || !nul && strings.Trim(text, " \t") == "" {
+			if text := scanner.Text(); text == "" || (!nul && strings.Trim(text, " \t") == "") {
 				continue
 			} else if p, err := Clean(text); err != nil {
 				refuse(err)
@@ -98,7 +105,8 @@ func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
 }
 
 func splitNUL(data []byte, atEOF bool) (int, []byte, error) {
-	switch end := bytes.IndexByte(data, 0); {
+	end := bytes.IndexByte(data, 0)
+	switch {
 	case end >= 0:
 		return end + 1, data[:end], nil
 	case !atEOF || len(data) == 0:
@@ -110,7 +118,8 @@ func splitNUL(data []byte, atEOF bool) (int, []byte, error) {
 }
 
 func splitLines(data []byte, atEOF bool) (int, []byte, error) {
-	switch end := bytes.IndexAny(data, "\r\n\x00"); {
+	end := bytes.IndexAny(data, "\r\n\x00")
+	switch {
 	case end < 0 && atEOF && len(data) > 0:
 		return len(data), data, nil
 	case end < 0, data[end] == '\r' && end == len(data)-1 && !atEOF:

@@ -39,7 +39,8 @@ func withDeletions(source changes, deletions []string) changes {
 					return
 				}
 				if rest[0] == c.Path && c.New.Kind == manifest.Dir {
-					c.New, replaced = manifest.Entry{}, c.Path
+					c.New = manifest.Entry{}
+					replaced = c.Path
 				}
 			}
 			if !yield(c, err) || err != nil {

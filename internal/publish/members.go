@@ -118,7 +118,8 @@ func (s *members) followLinks(into *members, lastRound bool) error {
 		link := member{path: linkedFrom, seq: m.seq, Entry: target.Entry}
 		switch {
 		case linkedFrom == "":
-			if target = m; m.Kind == manifest.Absent {
+			target = m
+			if m.Kind == manifest.Absent {
 				return nil
 			}
 			return into.add(m)

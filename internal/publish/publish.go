@@ -129,7 +129,8 @@ func (p *Publisher) run(ctx context.Context, read source, m memory) error {
 	}
 	p.Request.Seen = seen.Note
 	for range maxAttempts {
-		if err = p.attempt(ctx, read, m); !errors.Is(err, control.ErrIncomplete) {
+		err = p.attempt(ctx, read, m)
+		if !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}
 	}
@@ -225,7 +226,8 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 		if settleErr != nil {
 			return nil, unsettled(settleErr)
 		} else if landed {
-			outcome, err = settled, nil
+			outcome = settled
+			err = nil
 		}
 	}
 	if err != nil {

@@ -119,10 +119,12 @@ func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest ob
 		}
 		if err == nil && r.Landed != nil && r.Changes == digest {
 			m.Logger.Warn("an interrupted run had already published these changes; to publish them anew, run this again", "version", r.Landed.Version)
-			m.own, m.adopted = lock, true
+			m.own = lock
+			m.adopted = true
 			return r.Landed, nil
 		}
-		if _ = lock.Close(); err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
+		_ = lock.Close()
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
 			return nil, err
 		}
 	}
@@ -144,7 +146,8 @@ func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest o
 	case !applied:
 		return r, os.Remove(path)
 	}
-	if r.Landed = &outcome; r.Changes == digest {
+	r.Landed = &outcome
+	if r.Changes == digest {
 		return r, nil
 	}
 	return r, durable.WriteJSON(path, r)
@@ -152,7 +155,7 @@ func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest o
 
 func (m *receiptMemory) forget(_ *workcopy.Edits, applied bool) error {
 	defer m.unlock()
-	if m.own == nil || m.adopted && !applied {
+	if m.own == nil || (m.adopted && !applied) {
 		return nil
 	}
 	return errors.Join(os.Remove(m.own.Path()), durable.SyncDir(filepath.Dir(m.own.Path())))
@@ -161,6 +164,7 @@ func (m *receiptMemory) forget(_ *workcopy.Edits, applied bool) error {
 func (m *receiptMemory) unlock() {
 	if m.own != nil {
 		_ = m.own.Close() // exiting unlocks it too
-		m.own, m.adopted = nil, false
+		m.own = nil
+		m.adopted = false
 	}
 }

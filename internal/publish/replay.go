@@ -49,7 +49,8 @@ func (r *pipeReader) Read(p []byte) (n int, err error) {
 		return 0, errNoReplay
 	default:
 		n, err = r.source.Read(p)
-		if r.read += n; r.read <= maxReplay {
+		r.read += n
+		if r.read <= maxReplay {
 			r.kept = append(r.kept, p[:n]...)
 		} else {
 			r.kept = nil

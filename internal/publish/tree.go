@@ -147,7 +147,8 @@ func (p *Publisher) copyAt(tree string) workcopy.Options {
 // collect settles the tree's prefix, and sorts its list of paths.
 func (p *Publisher) collect(tree string, paths iter.Seq2[string, error]) (*workcopy.Edits, error) {
 	prefix, err := workcopy.Prefix(p.copyAt(tree))
-	if p.Prefix = &prefix; err != nil || paths == nil {
+	p.Prefix = &prefix
+	if err != nil || paths == nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {

@@ -40,7 +40,8 @@ func (b *Backlog) Add(stamp int64, size uint64) {
 	b.upTo[i] += size
 	b.Bytes += size
 	if stamp < b.oldest {
-		b.oldest, b.atOldest = stamp, 0
+		b.oldest = stamp
+		b.atOldest = 0
 	}
 	if stamp == b.oldest {
 		b.atOldest += size
@@ -60,7 +61,8 @@ func (b *Backlog) Cutoffs(pace Pace, period time.Duration) (cutoffs []int64) {
 	var gathered, planned uint64
 	consider := func(stamp int64, upTo uint64) {
 		if upTo > planned+b.Bytes/smallestPass && upTo < b.Bytes {
-			cutoffs, planned = append(cutoffs, stamp), upTo
+			cutoffs = append(cutoffs, stamp)
+			planned = upTo
 		}
 	}
 	consider(b.oldest, b.atOldest)

@@ -71,7 +71,8 @@ func (l *Ledger) Advance(elapsed time.Duration) {
 	l.Now += max(elapsed, 0)
 	for i := range len(l.Terms) - 1 {
 		if t := &l.Terms[i]; t.Deadline == 0 {
-			t.Deadline, t.Limit = l.Now+t.Period, l.Now+2*t.Period
+			t.Deadline = l.Now + t.Period
+			t.Limit = l.Now + 2*t.Period
 		}
 	}
 }

@@ -422,7 +422,8 @@ func (s *Scheduler) slownessOf(r *Request, now time.Time) float64 {
 
 // answered learns from a request that ended in good order.
 func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
-	source, job := r.Source, r.Job
+	source := r.Source
+	job := r.Job
 	source.refusals = 0
 	if !source.BackedOff(now) {
 		source.failures = 0

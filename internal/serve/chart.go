@@ -33,10 +33,12 @@ var chartMarks = []time.Duration{
 
 // chartSpreads returns nil if no version has reached a mirror yet.
 func chartSpreads(spreads []fleet.SpreadView) *spreadChart {
-	fastest, slowest := time.Duration(math.MaxInt64), time.Duration(-1)
+	fastest := time.Duration(math.MaxInt64)
+	slowest := time.Duration(-1)
 	for _, s := range spreads {
 		if s.Reached > 0 {
-			fastest, slowest = min(fastest, s.Median), max(slowest, s.Slowest)
+			fastest = min(fastest, s.Median)
+			slowest = max(slowest, s.Slowest)
 		}
 	}
 	if slowest < 0 {
@@ -49,7 +51,8 @@ func chartSpreads(spreads []fleet.SpreadView) *spreadChart {
 	for len(marks) > 2 && marks[len(marks)-2] >= slowest {
 		marks = marks[:len(marks)-1]
 	}
-	low, high := marks[0], marks[len(marks)-1]
+	low := marks[0]
+	high := marks[len(marks)-1]
 	y := func(d time.Duration) float64 {
 		return math.Round(1000*math.Log(float64(high)/float64(min(max(d, low), high)))/math.Log(float64(high)/float64(low))) / 10
 	}

@@ -137,7 +137,8 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 	}
 	send := func(chunk manifest.Chunk, part extent) (err error) {
 		if _, cached := s.cache.get(keyOf(chunk.ID, keptChunk)); cached && !framed {
-			if err = shorten(0); err == nil {
+			err = shorten(0)
+			if err == nil {
 				part.from, err = s.sendCached(out, chunk, part)
 			}
 			if err != nil || part.from == part.to {

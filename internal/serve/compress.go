@@ -25,7 +25,8 @@ func preferred(r *http.Request, offers ...string) (coding string) {
 	best := 0.0
 	for _, offer := range offers {
 		if q := weight(r, offer); q > best {
-			coding, best = offer, q
+			coding = offer
+			best = q
 		}
 	}
 	if weight(r, "identity") > best {
@@ -38,7 +39,8 @@ func preferred(r *http.Request, offers ...string) (coding string) {
 func weight(r *http.Request, coding string) float64 {
 	for item := range strings.SplitSeq(strings.ToLower(strings.Join(r.Header["Accept-Encoding"], ",")), ",") {
 		name, parameter, weighted := strings.Cut(item, ";")
-		if name = strings.TrimSpace(name); name != coding && (coding != "gzip" || name != "x-gzip") {
+		name = strings.TrimSpace(name)
+		if name != coding && (coding != "gzip" || name != "x-gzip") {
 			continue
 		}
 		if !weighted {
@@ -69,7 +71,8 @@ func zstdFrame(o object.Object) []byte {
 	left := o.Size
 	for block := range slices.Chunk(o.Plain, maxBlock) {
 		header := len(block) << 3 // a raw block
-		if left -= len(block); left == 0 {
+		left -= len(block)
+		if left == 0 {
 			header |= 1 // the last
 		}
 		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
@@ -102,7 +105,8 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) er
 		return false, nil
 	}
 	defer s.limits.gzippers.Release(1)
-	if encoded(w.Header(), "gzip"); r.Method == http.MethodHead {
+	encoded(w.Header(), "gzip")
+	if r.Method == http.MethodHead {
 		return true, nil
 	}
 	return true, s.limits.buffered(w, write)

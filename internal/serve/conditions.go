@@ -37,7 +37,8 @@ func weighConditions(request http.Header, etag string, modified time.Time) int {
 func anyTag(lines []string, matches func(tag string) bool) bool {
 	field := strings.Join(lines, ",")
 	for tag := range strings.SplitSeq(field, ",") {
-		if tag = strings.Trim(tag, " \t"); field == "*" || strings.HasSuffix(tag, `"`) && matches(tag) {
+		tag = strings.Trim(tag, " \t")
+		if field == "*" || (strings.HasSuffix(tag, `"`) && matches(tag)) {
 			return true
 		}
 	}

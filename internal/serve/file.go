@@ -26,7 +26,8 @@ func (s *Server) file(w *reply, r *http.Request, c *content) error {
 	h["Content-Security-Policy"] = sandbox
 	h["Content-Type"] = octetStream
 	if c.text {
-		h["Content-Type"], h["Vary"] = plainText, varyOnEncoding
+		h["Content-Type"] = plainText
+		h["Vary"] = varyOnEncoding
 	}
 	body := &fileBody{server: s, ctx: r.Context(), content: c}
 	coding := c.coding(r)

@@ -77,6 +77,7 @@ func summarize(view fleet.View, err error) *fleetSummary {
 		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(b.Lag, a.Lag))
 	})
 	fold := min(len(sorted), worstShown)
-	sum.Worst, sum.Rest = sorted[:fold], sorted[fold:]
+	sum.Worst = sorted[:fold]
+	sum.Rest = sorted[fold:]
 	return sum
 }

@@ -33,7 +33,8 @@ a{color:light-dark(#0b5cad,#7ab8ff);text-decoration:none}a:hover{text-decoration
 // They need each link to be "./" and an escaped name, and a folder's to end in
 // a slash.
 func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
-	ctx, tree := r.Context(), s.tree(root)
+	ctx := r.Context()
+	tree := s.tree(root)
 	trail, err := realTrail(ctx, tree, path)
 	if err != nil {
 		return err
@@ -84,7 +85,7 @@ func realTrail(ctx context.Context, tree manifest.Tree, path string) ([]string, 
 func linkTarget(ctx context.Context, tree manifest.Tree, trail []string, link manifest.Entry) (manifest.Entry, error) {
 	path, target, err := tree.Resolve(ctx, manifest.Join(trail[len(trail)-1], link.Name))
 	_, nowhere := errors.AsType[*manifest.NoPathError](err)
-	if nowhere || err == nil && slices.ContainsFunc(trail, func(dir string) bool { return manifest.Within(dir, path) }) {
+	if nowhere || (err == nil && slices.ContainsFunc(trail, func(dir string) bool { return manifest.Within(dir, path) })) {
 		return manifest.Entry{}, nil
 	}
 	return target, err
@@ -99,7 +100,8 @@ func appendRow(row []byte, entry, target manifest.Entry) []byte {
 	row = time.Unix(max(entry.Stamp, target.Stamp), 0).UTC().AppendFormat(row, "2006-01-02 15:04")
 	row = append(append(append(row, blanks[min(len(size), len(blanks)-1):]...), size...), "  "...)
 
-	name, slash := html.EscapeString(visible(entry.Name)), ""
+	name := html.EscapeString(visible(entry.Name))
+	slash := ""
 	if target.Kind == manifest.Dir {
 		slash = "/"
 	}
@@ -122,7 +124,7 @@ func escapePath(path string) string {
 	var escaped strings.Builder
 	escaped.Grow(len(path))
 	for _, b := range []byte(path) {
-		if 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9' || strings.IndexByte("-._~/", b) >= 0 {
+		if ('a' <= b && b <= 'z') || ('A' <= b && b <= 'Z') || ('0' <= b && b <= '9') || strings.IndexByte("-._~/", b) >= 0 {
 			escaped.WriteByte(b)
 		} else {
 			fmt.Fprintf(&escaped, "%%%02X", b)

@@ -21,7 +21,9 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 		return refusal{http.StatusNotFound, "an object's name is its SHA-256 in hexadecimal"}
 	}
 	h := w.Header()
-	h["Content-Type"], h["Cache-Control"], h["Content-Security-Policy"] = octetStream, forever, sandbox
+	h["Content-Type"] = octetStream
+	h["Cache-Control"] = forever
+	h["Content-Security-Policy"] = sandbox
 	h.Set("Etag", `"`+id.String()+`"`)
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
@@ -75,7 +77,8 @@ type batch struct {
 // sendIfHeld sends an object's record if the store can give it. One that is
 // damaged counts as absent; the store has noted it.
 func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
-	store, limits := b.server.Store, b.server.limits
+	store := b.server.Store
+	limits := b.server.limits
 	if limits.spare(limits.buffers, 1) {
 		defer limits.buffers.Release(1)
 		buffer := object.BorrowBuffer()
@@ -92,7 +95,8 @@ func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
 			return nil, err
 		}
 		if !held {
-			held, b.bytes = true, b.bytes+object.MaxHeaderSize+len(rec.Data)
+			held = true
+			b.bytes = b.bytes + object.MaxHeaderSize + len(rec.Data)
 		}
 		return rec.Append(buf[:0]), nil // which is how it lies there already
 	})

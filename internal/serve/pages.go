@@ -49,7 +49,8 @@ var templates = sync.OnceValue(func() *template.Template {
 
 // span writes a length of time to about two figures.
 func span(d time.Duration) string {
-	switch d = max(d, 0); {
+	d = max(d, 0)
+	switch {
 	case d < 10*time.Second:
 		return humanize.FtoaWithDigits(d.Round(10*time.Millisecond).Seconds(), 2) + " s"
 	case d < 100*time.Second:
@@ -147,7 +148,8 @@ func (s *Server) versionsPage(w *reply, r *http.Request, _ string) error {
 		if before > 0 {
 			versions = s.versionsBefore(before)
 		}
-		if data.Versions = newestFirst(versions, versionsPerPage); len(versions) > versionsPerPage {
+		data.Versions = newestFirst(versions, versionsPerPage)
+		if len(versions) > versionsPerPage {
 			data.Older = data.Versions[versionsPerPage-1].Version
 		}
 		return data, nil
@@ -199,7 +201,8 @@ func (s *Server) changesPage(w *reply, r *http.Request, number string) error {
 			if err != nil {
 				return nil, err
 			}
-			if pathBytes += len(change.Path); len(data.Changes) == changesShown || pathBytes > 128<<10 {
+			pathBytes += len(change.Path)
+			if len(data.Changes) == changesShown || pathBytes > 128<<10 {
 				data.More = true
 				break
 			}
@@ -208,7 +211,9 @@ func (s *Server) changesPage(w *reply, r *http.Request, number string) error {
 			case change.Old.Kind:
 				row.Verb = "added"
 			case change.New.Kind:
-				row.Verb, row.Entry, row.Version = "deleted", change.Old, data.Base.Version
+				row.Verb = "deleted"
+				row.Entry = change.Old
+				row.Version = data.Base.Version
 			}
 			data.Changes = append(data.Changes, row)
 		}

@@ -27,7 +27,8 @@ func parseRanges(field string, size uint64) (parts []extent, honour bool) {
 	}
 	var total uint64
 	for spec := range strings.SplitSeq(set, ",") {
-		if spec = strings.Trim(spec, " \t"); spec == "" {
+		spec = strings.Trim(spec, " \t")
+		if spec == "" {
 			continue
 		}
 		part, valid := parseRange(spec, size)
@@ -35,7 +36,8 @@ func parseRanges(field string, size uint64) (parts []extent, honour bool) {
 			return nil, true
 		}
 		if part.from < part.to {
-			parts, total = append(parts, part), total+part.to-part.from
+			parts = append(parts, part)
+			total = total + part.to - part.from
 		}
 	}
 	return parts, total <= size // overlapping ranges must not multiply the file
@@ -58,7 +60,7 @@ func parseRange(spec string, size uint64) (part extent, valid bool) {
 // parseOffset takes a number that is too large for the largest there is.
 func parseOffset(digits string) (uint64, bool) {
 	n, err := strconv.ParseUint(digits, 10, 64)
-	return n, err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(digits, "0123456789") == ""
+	return n, err == nil || (errors.Is(err, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "")
 }
 
 // ranges returns the parts of the file that a request is to get, if it isn't
@@ -92,7 +94,8 @@ func (b *fileBody) serveRanges(w *reply, parts []extent) error {
 		return b.writeSpan(w, part)
 	}
 	boundary := rand.Text()
-	heads, tail := make([]string, len(parts)), "\r\n--"+boundary+"--\r\n"
+	heads := make([]string, len(parts))
+	tail := "\r\n--" + boundary + "--\r\n"
 	length := uint64(len(tail))
 	for i, part := range parts {
 		heads[i] = "\r\n--" + boundary + "\r\nContent-Type: " + h.Get("Content-Type") + "\r\nContent-Range: " + describe(part) + "\r\n\r\n"

@@ -59,7 +59,8 @@ func (w *reply) Write(p []byte) (int, error) {
 // whether it did. Every response gets this as it begins; a handler whose body
 // is costly asks sooner, once it has set its validators.
 func (w *reply) settle() bool {
-	conditions, h := w.conditions, w.Header()
+	conditions := w.conditions
+	h := w.Header()
 	w.conditions = nil
 	if conditions == nil || w.status != http.StatusOK {
 		return false

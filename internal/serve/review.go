@@ -52,7 +52,8 @@ func (u *uplink) stop() {
 func (u *uplink) review() {
 	u.reviewMu.Lock()
 	defer u.reviewMu.Unlock()
-	r, now := &u.reviewer, time.Now()
+	r := &u.reviewer
+	now := time.Now()
 
 	var rates [trafficClasses]units.Rate
 	active := false
@@ -82,7 +83,8 @@ func (u *uplink) review() {
 		relayed:    r.relayed,
 		replicated: r.replicated,
 	}))
-	hosts, link := r.governor.hosts, r.governor.link
+	hosts := r.governor.hosts
+	link := r.governor.link
 	u.slowed.Store(&hosts)
 	u.fullAt.Store(uint64(link))
 	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing]))

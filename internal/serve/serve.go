@@ -253,7 +253,8 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
-	switch protocol := r.Header[wire.HeaderProtocol]; {
+	protocol := r.Header[wire.HeaderProtocol]
+	switch {
 	case !slices.Contains(knownMethods, r.Method):
 		return refusal{http.StatusNotImplemented, "no such method"}
 	case rt == &noRoute:

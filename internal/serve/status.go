@@ -31,7 +31,8 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	root, done, err := s.acquireLatest(ctx, false)
 	if err == nil {
 		done()
-		st.Version, st.PublishedAt = root.Version, time.Unix(root.Stamp, 0).UTC()
+		st.Version = root.Version
+		st.PublishedAt = time.Unix(root.Stamp, 0).UTC()
 	} else if err != errNoVersion { //nolint:errorlint // never wrapped
 		st.Problems = append(st.Problems, err.Error())
 	}
@@ -43,7 +44,8 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if st.NewestKnown > st.Version && !board.BehindSince.IsZero() {
 		st.LagSeconds = time.Since(board.BehindSince).Seconds()
 	}
-	if st.HeartbeatAt = board.Heartbeat.Time; !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
+	st.HeartbeatAt = board.Heartbeat.Time
+	if !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
 		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
 	}
 	if versions := s.Store.SettledVersions(ctx); len(versions) > 0 {

@@ -73,7 +73,8 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 	}
 	defer release()
 
-	key, pathSum := visitKey(w, r), object.Sum([]byte(path))
+	key := visitKey(w, r)
+	pathSum := object.Sum([]byte(path))
 	v, ok := s.visits.Get(key)
 	if !ok || v.first == pathSum || w.asked.Sub(v.last) > visitPause || w.asked.Sub(v.began) > visitLength {
 		v = visit{version: newest.Version, first: pathSum, began: w.asked}

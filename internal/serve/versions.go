@@ -58,7 +58,8 @@ func (s *Server) acquireNamed(number string) (root trust.SignedRoot, release fun
 	if err != nil {
 		return root, nil, err
 	}
-	if root, release, err = s.acquire(version); err == nil {
+	root, release, err = s.acquire(version)
+	if err == nil {
 		s.Node.Hold(version)
 	}
 	return root, release, err

@@ -20,7 +20,8 @@ func (s *Sorter) All() iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {
 		var queue []*cursor // those with a pair to give, smallest last
 		advance := func(c *cursor) (err error) {
-			if c.head, err = c.next(); err == nil {
+			c.head, err = c.next()
+			if err == nil {
 				at := len(queue) // neighbours mostly come from one run
 				if at > 0 && later(queue[at-1], c) > 0 {
 					at, _ = slices.BinarySearchFunc(queue, c, later)

@@ -50,7 +50,8 @@ func (s *Sorter) Add(key, value []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	full := s.buffer
-	s.buffer, s.spare = buffer{s.spare.data[:0], s.spare.starts[:0]}, full
+	s.buffer = buffer{s.spare.data[:0], s.spare.starts[:0]}
+	s.spare = full
 	s.adding.Unlock()
 
 	run, err := os.CreateTemp(s.dir, "sort-*")
@@ -86,7 +87,9 @@ func (s *Sorter) Close() {
 	for _, run := range s.runs {
 		run.Close()
 	}
-	s.runs, s.buffer, s.spare = nil, buffer{}, buffer{}
+	s.runs = nil
+	s.buffer = buffer{}
+	s.spare = buffer{}
 }
 
 // A pair is stored as two 32-bit lengths, the key and the value.

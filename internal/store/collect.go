@@ -50,7 +50,8 @@ func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 	err := errors.Join(s.countHeld(ctx), s.relistDamage())
 	// An uncounted tree protects nothing, so nothing is known to be garbage.
 	if err == nil && len(s.uncounted()) == 0 && !s.index.Damaged() {
-		if err = s.uncount(); err == nil {
+		err = s.uncount()
+		if err == nil {
 			err = s.sweep(ctx, quiet)
 		}
 	}
@@ -102,7 +103,8 @@ func (s *Store) dropRef(item index.Item) {
 	}
 	e := item.Entry
 	e.Refs--
-	if s.set(item, e); e.Refs == 0 {
+	s.set(item, e)
+	if e.Refs == 0 {
 		s.garbage = append(s.garbage, item.ID)
 	}
 }
@@ -138,7 +140,8 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 		// If there is no room for a checkpoint, freeing more is the way to get some.
 		if !full {
 			err := s.pace()
-			if full = errors.Is(err, ErrFull); err != nil && !full {
+			full = errors.Is(err, ErrFull)
+			if err != nil && !full {
 				return err
 			}
 		}
@@ -173,7 +176,8 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	if err != nil {
 		return false, err
 	}
-	if found, err = s.index.Refresh(found); err != nil || !found.Exists() || found.Refs > 0 {
+	found, err = s.index.Refresh(found)
+	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
 	if found.Seen >= s.horizon() || found.Sealed != wasSealed || s.roots.isHeld(id) {

@@ -59,10 +59,12 @@ func (s *Store) compact(ctx context.Context) error {
 // flawed, enough of the emptiest to bring dead bytes within a share of the live
 // ones, and the small ones if they are many.
 func chooseVictims(packs []packState, full bool, small int64) (victims []packState) {
-	share, moveCost := tolerance, int64(0)
+	share := tolerance
+	moveCost := int64(0)
 	if full {
 		// A move adds an index entry until the next merge, and must not cost more than it gains.
-		share, moveCost = toleranceWhenFull, index.EntryBytes
+		share = toleranceWhenFull
+		moveCost = index.EntryBytes
 	}
 	var live, dead int64
 	var smallPacks int
@@ -76,7 +78,7 @@ func chooseVictims(packs []packState, full bool, small int64) (victims []packSta
 	use := func(p packState) float64 { return float64(p.Live) / float64(p.Live+waste(p)+1) }
 	for _, p := range slices.SortedStableFunc(slices.Values(packs), func(a, b packState) int { return cmp.Compare(use(a), use(b)) }) {
 		wasteful := waste(p) > p.Objects*moveCost && (p.Live == 0 || float64(dead) > share*float64(live))
-		if wasteful || p.Flawed || p.Size < small && smallPacks > maxSmallPacks {
+		if wasteful || p.Flawed || (p.Size < small && smallPacks > maxSmallPacks) {
 			victims, dead = append(victims, p), dead-waste(p)
 		}
 	}

@@ -26,7 +26,10 @@ type damage struct {
 }
 
 func (d *damage) reset(flagged int, scrubbed uint32) {
-	d.flagged, d.listed, d.wanted, d.scrubbed = flagged, map[object.ID]struct{}{}, nil, scrubbed
+	d.flagged = flagged
+	d.listed = map[object.ID]struct{}{}
+	d.wanted = nil
+	d.scrubbed = scrubbed
 }
 
 func (d *damage) account(old index.Item, e index.Entry) {
@@ -39,7 +42,8 @@ func (d *damage) account(old index.Item, e index.Entry) {
 		delete(d.listed, old.ID)
 	}
 	if _, wanted := d.wanted[old.ID]; wanted && readable(e) {
-		if delete(d.wanted, old.ID); len(d.wanted) == 0 {
+		delete(d.wanted, old.ID)
+		if len(d.wanted) == 0 {
 			signal(d.supplied) // only the next collection shows what the lost nodes led to
 		}
 	}
@@ -97,8 +101,10 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 	e.Damaged = damaged
 	s.set(now.Item, e)
 	p := s.packs.get(e.Pack)
-	if p.drained = p.drained && damaged; damaged && !p.reported {
-		p.Flawed, p.reported = true, true
+	p.drained = p.drained && damaged
+	if damaged && !p.reported {
+		p.Flawed = true
+		p.reported = true
 		s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
 		s.nudge() // compaction checks the rest of the pack
 	}

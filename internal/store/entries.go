@@ -56,7 +56,9 @@ func (s *Store) shield(id object.ID) (index.Found, error) {
 
 // adopt points an object's entry at a newly written frame. It needs mu.
 func (s *Store) adopt(old index.Item, stored index.Entry) {
-	stored.Refs, stored.Sealed, stored.Seen = old.Refs, old.Sealed, s.epoch.Load()
+	stored.Refs = old.Refs
+	stored.Sealed = old.Sealed
+	stored.Seen = s.epoch.Load()
 	s.set(old, stored)
 	if a := s.arrivals[old.ID]; a != nil {
 		close(a.done)

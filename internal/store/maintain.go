@@ -71,7 +71,8 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		case <-ticker.C:
 			s.mu.Lock()
 			s.epoch.Add(1)
-			quiet, lastTick = lastTick, s.epoch.Load()
+			quiet = lastTick
+			lastTick = s.epoch.Load()
 			s.mu.Unlock()
 			if err := s.settle(); err != nil && !errors.Is(err, ErrClosed) {
 				complain.Do(func() { s.log.Warn("store sync failed and will be tried again", "error", err) })
@@ -129,7 +130,8 @@ func (s *Store) keepScrubbing(ctx context.Context) error {
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
-		if rest = max(minScrubRest, scrubRest*time.Since(began)); err != nil {
+		rest = max(minScrubRest, scrubRest*time.Since(began))
+		if err != nil {
 			rest = scrubStart
 			s.log.Warn("store scrub failed and will be tried again", "error", err)
 		}
@@ -150,7 +152,8 @@ func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
 		owed := 0
 		sound := s.isSound(p, func(item pack.Item) error {
 			// Paying in lumps keeps an idle server asleep.
-			if owed += int(item.Length); owed < object.MaxSize {
+			owed += int(item.Length)
+			if owed < object.MaxSize {
 				return nil
 			}
 			defer func() { owed = 0 }()

@@ -113,7 +113,8 @@ func (s *Store) Await(ctx context.Context, id object.ID) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if found, err = s.index.Refresh(found); err != nil || readable(found.Entry) {
+	found, err = s.index.Refresh(found)
+	if err != nil || readable(found.Entry) {
 		return err
 	}
 	a := s.arrivals[id]
@@ -129,7 +130,8 @@ func (s *Store) Await(ctx context.Context, id object.ID) error {
 		err = ctx.Err()
 	}
 	s.mu.Lock()
-	if a.waiters--; a.waiters == 0 && s.arrivals[id] == a {
+	a.waiters--
+	if a.waiters == 0 && s.arrivals[id] == a {
 		delete(s.arrivals, id)
 	}
 	return err

@@ -77,7 +77,8 @@ func (t *packTable) edit(change func(map[uint32]*packFile)) {
 func (t *packTable) add(packs ...*packFile) {
 	t.edit(func(m map[uint32]*packFile) {
 		for _, p := range packs {
-			m[p.Number], t.last = p, max(t.last, p.Number)
+			m[p.Number] = p
+			t.last = max(t.last, p.Number)
 			t.bytes.Add(p.Size)
 			t.objects.Add(p.Objects)
 		}
@@ -115,8 +116,10 @@ func (t *packTable) account(e index.Entry, sign int64) {
 	p.Objects += sign
 	t.objects.Add(sign)
 	if e.Refs == 0 {
-		if p.Loose += sign; sign > 0 {
-			p.seen, p.swept = max(p.seen, e.Seen), false
+		p.Loose += sign
+		if sign > 0 {
+			p.seen = max(p.seen, e.Seen)
+			p.swept = false
 		}
 	}
 }
@@ -189,8 +192,10 @@ func (s *Store) append(l *lane, frames *parcel, claim func(old index.Item, store
 			if err != nil {
 				return explain("write a pack", err)
 			}
-			if s.packs.grow(p, p.Size+int64(len(frames.Bytes))); p.Size >= s.packSize() {
-				p.open, l.pack = false, nil
+			s.packs.grow(p, p.Size+int64(len(frames.Bytes)))
+			if p.Size >= s.packSize() {
+				p.open = false
+				l.pack = nil
 			}
 			for _, o := range frames.objects {
 				old, err := s.index.Refresh(o.Found)
@@ -225,7 +230,8 @@ func (s *Store) startPack(l *lane) error {
 	defer s.mu.Unlock()
 	s.packs.add(p)
 	s.packs.grow(p, int64(len(pack.Header)))
-	s.packs.newNames, l.pack = true, p
+	s.packs.newNames = true
+	l.pack = p
 	return nil
 }
 

@@ -114,7 +114,9 @@ func (s *Store) recount(ctx context.Context) error {
 // then begins it again, and a failure calls for a rebuild.
 func (s *Store) forgetCounts() error {
 	s.mu.Lock()
-	s.forgetting, s.counted, s.deadEnd = true, map[object.ID]bool{}, nil
+	s.forgetting = true
+	s.counted = map[object.ID]bool{}
+	s.deadEnd = nil
 	s.doubtHeld()
 	s.mu.Unlock()
 	var stuck error
@@ -124,7 +126,9 @@ func (s *Store) forgetCounts() error {
 		if err == nil {
 			// Leases shielded whole subtrees through their seals.
 			e := found.Entry
-			e.Refs, e.Sealed, e.Seen = 0, false, s.epoch.Load()
+			e.Refs = 0
+			e.Sealed = false
+			e.Seen = s.epoch.Load()
 			s.set(found.Item, e)
 		}
 		s.mu.Unlock()

@@ -85,11 +85,13 @@ func (s *Store) restore(state checkpointState) error {
 	defer s.mu.Unlock()
 	s.epoch.Store(max(s.epoch.Load(), state.Epoch))
 	s.restarted = s.epoch.Load()
-	s.counted, s.garbage = map[object.ID]bool{}, nil
+	s.counted = map[object.ID]bool{}
+	s.garbage = nil
 	for _, tree := range state.Counted {
 		s.counted[tree] = true
 	}
-	s.forgetting, s.deadEnd = state.Forgetting, nil
+	s.forgetting = state.Forgetting
+	s.deadEnd = nil
 	s.withdrawn.Store(&state.Withdrawn)
 	s.doubtHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)

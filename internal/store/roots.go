@@ -62,7 +62,9 @@ func (r *roots) setLacking(tree object.ID, lacking bool) {
 
 func (s *Store) loadRoots() error {
 	r := &s.roots
-	r.pins, r.holds, s.leases = map[string]object.ID{}, map[object.ID]int{}, map[string]uint32{}
+	r.pins = map[string]object.ID{}
+	r.holds = map[object.ID]int{}
+	s.leases = map[string]uint32{}
 	r.lacking = map[object.ID]bool{}
 	var err error
 	if text := s.catalog.Get(expiredKey); text != nil {
@@ -70,18 +72,21 @@ func (s *Store) loadRoots() error {
 	}
 	for _, note := range s.catalog.Under(versionPrefix) {
 		root, parseErr := trust.ParseRoot(note)
-		r.versions, err = append(r.versions, root), errors.Join(err, parseErr)
+		r.versions = append(r.versions, root)
+		err = errors.Join(err, parseErr)
 		r.holds[root.Tree]++
 	}
 	slices.SortFunc(r.versions, func(a, b trust.SignedRoot) int { return cmp.Compare(a.Version, b.Version) })
 	for name, text := range s.catalog.Under(pinPrefix) {
 		tree, parseErr := object.ParseID(string(text))
-		r.pins[name], err = tree, errors.Join(err, parseErr)
+		r.pins[name] = tree
+		err = errors.Join(err, parseErr)
 		r.holds[tree]++
 	}
 	for name, text := range s.catalog.Under(leasePrefix) {
 		epoch, parseErr := strconv.ParseUint(string(text), 10, 32)
-		s.leases[name], err = uint32(epoch), errors.Join(err, parseErr)
+		s.leases[name] = uint32(epoch)
+		err = errors.Join(err, parseErr)
 		s.epoch.Store(max(s.epoch.Load(), uint32(epoch)))
 	}
 	return explain("read the catalog", err)
@@ -124,7 +129,8 @@ func (s *Store) hold(trees []object.ID) (release func(), err error) {
 func (s *Store) unhold(tree object.ID) {
 	s.roots.Lock()
 	defer s.roots.Unlock()
-	if s.roots.holds[tree]--; s.roots.holds[tree] == 0 {
+	s.roots.holds[tree]--
+	if s.roots.holds[tree] == 0 {
 		delete(s.roots.holds, tree)
 		delete(s.roots.lacking, tree)
 		s.nudge()
@@ -287,7 +293,8 @@ func (s *Store) acquire(version uint64, whole bool) (root trust.SignedRoot, rele
 	case whole && r.lacking[r.versions[i].Tree]:
 		return trust.SignedRoot{}, nil, fail.As(fail.ErrUnavailable, "the disk has lost part of it, so it is not offered until that has been fetched again")
 	}
-	tree, once := r.versions[i].Tree, new(sync.Once)
+	tree := r.versions[i].Tree
+	once := new(sync.Once)
 	r.holds[tree]++
 	return r.versions[i], func() { once.Do(func() { s.unhold(tree) }) }, nil
 }

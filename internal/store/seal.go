@@ -104,7 +104,8 @@ func (s *Store) seal(ctx context.Context, node object.ID) error {
 		return err
 	}
 	w := sealer{store: s}
-	if err = w.seal(ctx, found, 0); errors.Is(err, errIncomplete) {
+	err = w.seal(ctx, found, 0)
+	if errors.Is(err, errIncomplete) {
 		slices.SortFunc(w.missing, compareIDs)
 		return &MissingError{slices.Compact(w.missing)}
 	}
@@ -193,7 +194,8 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 // collector can see. That step alone decides whether a subtree is whole. It needs mu.
 func (w *sealer) attach(node index.Found, children []child) (err error) {
 	s := w.store
-	if node, err = s.index.Refresh(node); err != nil || node.Sealed {
+	node, err = s.index.Refresh(node)
+	if err != nil || node.Sealed {
 		return err
 	}
 	if !readable(node.Entry) {
@@ -219,7 +221,8 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 		s.addRef(c.Item)
 	}
 	sealed := node.Entry
-	sealed.Sealed, sealed.Seen = true, s.epoch.Load()
+	sealed.Sealed = true
+	sealed.Seen = s.epoch.Load()
 	s.set(node.Item, sealed)
 	return nil
 }

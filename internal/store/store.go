@@ -152,7 +152,8 @@ func newStore(dir string, o Options) *Store {
 	}
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)
-	s.damage.changed, s.damage.supplied = make(chan struct{}), s.urgent
+	s.damage.changed = make(chan struct{})
+	s.damage.supplied = s.urgent
 	return s
 }
 
@@ -281,7 +282,8 @@ func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats.Objects = s.packs.objects.Load()
-	stats.DiskBytes, stats.Damaged = s.diskBytes(), s.damage.flagged+len(s.damage.wanted)
+	stats.DiskBytes = s.diskBytes()
+	stats.Damaged = s.damage.flagged + len(s.damage.wanted)
 	for _, p := range s.packs.all() {
 		stats.LiveBytes += p.Live
 	}

@@ -95,7 +95,8 @@ func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tr
 	before := v.problems
 	var stopped error
 	for id, err := range manifest.NewNodes(ctx, v.store.NodesLessWithdrawn(), checked, tree) {
-		if stopped = err; err != nil {
+		stopped = err
+		if err != nil {
 			break
 		}
 		g.Go(func() error { return v.checkNode(ctx, version, id) })

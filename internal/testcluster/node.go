@@ -37,7 +37,8 @@ type Node struct {
 
 func (c *Cluster) newNode() *Node {
 	c.t.Helper()
-	address, i := Network.NewAddress(), len(c.Nodes)
+	address := Network.NewAddress()
+	i := len(c.Nodes)
 	if !c.simulated {
 		address = testport.Addr(c.t, "127.0.0.1")
 	}

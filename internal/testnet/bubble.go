@@ -34,7 +34,8 @@ func countBubble(change int) {
 	if bubbles.count == 0 {
 		bubbles.procs = runtime.GOMAXPROCS(1)
 	}
-	if bubbles.count += change; bubbles.count == 0 {
+	bubbles.count += change
+	if bubbles.count == 0 {
 		runtime.GOMAXPROCS(bubbles.procs)
 	}
 }

@@ -56,7 +56,8 @@ func (p *pipe) await(e *end, ready func() bool) error {
 
 func (p *pipe) setDeadline(e *end, deadline time.Time) error {
 	p.change(func() {
-		if e.deadline = deadline; e.alarm != nil {
+		e.deadline = deadline
+		if e.alarm != nil {
 			e.alarm.Stop()
 		}
 		if wait := time.Until(deadline); wait > 0 {
@@ -74,7 +75,8 @@ type conn struct {
 func (c *conn) Read(b []byte) (n int, err error) {
 	p := c.in
 	p.change(func() {
-		if err = p.await(&p.reader, func() bool { return p.unread.Len() > 0 || p.writer.closed || len(b) == 0 }); err == nil {
+		err = p.await(&p.reader, func() bool { return p.unread.Len() > 0 || p.writer.closed || len(b) == 0 })
+		if err == nil {
 			n, err = p.unread.Read(b)
 		}
 	})

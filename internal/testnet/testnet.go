@@ -63,7 +63,9 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 	if l == nil || len(l.arrivals) == backlog {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
 	}
-	up, down, from := newPipe(), newPipe(), &net.TCPAddr{IP: net.ParseIP(Host), Port: 1}
+	up := newPipe()
+	down := newPipe()
+	from := &net.TCPAddr{IP: net.ParseIP(Host), Port: 1}
 	l.arrivals <- &conn{in: up, out: down, local: l.address, remote: from}
 	return &conn{in: down, out: up, local: from, remote: l.address}, nil
 }

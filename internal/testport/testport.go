@@ -22,7 +22,8 @@ func Reserve(t testing.TB, count int) (first int) {
 	t.Helper()
 	var err error
 	for range 100 {
-		first, err = lowest+rand.N(limit-lowest-count), nil
+		first = lowest + rand.N(limit-lowest-count)
+		err = nil
 		for port := first; port < first+count && err == nil; port++ {
 			err = claim(t, port)
 		}

@@ -78,7 +78,8 @@ func NewSigner() trust.Signer {
 // Time passes only while every goroutine waits, so no reader's timer races a server.
 func Simulate(t *testing.T, test func(*testing.T, *Repo)) {
 	testnet.Bubble(t, func(t *testing.T) {
-		network, client := new(testnet.Network), wire.NewHTTPClient()
+		network := new(testnet.Network)
+		client := wire.NewHTTPClient()
 		client.Transport.(*http.Transport).DialContext = network.Dial
 		test(t, newRepo(t, network.Listen, client))
 	})
@@ -113,7 +114,8 @@ func (r *Repo) Publish(changed Files, mirrors ...*Server) trust.SignedRoot {
 	put := func(o object.Object) error { return store.Put(compressor.Compress(o).Clone()) }
 	changes := func(yield func(manifest.Change, error) bool) {
 		for _, path := range slices.SortedFunc(maps.Keys(changed), manifest.ComparePaths) {
-			change, content := manifest.Change{Path: path}, changed[path]
+			change := manifest.Change{Path: path}
+			content := changed[path]
 			if target, ok := strings.CutPrefix(content, "-> "); ok {
 				change.New = manifest.Entry{Kind: manifest.Symlink, Target: target}
 			} else if content == Folder {
@@ -129,7 +131,9 @@ func (r *Repo) Publish(changed Files, mirrors ...*Server) trust.SignedRoot {
 	}
 	root := trust.Root{Repository: name, Version: r.Head.Version + 1, Stamp: max(r.Now().Unix(), r.Head.Stamp+1), Retention: r.Retention, Publisher: "ci"}
 	top := Must(r.Tree(r.Head).Apply(r.t.Context(), changes, manifest.ApplyOptions{Stamp: root.Stamp, Overwrite: true, Put: put})).Root
-	root.Tree, root.Size, root.Count = top.Tree, top.Size, top.Count
+	root.Tree = top.Tree
+	root.Size = top.Size
+	root.Count = top.Count
 	if root.Version > 1 {
 		root.Parent = r.Head.ID()
 	}

@@ -67,7 +67,8 @@ func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adop
 }
 
 func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest.Item, adopted *atomic.Uint64) error {
-	wanted, listed := map[object.ID]bool{}, file.Size <= maxListedFile
+	wanted := map[object.ID]bool{}
+	listed := file.Size <= maxListedFile
 	if listed {
 		for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file.Entry, 0) {
 			if err != nil {
@@ -95,7 +96,8 @@ func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest
 	_ = object.Split(source, func(data []byte) error { // what can't be read is downloaded instead
 		if chunk := object.New(bytes.Clone(data)); wanted[chunk.ID] || !listed {
 			delete(wanted, chunk.ID)
-			if storeErr = s.Put(chunk.Compress()); storeErr == nil {
+			storeErr = s.Put(chunk.Compress())
+			if storeErr == nil {
 				adopted.Add(uint64(chunk.Size))
 			}
 		}

@@ -54,7 +54,8 @@ func (w *walker) readAhead(ctx context.Context, ahead []sketch, size int) {
 		if !s.Node {
 			continue
 		}
-		if window--; s.reading == nil && s.children == nil && !s.held {
+		window--
+		if s.reading == nil && s.children == nil && !s.held {
 			r := &reading{make(chan struct{}), w.arrived.Load()}
 			s.reading = r
 			w.sketches++
@@ -69,7 +70,9 @@ func (w *walker) readAhead(ctx context.Context, ahead []sketch, size int) {
 // fill returns what is left of its reach. Failures are for the walker to meet.
 func (w *walker) fill(ctx context.Context, s *sketch, reach int) int {
 	held, err := holds(w.store, s.Ref)
-	if s.asked, s.held = err == nil, held; held || err != nil || !s.Node || reach <= 0 || ctx.Err() != nil {
+	s.asked = err == nil
+	s.held = held
+	if held || err != nil || !s.Node || reach <= 0 || ctx.Err() != nil {
 		return reach
 	}
 	if node, err := w.store.Nodes().Load(ctx, s.ID); err == nil {

@@ -29,7 +29,7 @@ func (p *promises) advance(s step, arrived int64, reading bool) {
 	for ; p.forgotten+int64(p.arrived) < arrived; p.arrived++ {
 		p.slack += lead(p.steps[p.arrived])
 	}
-	for p.slack > promiseSlack || p.slack > 0 && !reading {
+	for p.slack > promiseSlack || (p.slack > 0 && !reading) {
 		old := p.steps[0]
 		for _, blob := range old.blobs {
 			delete(p.made, promise{blob.ID, false})
@@ -38,6 +38,9 @@ func (p *promises) advance(s step, arrived int64, reading bool) {
 			delete(p.made, promise{id, true})
 		}
 		p.steps[0] = step{}
-		p.steps, p.forgotten, p.arrived, p.slack = p.steps[1:], p.forgotten+1, p.arrived-1, p.slack-lead(old)
+		p.steps = p.steps[1:]
+		p.forgotten++
+		p.arrived--
+		p.slack -= lead(old)
 	}
 }

@@ -27,14 +27,17 @@ const (
 // until ctx ends. New damage gets an attempt of its own, so that it neither
 // waits for an earlier one nor interrupts it.
 func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) {
-	taken, attempts, ended := map[object.ID]bool{}, 0, make(chan []object.ID)
+	taken := map[object.ID]bool{}
+	attempts := 0
+	ended := make(chan []object.ID)
 	var failures atomic.Int32 // since nothing was damaged
 	for ctx.Err() == nil {
 		ids, changed := s.Damaged()
 		if len(ids) == 0 {
 			failures.Store(0)
 		}
-		if ids = slices.DeleteFunc(ids, func(id object.ID) bool { return taken[id] }); len(ids) > 0 && attempts < maxRepairs {
+		ids = slices.DeleteFunc(ids, func(id object.ID) bool { return taken[id] })
+		if len(ids) > 0 && attempts < maxRepairs {
 			for _, id := range ids {
 				taken[id] = true
 			}
@@ -46,7 +49,8 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 		}
 		var recheck <-chan time.Time
 		if attempts > 0 {
-			changed, recheck = nil, time.After(damageRecheck)
+			changed = nil
+			recheck = time.After(damageRecheck)
 		}
 		select {
 		case tried := <-ended:

@@ -129,7 +129,8 @@ type scoutResult struct {
 
 func (s *scout) run(ctx context.Context, tree object.ID) error {
 	ctx, cancel := context.WithCancel(ctx)
-	results, inFlight := make(chan scoutResult), 0
+	results := make(chan scoutResult)
+	inFlight := 0
 	defer func() {
 		cancel()
 		for range inFlight {
@@ -159,12 +160,14 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 			return nil
 		}
 		result := <-results
-		if inFlight--; result.err != nil {
+		inFlight--
+		if result.err != nil {
 			return result.err
 		}
 		fetched += len(result.batch)
 		for _, p := range result.batch {
-			if delete(s.requested, p.id); !result.leaves[p.id] {
+			delete(s.requested, p.id)
+			if !result.leaves[p.id] {
 				heap.Push(&s.frontier, p)
 			}
 		}
@@ -174,7 +177,8 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 // fetchPlaces looks at each node as it arrives. Most have no child nodes, and
 // needn't be read again by the one goroutine that expands the others.
 func (s *scout) fetchPlaces(ctx context.Context, batch []place) scoutResult {
-	ids, leaves := make([]object.ID, len(batch)), map[object.ID]bool{}
+	ids := make([]object.ID, len(batch))
+	leaves := map[object.ID]bool{}
 	for i, p := range batch {
 		ids[i] = p.id
 	}

@@ -53,7 +53,8 @@ type walker struct {
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
 	defer w.readers.Wait()
-	w.steps, w.promises.made = make(chan step, maxSteps), map[promise]bool{}
+	w.steps = make(chan step, maxSteps)
+	w.promises.made = map[promise]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
 		defer close(w.steps)
@@ -71,10 +72,11 @@ func (w *walker) run(ctx context.Context, tree object.ID) error {
 func (w *walker) visit(ctx context.Context, s *sketch, asOf int64) (covered bool, err error) {
 	w.visited++
 	ref := s.Ref
-	if asOf = w.collect(s, asOf); w.promises.made[promise{ref.ID, ref.Node}] {
+	asOf = w.collect(s, asOf)
+	if w.promises.made[promise{ref.ID, ref.Node}] {
 		return true, nil
 	}
-	if !ref.Node && ref.Stamp > w.cutoff || w.later != nil && w.later(ref.ID) {
+	if (!ref.Node && ref.Stamp > w.cutoff) || (w.later != nil && w.later(ref.ID)) {
 		return false, nil
 	}
 	// What the store lacked may since have come with a step that is forgotten.
@@ -117,7 +119,8 @@ func (w *walker) visitChildren(ctx context.Context, parent *sketch, asOf int64) 
 		if err != nil {
 			return false, err
 		}
-		covered, parent.children[i] = covered && ok, sketch{}
+		covered = covered && ok
+		parent.children[i] = sketch{}
 		w.readAhead(ctx, parent.children[i+1:], w.visited-before)
 	}
 	return covered, nil
@@ -127,7 +130,8 @@ func (w *walker) visitChildren(ctx context.Context, parent *sketch, asOf int64) 
 func children(node *manifest.Node, parent manifest.Ref) iter.Seq[manifest.Ref] {
 	return func(yield func(manifest.Ref) bool) {
 		for ref := range node.Refs() {
-			if ref.Stamp = cmp.Or(ref.Stamp, parent.Stamp); !yield(ref) {
+			ref.Stamp = cmp.Or(ref.Stamp, parent.Stamp)
+			if !yield(ref) {
 				return
 			}
 		}

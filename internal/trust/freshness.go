@@ -85,7 +85,7 @@ func CheckURL(address string) error {
 	}
 	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~:/[]%+"
 	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || strings.Trim(address, allowed) != "" {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || strings.Trim(address, allowed) != "" {
 		return fmt.Errorf("%q is not a plain URL like https://HOST[:PORT][/PATH]", address)
 	}
 	return nil

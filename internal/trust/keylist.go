@@ -96,7 +96,8 @@ func (l KeyList) Validate() error {
 		case k.Last < k.First-1 || k.Last-(k.First-1) > EpochSize || k.Last > math.MaxInt64:
 			return fmt.Errorf("key %d has the impossible range %d to %d", i+1, k.First, k.Last)
 		}
-		seen[verifier.KeyHash()], used = true, k.Last
+		seen[verifier.KeyHash()] = true
+		used = k.Last
 	}
 	if current := l.Current(); current.Last < current.First {
 		return errors.New("the current key may sign no version")

@@ -76,7 +76,8 @@ func decode(text string, d document) error {
 		return corrupt("%s note has format %.16q; this program reads %s", k.name, format, formatVersion)
 	}
 	c := codec{reading: true, in: rest}
-	if d.fields(&c); c.err == nil {
+	d.fields(&c)
+	if c.err == nil {
 		c.err = d.Validate()
 	}
 	if c.err != nil {

@@ -40,7 +40,8 @@ func (b *Bytes) Set(text string) error {
 
 // Set parses a rate. The unit must say whether it counts bits or bytes.
 func (r *Rate) Set(text string) error {
-	if text = strings.TrimSpace(text); text == "0" {
+	text = strings.TrimSpace(text)
+	if text == "0" {
 		*r = 0
 		return nil
 	}
@@ -63,7 +64,8 @@ func (d *Duration) Set(text string) error {
 	if number, ok := strings.CutSuffix(text, "d"); ok {
 		const day = float64(24 * time.Hour)
 		if days, daysErr := strconv.ParseFloat(number, 64); daysErr == nil && math.Abs(days) < math.MaxInt64/day {
-			length, err = time.Duration(days*day), nil
+			length = time.Duration(days * day)
+			err = nil
 		}
 	}
 	if err != nil || length < 0 {

@@ -62,11 +62,13 @@ func (l Lookup) split() []Lookup {
 	var parts []Lookup
 	l.Have = l.Have[:min(len(l.Have), MaxBatch)]
 	for paths := l.Paths; len(paths) > 0; {
-		n, size := 1, lookupHeader+len(l.Have)*IDSize+len(paths[0])+1
+		n := 1
+		size := lookupHeader + len(l.Have)*IDSize + len(paths[0]) + 1
 		for ; n < min(len(paths), MaxBatch) && size+len(paths[n]) < MaxLookupBytes; n++ {
 			size += len(paths[n]) + 1
 		}
-		l.Paths, paths = paths[:n], paths[n:]
+		l.Paths = paths[:n]
+		paths = paths[n:]
 		parts = append(parts, l)
 	}
 	return parts
@@ -91,7 +93,8 @@ func ParseLookup(body []byte) (Lookup, error) {
 		if !ended || len(l.Paths) == MaxBatch {
 			return Lookup{}, fmt.Errorf("the body must hold at most %d paths, each followed by a NUL", MaxBatch)
 		}
-		l.Paths, rest = append(l.Paths, string(path)), after
+		l.Paths = append(l.Paths, string(path))
+		rest = after
 	}
 	return l, nil
 }

@@ -23,7 +23,10 @@ func newBreaker() breaker {
 	return breaker{tripped, trip}
 }
 
-func (b breaker) attach(o *pebble.Options) { o.Logger, o.EventListener.BackgroundError = b, b.halt }
+func (b breaker) attach(o *pebble.Options) {
+	o.Logger = b
+	o.EventListener.BackgroundError = b.halt
+}
 
 // halt never returns, since Pebble would carry on.
 func (b breaker) halt(err error) {

@@ -129,7 +129,8 @@ func (c *Copy) incoming(ctx context.Context, rec record, v Version, tree object.
 		return nil, err
 	}
 	collect := func(find func(*cursor, *Edits) error) (*Edits, error) {
-		cursor, edits := rec.cursor(), c.NewEdits()
+		cursor := rec.cursor()
+		edits := c.NewEdits()
 		if err := errors.Join(find(cursor, edits), cursor.close()); err != nil {
 			edits.Close()
 			return nil, err
@@ -216,7 +217,8 @@ func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more [
 	outer := ""
 	for e, err := range around.all {
 		if err == nil && (outer == "" || !manifest.Within(e.Path, outer)) {
-			outer, err = e.Path, only.Add(manifest.Change{Path: e.Path})
+			outer = e.Path
+			err = only.Add(manifest.Change{Path: e.Path})
 		}
 		if err != nil {
 			return nil, err

@@ -17,7 +17,8 @@ func clearWay(ctx context.Context, root *folder, steps, results *Edits) error {
 	var leaves, emptying, emptied []Edit // a directory goes after what it holds
 	leave := func(next string) {
 		for last := len(emptying) - 1; last >= 0 && !manifest.Within(next, emptying[last].Path); last-- {
-			emptying, emptied = emptying[:last], append(emptied, emptying[last])
+			emptied = append(emptied, emptying[last])
+			emptying = emptying[:last]
 		}
 	}
 	flush := func() error {
@@ -29,15 +30,18 @@ func clearWay(ctx context.Context, root *folder, steps, results *Edits) error {
 		if err == nil {
 			err = removeAll(ctx, root, emptied)
 		}
-		leaves, emptied = leaves[:0], emptied[:0]
+		leaves = leaves[:0]
+		emptied = emptied[:0]
 		return err
 	}
 	window := Workers() * batchSize
 	for step, err := range steps.all {
-		if err = errors.Join(err, ctx.Err()); err == nil && !step.downloads() {
+		err = errors.Join(err, ctx.Err())
+		if err == nil && !step.downloads() {
 			err = results.add(step)
 		}
-		switch leave(step.Path); {
+		leave(step.Path)
+		switch {
 		case err != nil || !step.clears():
 		case step.Old.Kind == manifest.Dir:
 			emptying = append(emptying, step)

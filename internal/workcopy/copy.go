@@ -89,7 +89,8 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 	if c.lock, err = Lock(ctx, filepath.Join(home, "lock"), o.Patience); err != nil {
 		return nil, fmt.Errorf("working copy %q: %w", o.Tree, err)
 	}
-	if err = followName(ctx, o, tree, home); err == nil {
+	err = followName(ctx, o, tree, home)
+	if err == nil {
 		c.prefix, err = choosePrefix(home, o)
 	}
 	if err != nil {
@@ -176,7 +177,8 @@ func (c *Copy) GuardMassDelete(edits *Edits) error {
 		return err
 	}
 	defer rec.close()
-	cursor, files := rec.cursor(), uint64(0)
+	cursor := rec.cursor()
+	files := uint64(0)
 	for _, entry := range cursor.entries {
 		if entry.Kind != manifest.Dir {
 			files++

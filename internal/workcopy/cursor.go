@@ -100,15 +100,18 @@ func (c *cursor) excerpts(dir string) iter.Seq[excerpt] {
 
 // readExcerpt fills scratch from the children of dir that sort after a name.
 func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
-	c.key, c.scratch = append(AppendKey(c.key[:0], dir), 0), c.scratch[:0]
-	nameAt, child := len(c.key), 0
+	c.key = append(AppendKey(c.key[:0], dir), 0)
+	c.scratch = c.scratch[:0]
+	nameAt := len(c.key)
+	child := 0
 	beyond := func(name string) bool { // moves past the name and all beneath it
 		c.key = append(append(c.key[:nameAt], name...), 1)
 		return c.it.SeekGE(c.key)
 	}
 	for valid := beyond(after); c.at(valid, c.key[:nameAt]); {
 		path := c.it.Key()[nameAt:]
-		switch depth := bytes.Count(path, []byte{0}); {
+		depth := bytes.Count(path, []byte{0})
+		switch {
 		case depth == 0 && len(c.scratch) >= batchSize:
 			return c.scratch[child].Name, true
 		case depth > 0 && len(c.scratch) > child+batchSize:
@@ -120,7 +123,8 @@ func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
 			}
 			entry := excerpted{known: c.value(), depth: depth}
 			entry.Name = string(path[bytes.LastIndexByte(path, 0)+1:])
-			c.scratch, valid = append(c.scratch, entry), c.it.Next()
+			c.scratch = append(c.scratch, entry)
+			valid = c.it.Next()
 		}
 	}
 	return "", false
@@ -130,7 +134,8 @@ func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
 func (c *cursor) holdsOver(dir string, n int) bool {
 	for piece := range c.excerpts(dir) {
 		for range piece.children {
-			if n--; n < 0 {
+			n--
+			if n < 0 {
 				return true
 			}
 		}

@@ -34,7 +34,8 @@ const (
 // settlesIn is how long it will be until any write must change the fingerprint.
 // It reports false for a time in the future, of which nothing can be said.
 func (f fingerprint) settlesIn(now time.Time) (time.Duration, bool) {
-	changed, tick := time.Unix(0, int64(f[0])), fineTick
+	changed := time.Unix(0, int64(f[0]))
+	tick := fineTick
 	if changed.Nanosecond() == 0 {
 		tick = coarseTick
 	}
@@ -140,7 +141,8 @@ func (f *folder) stat(name string) (known, error) {
 	}
 	var st unix.Stat_t
 	err := unix.Fstatat(f.fd, name, &st, unix.AT_SYMLINK_NOFOLLOW)
-	switch kind := st.Mode & unix.S_IFMT; {
+	kind := st.Mode & unix.S_IFMT
+	switch {
 	case errors.Is(err, unix.ENOENT):
 		return k, nil
 	case err != nil:
@@ -150,7 +152,8 @@ func (f *folder) stat(name string) (known, error) {
 		var target [manifest.MaxPath]byte
 		var n int
 		n, err = unix.Readlinkat(f.fd, name, target[:])
-		k.Kind, k.Target = manifest.Symlink, string(target[:max(n, 0)])
+		k.Kind = manifest.Symlink
+		k.Target = string(target[:max(n, 0)])
 	case kind == unix.S_IFIFO:
 		return k, f.errorf(name, "is a pipe; %s", OnlyKinds)
 	case kind == unix.S_IFSOCK:
@@ -160,7 +163,10 @@ func (f *folder) stat(name string) (known, error) {
 	case st.Size > manifest.MaxFileSize:
 		return k, f.errorf(name, "holds %d bytes; the limit is 1 TiB", st.Size)
 	default:
-		k.Kind, k.Exec, k.Size, k.seen = manifest.File, st.Mode&0o100 != 0, uint64(st.Size), fingerprintOf(&st)
+		k.Kind = manifest.File
+		k.Exec = st.Mode&0o100 != 0
+		k.Size = uint64(st.Size)
+		k.seen = fingerprintOf(&st)
 	}
 	if err != nil {
 		return k, f.errorf(name, "cannot be read: %w", err)

@@ -54,7 +54,8 @@ func (c *Copy) writeDraft(ctx context.Context) error {
 // adoptDraft makes the draft the record.
 func (c *Copy) adoptDraft() error {
 	defer c.stopDraft()
-	if <-c.draft.done; c.draft.err != nil {
+	<-c.draft.done
+	if c.draft.err != nil {
 		return c.draft.err
 	}
 	if err := os.Rename(c.file(draftName), c.file(recordName)); err != nil {

@@ -67,7 +67,8 @@ func (e *Edit) changes() bool { return e != nil && !e.touched() }
 // FirstDifference returns a path that two scans of one tree disagree about, or "".
 func FirstDifference(a, b *Edits) (string, error) {
 	for pair, err := range align(a, b) {
-		left, right := pair.left, pair.right
+		left := pair.left
+		right := pair.right
 		switch {
 		case err != nil:
 			return "", err

@@ -160,7 +160,8 @@ func parseKnown(data []byte) (k known, rest string, err error) {
 		if size <= 0 {
 			return known{}, "", fail.As(fail.ErrCorrupt, "malformed fingerprint")
 		}
-		k.seen[i], data = n, data[size:]
+		k.seen[i] = n
+		data = data[size:]
 	}
 	k.Entry, rest, err = manifest.ParseEntry(string(data))
 	return k, rest, err
@@ -198,13 +199,15 @@ type pairing struct{ left, right *Edit }
 // align merges two sets by path.
 func align(left, right *Edits) iter.Seq2[pairing, error] {
 	return func(yield func(pairing, error) bool) {
-		l, r := newQueue(left), newQueue(right)
+		l := newQueue(left)
+		r := newQueue(right)
 		defer l.stop()
 		defer r.stop()
 		for (l.more || r.more) && l.err == nil && r.err == nil {
 			var p pairing
 			order := manifest.ComparePaths(l.head.Path, r.head.Path)
-			fromLeft, fromRight := l.more && (!r.more || order <= 0), r.more && (!l.more || order >= 0)
+			fromLeft := l.more && (!r.more || order <= 0)
+			fromRight := r.more && (!l.more || order >= 0)
 			if fromLeft {
 				p.left = new(l.take())
 			}

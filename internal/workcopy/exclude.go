@@ -101,7 +101,9 @@ func sparingExcluded(pairs iter.Seq2[pairing, error], filter *pathlist.Filter) i
 	return func(yield func(pairing, error) bool) {
 		for pair, err := range pairs {
 			excluded := false
-			if incoming, local := pair.left, pair.right; err == nil && incoming == nil && local.Old.Kind == manifest.Absent {
+			incoming := pair.left
+			local := pair.right
+			if err == nil && incoming == nil && local.Old.Kind == manifest.Absent {
 				excluded, err = filter.Excludes(local.Path, local.New.Kind == manifest.Dir)
 			}
 			if (err != nil || !excluded) && !yield(pair, err) {

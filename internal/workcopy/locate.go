@@ -37,7 +37,8 @@ func (o Options) stateFor(part, path string) string {
 func CheckOutside(tree, what, path string) error {
 	realTree, treeErr := realPath(tree)
 	target, err := realPath(path)
-	if err = errors.Join(treeErr, err); err == nil && (realTree == "/" || manifest.Within(target, realTree)) {
+	err = errors.Join(treeErr, err)
+	if err == nil && (realTree == "/" || manifest.Within(target, realTree)) {
 		return fail.As(fail.ErrUsage, "%s %q is inside %q, and would be published; keep it elsewhere", what, path, tree)
 	}
 	return err

@@ -142,9 +142,12 @@ func doubted(edits *Edits) iter.Seq2[Edit, error] {
 			switch {
 			case e.touched():
 			case e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir: // it may have entries beneath it
-				e.New, e.seen = manifest.Entry{Kind: manifest.Dir}, fingerprint{}
+				e.New = manifest.Entry{Kind: manifest.Dir}
+				e.seen = fingerprint{}
 			default:
-				e.Old, e.New, e.seen = manifest.Entry{}, unknown, fingerprint{}
+				e.Old = manifest.Entry{}
+				e.New = unknown
+				e.seen = fingerprint{}
 			}
 			if !yield(e, err) {
 				return

@@ -93,7 +93,8 @@ func (r fileReader) Read(p []byte) (int, error) {
 	if err := context.Cause(r.ctx); err != nil {
 		return 0, err
 	}
-	switch n, err := unix.Read(r.fd, p); {
+	n, err := unix.Read(r.fd, p)
+	switch {
 	case errors.Is(err, unix.EINTR):
 		return 0, nil
 	case err != nil:

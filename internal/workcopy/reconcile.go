@@ -24,7 +24,8 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 		if err != nil {
 			return err
 		}
-		incoming, local := pair.left, pair.right
+		incoming := pair.left
+		local := pair.right
 		var step Edit
 		switch {
 		case local == nil:
@@ -37,7 +38,7 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 
 		edited := local != nil && !local.touched() && !step.Old.Same(step.New)
 		if edited && !withinAny(step.Path, discard) {
-			if incoming != nil || step.Old.Kind != manifest.Absent && beneath(step.Path, doomed) {
+			if incoming != nil || (step.Old.Kind != manifest.Absent && beneath(step.Path, doomed)) {
 				blocked.add(step.Path)
 			}
 			if isLeaf(step.Old) {
@@ -95,7 +96,9 @@ func (c *conflicts) add(path string) {
 	if path == c.last {
 		return
 	}
-	if c.last, c.total = path, c.total+1; c.total <= maxListed {
+	c.last = path
+	c.total++
+	if c.total <= maxListed {
 		fmt.Fprintf(&c.text, "\n  %q", path)
 	}
 }

@@ -107,7 +107,8 @@ func (r record) base() (b base, err error) {
 // updateRecord writes each edit's New into the record, durably. It is not
 // atomic, but may be repeated. With no new base, the paths are marked.
 func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error {
-	b, options := newBreaker(), recordOptions()
+	b := newBreaker()
+	options := recordOptions()
 	b.attach(options)
 	var db *pebble.DB
 	err := b.guard(func() (err error) {
@@ -129,10 +130,13 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 	if err := b.guard(func() (err error) { old, err = record{db}.base(); return err }); err != nil {
 		return err
 	}
-	marking, marks, bulk := newBase == nil && old.Version != 0, 0, false
+	marking := newBase == nil && old.Version != 0
+	marks := 0
+	bulk := false
 	batch := db.NewBatch() // a batch that isn't indexed fails only in Commit
 	commit := func() error { return batch.Commit(pebble.NoSync) }
-	key, value := []byte(markPrefix), []byte(nil)
+	key := []byte(markPrefix)
+	value := []byte(nil)
 	for e, err := range edits {
 		if err != nil {
 			return err
@@ -146,8 +150,10 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 		}
 		if marking && !e.touched() {
 			_ = batch.Set(key, nil, nil)
-			if marks++; marks == maxMarks {
-				marking, newBase = false, &base{}
+			marks++
+			if marks == maxMarks {
+				marking = false
+				newBase = &base{}
 				_ = batch.Delete([]byte(baseKey), nil)
 			}
 		}

@@ -223,7 +223,7 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 	slices.Sort(names)
 	for _, name := range names {
 		at, found := slices.BinarySearch(visited, name)
-		if found || at == len(visited) && at >= maxVisited && w.record.get(manifest.Join(dir.path, name)).Kind != manifest.Absent {
+		if found || (at == len(visited) && at >= maxVisited && w.record.get(manifest.Join(dir.path, name)).Kind != manifest.Absent) {
 			continue
 		}
 		w.Tally.Paths.Add(1)
@@ -257,7 +257,8 @@ func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted b
 		err = w.shareFile(dir, old, now)
 	}
 	recorded := old.Kind == manifest.Dir
-	switch name := now.Name; {
+	name := now.Name
+	switch {
 	case err != nil:
 	case now.Kind == manifest.Dir:
 		return w.share(dir, func(w *worker) error {

@@ -62,7 +62,8 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 			result := Edit{Change: manifest.Change{Path: item.Path, New: item.Entry}}
 			// Another time or size is somebody's write, just after the rename.
 			if item.Kind == manifest.File && st.Mtim.Nano() == item.Stamp*1e9 && uint64(st.Size) == item.Size {
-				if result.seen = fingerprintOf(st); result.seen[0] > newest[0] {
+				result.seen = fingerprintOf(st)
+				if result.seen[0] > newest[0] {
 					newest = result.seen
 				}
 			}
@@ -127,7 +128,9 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 	}
 	defer local.Close()
 	for pair, err := range align(steps, local) {
-		if step, found := pair.left, pair.right; step != nil && found != nil && step.explains(*found) {
+		step := pair.left
+		found := pair.right
+		if step != nil && found != nil && step.explains(*found) {
 			err = done.add(*found)
 		}
 		if err != nil {

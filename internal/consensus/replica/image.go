@@ -26,7 +26,8 @@ func (im Image) Position() Position {
 	meta := im.Snapshot.GetMetadata()
 	at := Position{im.Term, im.Vote, meta.GetIndex(), meta.GetTerm()}
 	if n := len(im.Entries); n > 0 {
-		at.LastIndex, at.LastTerm = im.Entries[n-1].GetIndex(), im.Entries[n-1].GetTerm()
+		at.LastIndex = im.Entries[n-1].GetIndex()
+		at.LastTerm = im.Entries[n-1].GetTerm()
 	}
 	return at
 }
@@ -36,7 +37,8 @@ func (im Image) Position() Position {
 func (im *Image) Add(part Image) error {
 	next := Image{part.HardState, im.Snapshot, im.Entries}
 	if part.Snapshot != nil {
-		next.Snapshot, next.Entries = part.Snapshot, nil
+		next.Snapshot = part.Snapshot
+		next.Entries = nil
 	}
 	base := next.Snapshot.GetMetadata().GetIndex()
 	keep := uint64(len(next.Entries))
@@ -105,7 +107,8 @@ func Refound(disk Image, members []Member, removed []uint64, m Machine, last fun
 			}
 		}
 	}
-	index, term := at.LastIndex+1, at.Term+1
+	index := at.LastIndex + 1
+	term := at.Term + 1
 	data, err := last()
 	if err != nil {
 		return Image{}, err

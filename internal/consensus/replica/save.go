@@ -160,7 +160,8 @@ func (r *Replica) nextWrite() Write {
 // deliver sends replies whose promises are now on disk.
 func (r *Replica) deliver(replies []reply) {
 	for _, re := range replies {
-		switch m := re.message; {
+		m := re.message
+		switch {
 		case m.GetTo() != r.id && isVoteResponse(m):
 			r.sendVote(re)
 		case m.GetTo() != r.id:

@@ -119,7 +119,8 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 			continue
 		}
 		voters++
-		switch p := r.peer(m.ID); {
+		p := r.peer(m.ID)
+		switch {
 		case !m.Reachable:
 			missing = append(missing, describe(m.Member))
 		case p != nil && p.last.DiskFailing:

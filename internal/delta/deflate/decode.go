@@ -116,7 +116,8 @@ func (d *blockDecoder) appendCoded(tokens []byte) ([]byte, error) {
 		}
 		bit += entry.length()
 		word >>= entry.length()
-		switch symbol := entry.symbol(); {
+		symbol := entry.symbol()
+		switch {
 		case symbol >= firstLength && symbol < literalSymbols:
 			lengths := lengthRanges[symbol-firstLength]
 			length := uint32(lengths.base) + uint32(word)&(1<<(lengths.extra&15)-1)

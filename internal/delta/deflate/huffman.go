@@ -139,7 +139,8 @@ func readLengths(r *bitReader, blockType int) (c codeLengths, err error) {
 		r.bit += entry.length()
 		length := uint8(0)
 		times := 1
-		switch symbol := entry.symbol(); {
+		symbol := entry.symbol()
+		switch {
 		case entry == 0, symbol == repeatPrevious && len(lengths) == 0:
 			return c, ErrMalformed
 		case symbol == repeatPrevious:

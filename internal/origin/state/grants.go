@@ -89,7 +89,8 @@ func (s *State) revoke(by credential.Identity, name string) error {
 	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key", name)
 	for key, g := range s.Grants {
 		if g.Name == name {
-			g.Revoked, err = true, nil
+			g.Revoked = true
+			err = nil
 			s.Grants[key] = g
 		}
 	}
@@ -101,7 +102,7 @@ func (s *State) revoke(by credential.Identity, name string) error {
 func Permit(g control.Grant, c manifest.Change) error {
 	makesDir := c.New.Kind == manifest.Dir && (c.Old.Kind == manifest.Absent || c.Old.Kind == manifest.Dir)
 	if len(g.Prefixes) == 0 || slices.ContainsFunc(g.Prefixes, func(prefix control.Path) bool {
-		return manifest.Within(c.Path, string(prefix)) || makesDir && manifest.Within(string(prefix), c.Path)
+		return manifest.Within(c.Path, string(prefix)) || (makesDir && manifest.Within(string(prefix), c.Path))
 	}) {
 		return nil
 	}

@@ -105,7 +105,7 @@ func (s *State) Lacks(note []byte) (trust.SignedRoot, bool) {
 		return shown, false
 	}
 	own, retained := s.Root(shown.Version)
-	return shown, shown.Version > s.Head().Version || retained && own.ID() != shown.ID()
+	return shown, shown.Version > s.Head().Version || (retained && own.ID() != shown.ID())
 }
 
 func (s *State) witness(note []byte) {

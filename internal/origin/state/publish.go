@@ -26,7 +26,9 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 	}
 	root, _ := s.Root(r.Version)
 	outcome := r.Counts.Outcome(root)
-	outcome.Version, outcome.Made, outcome.Repeated = r.Version, r.Made, repeated
+	outcome.Version = r.Version
+	outcome.Made = r.Made
+	outcome.Repeated = repeated
 	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
 }
 
@@ -80,7 +82,8 @@ func (s *State) settle(by credential.Identity, id string) Result {
 
 // addVersion numbers and signs a draft, and makes it the head.
 func (s *State) addVersion(publisher string, d Draft) error {
-	head, key := s.Head(), s.chain.Latest().Current()
+	head := s.Head()
+	key := s.chain.Latest().Current()
 	root := trust.Root{
 		Repository: s.chain.Repository(), Version: max(head.Version+1, key.First),
 		Tree: d.Tree, Size: d.Size, Count: d.Count, Stamp: d.Stamp, Retention: d.Retention,

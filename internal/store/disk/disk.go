@@ -93,7 +93,8 @@ func (d Dir) Replace(name string, data []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	_, err = f.WriteAt(data, 0)
+	if err == nil {
 		err = f.Sync()
 	}
 	if err == nil {
@@ -163,7 +164,9 @@ func (f *File) Append(p []byte, end, stretch int64) error {
 	if _, err := f.open.WriteAt(p, end); err != nil {
 		return err
 	}
-	if from, to := end/stretch*stretch, (end+int64(len(p)))/stretch*stretch; from < to {
+	from := end / stretch * stretch
+	to := (end + int64(len(p))) / stretch * stretch
+	if from < to {
 		startWriting(f.open.Fd(), from, to-from)
 	}
 	return nil
@@ -202,7 +205,9 @@ func (f *File) Close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	open := f.open
-	if f.open, f.closed = nil, true; open == nil {
+	f.open = nil
+	f.closed = true
+	if open == nil {
 		return nil
 	}
 	return open.Close()
@@ -214,7 +219,8 @@ func (f *File) Remove() error { return errors.Join(f.Close(), f.dir.Remove(f.nam
 // acquire returns with the file open and mu held for reading, unless it fails.
 func (f *File) acquire() error {
 	for {
-		if f.mu.RLock(); f.open != nil {
+		f.mu.RLock()
+		if f.open != nil {
 			return nil
 		}
 		f.mu.RUnlock()

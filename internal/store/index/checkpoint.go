@@ -36,7 +36,8 @@ func Open(dir disk.Dir) (x *Index, state []byte, err error) {
 		return x, nil, x.clear()
 	}
 	// The checkpoint may be newer than what a power cut would leave.
-	if err = dir.Sync(); err == nil {
+	err = dir.Sync()
+	if err == nil {
 		err = x.removeStrays()
 	}
 	if err != nil {
@@ -104,7 +105,10 @@ func (x *Index) clear() error {
 	for _, r := range *x.runs.Swap(new([]*run)) {
 		err = errors.Join(err, r.file.Close())
 	}
-	x.eachShard(func(sh *shard) { sh.table, sh.frozen = nil, nil })
+	x.eachShard(func(sh *shard) {
+		sh.table = nil
+		sh.frozen = nil
+	})
 	x.pending.Store(0)
 	return errors.Join(err, x.removeStrays())
 }
@@ -127,7 +131,10 @@ func (x *Index) forget() error {
 
 // Freeze fixes the entries that the next Save will write.
 func (x *Index) Freeze() {
-	x.eachShard(func(sh *shard) { sh.table, sh.frozen = nil, sh.table })
+	x.eachShard(func(sh *shard) {
+		sh.frozen = sh.table
+		sh.table = nil
+	})
 	x.pending.Store(0)
 }
 
@@ -137,7 +144,8 @@ func (x *Index) Thaw() {
 		if sh.frozen != nil {
 			x.pending.Add(int64(-len(sh.table)))
 			maps.Copy(sh.frozen, sh.table)
-			sh.table, sh.frozen = sh.frozen, nil
+			sh.table = sh.frozen
+			sh.frozen = nil
 			x.pending.Add(int64(len(sh.table)))
 		}
 	})
@@ -160,7 +168,8 @@ func (x *Index) Save(state []byte) error {
 			return fmt.Errorf("write index: %w", err)
 		}
 		x.saves++
-		r.lastSave, added = x.saves, append(added, r)
+		added = append(added, r)
+		r.lastSave = x.saves
 	}
 	x.saving.Lock()
 	defer x.saving.Unlock()

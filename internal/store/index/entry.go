@@ -56,7 +56,8 @@ func (it *Item) append(dst []byte) []byte {
 }
 
 func parseItem(b []byte) Item {
-	id, b := object.ID(b), b[idSize:itemSize]
+	id := object.ID(b)
+	b = b[idSize:itemSize]
 	size := le.Uint32(b[12:])
 	return Item{id, Entry{
 		Place:   pack.Place{Pack: le.Uint32(b), Offset: le.Uint32(b[4:])},

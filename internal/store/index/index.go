@@ -118,7 +118,8 @@ func search(runs []*run, old Found) (found Found, read bool, err error) {
 		}
 		if r.mayHold(&old.ID) {
 			var held bool
-			if found.Entry, held, err = r.find(&old.ID); held || err != nil {
+			found.Entry, held, err = r.find(&old.ID)
+			if held || err != nil {
 				return found, true, err
 			}
 			read = true
@@ -145,7 +146,8 @@ func (x *Index) Set(id object.ID, e Entry) {
 		sh.table = make(map[object.ID]Entry, len(sh.frozen)) // likely to grow as large
 	}
 	before := len(sh.table)
-	if sh.table[id] = e; len(sh.table) > before {
+	sh.table[id] = e
+	if len(sh.table) > before {
 		x.pending.Add(1)
 	}
 }

@@ -68,7 +68,10 @@ func (f *Frames) Bind(first Place) {
 }
 
 // Reset drops the frames and keeps their memory.
-func (f *Frames) Reset() { f.Bytes, f.ends = f.Bytes[:0], f.ends[:0] }
+func (f *Frames) Reset() {
+	f.Bytes = f.Bytes[:0]
+	f.ends = f.ends[:0]
+}
 
 // Parse reads the frame at the start of b, which was read from the given place.
 // The record shares b's memory.
@@ -112,14 +115,17 @@ func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error
 			_, err = record.Verify()
 		}
 		if err != nil {
-			intact, length = false, nextCandidate(w.unread)
+			intact = false
+			length = nextCandidate(w.unread)
 		} else {
-			item.Record, item.Length = record, uint32(length)
+			item.Record = record
+			item.Length = uint32(length)
 			if err := each(item); err != nil {
 				return false, err
 			}
 		}
-		w.unread, at = w.unread[length:], at+int64(length)
+		w.unread = w.unread[length:]
+		at += int64(length)
 	}
 	return intact, nil
 }
@@ -149,9 +155,11 @@ func (w *window) fill() error {
 	}
 	kept := copy(w.buf, w.unread)
 	n, err := w.file.ReadAt(w.buf[kept:min(int64(len(w.buf)), int64(kept)+w.end-w.next)], w.next)
-	w.unread, w.next = w.buf[:kept+n], w.next+int64(n)
+	w.unread = w.buf[:kept+n]
+	w.next += int64(n)
 	if errors.Is(err, io.EOF) {
-		w.end, err = w.next, nil
+		w.end = w.next
+		err = nil
 	}
 	return err
 }

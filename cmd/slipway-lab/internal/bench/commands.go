@@ -52,7 +52,8 @@ func (s *slipway) checkout(ctx context.Context) (err error) {
 		return err
 	}
 	files, err := standin.CheckDir(ctx, dir)
-	if err = errors.Join(err, checkFolder(dir, []standin.File{s.source.now.Tree().Serial()})); err == nil {
+	err = errors.Join(err, checkFolder(dir, []standin.File{s.source.now.Tree().Serial()}))
+	if err == nil {
 		s.report("checkout", []cost{first}, fmt.Sprint(files, " files identical"))
 		s.report("checkout again", []cost{second})
 	}

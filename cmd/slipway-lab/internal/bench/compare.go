@@ -104,7 +104,8 @@ func (b *bench) compare(ctx context.Context, r replicator) error {
 
 // step makes a small change, has it published, and checks it on the mirror.
 func (b *bench) step(ctx context.Context, r replicator, publish func(context.Context, change) (cost, error)) (published, updated cost, c change, err error) {
-	if c, err = b.source.edit(ctx); err == nil {
+	c, err = b.source.edit(ctx)
+	if err == nil {
 		published, err = publish(ctx, c)
 	}
 	if err == nil {
@@ -122,7 +123,8 @@ func (b *bench) timeChanges(ctx context.Context, r replicator) error {
 	before, beforeErr := b.origin.Carried()
 	publishes, err := repeat(b.Repeat, func() (cost, error) {
 		published, updated, c, err := b.step(ctx, r, r.publish)
-		updates, payload = append(updates, updated), payload+c.payload
+		updates = append(updates, updated)
+		payload += c.payload
 		return published, err
 	})
 	after, afterErr := b.origin.Carried()

@@ -77,7 +77,8 @@ func (b *bench) report(name string, costs []cost, notes ...string) {
 	var times []time.Duration
 	var memory uint64
 	for _, c := range costs {
-		times, memory = append(times, c.took), max(memory, c.memory)
+		times = append(times, c.took)
+		memory = max(memory, c.memory)
 	}
 	slices.Sort(times)
 	var parts []string

@@ -75,7 +75,8 @@ func (b *bench) hammer(ctx context.Context, prefix string) error {
 	for _, f := range files {
 		paths.WriteString(prefix + f.Path + "\n")
 	}
-	script, list := filepath.Join(b.dir, "wrk.lua"), filepath.Join(b.dir, "paths")
+	script := filepath.Join(b.dir, "wrk.lua")
+	list := filepath.Join(b.dir, "paths")
 	if err := errors.Join(os.WriteFile(script, []byte(wrkScript), 0o644), os.WriteFile(list, paths.Bytes(), 0o644)); err != nil {
 		return err
 	}

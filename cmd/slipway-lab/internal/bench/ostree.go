@@ -84,7 +84,8 @@ func (o *ostree) importTree(ctx context.Context) (cost, error) {
 	}
 	arguments := map[string][]string{}
 	for _, own := range parts {
-		branch, others := shardOf(own), ""
+		branch := shardOf(own)
+		others := ""
 		for _, part := range parts {
 			if shardOf(part) != branch {
 				others += "/" + part + "\n"

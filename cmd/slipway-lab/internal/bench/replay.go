@@ -39,7 +39,8 @@ func (r *recording) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	reply, err := io.ReadAll(response.Body)
 	_ = response.Body.Close()
-	response.Body, e.reply = io.NopCloser(bytes.NewReader(reply)), int64(len(reply))
+	response.Body = io.NopCloser(bytes.NewReader(reply))
+	e.reply = int64(len(reply))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.exchanges = append(r.exchanges, e)
@@ -62,7 +63,7 @@ func (r *recording) replay(ctx context.Context) error {
 		}
 		n, err := io.Copy(io.Discard, response.Body)
 		_ = response.Body.Close()
-		if err != nil || response.StatusCode != http.StatusOK || e.body != nil && n != e.reply {
+		if err != nil || response.StatusCode != http.StatusOK || (e.body != nil && n != e.reply) {
 			return errors.Join(fmt.Errorf("replaying %s: %s with %d bytes, not %d", request.URL.Path, response.Status, n, e.reply), err)
 		}
 	}
@@ -91,7 +92,9 @@ func (c *crowd) saturate(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	costs, start, before := make([]cost, sessions), time.Now(), c.mirror.Usage().CPU
+	costs := make([]cost, sessions)
+	start := time.Now()
+	before := c.mirror.Usage().CPU
 	for i := range costs {
 		group.Go(func() (err error) {
 			costs[i], err = timed(func() error { return recordings[rand.IntN(regulars)].replay(ctx) })
@@ -101,7 +104,8 @@ func (c *crowd) saturate(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	took, cpu := time.Since(start), c.mirror.Usage().CPU-before
+	took := time.Since(start)
+	cpu := c.mirror.Usage().CPU - before
 	c.report("sessions replayed", costs, fmt.Sprintf("%.0f a second", sessions/took.Seconds()),
 		fmt.Sprintf("mirror CPU %s each, %.2f cores", formatTime(cpu/sessions), cpu.Seconds()/took.Seconds()))
 	return nil

@@ -47,9 +47,11 @@ func (s *slipway) spread(ctx context.Context, name string, publish func() (cost,
 
 func (s *slipway) wide(ctx context.Context) (err error) {
 	const count = 500_000
-	tree, dir := s.Tree.Tree(), filepath.Join(s.Scratch, "wide")
+	tree := s.Tree.Tree()
+	dir := filepath.Join(s.Scratch, "wide")
 	defer func() { err = errors.Join(err, removeTree(dir)) }()
-	folder, revision := "flat", 0
+	folder := "flat"
+	revision := 0
 	file := func(i int) standin.File {
 		return tree.Noise(fmt.Sprintf("%s/package-%d.pkg", folder, i), 1000, revision*count+i)
 	}
@@ -148,7 +150,8 @@ func (s *slipway) duplicates(ctx context.Context) error {
 	}
 	out := filepath.Join(s.home, "checkout")
 	used, err := s.reaching(ctx, s.reader(nil).Command("checkout", out, "--mirror", s.mirror.URL))
-	if err = errors.Join(err, checkFolder(out, slices.Collect(numbered(count, file)))); err == nil {
+	err = errors.Join(err, checkFolder(out, slices.Collect(numbered(count, file))))
+	if err == nil {
 		s.report("duplicates checkout", []cost{used}, fmt.Sprintf("%d MB stored for %d MB", taken/1e6, count*size/1_000_000))
 	}
 	return err

@@ -216,7 +216,8 @@ func (s *slipway) free(ctx context.Context, _ change) (cost, error) {
 	var out bytes.Buffer
 	used, err := measure(ctx, s.reader(nil).Command("mirror", "--once", "--json", "--data", s.mirror.Data), &out)
 	var synced mirror.Synced
-	if err = cmp.Or(err, json.Unmarshal(out.Bytes(), &synced)); err == nil && synced.Version != s.head {
+	err = cmp.Or(err, json.Unmarshal(out.Bytes(), &synced))
+	if err == nil && synced.Version != s.head {
 		err = fmt.Errorf("the mirror reached version %d, not %d", synced.Version, s.head)
 	}
 	if synced.CleanUpSeconds > 0 {
@@ -242,7 +243,8 @@ func (s *slipway) startAfterOnce(ctx context.Context) error {
 	}
 	var status struct{ Retained int }
 	body, err := cluster.Get(ctx, s.web, s.mirror.URL+"/status")
-	if err = errors.Join(err, json.Unmarshal(body, &status)); err == nil && status.Retained != 1 {
+	err = errors.Join(err, json.Unmarshal(body, &status))
+	if err == nil && status.Retained != 1 {
 		err = fmt.Errorf("the mirror kept %d versions", status.Retained)
 	}
 	return err

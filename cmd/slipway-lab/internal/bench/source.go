@@ -68,7 +68,8 @@ func (s *source) edit(ctx context.Context) (change, error) {
 
 // rewind undoes every change.
 func (s *source) rewind(ctx context.Context) error {
-	if s.now = s.first; len(s.edited) == 0 {
+	s.now = s.first
+	if len(s.edited) == 0 {
 		return nil
 	}
 	defer clear(s.edited)

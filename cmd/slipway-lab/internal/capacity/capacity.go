@@ -58,7 +58,8 @@ func Measure(ctx context.Context, o Options, kind string) (Result, error) {
 		return Result{}, err
 	}
 	var started, requests, received atomic.Int64
-	start, cpuBefore := time.Now(), o.cpu()
+	start := time.Now()
+	cpuBefore := o.cpu()
 	group, ctx := errgroup.WithContext(ctx)
 	for range atOnce {
 		group.Go(func() error {

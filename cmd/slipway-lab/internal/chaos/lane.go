@@ -83,7 +83,8 @@ func (l *lane) breakMirror(n *node) {
 // jumpClocks sets one server's wall clock after another, by minutes or days either way.
 func (l *lane) jumpClocks() {
 	for l.next(2 * time.Second) {
-		n, offset := pick(l, l.nodes), pick(l, []time.Duration{0, 10 * time.Minute, 72 * time.Hour, 72 * time.Hour})
+		n := pick(l, l.nodes)
+		offset := pick(l, []time.Duration{0, 10 * time.Minute, 72 * time.Hour, 72 * time.Hour})
 		if l.oneIn(2) {
 			offset = -offset
 		}

@@ -19,7 +19,8 @@ import (
 // client gets true objects, so it never has cause to say "corrupt".
 func (r *run) startLiar(ctx context.Context) (err error) {
 	liar := r.liar
-	public, behind := fmt.Sprint(liar.host.Addr, ":", port), fmt.Sprint(liar.host.Addr, ":", port+1)
+	public := fmt.Sprint(liar.host.Addr, ":", port)
+	behind := fmt.Sprint(liar.host.Addr, ":", port+1)
 	if liar.Server, err = r.cluster.AddMirror(ctx, "liar", public, nil, slices.Concat(limits, []string{"--listen", behind})...); err != nil {
 		return err
 	}
@@ -28,9 +29,11 @@ func (r *run) startLiar(ctx context.Context) (err error) {
 		return err
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind})
-	proxy.FlushInterval, proxy.ErrorLog = -1, log.New(io.Discard, "", 0)
+	proxy.FlushInterval = -1
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		path, asker := response.Request.URL.Path, response.Request.RemoteAddr
+		path := response.Request.URL.Path
+		asker := response.Request.RemoteAddr
 		byMirror := slices.ContainsFunc(r.mirrors, func(m *node) bool { return strings.HasPrefix(asker, fmt.Sprint(m.host.Addr, ":")) })
 		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/")
 		if slices.Contains([]string{"/watch", "/offers", "/lookup"}, path) || (content && byMirror) {

@@ -126,7 +126,8 @@ func (n *node) damagePacks(harm func(pack *os.File, size int64) error) error {
 func (n *node) flipBits(r *rand.Rand) error {
 	return n.damagePacks(func(pack *os.File, size int64) (err error) {
 		for range 1 + r.IntN(16) {
-			b, at := []byte{0}, r.Int64N(size)
+			b := []byte{0}
+			at := r.Int64N(size)
 			if _, shrunk := pack.ReadAt(b, at); shrunk == nil {
 				_, err = pack.WriteAt([]byte{b[0] ^ 1<<r.IntN(8)}, at)
 			}

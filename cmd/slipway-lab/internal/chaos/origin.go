@@ -73,7 +73,8 @@ func (l *lane) interruptUpload() {
 
 // loseMajority takes up to all the members, of which a minority may lose their disks.
 func (l *lane) loseMajority() {
-	nodes, minority := l.shuffled(l.oneIn(2)), l.minority()
+	nodes := l.shuffled(l.oneIn(2))
+	minority := l.minority()
 	kinds := pick(l, [][]history.FaultKind{outages, outages, {history.Reboot}})
 	healFirst := l.strikeEach(nodes[:minority], anyFault...)
 	healRest := l.strikeEach(nodes[minority:][:1+l.IntN(len(nodes)-minority)], kinds...)
@@ -100,7 +101,8 @@ func (l *lane) churn() {
 // those that remain have time to elect one of themselves.
 func (l *lane) ambush() {
 	nodes := l.shuffled(true)
-	current, laggards := nodes[:len(nodes)-l.minority()], nodes[len(nodes)-l.minority():]
+	current := nodes[:len(nodes)-l.minority()]
+	laggards := nodes[len(nodes)-l.minority():]
 	healLaggards := l.strikeEach(laggards, history.Kill, history.Kill, history.Cut)
 	behind := l.load.Acked() + 2
 	l.await(5*time.Second, func() bool { return l.load.Acked() >= behind })

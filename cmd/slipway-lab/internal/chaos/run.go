@@ -137,9 +137,12 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 		if err != nil {
 			return err
 		}
-		r.nodes, addrs = append(r.nodes, &node{host: host}), append(addrs, fmt.Sprint(host.Addr, ":", port))
+		r.nodes = append(r.nodes, &node{host: host})
+		addrs = append(addrs, fmt.Sprint(host.Addr, ":", port))
 	}
-	r.members, r.spare, r.mirrors = slices.Clone(r.nodes[:origins]), r.nodes[origins], r.nodes[origins+1:]
+	r.members = slices.Clone(r.nodes[:origins])
+	r.spare = r.nodes[origins]
+	r.mirrors = r.nodes[origins+1:]
 	r.fragile = r.members[0]
 	o := cluster.Options{Binary: r.Binary, Dir: r.Scratch, Logs: r.Out, Origins: addrs[:origins], Retention: retention}
 	if r.cluster, err = cluster.Init(ctx, o); err != nil {
@@ -160,7 +163,8 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 				return err
 			}
 		}
-		if err = n.equip(); err == nil && n != r.spare {
+		err = n.equip()
+		if err == nil && n != r.spare {
 			err = n.Start()
 		}
 		if err != nil {

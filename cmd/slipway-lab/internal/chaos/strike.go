@@ -73,7 +73,7 @@ func (l *lane) inflict(n *node, f *history.Fault) (undo func() error, err error)
 			err = n.backUp()
 		}
 	}
-	if f.Kind == history.Reboot || slices.Contains(losses, f.Kind) && l.oneIn(2) {
+	if f.Kind == history.Reboot || (slices.Contains(losses, f.Kind) && l.oneIn(2)) {
 		f.Detail += "without its mark"
 		err = errors.Join(err, os.RemoveAll(n.Marks))
 	}
@@ -82,18 +82,22 @@ func (l *lane) inflict(n *node, f *history.Fault) (undo func() error, err error)
 
 // flows chooses what a partition drops: between the node and all other servers, or some.
 func (l *lane) flows(n *node, f *history.Fault) (flows []network.Flow) {
-	inward, outward, only := true, true, ""
+	inward := true
+	outward := true
+	only := ""
 	if f.Kind == history.OneWay {
 		inward = l.oneIn(2)
-		outward, only = !inward, pick(l, []string{"", ports, ports})
+		outward = !inward
+		only = pick(l, []string{"", ports, ports})
 	}
 	var others []string
 	partial := l.oneIn(3)
 	for _, other := range slices.Concat(l.nodes, []*node{l.liar}) {
-		if other == n || partial && l.oneIn(2) {
+		if other == n || (partial && l.oneIn(2)) {
 			continue
 		}
-		if others = append(others, other.Name); inward {
+		others = append(others, other.Name)
+		if inward {
 			flows = append(flows, network.Flow{From: other.host, To: n.host, Ports: only})
 		}
 		if outward {
@@ -109,12 +113,14 @@ func (l *lane) fill(n *node, f *history.Fault) (undo func() error, err error) {
 	err = n.fill(pick(l, []int64{0, 0, 16 << 10, 256 << 10}))
 	makeRoom := func() error { return n.resize(diskSize) }
 	if l.oneIn(2) { // otherwise expiry makes room within seconds, which in real life takes days
-		f.Detail, makeRoom = "kept full", n.keepFull(l.ctx)
+		f.Detail = "kept full"
+		makeRoom = n.keepFull(l.ctx)
 	}
 	if !l.oneIn(4) {
 		return makeRoom, err
 	}
-	killed, crashes := history.Fault{Span: f.Span, Kind: history.Kill, Server: n.URL}, n.Crashes()
+	killed := history.Fault{Span: f.Span, Kind: history.Kill, Server: n.URL}
+	crashes := n.Crashes()
 	n.Kill()
 	return func() error {
 		err := makeRoom()
@@ -130,7 +136,8 @@ func (l *lane) fill(n *node, f *history.Fault) (undo func() error, err error) {
 func (l *lane) damage(n *node) {
 	f := history.Fault{Span: history.Span{Start: l.recorder.Now()}, Kind: history.Flip, Server: n.URL}
 	where := workload.Choices(l.Uint64(), "damage") // so that the packs' sizes don't shift the lane's choices
-	if f.Detail = pick(l, []string{"bits", "bits", "cut packs", "lost index"}); f.Detail == "bits" {
+	f.Detail = pick(l, []string{"bits", "bits", "cut packs", "lost index"})
+	if f.Detail == "bits" {
 		l.check(n, n.flipBits(where))
 	} else {
 		restart := l.strike(n, history.Kill)

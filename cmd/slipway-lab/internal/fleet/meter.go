@@ -60,14 +60,17 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 		if !delay.For(ctx, time.Until(r.Publishes[s.Schedule.Warmup].Due)) {
 			return nil
 		}
-		start, before := time.Now(), usage(roles)
+		start := time.Now()
+		before := usage(roles)
 		sentBefore, firstErr := s.Origin.Sent()
 		receivedBefore, beforeErr := s.received()
 		machineErr := cost.watchMachine(ctx, s.Scratch)
 		sentAfter, lastErr := s.Origin.Sent()
 		received, afterErr := s.received()
 
-		cost.Seconds, cost.OriginBytes, cost.Roles = time.Since(start).Seconds(), sentAfter-sentBefore, usage(roles)
+		cost.Seconds = time.Since(start).Seconds()
+		cost.OriginBytes = sentAfter - sentBefore
+		cost.Roles = usage(roles)
 		for i := range cost.Roles {
 			cost.Roles[i].CPUSeconds -= before[i].CPUSeconds
 		}
@@ -111,8 +114,10 @@ func usage(roles []Role) (costs []RoleCost) {
 			cost.Crashes += p.Crashes()
 			peaks = append(peaks, used.PeakRSS)
 		}
-		if slices.Sort(peaks); len(peaks) > 0 {
-			cost.MedianRSS, cost.MaxRSS = peaks[len(peaks)/2], peaks[len(peaks)-1]
+		slices.Sort(peaks)
+		if len(peaks) > 0 {
+			cost.MedianRSS = peaks[len(peaks)/2]
+			cost.MaxRSS = peaks[len(peaks)-1]
 			costs = append(costs, cost)
 		}
 	}
@@ -135,15 +140,18 @@ func (c *Cost) watchMachine(ctx context.Context, scratch string) error {
 			return err
 		}
 		c.PeakData = max(c.PeakData, (disk.Blocks-disk.Bfree)*uint64(disk.Bsize))
-		cpu, now := stat.CPUTotal, time.Now()
+		cpu := stat.CPUTotal
+		now := time.Now()
 		busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 		if start.IsZero() {
-			first, start = busy, now
+			first = busy
+			start = now
 		} else {
 			c.PeakCores = max(c.PeakCores, (busy-last)/now.Sub(lastAt).Seconds())
 			c.MeanCores = (busy - first) / now.Sub(start).Seconds()
 		}
-		last, lastAt = busy, now
+		last = busy
+		lastAt = now
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ func (s *Site) Measure(ctx context.Context, report *Report, system lag.System, r
 	}
 	err := record.Run(ctx, system, s.Progress, append(sideshows, s.meter(&cost, roles))...)
 	if cost.Seconds > 0 {
-		report.Lag, report.Cost = new(record.Report()), &cost
+		report.Lag = new(record.Report())
+		report.Cost = &cost
 	}
 	return err
 }

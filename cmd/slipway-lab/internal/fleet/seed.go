@@ -60,7 +60,8 @@ func (o Seeding) run(ctx context.Context, site *Site, c *cluster.Cluster, mirror
 	if version, err = c.Import(ctx, site.Tree.Tree().All()); err != nil {
 		return 0, nil, err
 	}
-	if seeded, err = o.measure(ctx, site, mirrors, version); err == nil && o.Unshaped {
+	seeded, err = o.measure(ctx, site, mirrors, version)
+	if err == nil && o.Unshaped {
 		err = site.Shape(ctx)
 	}
 	return version, seeded, err
@@ -106,7 +107,8 @@ func (o Seeding) measure(ctx context.Context, site *Site, mirrors []*cluster.Ser
 		after, countErr := site.Hosts[i].Received()
 		mu.Lock()
 		defer mu.Unlock()
-		times, received = append(times, sample.Of(time.Since(start))), append(received, units.Bytes(after-before[i]))
+		times = append(times, sample.Of(time.Since(start)))
+		received = append(received, units.Bytes(after-before[i]))
 		return errors.Join(err, countErr)
 	})
 	if err != nil {

@@ -73,7 +73,8 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 		return nil, err
 	}
 	err = s.Each(ctx, func(_ context.Context, i int) (err error) {
-		if s.Hosts[i], err = s.addMirrorHost(ctx, hub, i); err == nil {
+		s.Hosts[i], err = s.addMirrorHost(ctx, hub, i)
+		if err == nil {
 			s.Roster[i].URL = "http://" + s.Addr(i)
 		}
 		return err
@@ -90,7 +91,8 @@ func (s *Site) addMirrorHost(ctx context.Context, hub *network.Hub, mirror int) 
 	if !s.Distant {
 		return hub.AddHost(ctx, mirror+1)
 	}
-	nearest, farthest := 5*time.Millisecond, 75*time.Millisecond
+	nearest := 5 * time.Millisecond
+	farthest := 75 * time.Millisecond
 	if !s.Roster[mirror].Fast() {
 		farthest = 225 * time.Millisecond
 	}

@@ -144,7 +144,8 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 		if !site.Roster[i].Relay {
 			flags = []string{"--no-relay"}
 		}
-		if mirrors[i], err = c.AddMirror(ctx, site.Roster[i].Name, site.Addr(i), site.Hosts[i].Do, flags...); err == nil {
+		mirrors[i], err = c.AddMirror(ctx, site.Roster[i].Name, site.Addr(i), site.Hosts[i].Do, flags...)
+		if err == nil {
 			mirrors[i].Env = append(mirrors[i].Env, o.MirrorEnv...)
 		}
 		return err
@@ -152,7 +153,9 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 }
 
 func roles(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) []Role {
-	origins, relays, leaves := Role{Name: "origin nodes"}, Role{Name: "relays"}, Role{Name: "other mirrors"}
+	origins := Role{Name: "origin nodes"}
+	relays := Role{Name: "relays"}
+	leaves := Role{Name: "other mirrors"}
 	for _, origin := range c.Origins {
 		origins.Processes = append(origins.Processes, &origin.Process)
 	}

@@ -44,7 +44,8 @@ func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Ser
 				return err
 			}
 			random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-			chosen, victims := relays[:(len(relays)+9)/10], []*cluster.Server{leader}
+			chosen := relays[:(len(relays)+9)/10]
+			victims := []*cluster.Server{leader}
 			for _, i := range chosen {
 				victims = append(victims, mirrors[i])
 			}

@@ -39,7 +39,8 @@ func Create(path string, h Header) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.Format, h.Began = format, time.Now()
+	h.Format = format
+	h.Began = time.Now()
 	r := &Recorder{Header: h, file: file, out: bufio.NewWriter(file)}
 	r.write(line{Header: &h})
 	return r, nil

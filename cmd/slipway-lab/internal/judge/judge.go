@@ -118,7 +118,8 @@ func (v Verdict) String() string {
 	}
 	shown := map[Promise]int{}
 	for _, violation := range v.Violations {
-		if shown[violation.Promise]++; shown[violation.Promise] <= 3 {
+		shown[violation.Promise]++
+		if shown[violation.Promise] <= 3 {
 			text += fmt.Sprintf("BROKEN at %.3f s, %s: %s\n", violation.At.Seconds(), violation.Promise, violation.Evidence)
 		}
 	}
@@ -143,7 +144,8 @@ func tally[K ~string](counts map[K]int) string {
 	var parts []string
 	total := 0
 	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		parts, total = append(parts, fmt.Sprintf("%s %d", key, counts[key])), total+counts[key]
+		parts = append(parts, fmt.Sprintf("%s %d", key, counts[key]))
+		total += counts[key]
 	}
 	if total == 0 {
 		return "none"
@@ -153,10 +155,16 @@ func tally[K ~string](counts map[K]int) string {
 
 // Add counts another run in.
 func (v *Verdict) Add(o Verdict) {
-	v.Violations, v.Excused = append(v.Violations, o.Violations...), append(v.Excused, o.Excused...)
-	v.Publishes, v.Faults = sum(v.Publishes, o.Publishes), sum(v.Faults, o.Faults)
-	v.Versions, v.Reads, v.Expired, v.Hiccups = v.Versions+o.Versions, v.Reads+o.Reads, v.Expired+o.Expired, v.Hiccups+o.Hiccups
-	v.LongestGap, v.LongestStall = max(v.LongestGap, o.LongestGap), max(v.LongestStall, o.LongestStall)
+	v.Violations = append(v.Violations, o.Violations...)
+	v.Excused = append(v.Excused, o.Excused...)
+	v.Publishes = sum(v.Publishes, o.Publishes)
+	v.Faults = sum(v.Faults, o.Faults)
+	v.Versions += o.Versions
+	v.Reads += o.Reads
+	v.Expired += o.Expired
+	v.Hiccups += o.Hiccups
+	v.LongestGap = max(v.LongestGap, o.LongestGap)
+	v.LongestStall = max(v.LongestStall, o.LongestStall)
 }
 
 func sum[K comparable](a, b map[K]int) map[K]int {

@@ -25,7 +25,8 @@ func (t *trial) landings() map[string]*version {
 func (t *trial) checkPublishes() {
 	landed := t.landings()
 	for _, v := range t.versions.list {
-		switch p := v.madeBy; {
+		p := v.madeBy
+		switch {
 		case p == nil:
 		case landed[p.Change] != v:
 			t.fail(p.End, AppliesOnce, "%s made version %d, and %s made it again as %d", landed[p.Change].Message, landed[p.Change].Version, p.Tag, v.Version)
@@ -65,7 +66,8 @@ func (t *trial) checkPublishes() {
 func (t *trial) firstTry(p *history.Publish) *history.Publish {
 	first := p
 	for i := len(t.Publishes) - 1; i >= 0; i-- {
-		switch earlier := &t.Publishes[i]; {
+		earlier := &t.Publishes[i]
+		switch {
 		case earlier.Change != p.Change || earlier.Start >= p.Start:
 		case earlier.Decided():
 			return first
@@ -105,7 +107,8 @@ func (t *trial) effect(p *history.Publish, head *version) (e effect) {
 	base := t.versions.get(p.Base)
 	before, after := t.versions.change(p)
 	for path, digest := range after {
-		switch held := head.files[path]; {
+		held := head.files[path]
+		switch {
 		case held == digest:
 		case held == before[path] && (base == nil || base.changedIn[path] == head.changedIn[path]):
 			e = newVersion
@@ -130,7 +133,8 @@ func (t *trial) checkLinearizable() {
 		Init: func() any { return t.versions.first },
 		Step: func(head, input, _ any) (bool, any) { return input.(operation).step(head.(uint64)) },
 	}
-	switch result, info := porcupine.CheckOperationsVerbose(model, operations, time.Minute); result {
+	result, info := porcupine.CheckOperationsVerbose(model, operations, time.Minute)
+	switch result {
 	case porcupine.Unknown:
 		t.fail(0, Linearizable, "the search for an order took over a minute")
 	case porcupine.Illegal:
@@ -158,9 +162,12 @@ func (t *trial) operations() (all []porcupine.Operation) {
 	}
 	made := map[*history.Publish]bool{&t.Publishes[0]: true}
 	for _, v := range t.versions.list[1:] {
-		p, span := v.madeBy, history.Span{End: history.Never}
-		if made[p] = true; p != nil {
-			if span.Start = p.Start; p.Outcome == history.OK { // otherwise it may land at any later time
+		p := v.madeBy
+		span := history.Span{End: history.Never}
+		made[p] = true
+		if p != nil {
+			span.Start = p.Start
+			if p.Outcome == history.OK { // otherwise it may land at any later time
 				span.End = p.End
 			}
 		}
@@ -171,7 +178,8 @@ func (t *trial) operations() (all []porcupine.Operation) {
 	landed := t.landings()
 	for i := range t.Publishes {
 		p := &t.Publishes[i]
-		name, earlier := fmt.Sprintf("%s being told %s %d", p.Tag, p.Outcome, p.Version), landed[p.Change]
+		name := fmt.Sprintf("%s being told %s %d", p.Tag, p.Outcome, p.Version)
+		earlier := landed[p.Change]
 		switch {
 		case made[p]:
 		case p.Outcome == history.Conflict: // a retry of a change that has landed is no conflict
@@ -182,7 +190,8 @@ func (t *trial) operations() (all []porcupine.Operation) {
 			observe(p.Span, name, func(head uint64) bool { return head >= p.Version })
 		case p.Outcome == history.OK:
 			// The number is that of the head that held the change, or else the current one.
-			tries, printed := history.Span{Start: t.firstTry(p).Start, End: p.End}, p.Span
+			tries := history.Span{Start: t.firstTry(p).Start, End: p.End}
+			printed := p.Span
 			if v := t.versions.get(p.Version); v != nil && t.idleAt(p, v) {
 				printed = tries
 			}

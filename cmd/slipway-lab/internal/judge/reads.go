@@ -15,7 +15,7 @@ func reader(r history.Read) string { return cmp.Or(r.Client, r.Server) }
 // checkContent compares every file that came back with its version.
 func (t *trial) checkContent() {
 	for _, r := range t.Reads {
-		if r.Outcome != history.OK && len(r.Files) == 0 || r.Version < t.versions.first {
+		if (r.Outcome != history.OK && len(r.Files) == 0) || r.Version < t.versions.first {
 			continue
 		}
 		t.verdict.Reads += max(len(r.Files), 1)
@@ -67,7 +67,8 @@ func (s *sightings) before(at time.Duration) *sightings {
 	}
 	for ; len(s.pending) > 0 && s.pending[0].End < at; s.pending = s.pending[1:] {
 		next := s.pending[0]
-		if s.each[next.version] = next; next.version >= s.highest.version {
+		s.each[next.version] = next
+		if next.version >= s.highest.version {
 			s.highest = next
 		}
 	}
@@ -104,7 +105,8 @@ func (t *trial) checkClients() {
 		if r.Client == "" {
 			continue
 		}
-		switch floor := seen.of(r.Client).before(r.Start).highest; r.Outcome {
+		floor := seen.of(r.Client).before(r.Start).highest
+		switch r.Outcome {
 		case history.OK:
 			if r.Ask != history.Named && r.Version < floor.version {
 				t.fail(r.End, NeverBack, "%s pinned %d, having seen %d at %.3f s", r.Client, r.Version, floor.version, floor.End.Seconds())
@@ -131,7 +133,8 @@ func (t *trial) checkServers() {
 		past := offered.of(r.Server).before(r.Start)
 		served, owed := past.each[r.Version]
 		if !t.isMirror(r.Server) && r.Version >= t.versions.first { // an origin node skips nothing
-			served, owed = past.highest, past.highest.version >= r.Version
+			served = past.highest
+			owed = past.highest.version >= r.Version
 		}
 		owed = owed && r.Ask == history.Named && !t.forgot(r, served)
 		switch r.Outcome {

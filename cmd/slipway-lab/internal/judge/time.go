@@ -71,7 +71,8 @@ func (t *trial) publishWaits() (waits []history.Publish) {
 		if i, retry := open[p.Change]; retry {
 			waits[i].End = p.End
 		} else {
-			open[p.Change], waits = len(waits), append(waits, p)
+			open[p.Change] = len(waits)
+			waits = append(waits, p)
 		}
 		if p.Decided() {
 			delete(open, p.Change)
@@ -84,8 +85,10 @@ func (t *trial) publishWaits() (waits []history.Publish) {
 func (t *trial) checkWait(wait history.Span, within []history.Span, limit time.Duration, what string) (longest time.Duration) {
 	for _, span := range within {
 		part := common(wait, span)
-		length, lost := part.End-part.Start, time.Duration(0)
-		if longest = max(longest, length); length <= limit {
+		length := part.End - part.Start
+		lost := time.Duration(0)
+		longest = max(longest, length)
+		if length <= limit {
 			continue
 		}
 		for _, h := range t.Hiccups {
@@ -108,7 +111,8 @@ func (t *trial) checkCatchUp(server string, fit []history.Span) {
 	var end time.Duration
 	for _, r := range t.Reads {
 		if r.Server == server && r.Ask == history.Newest {
-			if end = max(end, r.Start); r.Outcome == history.OK {
+			end = max(end, r.Start)
+			if r.Outcome == history.OK {
 				offers = append(offers, r)
 			}
 		}
@@ -147,7 +151,8 @@ func (t *trial) hindrances(server string) (spans []history.Span) {
 // calms returns the times in which the origin must publish. Each ends when the
 // next fault strikes an origin node.
 func (t *trial) calms() (calms []history.Span) {
-	moments, strikes := []time.Duration{0, history.Never}, map[time.Duration]bool{}
+	moments := []time.Duration{0, history.Never}
+	strikes := map[time.Duration]bool{}
 	var down, unproven []history.Fault
 	for _, server := range slices.Concat(t.Origins, t.Spares) {
 		for _, f := range t.faultsOf[server] {
@@ -159,15 +164,19 @@ func (t *trial) calms() (calms []history.Span) {
 			case history.Reboot, history.Wipe, history.RollBack:
 				recovery := f
 				recovery.End = t.answersAfter(server, f.End)
-				unproven, moments = append(unproven, recovery), append(moments, recovery.End)
+				unproven = append(unproven, recovery)
+				moments = append(moments, recovery.End)
 			}
-			down, moments, strikes[f.Start] = append(down, f), append(moments, f.Start, f.End), true
+			down = append(down, f)
+			moments = append(moments, f.Start, f.End)
+			strikes[f.Start] = true
 		}
 	}
 	slices.Sort(moments)
 	moments = slices.Compact(moments)
 	for i, end := range moments[1:] {
-		at, last := moments[i], len(calms)-1
+		at := moments[i]
+		last := len(calms) - 1
 		switch {
 		case !t.mustPublish(at, down, unproven):
 		case last >= 0 && calms[last].End == at && !strikes[at]:

@@ -21,13 +21,15 @@ type version struct {
 }
 
 func (v *version) apply(change history.Files) {
-	v.files, v.changedIn = maps.Clone(v.files), maps.Clone(v.changedIn)
+	v.files = maps.Clone(v.files)
+	v.changedIn = maps.Clone(v.changedIn)
 	for path, digest := range change {
 		if digest == "" {
 			delete(v.files, path)
 			delete(v.changedIn, path)
 		} else if v.files[path] != digest {
-			v.files[path], v.changedIn[path] = digest, v.Version
+			v.files[path] = digest
+			v.changedIn[path] = v.Version
 		}
 	}
 }
@@ -52,7 +54,9 @@ func (vs versions) beyond(number uint64) bool { return number > vs.last() }
 
 // change returns what an attempt expects its paths to hold, and puts there.
 func (vs versions) change(p *history.Publish) (before, after history.Files) {
-	if undone, earlier := vs.get(p.Revert), vs.get(p.Revert-1); undone != nil && earlier != nil {
+	undone := vs.get(p.Revert)
+	earlier := vs.get(p.Revert - 1)
+	if undone != nil && earlier != nil {
 		after = history.Files{}
 		for _, files := range []history.Files{undone.files, earlier.files} {
 			for path := range files {
@@ -84,19 +88,22 @@ func (t *trial) buildVersions() bool {
 	t.versions.first = t.Publishes[0].Version
 	previous := &version{files: history.Files{}, changedIn: map[string]uint64{}}
 	for number := t.versions.first; roots[number].Text != ""; number++ {
-		at, v := roots[number].At, &version{Note: history.ParseNote(roots[number].Text), files: previous.files, changedIn: previous.changedIn}
+		at := roots[number].At
+		v := &version{Note: history.ParseNote(roots[number].Text), files: previous.files, changedIn: previous.changedIn}
 		if previous.Version != 0 && (v.Parent != previous.ID || v.Stamp <= previous.Stamp) {
 			t.fail(at, OneNumber, "version %d doesn't follow version %d: its parent is %.16s, not %.16s, or its stamp %d is not above %d",
 				number, number-1, v.Parent, previous.ID, v.Stamp, previous.Stamp)
 		}
-		if v.madeBy = attempts[v.Message]; v.madeBy != nil {
+		v.madeBy = attempts[v.Message]
+		if v.madeBy != nil {
 			_, after := t.versions.change(v.madeBy)
 			v.apply(after)
 			previous.newestAt = v.madeBy.Start
 		} else if strings.HasPrefix(v.Message, t.Folder+"/") {
 			t.fail(at, AppliesOnce, "version %d comes from %s, which nobody sent", number, v.Message)
 		}
-		t.versions.list, previous = append(t.versions.list, v), v
+		t.versions.list = append(t.versions.list, v)
+		previous = v
 	}
 	for number, root := range roots {
 		if t.versions.beyond(number) {

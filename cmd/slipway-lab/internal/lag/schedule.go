@@ -36,7 +36,8 @@ func (s Schedule) Plan(state standin.State) (publishes []Publish) {
 	var due time.Time
 	add := func(kind standin.Kind) {
 		change := state.Next(kind)
-		publishes, state = append(publishes, Publish{Number: len(publishes), Change: change, Due: due}), change.After
+		publishes = append(publishes, Publish{Number: len(publishes), Change: change, Due: due})
+		state = change.After
 	}
 	for range s.Warmup {
 		add(standin.Routine)
@@ -46,7 +47,8 @@ func (s Schedule) Plan(state standin.State) (publishes []Publish) {
 		due = due.Add(max(s.Interval-StandardInterval, 0))
 	}
 	for range s.Count {
-		if add(s.Kind); s.Kind == standin.Large {
+		add(s.Kind)
+		if s.Kind == standin.Large {
 			add(standin.Small)
 		}
 		due = due.Add(s.Interval)

@@ -77,7 +77,8 @@ func (s *Slipway) Follow(ctx context.Context, r *Record, mirror int) error {
 	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: 10 * time.Second}
-	url, served := r.Mirrors[mirror].URL, r.Served[mirror]
+	url := r.Mirrors[mirror].URL
+	served := r.Served[mirror]
 
 	var highest uint64
 	for r.Origin.Await(ctx, served.Count()+1) {

@@ -52,7 +52,8 @@ func (l *links) loseBusiest() {
 	defer l.mu.Unlock()
 	received := map[string]int64{}
 	for _, c := range l.open {
-		if received[c.addr] += c.received.Load(); received[c.addr] > received[l.lost] {
+		received[c.addr] += c.received.Load()
+		if received[c.addr] > received[l.lost] {
 			l.lost = c.addr
 		}
 	}

@@ -85,8 +85,10 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 		return Report{}, err
 	}
 	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir}}
-	random, choose := rand.New(rand.NewPCG(o.Seed, 'l')), chooser(o.Mirrors)
-	record, start := newRecord(file), time.Now()
+	random := rand.New(rand.NewPCG(o.Seed, 'l'))
+	choose := chooser(o.Mirrors)
+	record := newRecord(file)
+	start := time.Now()
 	play := func(p plan, due time.Time) {
 		s := r.run(abort, p)
 		s.Start = sample.Of(due.Sub(start))
@@ -106,7 +108,8 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 		perHour *= float64(o.Region.Percent()) / 100
 	}
 	for due := opening; (o.For == 0 || due.Sub(opening) < o.For) && delay.For(ctx, time.Until(due)); {
-		p, began := newPlan(random, choose), due
+		p := newPlan(random, choose)
+		began := due
 		running.Go(func() { play(p, began) })
 		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Hour) / perHour))
 	}
@@ -157,7 +160,10 @@ func chooser(mirrors []roster.Mirror) func(*rand.Rand) roster.Mirror {
 func (r *runner) run(ctx context.Context, p plan) Session {
 	s := Session{Mirror: p.mirrors[0].Name, Files: p.files, Lost: p.loses}
 	v, err := r.users.admit(p.returning)
-	if s.Returning, s.UnderWay, s.Err = v.returning, v.beside, err; err != nil {
+	s.Returning = v.returning
+	s.UnderWay = v.beside
+	s.Err = err
+	if err != nil {
 		return s
 	}
 	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)

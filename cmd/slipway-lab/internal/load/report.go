@@ -64,9 +64,11 @@ func (r *record) write(values ...any) {
 func (r *record) add(s Session) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	took, failure := s.Took, ""
+	took := s.Took
+	failure := ""
 	if s.Err != nil {
-		took, failure = sample.Never, s.Err.Error()
+		took = sample.Never
+		failure = s.Err.Error()
 		r.totals.Example = failure
 	}
 	if errors.Is(s.Err, errMixed) {
@@ -75,7 +77,8 @@ func (r *record) add(s Session) {
 	if errors.Is(s.Err, errWentBack) {
 		r.totals.WentBack++
 	}
-	r.times, r.totals.Bytes = append(r.times, took), r.totals.Bytes+s.Bytes
+	r.times = append(r.times, took)
+	r.totals.Bytes += s.Bytes
 	if s.Returning {
 		r.returning = append(r.returning, took)
 	}

@@ -47,7 +47,8 @@ func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) 
 		return err
 	}
 	defer s.Close()
-	if result.Version = s.Version(); result.Version < floor {
+	result.Version = s.Version()
+	if result.Version < floor {
 		return fmt.Errorf("%w from version %d to %d", errWentBack, floor, result.Version)
 	}
 	u.see(result.Version)
@@ -84,7 +85,8 @@ type digest struct {
 
 func (d *digest) Write(p []byte) (int, error) {
 	const kept = 256
-	d.start, d.sum = append(d.start, p[:min(len(p), kept-len(d.start))]...), crc32.Update(d.sum, crc32.IEEETable, p)
+	d.start = append(d.start, p[:min(len(p), kept-len(d.start))]...)
+	d.sum = crc32.Update(d.sum, crc32.IEEETable, p)
 	return len(p), nil
 }
 

@@ -74,7 +74,7 @@ func (us *users) admit(returning bool) (visit, error) {
 // dismiss ends a visit. A new client that got the index becomes a regular, if there is room.
 func (us *users) dismiss(v visit, hasIndex bool) {
 	us.mu.Lock()
-	stays := v.returning || hasIndex && len(us.regulars) < regulars
+	stays := v.returning || (hasIndex && len(us.regulars) < regulars)
 	if v.returning {
 		us.underWay.returning--
 	} else if us.underWay.new--; stays {

@@ -54,7 +54,8 @@ func openTunnel(name string) (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a tunnel: %w", err)
 	}
-	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
+	err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	if err == nil {
 		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 	}
 	if err != nil {

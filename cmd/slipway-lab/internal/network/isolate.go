@@ -52,13 +52,15 @@ func Isolate(ctx context.Context, memory units.Bytes, run func(hub *Hub, scratch
 	defer os.Remove(scratch)
 	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
 	cmd.Env = append(os.Environ(), scratchVariable+"="+scratch)
-	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID, Unshareflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("enter new namespaces, which takes root: %w", err)
 	}
-	if err = cmd.Wait(); cmd.ProcessState.ExitCode() == 1 {
+	err = cmd.Wait()
+	if cmd.ProcessState.ExitCode() == 1 {
 		return ErrReported
 	}
 	return err

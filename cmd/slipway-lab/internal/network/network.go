@@ -76,7 +76,8 @@ func (hub *Hub) newHost(number int) (*Host, error) {
 		hub:  hub, port: fmt.Sprintf("host%d", number),
 	}
 	err := hub.away(func() (err error) {
-		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+		err = unix.Unshare(unix.CLONE_NEWNET)
+		if err == nil {
 			h.namespace, err = os.Open(threadNamespace)
 		}
 		return err

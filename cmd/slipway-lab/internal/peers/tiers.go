@@ -61,9 +61,11 @@ func place(mirrors []roster.Mirror, fanOut int) []int {
 		order[i] = i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(mirrors[b].Rank(), mirrors[a].Rank()) })
-	parents, feeders := make([]int, len(mirrors)), []int{origin}
+	parents := make([]int, len(mirrors))
+	feeders := []int{origin}
 	for placed, i := range order {
-		if parents[i] = origin; fanOut > 0 && placed/fanOut < len(feeders) {
+		parents[i] = origin
+		if fanOut > 0 && placed/fanOut < len(feeders) {
 			parents[i] = feeders[placed/fanOut]
 		}
 		if mirrors[i].Relay {
@@ -97,7 +99,8 @@ func Run(ctx context.Context, site *fleet.Site, report *fleet.Report, tool Tool,
 		t.nodes[i].Parent, t.nodes[parent].Feeds = t.nodes[parent], true
 	}
 
-	files, staged := slices.Collect(site.Tree.Tree().All()), t.staged(-1)
+	files := slices.Collect(site.Tree.Tree().All())
+	staged := t.staged(-1)
 	if err := standin.WriteDir(ctx, staged, slices.Values(files)); err != nil {
 		return err
 	}
@@ -137,7 +140,9 @@ func (t *tiers) Publish(ctx context.Context, p lag.Publish) (uint64, error) {
 
 // Follow updates a mirror whenever its parent is ahead, by all that it lacks at once.
 func (t *tiers) Follow(ctx context.Context, r *lag.Record, mirror int) error {
-	node, own, parent := t.nodes[mirror], r.Served[mirror], r.Origin
+	node := t.nodes[mirror]
+	own := r.Served[mirror]
+	parent := r.Origin
 	if t.parents[mirror] != origin {
 		parent = r.Served[t.parents[mirror]]
 	}
@@ -155,7 +160,8 @@ func (t *tiers) Follow(ctx context.Context, r *lag.Record, mirror int) error {
 		calm, cancel := context.WithTimeout(ctx, r.Schedule.Interval*3/4-time.Since(r.Publishes[target-1].Due))
 		parent.Await(calm, target+1)
 		cancel()
-		if unchecked++; parent.Count() > target && unchecked < maxUnchecked && ctx.Err() == nil {
+		unchecked++
+		if parent.Count() > target && unchecked < maxUnchecked && ctx.Err() == nil {
 			continue
 		}
 		unchecked = 0

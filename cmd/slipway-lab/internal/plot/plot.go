@@ -30,7 +30,8 @@ func ReadLags(r io.Reader) (lags []sample.Seconds, err error) {
 	if len(rows) == 0 || !slices.Contains(rows[0], "headline") || !slices.Contains(rows[0], "lag_s") {
 		return nil, errors.New("not a lag.csv: it lacks the columns headline and lag_s")
 	}
-	headline, column := slices.Index(rows[0], "headline"), slices.Index(rows[0], "lag_s")
+	headline := slices.Index(rows[0], "headline")
+	column := slices.Index(rows[0], "lag_s")
 	for i, row := range rows[1:] {
 		lag, err := strconv.ParseFloat(row[column], 64)
 		if err != nil || !(lag > 0) {
@@ -60,16 +61,19 @@ var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#
 type axis struct{ ticks []float64 }
 
 func newAxis(series []Series) axis {
-	least, most := math.Inf(1), 0.0
+	least := math.Inf(1)
+	most := 0.0
 	for _, s := range series {
 		for _, lag := range s.Lags {
 			if lag != sample.Never {
-				least, most = min(least, float64(lag)), max(most, float64(lag))
+				least = min(least, float64(lag))
+				most = max(most, float64(lag))
 			}
 		}
 	}
 	if most == 0 {
-		least, most = 1, 1
+		least = 1
+		most = 1
 	}
 	var a axis
 	for step := 3 * int(math.Floor(math.Log10(least))); len(a.ticks) == 0 || a.ticks[len(a.ticks)-1] <= most; step++ {
@@ -84,7 +88,8 @@ func newAxis(series []Series) axis {
 }
 
 func (a axis) x(seconds float64) float64 {
-	first, last := a.ticks[0], a.ticks[len(a.ticks)-1]
+	first := a.ticks[0]
+	last := a.ticks[len(a.ticks)-1]
 	return left + (right-left)*math.Log(seconds/first)/math.Log(last/first)
 }
 
@@ -108,7 +113,9 @@ func Draw(title string, series []Series) string {
 	}
 	add(`<text x="%d" y="%d" text-anchor="middle" fill="#555">share of (publish, mirror) pairs that were installable within this lag</text>`, (left+right)/2, bottom+40)
 	for i, s := range series {
-		colour, spread, row := colours[i%len(colours)], sample.Summarize(s.Lags), legendTop+lineGap*i
+		colour := colours[i%len(colours)]
+		spread := sample.Summarize(s.Lags)
+		row := legendTop + lineGap*i
 		add(`<path d="%s" fill="none" stroke="%s" stroke-width="2"/>`, curve(a, s.Lags), colour)
 		if spread.P99 != sample.Never {
 			add(`<circle cx="%.1f" cy="%.1f" r="4" fill="%s"/>`, a.x(float64(spread.P99)), y(0.99), colour)
@@ -129,7 +136,8 @@ func curve(a axis, lags []sample.Seconds) string {
 	path := fmt.Appendf(nil, "M%.1f %d", drawn, bottom)
 	for i, lag := range lags[:served] {
 		if x := a.x(float64(lag)); x >= drawn+1 {
-			path, drawn = fmt.Appendf(path, "V%.1fH%.1f", y(float64(i)/float64(len(lags))), x), x
+			path = fmt.Appendf(path, "V%.1fH%.1f", y(float64(i)/float64(len(lags))), x)
+			drawn = x
 		}
 	}
 	return string(fmt.Appendf(path, "V%.1fH%d", y(float64(served)/float64(len(lags))), right))

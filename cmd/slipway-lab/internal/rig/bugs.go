@@ -36,9 +36,9 @@ var bugs = map[string][]edit{
 	// A client doesn't find the highest version that it has seen.
 	"forget-the-floor": {{"session/floor.go", "os.ReadDir(f.dir)", `os.ReadDir(f.dir + "-lost")`}},
 	// A version gets half of its retention.
-	"expire-early": {{"retention/ledger.go", "l.Now+t.Period,", "l.Now+t.Period/2,"}},
+	"expire-early": {{"retention/ledger.go", "= l.Now + t.Period\n", "= l.Now + t.Period/2\n"}},
 	// Reads hold a version for as long as they keep coming.
-	"hold-for-ever": {{"retention/ledger.go", "l.Now+2*t.Period", "l.Now+2000*t.Period"}},
+	"hold-for-ever": {{"retention/ledger.go", "l.Now + 2*t.Period", "l.Now + 2000*t.Period"}},
 	// A mirror counts retention on the wall clock.
 	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches folders by their path alone.

@@ -50,7 +50,8 @@ func Standard(n int, seed uint64) []Mirror {
 	mirrors := make([]Mirror, n)
 	for i, at := range rand.New(rand.NewPCG(seed, 'r')).Perm(n) {
 		m := Mirror{Name: fmt.Sprintf("mirror-%03d", at)}
-		switch percent := i * 100 / n; {
+		percent := i * 100 / n
+		switch {
 		case percent < 25:
 			m.Mbit = 1000
 		case percent < 70:

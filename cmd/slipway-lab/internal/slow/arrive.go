@@ -24,19 +24,22 @@ type copying struct {
 // it offers a version. stored is the size of version 1 as stored.
 func (s *stage) copyWithKills(m *server, stored uint64, rate units.Rate, kills int) (c copying) {
 	floor := timeFor(stored, rate)
-	start, before := time.Now(), m.received()
+	start := time.Now()
+	before := m.received()
 	m.start()
 	s.until("the first copy", func() bool {
 		status := m.status()
 		if n := len(c.progress); n < kills && status.Progress != nil && time.Since(start) > floor*time.Duration(n+1)/time.Duration(kills+1) {
-			c.progress, c.killed = append(c.progress, *status.Progress), append(c.killed, time.Since(start))
+			c.progress = append(c.progress, *status.Progress)
+			c.killed = append(c.killed, time.Since(start))
 			m.Kill()
 			m.start()
 		}
 		c.version = status.Version
 		return c.version > 0
 	})
-	c.took, c.fetched = time.Since(start), m.received()-before
+	c.took = time.Since(start)
+	c.fetched = m.received() - before
 	c.tree = stored + s.treeBytes(c.version) - s.treeBytes(1) // changes hardly compress
 	c.floor = timeFor(c.tree, rate)
 	m.checkWhole(c.version)
@@ -46,11 +49,13 @@ func (s *stage) copyWithKills(m *server, stored uint64, rate units.Rate, kills i
 func firstCopy(s *stage) {
 	const intervals, kills = 288, 4
 	s.found(1, 4*time.Minute, s.levelTree(500e6))
-	m, tree := s.addMirror("mirror"), s.storedTree()
+	m := s.addMirror("mirror")
+	tree := s.storedTree()
 	rate := m.shape(37)
 	s.churn(standin.Small, timeFor(tree, rate)/intervals*9/10) // the changes may shrink the tree
 	c := s.copyWithKills(m, tree, rate, kills)
-	tree, floor := c.tree, c.floor
+	tree = c.tree
+	floor := c.floor
 
 	s.expect(s.head() > intervals, "%d publishes and %d kills during the copy of %v at 37 Mbit/s", s.head()-1, len(c.progress), units.Bytes(tree))
 	s.expect(c.took <= floor*11/10, "whole after %.1f s, %.3f times the floor", c.took.Seconds(), c.took.Seconds()/floor.Seconds())
@@ -62,7 +67,8 @@ func firstCopy(s *stage) {
 
 	start := time.Now()
 	s.until("the mirror to catch up", func() bool { return m.status().Version+1 >= s.head() })
-	caughtUp, behind := time.Since(start), uint64(0)
+	caughtUp := time.Since(start)
+	behind := uint64(0)
 	for range 100 {
 		s.sleep(100 * time.Millisecond)
 		behind = max(behind, s.head()-min(s.head(), m.status().Version))
@@ -74,7 +80,8 @@ func firstCopy(s *stage) {
 // which of the files that it fetches will be replaced.
 func shrinking(s *stage) {
 	s.found(1, 4*time.Minute, s.tree(500e6))
-	m, tree := s.addMirror("mirror"), s.storedTree()
+	m := s.addMirror("mirror")
+	tree := s.storedTree()
 	rate := m.shape(37)
 	floor := timeFor(tree, rate)
 	s.churn(standin.Small, floor/320)
@@ -90,11 +97,13 @@ func shrinking(s *stage) {
 func outlast(s *stage) {
 	const retention = 12 * time.Second
 	s.found(1, retention, s.tree(90e6))
-	m, tree := s.addMirror("mirror"), s.storedTree()
+	m := s.addMirror("mirror")
+	tree := s.storedTree()
 	unforeseen := s.watchReplacements(m)
 	s.churn(standin.Small, 2*time.Second)
 	c := s.copyWithKills(m, tree, m.shape(10), 3)
-	tree, floor := c.tree, c.floor
+	tree = c.tree
+	floor := c.floor
 
 	s.expect(c.version > 1 && c.took > 4*retention, "the copy of %v at 10 Mbit/s took %.1f retentions, and ended at version %d of %d",
 		units.Bytes(tree), c.took.Seconds()/retention.Seconds(), c.version, s.head())
@@ -126,7 +135,8 @@ func outpaced(s *stage) {
 	var start time.Time
 	for len(served) <= versions {
 		status = m.await(status.Version + 1)
-		if served = append(served, status.Version); start.IsZero() {
+		served = append(served, status.Version)
+		if start.IsZero() {
 			start = time.Now()
 		}
 		m.checkWhole(status.Version)
@@ -149,20 +159,24 @@ func lone(s *stage) {
 			m := s.addMirror(fmt.Sprintf("%s-%d", name, uint64(mbit)), "--no-relay")
 			m.start()
 			m.await(1)
-			if rates[m] = m.shape(mbit); name == "restarted" {
+			rates[m] = m.shape(mbit)
+			if name == "restarted" {
 				m.Kill()
 				m.start()
 			}
 		}
 	}
 	s.sleep(15 * time.Second) // the relays measure their links
-	size, version := uint64(s.state(1).Next(standin.Routine).Size()), s.head()+1
+	size := uint64(s.state(1).Next(standin.Routine).Size())
+	version := s.head() + 1
 	var waits []func()
 	for m, rate := range rates {
-		before, start := m.status(), time.Now()
+		before := m.status()
+		start := time.Now()
 		waits = append(waits, s.beside(func() {
 			fetched := m.await(version).FetchedBytes - before.FetchedBytes
-			took, floor := time.Since(start), timeFor(size, rate)
+			took := time.Since(start)
+			floor := timeFor(size, rate)
 			s.expect(took <= floor*12/10+5*time.Second && fetched <= size*11/10, "%s Mbit/s, %d sources: %.1f s for a floor of %.0f s, and %.2f times the bytes",
 				m.Name, len(before.Sources), took.Seconds(), floor.Seconds(), float64(fetched)/float64(size))
 			m.checkWhole(version)

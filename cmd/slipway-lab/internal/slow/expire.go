@@ -49,7 +49,9 @@ func (m *server) awaitExpiry(version uint64) {
 func straddle(s *stage) {
 	const retention, long = 20 * time.Second, 30 * time.Second
 	s.found(3, retention, s.tree(25e6))
-	slow, fast, origin := s.addMirror("slow", "--no-relay"), s.addMirror("fast", "--no-relay"), s.originNodes()
+	slow := s.addMirror("slow", "--no-relay")
+	fast := s.addMirror("fast", "--no-relay")
+	origin := s.originNodes()
 	rate := units.Rate(float64(s.storedTree()) / long.Seconds())
 	s.must(slow.host.Shape(s.ctx, rate, rate))
 	slow.start()
@@ -86,7 +88,8 @@ func straddle(s *stage) {
 		s.checkFile(begun, s.catalog(begun), append(content, rest...), err)
 		s.expect(gone == http.StatusGone, "a plain GET ended with the right bytes while new ones got %d", gone)
 	})
-	files, read := s.state(active.Version()).Files, 0
+	files := s.state(active.Version()).Files
+	read := 0
 	s.checkFiles(active.Version(), func(path string) ([]byte, error) {
 		read++
 		s.sleep(time.Until(start.Add(long * time.Duration(read) / time.Duration(files))))
@@ -110,7 +113,8 @@ func straddle(s *stage) {
 
 func failover(s *stage) {
 	s.found(3, time.Minute, s.tree(25e6))
-	first, skipper := s.addMirror("first", "--no-relay"), s.addMirror("skipper", "--no-relay")
+	first := s.addMirror("first", "--no-relay")
+	skipper := s.addMirror("skipper", "--no-relay")
 	pinned := s.publish(standin.Small)
 	first.start()
 	first.await(pinned)
@@ -130,11 +134,13 @@ func failover(s *stage) {
 	_, err = io.ReadFull(file, begun)
 	s.must(err)
 	first.Kill()
-	fromOrigin, fromSkipper := s.sent(), skipper.status().SentBytes
+	fromOrigin := s.sent()
+	fromSkipper := skipper.status().SentBytes
 	rest, err := io.ReadAll(file)
 	s.checkFile(pinned, s.catalog(pinned), append(begun, rest...), err)
 	s.checkFiles(pinned, session.ReadFile)
-	fromOrigin, fromSkipper = s.sent()-fromOrigin, skipper.status().SentBytes-fromSkipper
+	fromOrigin = s.sent() - fromOrigin
+	fromSkipper = skipper.status().SentBytes - fromSkipper
 	replaced := s.replacedSince(pinned)
 	s.expect(fromOrigin <= replaced*11/10+1e6, "with its mirror killed inside a file, the session read all of version %d: %v from the second mirror, and %v from the origin for %v since replaced",
 		pinned, units.Bytes(fromSkipper), units.Bytes(fromOrigin), units.Bytes(replaced))
@@ -171,7 +177,8 @@ func downtime(s *stage) {
 		{"frozen", func(m *server) { m.Pause() }, func(m *server) { m.Resume() }},
 	}
 	for _, outage := range outages {
-		old, start := s.head(), time.Now()
+		old := s.head()
+		start := time.Now()
 		m.await(s.publish(standin.Routine))
 		s.sleep(retention / 2)
 		for _, server := range servers {
@@ -201,12 +208,14 @@ func (s *stage) timeExpiry(trouble string, version uint64, since time.Time, rete
 }
 
 func clock(s *stage) {
-	if s.skipped = !rig.HasClock(s.Binary); s.skipped {
+	s.skipped = !rig.HasClock(s.Binary)
+	if s.skipped {
 		return
 	}
 	const retention, day = 10 * time.Second, 24 * time.Hour
 	s.found(3, retention, s.tree(1e6))
-	m, file := s.addMirror("mirror"), filepath.Join(s.Scratch, "clock")
+	m := s.addMirror("mirror")
+	file := filepath.Join(s.Scratch, "clock")
 	servers := append(s.originNodes(), m)
 	s.must(rig.SetClock(file, 0))
 	for _, server := range servers {
@@ -216,7 +225,8 @@ func clock(s *stage) {
 	}
 	m.await(1)
 	for _, offset := range []time.Duration{10 * day, -10 * day} {
-		old, start := s.head(), time.Now()
+		old := s.head()
+		start := time.Now()
 		m.await(s.publish(standin.Routine))
 		s.sleep(retention / 4)
 		s.must(rig.SetClock(file, offset))

@@ -130,7 +130,8 @@ func (s *stage) checkFiles(version uint64, read func(path string) ([]byte, error
 }
 
 func (s *stage) checkFile(version uint64, file standin.File, content []byte, err error) {
-	if s.must(err); !bytes.Equal(content, file.Bytes()) {
+	s.must(err)
+	if !bytes.Equal(content, file.Bytes()) {
 		s.must(fmt.Errorf("%s has wrong bytes for version %d", file.Path, version))
 	}
 }

@@ -71,12 +71,14 @@ func Run(ctx context.Context, o Options, names []string) error {
 			if s.skipped {
 				verdict = "not run"
 			} else if s.failed {
-				verdict, failed = "FAILED", append(failed, scenario.Name)
+				verdict = "FAILED"
+				failed = append(failed, scenario.Name)
 			}
 			fmt.Fprintf(o.Report, "%s: %s in %v\n%s", scenario.Name, verdict, time.Since(start).Round(time.Second), s.findings.String())
 		})
 	}
-	if playing.Wait(); len(failed) > 0 {
+	playing.Wait()
+	if len(failed) > 0 {
 		return errors.New("failed: " + strings.Join(failed, ", "))
 	}
 	return nil

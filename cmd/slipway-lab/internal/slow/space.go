@@ -37,7 +37,8 @@ func disk(s *stage) {
 		wire.Status
 		used uint64
 	}
-	servers, samples := append(s.originNodes(), m), map[*server][]sample{}
+	servers := append(s.originNodes(), m)
+	samples := map[*server][]sample{}
 	for s.head() < turns*retained {
 		s.sleep(time.Second)
 		for _, server := range servers {
@@ -51,13 +52,16 @@ func disk(s *stage) {
 	for _, server := range servers {
 		var worst float64
 		var most uint64
-		fewest, over := retained*2, 0
+		fewest := retained * 2
+		over := 0
 		for _, at := range samples[server] {
 			ratio := float64(at.used) / float64(distinct(at.Oldest, at.Version))
-			if worst = max(worst, ratio); ratio > limit {
+			worst = max(worst, ratio)
+			if ratio > limit {
 				over++
 			}
-			most, fewest = max(most, at.used), min(fewest, at.Retained)
+			most = max(most, at.used)
+			fewest = min(fewest, at.Retained)
 		}
 		s.expect(len(samples[server]) > 40 && fewest >= retained && worst <= limit,
 			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes, and over %v for %d of %d s; %v were published",
@@ -68,7 +72,9 @@ func disk(s *stage) {
 
 func abandoned(s *stage) {
 	s.found(1, 20*time.Second, s.tree(1e6))
-	m, origin, tree := s.addMirror("mirror"), s.originNodes()[0], s.storedTree()
+	m := s.addMirror("mirror")
+	origin := s.originNodes()[0]
+	tree := s.storedTree()
 	m.start()
 	m.await(1)
 	m.shape(10)
@@ -100,7 +106,8 @@ func abandoned(s *stage) {
 func limits(s *stage) {
 	const down, up, room = 20 * roster.Mbit, 8 * roster.Mbit, 40e6
 	s.found(1, 20*time.Second, s.tree(1e6))
-	m, tree := s.addMirror("mirror", "--download-limit", "20Mbit", "--upload-limit", "8Mbit", "--disk-limit", "40MB"), s.storedTree()
+	m := s.addMirror("mirror", "--download-limit", "20Mbit", "--upload-limit", "8Mbit", "--disk-limit", "40MB")
+	tree := s.storedTree()
 	near := func(what string, bytes uint64, limit units.Rate, move func()) {
 		start := time.Now()
 		move()
@@ -124,7 +131,8 @@ func limits(s *stage) {
 		s.until("a switch or a full disk", func() bool { status = m.status(); return status.DiskFull || status.Version == version })
 	}
 	m.checkServed(status.Version, s.state(status.Version).Tree().Serial())
-	status, used := m.status(), m.diskUse(".")
+	status = m.status()
+	used := m.diskUse(".")
 	s.expect(used <= room*101/100, "at its disk limit of %v it used %v, and went on serving version %d of %d", units.Bytes(room), units.Bytes(used), status.Version, status.NewestKnown)
 	s.expect(strings.Contains(strings.Join(status.Problems, ""), "disk limit"), "/status said %q", status.Problems)
 	m.await(s.head())

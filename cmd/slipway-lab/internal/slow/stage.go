@@ -40,7 +40,8 @@ type stage struct {
 }
 
 func play(ctx context.Context, o Options, scenario Scenario, number int) *stage {
-	o.Scratch, o.Out = filepath.Join(o.Scratch, scenario.Name), filepath.Join(o.Out, scenario.Name)
+	o.Scratch = filepath.Join(o.Scratch, scenario.Name)
+	o.Out = filepath.Join(o.Out, scenario.Name)
 	s := &stage{Options: o, nextHost: number * hostsEach}
 	s.ctx, s.end = context.WithTimeout(ctx, patience)
 	finished := false
@@ -71,7 +72,8 @@ func (s *stage) expect(held bool, format string, args ...any) {
 	defer s.mu.Unlock()
 	mark := "ok"
 	if !held {
-		mark, s.failed = "NO", true
+		mark = "NO"
+		s.failed = true
 	}
 	fmt.Fprintf(&s.findings, "  %s  %s\n", mark, fmt.Sprintf(format, args...))
 }

@@ -151,9 +151,12 @@ func (t *Tree) packageFiles(p int) []File {
 		files = append(files, t.text(dir+base, p, slot))
 		files[slot].Exec = base == "build.sh"
 	}
-	revision, mean, limit := t.revisions[p], t.archiveMean, maxArchive
+	revision := t.revisions[p]
+	mean := t.archiveMean
+	limit := maxArchive
 	if revision > 0 {
-		mean, limit = archiveMean, maxRebuiltArchive
+		mean = archiveMean
+		limit = maxRebuiltArchive
 	}
 	r := t.stream('a', p, revision)
 	size := r.size(mean, archiveSpread, limit)
@@ -166,7 +169,8 @@ func (t *Tree) packageFiles(p int) []File {
 func (t *Tree) info(p int) File { return t.text("by-name/"+t.name(p), p, packageFiles) }
 
 func (t *Tree) text(path string, p, slot int) File {
-	revision, mean := t.revisions[p], t.textMean
+	revision := t.revisions[p]
+	mean := t.textMean
 	if revision > 0 {
 		mean = textMean // changes are full size at any scale
 	}

@@ -25,11 +25,14 @@ func batches(files iter.Seq[File]) iter.Seq[[]File] {
 		var batch []File
 		var size int64
 		for f := range files {
-			if batch, size = append(batch, f), size+f.Size; len(batch) == batchFiles || size >= batchBytes {
+			batch = append(batch, f)
+			size += f.Size
+			if len(batch) == batchFiles || size >= batchBytes {
 				if !yield(batch) {
 					return
 				}
-				batch, size = nil, 0
+				batch = nil
+				size = 0
 			}
 		}
 		yield(batch)
@@ -75,9 +78,11 @@ func WriteTar(ctx context.Context, w io.Writer, files iter.Seq[File]) error {
 		for batch := range batches(files) {
 			var streamed []File
 			if last := len(batch) - 1; last >= 0 && batch[last].Size > maxRendered { // it ends its batch
-				batch, streamed = batch[:last], batch[last:]
+				streamed = batch[last:]
+				batch = batch[:last]
 			}
-			buffer, rendered := buffers.Get().(*bytes.Buffer), make(chan error, 1)
+			buffer := buffers.Get().(*bytes.Buffer)
+			rendered := make(chan error, 1)
 			go func() { rendered <- writeMembers(buffer, batch) }()
 			write := func() error {
 				if err := <-rendered; err != nil {
@@ -113,7 +118,8 @@ func writeMembers(w io.Writer, files []File) error {
 	for _, f := range files {
 		header := tar.Header{Name: f.Path, Size: f.Size, Mode: int64(f.mode()), ModTime: time.Unix(0, 0)}
 		if f.Target != "" {
-			header.Typeflag, header.Linkname = tar.TypeSymlink, f.Target
+			header.Typeflag = tar.TypeSymlink
+			header.Linkname = f.Target
 		}
 		if err := archive.WriteHeader(&header); err != nil {
 			return err
@@ -131,7 +137,8 @@ func WriteDir(ctx context.Context, dir string, files iter.Seq[File]) error {
 		path := filepath.Join(dir, f.Path)
 		err := f.create(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			err = os.MkdirAll(filepath.Dir(path), 0o755)
+			if err == nil {
 				err = f.create(path)
 			}
 		}

@@ -58,7 +58,8 @@ func (a *actor) importBulk(ctx context.Context) {
 		}
 		p := history.Publish{Client: a.name, Change: a.newChange(), New: change.digests()}
 		archive, _ := change.tar()
-		if p.Base = a.pin(ctx, history.Head, "--origin"); p.Base != 0 {
+		p.Base = a.pin(ctx, history.Head, "--origin")
+		if p.Base != 0 {
 			a.importBegan.Store(int64(a.Recorder.Now()))
 			a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--base", fmt.Sprint(p.Base))
 		}

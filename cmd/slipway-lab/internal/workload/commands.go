@@ -18,7 +18,8 @@ var exitCodes = map[int]history.Outcome{
 
 func commandOutcome(ctx context.Context, err error) (history.Outcome, string) {
 	code := cluster.ExitCode(err)
-	switch outcome, listed := exitCodes[code]; {
+	outcome, listed := exitCodes[code]
+	switch {
 	case err == nil:
 		return history.OK, ""
 	case listed:
@@ -33,7 +34,8 @@ func (a *actor) inFolder(name string) string { return path.Join(a.Recorder.Folde
 
 // run runs a reading command, and fills in who ran it, when, and how it ended.
 func (a *actor) run(ctx context.Context, read *history.Read, args ...string) string {
-	read.Client, read.Start = a.name, a.Recorder.Now()
+	read.Client = a.name
+	read.Start = a.Recorder.Now()
 	output, err := command(a.cli, args...).Output(ctx)
 	read.End = a.Recorder.Now()
 	read.Outcome, read.Error = commandOutcome(ctx, err)
@@ -79,7 +81,8 @@ func (a *actor) script(ctx context.Context) {
 		if version < a.first {
 			continue
 		}
-		dir, folder := a.scratch("get"), []string{poolDir, sharedDir}[a.IntN(2)]
+		dir := a.scratch("get")
+		folder := []string{poolDir, sharedDir}[a.IntN(2)]
 		read := history.Read{Ask: history.Named, Version: version}
 		a.run(ctx, &read, "get", "-o", dir, "--version", fmt.Sprint(version), a.inFolder(folder))
 		if read.Outcome == history.OK {

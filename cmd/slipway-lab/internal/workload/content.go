@@ -35,7 +35,8 @@ type tree map[string][]byte
 func (t tree) digests() history.Files {
 	files := history.Files{}
 	for path, content := range t {
-		if files[path] = ""; content != nil {
+		files[path] = ""
+		if content != nil {
 			files[path] = history.Digest(content)
 		}
 	}

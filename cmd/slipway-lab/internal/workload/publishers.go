@@ -30,7 +30,8 @@ func (w *Workload) found(ctx context.Context, first func(*actor) tree) error {
 	archive, _ := files.tar()
 	p := history.Publish{Client: a.name, Change: a.newChange(), New: files.digests()}
 	p = a.attempt(ctx, p, false, archive, "publish", "--tar", "-", "--prefix", w.Recorder.Folder)
-	if w.first = p.Version; p.Outcome != history.OK {
+	w.first = p.Version
+	if p.Outcome != history.OK {
 		return fmt.Errorf("publish the first version: %s", p.Error)
 	}
 	return nil
@@ -64,8 +65,10 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	output, err := cmd.Output(ctx)
 	p.End = a.Recorder.Now()
 	p.Outcome, p.Error = commandOutcome(ctx, err)
-	if p.Version = number(output); p.Version != 0 && p.Outcome == history.Killed {
-		p.Outcome, p.Error = history.OK, ""
+	p.Version = number(output)
+	if p.Version != 0 && p.Outcome == history.Killed {
+		p.Outcome = history.OK
+		p.Error = ""
 	}
 	a.Recorder.Publish(p)
 	if retention := time.Duration(a.retention.Load()); retention > 0 && p.Version > 0 {
@@ -74,7 +77,8 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.acked = max(a.acked, p.Version); p.Decided() {
+	a.acked = max(a.acked, p.Version)
+	if p.Decided() {
 		delete(a.underWay, p.Change)
 		a.decided = max(a.decided, p.Start)
 	}
@@ -98,13 +102,17 @@ func (a *actor) carryOn(ctx context.Context, mean time.Duration) bool {
 // stateless one has a new state folder for each attempt, and relies on --id.
 func (a *actor) build(ctx context.Context, stateless bool) {
 	for a.carryOn(ctx, publishEvery) {
-		p, name, content := history.Publish{Client: a.name, Change: a.newChange()}, a.packageName(), a.content()
+		p := history.Publish{Client: a.name, Change: a.newChange()}
+		name := a.packageName()
+		content := a.content()
 		args := []string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder}
 		if stateless {
-			p.Client, args = "", append(args, "--id", p.Change)
+			p.Client = ""
+			args = append(args, "--id", p.Change)
 		}
 		for outcome := history.Conflict; outcome != history.OK && ctx.Err() == nil; a.rest(ctx, 20*time.Millisecond) {
-			if p.Base = a.pin(ctx, history.Head, "--origin"); p.Base == 0 {
+			p.Base = a.pin(ctx, history.Head, "--origin")
+			if p.Base == 0 {
 				continue
 			}
 			names := parseIndex(a.cat(ctx, p.Base, indexPath))
@@ -151,7 +159,8 @@ func (a *actor) edit(ctx context.Context) {
 		if len(change) == 0 {
 			continue
 		}
-		if maps.Copy(base, change); a.insist(ctx, p, nil, "publish", dir) != history.OK {
+		maps.Copy(base, change)
+		if a.insist(ctx, p, nil, "publish", dir) != history.OK {
 			base = nil
 		}
 	}
@@ -164,7 +173,8 @@ func (a *actor) editFiles(dir string, base history.Files) (_ history.Files, err 
 		path := editedPath(number)
 		file := filepath.Join(dir, strings.TrimPrefix(path, sharedDir))
 		if number >= keptFiles && base[path] != "" && a.IntN(4) == 0 {
-			edits[path], err = nil, errors.Join(err, os.Remove(file))
+			edits[path] = nil
+			err = errors.Join(err, os.Remove(file))
 		} else {
 			edits[path] = a.content()
 			err = errors.Join(err, os.WriteFile(file, edits[path], 0o644))
@@ -180,7 +190,8 @@ func (a *actor) checkOut(ctx context.Context, dir string) history.Files {
 	read := history.Read{Ask: history.Newest}
 	output := a.run(ctx, &read, "checkout", dir, "--prefix", a.inFolder(sharedDir), "--discard", editedDir)
 	if read.Outcome == history.OK {
-		read.Version, read.All = number(output), sharedDir
+		read.Version = number(output)
+		read.All = sharedDir
 		a.collect(&read, dir, sharedDir)
 	}
 	a.Recorder.Read(read)

@@ -24,7 +24,8 @@ type keptCopy struct {
 // revalidate is a caching proxy in front of one server. It sends runs of short
 // requests down one connection, which a server answers by a path of its own.
 func (a *actor) revalidate(ctx context.Context, server string) {
-	w, kept := a.watcher(server), map[string]keptCopy{}
+	w := a.watcher(server)
+	kept := map[string]keptCopy{}
 	var previous uint64
 	for a.rest(ctx, 700*time.Millisecond) {
 		if latest := w.latest(ctx).Version; latest >= a.first {
@@ -48,7 +49,8 @@ func (w *watcher) refresh(ctx context.Context, version uint64, name string, kept
 	method := []string{http.MethodGet, http.MethodGet, http.MethodGet, http.MethodHead}[w.IntN(4)]
 	fields := http.Header{"Accept-Encoding": {[]string{"identity", "gzip", "zstd"}[w.IntN(3)]}}
 	old, has := kept[name]
-	switch choice := w.IntN(3); {
+	choice := w.IntN(3)
+	switch {
 	case has && choice == 0:
 		fields.Set("If-None-Match", old.tag)
 	case has && choice == 1 && old.version <= version: // times only tell of later changes
@@ -69,7 +71,8 @@ func (w *watcher) refresh(ctx context.Context, version uint64, name string, kept
 			digest = history.Digest(content)
 			kept[name] = keptCopy{version, digest, tag, got.Get("Last-Modified")}
 			if err != nil {
-				read.Outcome, read.Error = history.Other, fmt.Sprintf("decoding %s: %v", name, err)
+				read.Outcome = history.Other
+				read.Error = fmt.Sprintf("decoding %s: %v", name, err)
 			}
 		}
 	}

@@ -38,11 +38,18 @@ func (a *actor) visit(servers []string, use func(visit)) {
 
 // call records one call, which fills in what it got.
 func (v visit) call(ctx context.Context, read history.Read, do func(*history.Read) error) bool {
-	read.Client, read.Restricted, read.Final, read.Files, read.Start = v.name, v.restricted, v.final, history.Files{}, v.Recorder.Now()
+	read.Client = v.name
+	read.Restricted = v.restricted
+	read.Final = v.final
+	read.Files = history.Files{}
+	read.Start = v.Recorder.Now()
 	err := do(&read)
-	read.End, read.Outcome = v.Recorder.Now(), history.OK
+	read.End = v.Recorder.Now()
+	read.Outcome = history.OK
 	if err != nil {
-		read.Outcome, read.Error, read.All = errorOutcome(ctx, err), err.Error(), ""
+		read.Outcome = errorOutcome(ctx, err)
+		read.Error = err.Error()
+		read.All = ""
 	}
 	v.Recorder.Read(read)
 	return err == nil
@@ -94,7 +101,8 @@ func (v visit) session(ctx context.Context, ask history.Ask, version uint64, use
 func (v visit) files(ctx context.Context, s *client.Session, names ...string) (content []byte, ok bool) {
 	ok = v.call(ctx, history.Read{Ask: history.Named, Version: s.Version()}, func(read *history.Read) (err error) {
 		for _, name := range names {
-			if content, err = s.ReadFile(v.inFolder(name)); errors.Is(err, fs.ErrNotExist) {
+			content, err = s.ReadFile(v.inFolder(name))
+			if errors.Is(err, fs.ErrNotExist) {
 				read.Files[name] = ""
 			} else if err != nil {
 				return err
@@ -188,7 +196,10 @@ func (w *Workload) audit(ctx context.Context, servers []string) {
 	for files == nil && a.rest(ctx, 50*time.Millisecond) {
 		a.visit(nil, func(v visit) {
 			v.final = true
-			v.session(ctx, history.Head, 0, func(s *client.Session) { head, files = s.Version(), v.everything(ctx, s) })
+			v.session(ctx, history.Head, 0, func(s *client.Session) {
+				head = s.Version()
+				files = v.everything(ctx, s)
+			})
 		})
 	}
 	if files == nil {

@@ -93,30 +93,36 @@ func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange s
 // send makes a request, and fills in the read's server, times and outcome. It returns nothing unless that is OK.
 func (w *watcher) send(ctx context.Context, read *history.Read, method, path string, fields http.Header) (body []byte, _ *reply) {
 	if read.Server == "" {
-		read.Server, read.Start = w.server, w.Recorder.Now()
+		read.Server = w.server
+		read.Start = w.Recorder.Now()
 	}
 	defer func() {
-		if read.End = w.Recorder.Now(); ctx.Err() != nil && read.Outcome != history.OK {
+		read.End = w.Recorder.Now()
+		if ctx.Err() != nil && read.Outcome != history.OK {
 			read.Outcome = history.Killed
 		}
 	}()
 	request, err := http.NewRequestWithContext(ctx, method, w.server+path, nil)
 	if err != nil {
-		read.Outcome, read.Error = history.Other, err.Error()
+		read.Outcome = history.Other
+		read.Error = err.Error()
 		return nil, nil
 	}
 	request.Header = fields
 	response, err := w.http.Do(request)
 	if err != nil {
-		read.Outcome, read.Error = history.Silent, err.Error()
+		read.Outcome = history.Silent
+		read.Error = err.Error()
 		return nil, nil
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err != nil {
-		read.Outcome, read.Error = history.CutOff, err.Error()
+		read.Outcome = history.CutOff
+		read.Error = err.Error()
 		return nil, nil
 	}
-	if read.Outcome = cmp.Or(statuses[response.StatusCode], history.Other); read.Outcome != history.OK {
+	read.Outcome = cmp.Or(statuses[response.StatusCode], history.Other)
+	if read.Outcome != history.OK {
 		read.Error = fmt.Sprintf("%s: %s: %s%.200s", path, response.Status, response.Header.Get("Slipway-Reason"), body)
 		return nil, nil
 	}
@@ -182,7 +188,8 @@ func (w *watcher) file(ctx context.Context, version uint64, name string, final b
 	var got *reply
 	for _, byteRange := range ranges {
 		var part []byte
-		if part, got = w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(name)), byteRange); part == nil {
+		part, got = w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(name)), byteRange)
+		if part == nil {
 			content = nil
 			break
 		}
@@ -196,11 +203,16 @@ func (w *watcher) file(ctx context.Context, version uint64, name string, final b
 func (w *watcher) recordFile(read *history.Read, name, digest string, got *reply) {
 	switch read.Outcome {
 	case history.NotFound:
-		read.Outcome, read.Error, read.Files = history.OK, "", history.Files{name: ""}
+		read.Outcome = history.OK
+		read.Error = ""
+		read.Files = history.Files{name: ""}
 	case history.OK:
 		read.Files = history.Files{name: digest}
-		if tag, said := got.Get("ETag"), got.Get("Slipway-Version"); !strings.Contains(tag, `"`+digest) || number(said) != read.Version {
-			read.Outcome, read.Error = history.Other, fmt.Sprintf("%s came with ETag %s and Slipway-Version %s", name, tag, said)
+		tag := got.Get("ETag")
+		said := got.Get("Slipway-Version")
+		if !strings.Contains(tag, `"`+digest) || number(said) != read.Version {
+			read.Outcome = history.Other
+			read.Error = fmt.Sprintf("%s came with ETag %s and Slipway-Version %s", name, tag, said)
 		}
 	}
 	w.Recorder.Read(*read)
@@ -232,7 +244,8 @@ func (a *actor) auditExpiry(ctx context.Context, server string, below uint64) {
 	for version := a.first; version < below; {
 		read := history.Read{Ask: history.Named, Version: version}
 		w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(editedPath(0))), "0-7")
-		if w.Recorder.Read(read); read.Outcome == history.Expired || read.Outcome == history.NotHeld {
+		w.Recorder.Read(read)
+		if read.Outcome == history.Expired || read.Outcome == history.NotHeld {
 			version++
 		} else if !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.Incident("%s hadn't let version %d expire within %v of the end", server, version, a.Settle)
