@@ -82,6 +82,12 @@ func (p *Pool) Stats() (stats []SourceStats) {
 	return stats
 }
 
+// Standings says how the peers have done.
+func (p *Pool) Standings() (standings []schedule.Standing) {
+	p.note(func(now time.Time) { standings = p.scheduler.Standings(now) })
+	return standings
+}
+
 // Sources returns the sources in the order of [Pool.Stats].
 func (p *Pool) Sources() (sources []Source) {
 	for _, s := range p.Stats() {

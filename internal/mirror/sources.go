@@ -34,7 +34,7 @@ type sources struct {
 	// The candidates, best first: a relay found to hold what the others lack, those
 	// that the origin advises, and some drawn from the signed list if it advises none.
 	found, advised, drawn []string
-	rested                map[string]time.Time // candidates that are passed over, and until when
+	chooser               schedule.Peers
 	peers                 []*wire.Client
 	share                 fleet.Share // what it fetches from the origin, if it is a seed
 	listed                []string    // the origin's nodes in the signed list
@@ -52,7 +52,6 @@ func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger)
 		configured: originURLs,
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
-		rested:     map[string]time.Time{},
 	}
 	s.setOrigins(nil)
 	return s
@@ -74,8 +73,7 @@ func (s *sources) draw(relays []trust.Mirror) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
-		_, rested := s.rested[url]
-		return rested || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
+		return s.chooser.Rested(url) || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
 	})
 	for _, url := range trust.Draw(relays, 2*drawnRelays, rand.ExpFloat64) {
 		if len(s.drawn) < drawnRelays && !slices.Contains(s.drawn, url) {
@@ -97,7 +95,7 @@ func (s *sources) setFound(url string) {
 func (s *sources) arrange() {
 	previous := s.peers
 	s.peers = nil
-	for _, url := range choosePeers(s.candidates(), s.rested, s.pool.Rate()) {
+	for _, url := range s.chooser.Choose(s.candidates(), s.pool.Rate()) {
 		if i := slices.IndexFunc(previous, named(url)); i >= 0 {
 			s.peers = append(s.peers, previous[i])
 		} else {
@@ -115,10 +113,7 @@ func (s *sources) arrange() {
 }
 
 func (s *sources) candidates() []string {
-	working := func(url string) bool {
-		_, rested := s.rested[url]
-		return !rested
-	}
+	working := func(url string) bool { return !s.chooser.Rested(url) }
 	candidates := slices.Concat(s.found, s.advised)
 	if !slices.ContainsFunc(s.advised, working) {
 		candidates = append(candidates, s.drawn...)
@@ -144,6 +139,13 @@ func (m *Mirror) reviewSources() {
 	m.followOrigins(list.Origins)
 	m.sources.rest(time.Now())
 	m.sources.draw(otherRelays(list.Mirrors, m.config.Advertise))
+}
+
+// rest passes over the peers that have let the mirror down.
+func (s *sources) rest(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chooser.Review(s.pool.Standings(), now)
 }
 
 // ranked returns the sources, best first as things stand.

@@ -1,0 +1,146 @@
+package fleetsim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+)
+
+const (
+	// longCopy takes a link of 100 Mbit/s 20 s.
+	longCopy = 250e6
+	floor    = 21 * time.Second
+	// seedCopies is what the seeds fetch between them.
+	seedCopies = 3
+)
+
+// evenFleet is 24 relays of 100 Mbit/s in one region, among which every fourth has a gigabit.
+func evenFleet() []Spec {
+	specs := make([]Spec, 24)
+	for i := range specs {
+		specs[i] = Spec{Link: Fast, Relay: true}
+		if i%4 == 0 {
+			specs[i].Link = 10 * Fast
+		}
+	}
+	return specs
+}
+
+func settled(t *testing.T, specs []Spec) *Fleet {
+	t.Parallel()
+	f := New(Options{Mirrors: specs, Loss: 1, Seed: 1})
+	f.Run(10 * time.Second)
+	for range 2 {
+		f.Spread(Routine, time.Minute, 10*time.Second)
+	}
+	return f
+}
+
+func expect(t *testing.T, r Result, worst time.Duration, copies float64) {
+	t.Helper()
+	t.Logf("took %v; the origin sent %.2f copies, and a mirror received %.2f", r.Lag(1), r.Copies, r.Received)
+	if r.Lag(1) > worst || r.Copies > copies || r.Received > 1.1 {
+		t.Errorf("the limits are %v, %.2f and 1.1", worst, copies)
+	}
+}
+
+func TestTheSameSeedGivesTheSameResult(t *testing.T) {
+	t.Parallel()
+	run := func() Result {
+		f := New(Options{Mirrors: Internet(20), Loss: 1, Seed: 7})
+		f.Run(5 * time.Second)
+		return f.Spread(small, time.Minute, 0)
+	}
+	if first, second := run(), run(); !reflect.DeepEqual(first, second) {
+		t.Errorf("%+v, and then %+v", first, second)
+	}
+}
+
+// Three CUBIC connections were measured at 11.4 s for 10 MB on the worst path, 16
+// at 2.5 s and 64 at 1.2 s.
+func TestConnectionsAreAsSlowAsRealOnes(t *testing.T) {
+	for count, real := range map[int]time.Duration{3: 11400 * ms, 16: 2500 * ms, 64: 1200 * ms} {
+		f := New(Options{Mirrors: []Spec{{Region: Asia, Link: 10 * Fast, Start: time.Hour}}, Loss: 1})
+		var took time.Duration
+		for range count {
+			c := f.connect(f.origins[0], &f.mirrors[0].host)
+			c.write(Routine/count, func(int) { took = f.elapsed + c.roundTrip/2 })
+		}
+		f.Run(time.Minute)
+		t.Logf("%d connections took %v", count, took)
+		if took < real/2 || took > real*3/2 {
+			t.Errorf("real ones take %v", real)
+		}
+	}
+}
+
+func TestRoutineChangeCrossesTheInternet(t *testing.T) {
+	f := settled(t, Internet(40))
+	f.Run(3 * time.Minute) // the slowest links finish
+	expect(t, f.Spread(Routine, time.Minute, 0), 2500*ms, seedCopies+0.5)
+}
+
+func TestLongTransferKeepsOffTheOrigin(t *testing.T) {
+	for name, disturb := range map[string]func(*Fleet){
+		"undisturbed": func(*Fleet) {},
+		"mirrors start at different times": func(f *Fleet) {
+			for i := range f.mirrors {
+				f.PauseMirror(i, time.Duration(i)*8*time.Second/time.Duration(len(f.mirrors)))
+			}
+		},
+		"links freeze now and then": func(f *Fleet) {
+			for i := range f.mirrors {
+				f.After(f.upTo(floor), func() { f.PauseMirror(i, 4*time.Second) })
+			}
+		},
+		"the origin pauses": func(f *Fleet) {
+			f.After(2*time.Second, func() { f.PauseOrigin(7 * time.Second) })
+		},
+		"the seeds' uplinks are weak": func(f *Fleet) {
+			f.SetFault(f.Seeds()[0], Busy)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := settled(t, evenFleet())
+			disturb(f)
+			expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+10*time.Second, seedCopies+0.5)
+		})
+	}
+}
+
+var faults = map[string]Fault{"dies": Dead, "freezes": Frozen, "trickles": Trickling, "withholds": Withholding}
+
+func TestABadSeedCostsALongTransferAMoment(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			f := settled(t, evenFleet())
+			f.After(2*time.Second, func() { f.SetFault(f.Seeds()[0], fault) })
+			expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+3*time.Second, seedCopies+0.5)
+		})
+	}
+}
+
+func TestMirrorsWithOnlyBadRelaysTurnToTheOrigin(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			const relays, leaves = 4, 4
+			specs := evenFleet()[:relays+leaves]
+			for i := relays; i < len(specs); i++ {
+				specs[i].Relay = false
+			}
+			f := settled(t, specs)
+			f.After(2*time.Second, func() {
+				for i := range relays {
+					f.SetFault(i, fault)
+				}
+			})
+			expect(t, f.Spread(longCopy, 5*time.Minute, 0), floor+25*time.Second, relays+leaves)
+		})
+	}
+}
+
+func TestAFleetThatStartsAtOnceSparesTheOrigin(t *testing.T) {
+	t.Parallel()
+	f := New(Options{Mirrors: evenFleet(), Loss: 1, Seed: 1})
+	expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+10*time.Second, 5)
+}

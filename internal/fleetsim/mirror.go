@@ -1,0 +1,295 @@
+package fleetsim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// These follow packages mirror, bulletin and transfer.
+const (
+	reviewPeersEvery = 2 * time.Second
+	headStart        = 100 * ms
+	offerGap         = 4 * ms
+	stepBytes        = 4 << 20
+	aheadSteps       = 8
+	retryAfter       = 250 * ms
+	idleTimeout      = 20 * time.Second
+	warmRing         = 256
+)
+
+// mirror does what packages mirror, transfer and fetch do around a scheduler.
+type mirror struct {
+	*Fleet
+	host
+	name      string
+	scheduler *schedule.Scheduler
+
+	advised    bool
+	candidates []string
+	share      fleet.Share
+	peers      schedule.Peers
+	followed   []*host
+	verified   map[string]uint64 // bytes from each source, since the last report
+
+	target   uint64
+	planned  int // objects that have been given to a job
+	jobs     int
+	switches []time.Duration // when it first held each version, from 1
+	hints    []object.Hint   // not yet offered
+
+	running []*request
+	idle    map[*host][]*connection
+	wakeAt  time.Time
+}
+
+func (f *Fleet) newMirror(name string, spec Spec) *mirror {
+	return &mirror{
+		Fleet: f,
+		host:  host{Spec: spec, url: "http://" + name, up: &link{rate: float64(spec.Link) / 2}, down: &link{rate: float64(spec.Link)}},
+		name:  name,
+		scheduler: schedule.New(schedule.Options{
+			IdleTimeout: idleTimeout,
+			Random:      rand.New(rand.NewPCG(f.random.Uint64(), 0)),
+		}),
+		verified: map[string]uint64{},
+		idle:     map[*host][]*connection{},
+	}
+}
+
+// checkIn reports to the register and follows its advice, again and again.
+func (m *mirror) checkIn() {
+	if m.gone() {
+		return
+	}
+	report := fleet.Report{
+		URL: m.url, Relay: m.Relay, Mesh: true, Advised: m.advised, Version: m.whole,
+		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate())},
+		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
+		Share:     m.share, SourcesSum: fleet.SumOf(m.candidates), Received: m.verified,
+	}
+	if m.boasts() {
+		report.Link.Down = 100_000 * mbit
+	}
+	var advice fleet.Advice
+	var err error
+	m.inRegister(func() { advice, err = m.register.CheckIn(m.name, report, m.now()) })
+	if err != nil {
+		panic(err) // the report is the simulator's own
+	}
+	m.verified = map[string]uint64{}
+	if len(advice.Sources) > 0 {
+		m.candidates = advice.Sources
+	}
+	m.share = advice.Share
+	m.scheduler.SetShare(schedule.Arc(m.share))
+	if m.advised {
+		m.arrange()
+	} else {
+		m.advised = true
+		m.every(reviewPeersEvery, m.arrange)
+	}
+	// A version that no source has spoken of is asked of the origin.
+	newest := m.origins[0].newest
+	m.after(time.Second, func() { m.hear(newest) })
+	m.after(advice.Next*3/5+m.upTo(advice.Next*2/5), m.checkIn)
+}
+
+// arrange chooses the peers, and listens to their offers.
+func (m *mirror) arrange() {
+	m.peers.Review(m.scheduler.Standings(m.now()), m.now())
+	var specs []schedule.Spec
+	var followed []*host
+	for _, url := range m.peers.Choose(m.candidates, units.Rate(m.scheduler.Rate())) {
+		specs = append(specs, schedule.Spec{Name: url, Role: schedule.Peer})
+		followed = append(followed, m.byURL[url])
+	}
+	if !m.share.Empty() || len(followed) < 2 {
+		followed = append(followed, m.origins...)
+	}
+	for _, node := range m.origins {
+		specs = append(specs, schedule.Spec{Name: node.url, Role: schedule.LastResort})
+		for !m.share.Empty() && len(m.idle[node]) <= int(m.share.Width*warmRing)/originNodes && m.jobs == 0 {
+			m.idle[node] = append(m.idle[node], m.connect(node, &m.host))
+		}
+	}
+	m.scheduler.SetSources(specs, m.now())
+
+	for _, old := range m.followed {
+		if !slices.Contains(followed, old) {
+			old.followers = slices.DeleteFunc(old.followers, func(other *mirror) bool { return other == m })
+		}
+	}
+	for _, source := range followed {
+		if source.fault == Dead {
+			m.scheduler.Source(source.url).Failed(m.now())
+		} else if !slices.Contains(m.followed, source) {
+			m.follow(source)
+		}
+	}
+	m.followed = followed
+	m.step()
+}
+
+// follow opens a stream of offers, whose first names all that has arrived since
+// the source's last whole version.
+func (m *mirror) follow(source *host) {
+	source.followers = append(source.followers, m)
+	if source.gone() {
+		return
+	}
+	m.scheduler.Source(source.url).SawRoundTrip(m.delay(&m.host, source)+m.delay(source, &m.host), m.now())
+	var hints []object.Hint
+	for i := m.versions[source.whole].objects; i < len(source.held); i++ {
+		if source.held[i] {
+			hints = append(hints, m.objects[i].ID.Hint())
+		}
+	}
+	m.offer(source, m, hints, 3*m.pathBetween(source, &m.host).roundTrip/2)
+}
+
+// announce tells a host's followers of its newest and whole versions.
+func (f *Fleet) announce(from *host) {
+	for _, follower := range from.followers {
+		f.offer(from, follower, nil, 0)
+	}
+}
+
+// offer sends one message of a stream of offers, after a wait.
+func (f *Fleet) offer(from *host, to *mirror, hints []object.Hint, wait time.Duration) {
+	if from.gone() {
+		return
+	}
+	newest := from.newest
+	whole := from.whole
+	if from.boasts() {
+		whole = newest
+	}
+	f.after(wait+f.delay(from, &to.host), func() {
+		if !slices.Contains(to.followed, from) {
+			return
+		}
+		if to.scheduler.Offer(to.scheduler.Source(from.url), whole, hints) {
+			to.step()
+		}
+		switch {
+		case newest <= to.newest:
+		case from == to.announcer():
+			to.hear(newest)
+		default:
+			f.after(headStart+f.pathBetween(from, &to.host).roundTrip, func() { to.hear(newest) })
+		}
+	})
+}
+
+// announcer is the source whose announcements come unasked.
+func (m *mirror) announcer() *host {
+	if !m.share.Empty() {
+		return m.origins[0]
+	}
+	return m.followed[0]
+}
+
+func (m *mirror) hear(version uint64) {
+	if version > m.newest && !m.gone() {
+		m.newest = version
+		m.announce(&m.host)
+		m.advance()
+		m.step()
+	}
+}
+
+// advance switches to the target once it is whole, and keeps a few steps of it wanted.
+func (m *mirror) advance() {
+	if m.jobs == 0 && m.planned == m.versions[m.target].objects {
+		for ; m.whole < m.target; m.whole++ {
+			m.switches = append(m.switches, m.elapsed)
+		}
+		m.announce(&m.host)
+		m.target = m.newest
+	}
+	end := m.versions[m.target].objects
+	for m.planned < end && m.jobs < max(aheadSteps, 3*m.scheduler.Window()/stepBytes) {
+		first := m.planned
+		for bytes := 0; bytes < stepBytes && m.planned < end; m.planned++ {
+			bytes += m.objects[m.planned].Size
+		}
+		m.jobs++
+		m.scheduler.Add(schedule.Batch{Items: m.objects[first:m.planned], Version: m.target}, m.now())
+	}
+}
+
+// store keeps an object, and offers it along with any that soon follow.
+func (m *mirror) store(want *schedule.Want) {
+	m.held[indexOf(want)] = true
+	m.hints = append(m.hints, want.ID.Hint())
+	if len(m.hints) > 1 {
+		return
+	}
+	m.after(offerGap, func() {
+		for _, follower := range m.followers {
+			m.offer(&m.host, follower, m.hints, 0)
+		}
+		m.hints = nil
+	})
+}
+
+// retry wants again, after a pause, what a job failed to get.
+func (m *mirror) retry(job *schedule.Job) {
+	batch := schedule.Batch{Version: job.Version}
+	for _, want := range job.Wants() {
+		if i := indexOf(want); !m.held[i] {
+			batch.Items = append(batch.Items, m.objects[i])
+		}
+	}
+	m.remove(job)
+	m.after(retryAfter, func() {
+		m.scheduler.Add(batch, m.now())
+		m.step()
+	})
+}
+
+func (m *mirror) remove(job *schedule.Job) {
+	m.scheduler.Remove(job, m.now())
+	for _, r := range m.running {
+		if r.Job == job && !r.Complete() {
+			r.cancel()
+		}
+	}
+}
+
+// step carries out the scheduler's plan.
+func (m *mirror) step() {
+	if m.gone() {
+		return
+	}
+	now := m.now()
+	for _, r := range m.running {
+		m.scheduler.Progress(r.Request, r.progress, now)
+	}
+	plan := m.scheduler.Next(now)
+	for _, r := range m.running {
+		if slices.Contains(plan.Cancel, r.Request) {
+			r.cancel()
+		}
+	}
+	for _, planned := range plan.Start {
+		m.start(planned)
+	}
+	for _, job := range plan.Failed {
+		m.retry(job)
+	}
+	m.wakeAt = plan.Wake
+	if !plan.Wake.IsZero() {
+		m.after(plan.Wake.Sub(now), func() {
+			if m.wakeAt.Equal(plan.Wake) {
+				m.step()
+			}
+		})
+	}
+}

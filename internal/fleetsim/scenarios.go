@@ -1,0 +1,98 @@
+package fleetsim
+
+import (
+	"slices"
+	"time"
+)
+
+// The sizes of the changes, in bytes.
+const (
+	Routine = 10e6
+	small   = 1e6
+	large   = 1e9
+)
+
+// Scenario is something that happens to a new fleet.
+type Scenario struct {
+	Name, Shows string
+	// Run returns the results of the changes that it measures, added together.
+	Run func(f *Fleet, publishes int) Result
+}
+
+// Scenarios are those of slipway-lab simulate.
+var Scenarios = []Scenario{
+	{"routine", "changes of 10 MB", func(f *Fleet, publishes int) Result {
+		f.Settle()
+		return f.repeat(publishes, Routine)
+	}},
+	{"small", "changes of 1 MB", func(f *Fleet, publishes int) Result {
+		f.Settle()
+		return f.repeat(publishes, small)
+	}},
+	{"first", "the first routine change, before any link has been measured", func(f *Fleet, _ int) Result {
+		f.Run(20 * time.Second)
+		return f.repeat(1, Routine)
+	}},
+	{"large", "a change of 1 GB", func(f *Fleet, _ int) Result {
+		f.Settle()
+		return f.Spread(large, 10*time.Minute, 0)
+	}},
+	{"cold", "every mirror starts at once, and copies 1 GB", func(f *Fleet, _ int) Result {
+		return f.Spread(large, 10*time.Minute, 0)
+	}},
+	{"frozen", "a tenth of the fast mirrors freeze as a routine change is published", func(f *Fleet, _ int) Result {
+		f.Settle()
+		f.strike(Frozen)
+		return f.repeat(1, Routine)
+	}},
+	{"busy", "each uplink drops to a tenth in one 10 s spell out of ten", func(f *Fleet, publishes int) Result {
+		f.Settle()
+		f.every(10*time.Second, func() {
+			for i := range f.mirrors {
+				f.SetFault(i, Sound)
+			}
+			f.strike(Busy)
+		})
+		return f.repeat(publishes, Routine)
+	}},
+	{"trickling", "a tenth of the fast mirrors claim the best links and every version, and trickle", boasting(Trickling)},
+	{"withholding", "they claim the same, and send nothing", boasting(Withholding)},
+}
+
+func boasting(fault Fault) func(*Fleet, int) Result {
+	return func(f *Fleet, publishes int) Result {
+		f.Settle()
+		f.strike(fault)
+		f.Run(20 * time.Second) // for their claims to be believed
+		return f.repeat(publishes, Routine)
+	}
+}
+
+// Settle runs a new fleet until its links are measured and its seeds chosen.
+func (f *Fleet) Settle() {
+	f.Run(20 * time.Second)
+	f.repeat(2, Routine)
+}
+
+// strike gives a fault to a random tenth of the fast mirrors.
+func (f *Fleet) strike(fault Fault) {
+	fast := slices.DeleteFunc(f.random.Perm(len(f.mirrors)), func(i int) bool { return f.mirrors[i].Link < Fast })
+	for _, i := range fast[:len(fast)/10] {
+		f.SetFault(i, fault)
+	}
+}
+
+// repeat spreads that many changes, far enough apart for the slowest link.
+func (f *Fleet) repeat(publishes, bytes int) (sum Result) {
+	n := float64(publishes)
+	for range publishes {
+		r := f.Spread(bytes, time.Minute, 100*time.Second)
+		sum.Lags = append(sum.Lags, r.Lags...)
+		sum.Copies += r.Copies / n
+		sum.Received += r.Received / n
+		sum.Requests += r.Requests / n
+		sum.Opened += r.Opened / n
+	}
+	slices.Sort(sum.Lags)
+	return sum
+}
