@@ -36,7 +36,7 @@ func (r *request) receivePart(want *schedule.Want, part object.Part) error {
 	defer release()
 	if err != nil {
 		r.pool.note(func(time.Time) { r.pool.scheduler.Mismatched(want) })
-		return nil //nolint:nilerr // it is not yet known whose fault this is
+		return nil // it is not yet known whose fault this is
 	}
 	return r.deliver(want, o)
 }
@@ -71,17 +71,22 @@ func (a assembly) join(buf []byte) object.Record {
 	return record
 }
 
-// settle compares the parts with the right object. A source whose part differs
-// has lied, or stores the object in another form; its whole objects will show which.
-func (a assembly) settle(right object.Record, now time.Time) {
+// settle compares the parts with the right object. A raw part that differs is a
+// lie. A compressed one may come from another compressor; whole objects will show.
+func (a assembly) settle(right object.Object, now time.Time) {
 	for _, part := range a {
 		if part.from == nil {
 			continue
 		}
-		start, end := object.PartBounds(len(right.Data), part.Index, len(a))
-		if part.Codec == right.Codec && part.Size == right.Size && bytes.Equal(part.Data, right.Data[start:end]) {
+		span := object.Span{From: part.Index, To: part.Index + 1, Of: len(a)}
+		switch {
+		case part.Size != right.Size:
+			part.from.Lied(now)
+		case part.Codec == right.Codec && bytes.Equal(part.Data, span.Cut(right.Data)):
 			part.from.Verified += uint64(len(part.Data))
-		} else {
+		case part.Codec == object.Raw && !bytes.Equal(part.Data, span.Cut(right.Plain)):
+			part.from.Lied(now)
+		default:
 			part.from.AvoidParts(now)
 		}
 	}

@@ -111,7 +111,7 @@ func (r *request) deliver(want *schedule.Want, o object.Object) error {
 	var first, last bool
 	r.pool.note(func(now time.Time) {
 		if a := r.job.assemblies[want]; a != nil {
-			a.settle(o.Record, now)
+			a.settle(o, now)
 			delete(r.job.assemblies, want)
 		}
 		first = r.pool.scheduler.Got(r.Request, want)

@@ -61,7 +61,9 @@ type server struct {
 	noParts   bool  // it is of release 0.3.0
 	cap       int64 // on requests at once, unless 0
 
+	mu       sync.Mutex // for objects, where a test adds to them
 	running  atomic.Int64
+	refused  atomic.Int64
 	requests atomic.Int64
 	sent     atomic.Int64
 }
@@ -80,6 +82,7 @@ func (s *server) answer(ctx context.Context, send func() error) error {
 		return err
 	}
 	if refused {
+		s.refused.Add(1)
 		return wire.ErrBusy
 	}
 	if err := s.pipe.carry(ctx, 100); err != nil {
@@ -90,7 +93,9 @@ func (s *server) answer(ctx context.Context, send func() error) error {
 }
 
 func (s *server) record(ctx context.Context, id object.ID) (r object.Record, err error) {
+	s.mu.Lock()
 	r, held := s.objects[id]
+	s.mu.Unlock()
 	if !held {
 		r = object.Record{ID: id, Codec: object.Missing}
 	}
@@ -115,7 +120,9 @@ func (s *server) Objects(ctx context.Context, ids []object.ID, _ time.Duration, 
 	return s.answer(ctx, func() error {
 		for _, id := range ids {
 			r, err := s.record(ctx, id)
-			if err == nil {
+			if err == nil && r.Codec == object.Missing {
+				err = s.carry(ctx, r.AppendHeader(nil))
+			} else if err == nil {
 				err = s.carry(ctx, r.Data)
 			}
 			if err == nil {

@@ -61,6 +61,7 @@ type SourceStats struct {
 	Latency   time.Duration // how long a small request is expected to take
 	Verified  uint64        // bytes of right objects
 	Failures  int           // outages since it last answered well
+	Cramped   bool          // it allows few connections
 	Lied      bool          // it is backed off for sending wrong bytes
 }
 
@@ -75,6 +76,7 @@ func (p *Pool) Stats() (stats []SourceStats) {
 				Latency:   s.Latency(now),
 				Verified:  s.Verified,
 				Failures:  s.Failures(),
+				Cramped:   s.Cramped(now),
 				Lied:      s.Banned(now),
 			})
 		}

@@ -8,6 +8,7 @@
 package fleetsim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -74,7 +75,9 @@ type Options struct {
 	Mirrors []Spec
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
-	Seed uint64
+	// Trickle is what a Trickling relay sends to all its followers; by default 600 kB/s.
+	Trickle units.Rate
+	Seed    uint64
 }
 
 // Fault is how a host misbehaves.
@@ -89,13 +92,11 @@ const (
 	Frozen
 	// Busy hosts have a tenth of their uplink.
 	Busy
-	// Trickling relays claim the best of links and every version, and send at trickleRate.
+	// Trickling relays claim the best of links and every version, and send slowly.
 	Trickling
 	// Withholding relays claim the same, and then say that they lack each object.
 	Withholding
 )
-
-const trickleRate = 600e3 // bytes a second, to all followers
 
 // host is a mirror or an origin node, as others see it.
 type host struct {
@@ -200,7 +201,7 @@ func (f *Fleet) SetFault(i int, fault Fault) {
 	case Busy:
 		m.up.rate = float64(m.Link) / 2 / 10
 	case Trickling:
-		m.up.rate = trickleRate
+		m.up.rate = float64(cmp.Or(f.options.Trickle, 600e3))
 	default:
 		m.up.rate = float64(m.Link) / 2
 	}

@@ -20,7 +20,9 @@ const (
 	aheadSteps       = 8
 	retryAfter       = 250 * ms
 	idleTimeout      = 20 * time.Second
-	warmRing         = 256
+	warmRing         = 900
+	mostWarm         = 32
+	warmFrom         = 40 * ms
 )
 
 // mirror does what packages mirror, transfer and fetch do around a scheduler.
@@ -114,9 +116,7 @@ func (m *mirror) arrange() {
 	}
 	for _, node := range m.origins {
 		specs = append(specs, schedule.Spec{Name: node.url, Role: schedule.LastResort})
-		for !m.share.Empty() && len(m.idle[node]) <= int(m.share.Width*warmRing)/originNodes && m.jobs == 0 {
-			m.idle[node] = append(m.idle[node], m.connect(node, &m.host))
-		}
+		m.keepWarm(node)
 	}
 	m.scheduler.SetSources(specs, m.now())
 
@@ -134,6 +134,15 @@ func (m *mirror) arrange() {
 	}
 	m.followed = followed
 	m.step()
+}
+
+func (m *mirror) keepWarm(node *host) {
+	if m.share.Empty() || m.jobs > 0 || m.pathBetween(node, &m.host).roundTrip < warmFrom {
+		return
+	}
+	for len(m.idle[node]) < min(1+int(m.share.Width*warmRing)/originNodes, mostWarm) {
+		m.idle[node] = append(m.idle[node], m.connect(node, &m.host))
+	}
 }
 
 // follow opens a stream of offers, whose first names all that has arrived since

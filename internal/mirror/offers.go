@@ -2,11 +2,14 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
@@ -20,6 +23,13 @@ const (
 	// headStart is how long the announcer has to bring a version that a peer has
 	// spoken of, before that peer is asked. Each further peer waits as long again.
 	headStart = 100 * time.Millisecond
+
+	// A source's hints are read no faster than one for each bytesPerHint that the link
+	// carries, which is about 1% of it. So one that floods costs little, and one that
+	// is much faster than this mirror leaves some out. An offer itself counts as offerCost.
+	bytesPerHint  = 400
+	leastHintRate = 1000 // a second
+	offerCost     = 2
 
 	// A distant seed keeps connections open to the origin: its share of warmRing, and
 	// up to mostWarm to each node. A new one would cost every publish a round trip on
@@ -77,6 +87,7 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 	}
 
 	retry := backoff{longest: 2 * time.Second}
+	pace := rate.NewLimiter(leastHintRate, 2*wire.MaxHints)
 	for {
 		began := time.Now()
 		recovered := sync.OnceFunc(func() { pool.Recovered(source) })
@@ -89,6 +100,8 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 				default:
 				}
 			}
+			pace.SetLimit(max(leastHintRate, rate.Limit(pool.Rate()/bytesPerHint)))
+			_ = pace.WaitN(ctx, len(offer.Hints)+offerCost) // fails only once ctx has ended
 		})
 		if ctx.Err() != nil {
 			return
@@ -97,7 +110,9 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 			retry.reset()
 		}
 		m.log.Debug("a source's offers broke off", "source", source.String(), "error", err)
-		pool.BackOff(source, err)
+		if !errors.Is(err, wire.ErrBusy) { // the mirror's own requests may have filled a cap
+			pool.BackOff(source, err)
+		}
 		retry.pause(ctx)
 	}
 }

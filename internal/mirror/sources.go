@@ -103,13 +103,25 @@ func (s *sources) arrange() {
 		}
 	}
 	s.pool.Use(fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)})
-	if s.cancelWatch != nil && s.announcer().String() != s.watched {
-		s.cancelWatch()
-	}
+	s.moveWatch()
 	select {
 	case s.rearranged <- struct{}{}:
 	default:
 	}
+}
+
+// moveWatch ends the watch if it is not on the announcer. The caller holds mu.
+func (s *sources) moveWatch() {
+	if s.cancelWatch != nil && s.announcer().String() != s.watched {
+		s.cancelWatch()
+	}
+}
+
+// reviewWatch frees the watch's connection, if a transfer has found that it needs it.
+func (s *sources) reviewWatch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.moveWatch()
 }
 
 func (s *sources) candidates() []string {
@@ -168,13 +180,13 @@ func (s *sources) followed() []*wire.Client {
 	return s.peers
 }
 
-// announcer is the source to watch for announcements: the first that works, and
-// for a seed an origin node. The caller holds mu.
+// announcer is the source to watch for announcements: the first that works and
+// has a connection to spare, and for a seed an origin node. The caller holds mu.
 func (s *sources) announcer() *wire.Client {
 	stats := s.pool.Stats()
 	for _, stat := range stats {
 		source := stat.Source.(*wire.Client)
-		if stat.Failures == 0 && (s.share.Empty() || slices.Contains(s.originNodes, source)) {
+		if stat.Failures == 0 && !stat.Cramped && (s.share.Empty() || slices.Contains(s.originNodes, source)) {
 			return source
 		}
 	}

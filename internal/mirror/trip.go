@@ -176,6 +176,7 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		}
 		last, lastMoved = now, moved
 
+		f.sources.reviewWatch()
 		f.noteReplaced(ctx, t, f.board.State().Newest.Tree)
 		var err error
 		if now.Sub(begun) >= settlingTime {

@@ -96,11 +96,12 @@ func (w *Want) begun() bool { return w.got|w.asked != 0 }
 
 func (w *Want) divisible() bool { return w.Parts > 1 && !w.whole }
 
-// reopen puts the object back in line, if some of it needs asking for.
+// reopen puts the object first in line, if some of it needs asking for. Others may
+// be waiting for it, and if its parts didn't fit it will show who lied.
 func (w *Want) reopen() {
 	if !w.open && w.unasked() != 0 {
 		w.open = true
-		w.job.open = append(w.job.open, w)
+		w.job.open = slices.Insert(w.job.open, 0, w)
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Scheduler) Offer(peer *Source, whole uint64, hints []object.Hint) (want
 		if peer.whole < job.Version && job.Version <= whole {
 			wanted = true
 			for _, want := range job.wants {
-				want.refused &^= peer.bit // it may have received them since
+				want.offeredBy(peer)
 			}
 		}
 	}
@@ -43,12 +43,23 @@ func (s *Scheduler) Offer(peer *Source, whole uint64, hints []object.Hint) (want
 	for _, hint := range hints {
 		peer.offers.add(hint)
 		for _, want := range s.awaited[hint] {
-			want.offered |= peer.bit
-			want.refused &^= peer.bit
+			want.offeredBy(peer)
 			wanted = true
 		}
 	}
 	return wanted
+}
+
+// offeredBy notes an offer. The peer may have received the object since it last
+// lacked it. But one that has broken its word is not believed again, or it could
+// keep the receiver asking for ever. A last resort is asked by share, not by offer.
+func (w *Want) offeredBy(peer *Source) {
+	if w.offered&peer.bit == 0 {
+		w.refused &^= peer.bit
+	}
+	if peer.Role != LastResort {
+		w.offered |= peer.bit
+	}
 }
 
 // await matches an object against past offers, and those to come.
@@ -57,7 +68,7 @@ func (s *Scheduler) await(w *Want) {
 	s.awaited[hint] = append(s.awaited[hint], w)
 	for _, source := range s.sources {
 		if source.offers.has(hint) {
-			w.offered |= source.bit
+			w.offeredBy(source)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// A peer that fails twice running, or is one too many of the slow, is rested.
 	failedRest = 30 * time.Second
 	slowRest   = 5 * time.Minute
+	// A liar spoils all that is under way before it is found, so it rests for many publishes.
+	liarRest = time.Hour
 )
 
 // Peers chooses a mirror's peers among its candidates. The zero value is ready to use.
@@ -52,9 +54,16 @@ func (p *Peers) Rested(name string) bool {
 	return rested
 }
 
+// Cramped reports whether the source allows so few connections that none can be
+// spared for anything but objects and offers.
+func (s *Source) Cramped(now time.Time) bool {
+	return s.refusals > 0 || s.mostRequests(now) < firstLimit
+}
+
 // Standing is how one peer has done.
 type Standing struct {
 	name    string
+	lied    bool
 	failing bool
 	latency time.Duration // zero until it has been heard from
 }
@@ -65,7 +74,7 @@ func (s *Scheduler) Standings(now time.Time) (standings []Standing) {
 		if source.Role != Peer {
 			continue
 		}
-		standing := Standing{name: source.Name, failing: source.Banned(now) || source.failures >= 2}
+		standing := Standing{name: source.Name, lied: source.Banned(now), failing: source.failures >= 2}
 		if source.RoundTrip() > 0 {
 			standing.latency = source.Latency(now)
 		}
@@ -85,6 +94,8 @@ func (p *Peers) Review(standings []Standing, now time.Time) {
 	var heard []Standing
 	for _, peer := range standings {
 		switch {
+		case peer.lied:
+			p.rested[peer.name] = now.Add(liarRest)
 		case peer.failing:
 			p.rested[peer.name] = now.Add(failedRest)
 		case peer.latency > 0:

@@ -83,7 +83,7 @@ func (c *Client) Parts(ctx context.Context, id object.ID, span object.Span, each
 	query.Set("from", strconv.Itoa(span.From))
 	query.Set("to", strconv.Itoa(span.To))
 	query.Set("of", strconv.Itoa(span.Of))
-	return c.do(ctx, request{path: PathParts + id.String(), query: query, versioned: true}, func(body io.Reader) error {
+	return c.do(ctx, request{path: PathParts + id.String(), query: query, versioned: true, once: true}, func(body io.Reader) error {
 		r := bufio.NewReaderSize(body, 2*object.MaxHeaderSize) // the data goes straight to its part
 		err := object.ReadParts(r, id, span, func(part object.Part) error {
 			if err := each(part); err != nil {
@@ -130,7 +130,7 @@ func NewMirrorClient(baseURL string, hc *http.Client) *Client {
 // Ping makes the smallest request that there is, which opens a connection or
 // keeps one open.
 func (c *Client) Ping(ctx context.Context) error {
-	return c.do(ctx, request{path: PathObjects, query: c.relayQuery(), body: make([]byte, IDSize), versioned: true}, func(body io.Reader) error {
+	return c.do(ctx, request{path: PathObjects, query: c.relayQuery(), body: make([]byte, IDSize), versioned: true, once: true}, func(body io.Reader) error {
 		_, err := io.CopyN(io.Discard, body, int64(object.MaxHeaderSize))
 		if errors.Is(err, io.EOF) {
 			return nil

@@ -67,6 +67,7 @@ type request struct {
 	body      []byte        // makes it a POST
 	silence   time.Duration // how long the server was asked to wait
 	versioned bool          // the reply must name our Protocol
+	once      bool          // the caller has its own answer to ErrBusy
 }
 
 // callerError marks a callback's error, which says nothing about the server.
@@ -93,7 +94,7 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 		return fail.As(kind, "%s%s: %w", c.base, req.path, err)
 	}
 
-	resp, err := c.send(ctx, req)
+	resp, err := c.sendPatiently(ctx, req)
 	if err != nil {
 		return broken(fail.ErrUnavailable, err)
 	}
@@ -141,7 +142,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	client := *c.http
 	client.CheckRedirect = c.followRedirect(req.path)
 	resp, err := doCoalesced(&client, r)
-	if err != nil && ctx.Err() == nil {
+	if ctx.Err() == nil && (err != nil || resp.StatusCode != http.StatusOK) {
 		c.moved.Store(nil) // it may have moved again
 	}
 	return resp, err
