@@ -132,7 +132,6 @@ func (t *connTable) begin(c *conn, from netip.Addr, class trafficClass, now time
 		}
 		t.leave(evicted)
 	}
-	t.leave(c)
 	return t.enter(c, from, slot{busy: true, class: class, since: now}), evicted
 }
 
@@ -156,7 +155,6 @@ func (t *connTable) end(c *conn, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.conns[c]; s != nil {
-		t.leave(c)
 		t.enter(c, c.peer, slot{class: s.class, since: now})
 	}
 }
@@ -180,6 +178,7 @@ func (t *connTable) len() int {
 	return len(t.conns)
 }
 
+// enter gives a connection a slot, in place of any that it had.
 func (t *connTable) enter(c *conn, address netip.Addr, s slot) *host {
 	s.host = t.hosts[address]
 	if s.host == nil {
@@ -193,8 +192,9 @@ func (t *connTable) enter(c *conn, address netip.Addr, s slot) *host {
 		}
 		t.hosts[address] = s.host
 	}
-	t.conns[c] = &s
 	t.count(&s, 1)
+	t.leave(c) // after counting, so that a host with one connection isn't made anew
+	t.conns[c] = &s
 	return s.host
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -46,10 +45,8 @@ const (
 	isCompressible // the store found it worth compressing
 )
 
-// scratchpad has room for most small files and nodes.
-type scratchpad [16 << 10]byte
-
-var scratches = sync.Pool{New: func() any { return new(scratchpad) }}
+// tinyFile is the most that any response may hold of a file, beyond limits.smallFiles.
+const tinyFile = 16 << 10
 
 // content is what a response needs to know of a file.
 type content struct {
@@ -99,8 +96,8 @@ func (s *Server) miss(ctx context.Context, read func(scratch []byte) error) erro
 		return err
 	}
 	defer s.limits.misses.Release(1)
-	scratch := scratches.Get().(*scratchpad)
-	defer scratches.Put(scratch)
+	scratch := object.BorrowBuffer()
+	defer scratch.Return()
 	return read(scratch[:])
 }
 
@@ -175,7 +172,7 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 	c.compressible = traits&isCompressible != 0
 	c.plain = kept[:len(kept)-1]
 	c.small = uint64(len(c.plain)) == c.file.Size && c.file.Tree.IsZero()
-	if c.small && len(c.plain) > len(scratchpad{}) {
+	if c.small && len(c.plain) > tinyFile {
 		// It and its zstd frame may outlast their places in the cache, for as long as
 		// the client likes. With no memory free for that, it is sent as a large file is.
 		cost := 2 * int64(len(c.plain))
@@ -195,10 +192,9 @@ func (s *Server) close(c *content) {
 	}
 }
 
-// readContent returns what the cache keeps of a file.
+// readContent returns what the cache keeps of a file, in scratch's memory.
 func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch []byte) ([]byte, error) {
 	var first object.Object
-	var kept []byte
 	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
 		if err != nil {
 			return nil, err
@@ -208,15 +204,16 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch [
 		}
 		break
 	}
-	if first.ID == file.Sum && first.Size <= smallFile {
-		kept = first.Plain
-	}
 	var traits byte
 	if strings.HasPrefix(http.DetectContentType(first.Plain), "text/") {
 		traits |= isText
 	}
 	if first.Codec != object.Raw {
 		traits |= isCompressible
+	}
+	kept := scratch[:0]
+	if first.ID == file.Sum && first.Size <= smallFile {
+		kept = append(kept, first.Plain...)
 	}
 	return append(kept, traits), nil
 }
