@@ -2,6 +2,7 @@ package delta
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"maps"
@@ -104,6 +105,7 @@ func TestPatchesFollowTheEdit(t *testing.T) {
 	}
 	text := testindex.Text(1, 30_000)
 	edited := testindex.Text(1, 30_000, 10, 9000, 22_000)
+	compressed := testindex.Gzip(text)
 	members := func(text []byte) []byte { return testindex.Gzip(slices.Collect(slices.Chunk(text, 1<<20))...) }
 	for name, c := range map[string]struct {
 		older, newer []byte
@@ -113,10 +115,10 @@ func TestPatchesFollowTheEdit(t *testing.T) {
 		"every chunk edited": {noise, testindex.Touch(noise, everyChunk...), 20_000},
 		"grown and edited":   {noise[:3<<20], slices.Concat(noise[9<<20:][:1000], testindex.Touch(noise[:3<<20], everyChunk[:48]...)), 4000},
 		"text":               {text, edited, 600},
-		"gzip":               {testindex.Gzip(text), testindex.Gzip(edited), 30_000},
+		"gzip":               {compressed, testindex.Gzip(edited), 30_000},
 		"gzip members":       {members(text), members(edited), 50_000},
 		"small gzip":         {testindex.Gzip(testindex.Text(1, 400)), testindex.Gzip(testindex.Text(1, 400, 390)), 800},
-		"damaged gzip":       {testindex.Gzip(text)[:1<<20], testindex.Touch(testindex.Gzip(text)[:1<<20], 500_000), 200},
+		"damaged gzip":       {compressed[:1<<20], testindex.Touch(compressed[:1<<20], 500_000), 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			change := newChange(t, c.older, c.newer)
@@ -142,10 +144,19 @@ func (c *counting) Get(ctx context.Context, id object.ID) (object.Object, error)
 	return o, err
 }
 
+// stored is what gzip makes of noise, without the time that it takes to find that out.
+func stored(noise []byte) []byte {
+	var file bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)
+	_, _ = w.Write(noise)
+	_ = w.Close()
+	return file.Bytes()
+}
+
 func TestUnrelatedFilesAreRejectedFromASample(t *testing.T) {
 	for name, files := range map[string][2][]byte{
 		"noise": {testindex.Noise(1, 16<<20), testindex.Noise(2, 16<<20)},
-		"gzip":  {testindex.Gzip(testindex.Noise(1, 16<<20)), testindex.Gzip(testindex.Noise(2, 16<<20))},
+		"gzip":  {stored(testindex.Noise(1, 16<<20)), stored(testindex.Noise(2, 16<<20))},
 	} {
 		held := &counting{objects: objects{}}
 		var patch bytes.Buffer

@@ -28,6 +28,8 @@ import (
 const (
 	// fetchGrace allows for the round trips of fetching a patch.
 	fetchGrace = time.Second
+	// passOnFor is how much longer a patch that came too late is fetched for other mirrors.
+	passOnFor = time.Minute
 	// fetchesAtOnce is how many patches of a chain are fetched side by side.
 	fetchesAtOnce = 8
 	// assumedRate is a link's bytes a second until it has been measured. It is low,
@@ -222,9 +224,12 @@ func (a *attempt) isOver() bool {
 
 // fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
 func (f *Follower) fetch(a *attempt, chain bulletin.PatchNotes) error {
-	group, ctx := errgroup.WithContext(f.ctx)
+	whole := a.link.TimeFor(replacedBy(chain))
+	defer time.AfterFunc(whole+fetchGrace, a.giveUp).Stop()
+	ctx, cancel := context.WithTimeout(f.ctx, whole+passOnFor)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
-	defer time.AfterFunc(a.link.TimeFor(replacedBy(chain))+fetchGrace, a.giveUp).Stop()
 	for _, p := range chain {
 		group.Go(func() error {
 			return transfer.Sync(ctx, f.store, f.pool, p.Tree, transfer.SyncOptions{Version: p.Version})

@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
@@ -75,10 +76,11 @@ func (s shelf) keep(p trust.SignedPatch) error {
 	return s.store.SetMeta(nameOf(p.Version), p.Note)
 }
 
-// Sweep lets go of the patches whose versions have expired, and shreds those that
-// may hold bytes which have been taken down.
+// Sweep lets go of the patches whose versions have expired or are too far back for
+// any chain, and shreds those that may hold bytes which have been taken down.
 func (s shelf) Sweep() error {
-	for _, version := range s.versions() {
+	versions := s.versions()
+	for i, version := range versions {
 		if s.board.State().Takedowns.CoversPatch(version) {
 			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Shred(nameOf(version))); err != nil {
 				return err
@@ -89,7 +91,7 @@ func (s shelf) Sweep() error {
 		if err == nil {
 			release()
 		}
-		if !errors.Is(err, fail.ErrExpired) {
+		if !errors.Is(err, fail.ErrExpired) && len(versions)-i <= wire.MaxPatchNotes {
 			continue
 		}
 		s.board.DropPatches(version)
