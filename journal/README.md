@@ -35,6 +35,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
 | | [pacing](pacing.md) | Why was a long, fast link not full, and how fast should a mirror ask? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
+| | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
