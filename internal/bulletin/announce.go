@@ -29,11 +29,11 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	if !w.Nodes || w.After == 0 || s.Newest.Version <= w.After {
 		return a, nil
 	}
-	var pack func() (parcel, bool)
+	var build func() (nodeSet, bool)
 	if old, known := b.treeOf(w.After); known {
-		pack = func() (parcel, bool) { return b.pack(old, s.Newest.Tree) }
+		build = func() (nodeSet, bool) { return b.buildNodeSet(old, s.Newest.Tree) }
 	}
-	p := b.parcels.get(span{w.After, s.Newest.Version}, pack)
+	p := b.nodeSets.get(span{w.After, s.Newest.Version}, build)
 	a.Patched = w.Patch && p.patch != nil
 	if a.Patched {
 		return a, p.patch
@@ -45,7 +45,7 @@ func (b *Board) treeOf(version uint64) (object.ID, bool) {
 	b.mu.Lock()
 	recent := b.recent
 	b.mu.Unlock()
-	if i := slices.IndexFunc(recent, func(s sighting) bool { return s.version == version }); i >= 0 {
+	if i := slices.IndexFunc(recent, func(s postedRoot) bool { return s.version == version }); i >= 0 {
 		return recent[i].tree, true
 	}
 	root, release, err := b.store.Acquire(version)
@@ -59,41 +59,41 @@ func (b *Board) treeOf(version uint64) (object.ID, bool) {
 // span is a follower's version and the one announced to it.
 type span struct{ from, to uint64 }
 
-// parcels remembers those of the last few spans, so that each is worked out
-// once however many watchers want it.
-type parcels struct {
+// nodeSetCache holds the node sets of the last few spans, so that each is built once however
+// many watchers want it.
+type nodeSetCache struct {
 	mu     sync.Mutex
-	recent []*shelved // oldest first
+	recent []*cachedNodeSet // oldest first
 }
 
-type shelved struct {
+type cachedNodeSet struct {
 	span
-	parcel func() parcel // computed on first use
+	nodes func() nodeSet // computed on first use
 }
 
-// maxParcels bounds the memory, at wire.MaxAnnouncedBytes for each form of each.
-const maxParcels = 8
+// maxNodeSets bounds the memory, at wire.MaxAnnouncedBytes for each form of each.
+const maxNodeSets = 8
 
-// offer supplies a span's parcel ready made.
-func (ps *parcels) offer(s span, p parcel) {
+// put supplies a span's node set ready made.
+func (ps *nodeSetCache) put(s span, p nodeSet) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.add(&shelved{s, func() parcel { return p }})
+	ps.add(&cachedNodeSet{s, func() nodeSet { return p }})
 }
 
-// get returns a span's parcel, calling pack, unless it is nil, if nobody has.
-// A result that isn't final serves only those already waiting for it.
-func (ps *parcels) get(s span, pack func() (p parcel, final bool)) parcel {
+// get returns a span's node set. If that is not cached, get calls build, unless it is nil. A
+// result that isn't final goes only to the callers already waiting for it, and is not cached.
+func (ps *nodeSetCache) get(s span, build func() (p nodeSet, final bool)) nodeSet {
 	ps.mu.Lock()
-	found := &shelved{span: s}
-	if i := slices.IndexFunc(ps.recent, func(e *shelved) bool { return e.span == s }); i >= 0 {
+	found := &cachedNodeSet{span: s}
+	if i := slices.IndexFunc(ps.recent, func(e *cachedNodeSet) bool { return e.span == s }); i >= 0 {
 		found = ps.recent[i]
-	} else if pack == nil {
+	} else if build == nil {
 		ps.mu.Unlock()
-		return parcel{}
+		return nodeSet{}
 	} else {
-		found.parcel = sync.OnceValue(func() parcel {
-			p, final := pack()
+		found.nodes = sync.OnceValue(func() nodeSet {
+			p, final := build()
 			if !final {
 				ps.forget(found)
 			}
@@ -102,19 +102,19 @@ func (ps *parcels) get(s span, pack func() (p parcel, final bool)) parcel {
 		ps.add(found)
 	}
 	ps.mu.Unlock()
-	return found.parcel()
+	return found.nodes()
 }
 
-func (ps *parcels) add(next *shelved) {
-	ps.recent = slices.DeleteFunc(ps.recent, func(e *shelved) bool { return e.span == next.span || e.to < next.to })
+func (ps *nodeSetCache) add(next *cachedNodeSet) {
+	ps.recent = slices.DeleteFunc(ps.recent, func(e *cachedNodeSet) bool { return e.span == next.span || e.to < next.to })
 	ps.recent = append(ps.recent, next)
-	if len(ps.recent) > maxParcels {
+	if len(ps.recent) > maxNodeSets {
 		ps.recent = slices.Delete(ps.recent, 0, 1)
 	}
 }
 
-func (ps *parcels) forget(gone *shelved) {
+func (ps *nodeSetCache) forget(gone *cachedNodeSet) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.recent = slices.DeleteFunc(ps.recent, func(e *shelved) bool { return e == gone })
+	ps.recent = slices.DeleteFunc(ps.recent, func(e *cachedNodeSet) bool { return e == gone })
 }

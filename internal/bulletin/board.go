@@ -73,7 +73,7 @@ func (s *State) MirrorsAt() time.Time {
 type Board struct {
 	store    Store
 	state    atomic.Pointer[State]
-	parcels  parcels
+	nodeSets nodeSetCache
 	arrivals arrivals
 
 	withdrawing sync.Mutex
@@ -81,17 +81,18 @@ type Board struct {
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}
-	recent  []sighting // the last few roots posted, oldest first
+	recent  []postedRoot // the last few roots posted, oldest first
 }
 
-// sighting is a root that the server may announce without ever holding it.
-type sighting struct {
+// postedRoot records a root that was posted. The server may announce it without ever holding
+// that version whole.
+type postedRoot struct {
 	version uint64
 	tree    object.ID
 	at      time.Time
 }
 
-const maxSightings = 256
+const maxPostedRoots = 256
 
 // State returns the Board's current contents. It doesn't block.
 func (b *Board) State() *State { return b.state.Load() }
@@ -184,7 +185,7 @@ func (b *Board) PostRoot(note []byte) (trust.SignedRoot, error) {
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}
-	b.update(func(s *State) bool { return b.sight(s, root) })
+	b.update(func(s *State) bool { return b.advanceNewest(s, root) })
 	return root, nil
 }
 
@@ -195,7 +196,7 @@ func (b *Board) PostWhole(root trust.SignedRoot) {
 		if root.Version <= s.Whole {
 			return false
 		}
-		b.sight(s, root)
+		b.advanceNewest(s, root)
 		if root.Version == s.Newest.Version {
 			b.arrivals.supersede()
 		}
@@ -211,8 +212,8 @@ func (b *Board) PostWhole(root trust.SignedRoot) {
 	})
 }
 
-// sight makes root the newest in s, if it is.
-func (b *Board) sight(s *State, root trust.SignedRoot) bool {
+// advanceNewest makes root the newest in s, if it is.
+func (b *Board) advanceNewest(s *State, root trust.SignedRoot) bool {
 	if root.Version <= s.Newest.Version {
 		return false
 	}
@@ -221,7 +222,7 @@ func (b *Board) sight(s *State, root trust.SignedRoot) bool {
 	if s.BehindSince.IsZero() {
 		s.BehindSince = now
 	}
-	b.recent = append(b.recent[max(0, len(b.recent)+1-maxSightings):], sighting{root.Version, root.Tree, now})
+	b.recent = append(b.recent[max(0, len(b.recent)+1-maxPostedRoots):], postedRoot{root.Version, root.Tree, now})
 	return true
 }
 
@@ -233,7 +234,7 @@ func (b *Board) PostHeartbeat(note []byte) error {
 	}
 	b.update(func(s *State) bool {
 		order := cmp.Or(cmp.Compare(beat.KeySeq, s.Heartbeat.KeySeq), cmp.Compare(beat.Version, s.Heartbeat.Version))
-		if order < 0 || (order == 0 && !Supersedes(beat.Time, s.Heartbeat.Time)) {
+		if order < 0 || (order == 0 && !trust.Supersedes(beat.Time, s.Heartbeat.Time)) {
 			return false
 		}
 		s.Heartbeat = beat
@@ -250,7 +251,7 @@ func (b *Board) PostMirrors(note []byte) error {
 		return err
 	}
 	b.update(func(s *State) bool {
-		if s.MirrorsNote != nil && !list.Time.Equal(s.Mirrors.Time) && !Supersedes(list.Time, s.Mirrors.Time) {
+		if s.MirrorsNote != nil && !list.Time.Equal(s.Mirrors.Time) && !trust.Supersedes(list.Time, s.Mirrors.Time) {
 			return false
 		}
 		changed := string(note) != string(s.MirrorsNote)
@@ -259,11 +260,4 @@ func (b *Board) PostMirrors(note []byte) error {
 		return changed
 	})
 	return nil
-}
-
-// Supersedes reports whether a document signed at one time should replace one
-// signed at held. One from the future gives way to any other, or an origin
-// whose clock once jumped ahead would look frozen until that day came.
-func Supersedes(signed, held time.Time) bool {
-	return signed.After(held) || (time.Until(held) > time.Minute && !signed.Equal(held))
 }

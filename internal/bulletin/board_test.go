@@ -168,10 +168,10 @@ func TestWatchersWakeForWhatTheyAskedAndNothingElse(t *testing.T) {
 }
 
 func TestNodesAreWorkedOutOnceUnlessIncomplete(t *testing.T) {
-	var d parcels
+	var d nodeSetCache
 	var calls atomic.Int32
-	compute := func(final bool) func() (parcel, bool) {
-		return func() (parcel, bool) { calls.Add(1); return parcel{}, final }
+	compute := func(final bool) func() (nodeSet, bool) {
+		return func() (nodeSet, bool) { calls.Add(1); return nodeSet{}, final }
 	}
 	d.get(span{1, 2}, compute(false))
 	var watchers sync.WaitGroup

@@ -27,9 +27,9 @@ func (b *Board) Relay(ctx context.Context, a wire.Announcement, since uint64) er
 	}
 	nodes, badNodes := b.keepNodes(root.Tree, records)
 	if badNodes == nil && len(nodes) > 0 && root.Version >= b.State().Newest.Version {
-		b.parcels.offer(span{since, root.Version}, newParcel(nodes, a.Patch))
+		b.nodeSets.put(span{since, root.Version}, newNodeSet(nodes, a.Patch))
 	}
-	b.update(func(s *State) bool { return b.sight(s, root) })
+	b.update(func(s *State) bool { return b.advanceNewest(s, root) })
 	return errors.Join(err, badNodes)
 }
 

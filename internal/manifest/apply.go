@@ -188,10 +188,13 @@ func (r *rewriter) node(ctx context.Context, id object.ID, height int, end strin
 		if i+1 < len(n.Links) {
 			linkEnd = n.Links[i+1].First
 		}
-		// A directory's last node may hold a single link, which must not become
-		// the top; so it is copied item by item if nothing precedes it.
+		// An unchanged child is reused by its link, without being read. The exception is a
+		// directory's last child when nothing precedes it: it may hold a single link, and such
+		// a node must not become the directory's top node.
 		_, changed := r.pendingBefore(linkEnd)
-		if !changed && !r.how.prune && r.out.closedBelow(n.Height) && (linkEnd != "" || anyOpen(r.out.levels)) {
+		wouldBeTop := linkEnd == "" && !anyOpen(r.out.levels)
+		reusable := !changed && !r.how.prune && r.out.closedBelow(n.Height) && !wouldBeTop
+		if reusable {
 			r.out.addLink(n.Height, link)
 		} else if err := r.node(ctx, link.ID, n.Height-1, linkEnd); err != nil {
 			return err
@@ -231,8 +234,10 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 	return r.out.err
 }
 
-// rewriteEntry applies the pending changes at and beneath path, which now holds
-// held, and returns what it holds afterwards.
+// rewriteEntry applies the pending changes at and beneath path, which now holds held, and
+// returns what it holds afterwards. It works in three steps: rewrite whatever is beneath the
+// path, decide what the path itself becomes, and check that against what the change expected to
+// find.
 func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how policy) (Entry, error) {
 	var c Change
 	named := a.pending.Path == path // or else it is only a parent of changes
@@ -263,6 +268,7 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 	after := c.New
 	after.Stamp = a.Stamp
 	after.Count = 0
+	// Decide what the path becomes, now that its contents are known.
 	occupied := dir.Count > 0
 	switch {
 	case occupied && removesDir && !cleared:
@@ -285,6 +291,7 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 		after.Stamp = min(c.New.Stamp, a.Stamp)
 	}
 
+	// A real change is a conflict unless the path holds what was expected.
 	switch {
 	case held.Kind == Dir && after.Kind == Dir:
 		return after, nil

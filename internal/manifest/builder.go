@@ -72,8 +72,8 @@ func (b *builder) added(height int, item Link) {
 	}
 }
 
-// cutsAfter depends on a directory item's name alone, so editing an entry never
-// moves a boundary by chance.
+// cutsAfter reports whether a node ends after this item. In a directory that depends only on
+// the item's name, so changing an entry's content never moves a boundary.
 func (b *builder) cutsAfter(height int, item Link) bool {
 	if b.chunkList {
 		return item.ID[0] < cutBelow

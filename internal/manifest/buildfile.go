@@ -60,11 +60,11 @@ func StreamFile(r io.Reader, sink Sink) (Entry, error) {
 }
 
 type fileBuilder struct {
-	sink  Sink
-	file  Entry
-	whole hash.Hash // nil for a file of one object
-	list  builder
-	later bool // a leaf has been reported
+	sink    Sink
+	file    Entry
+	whole   hash.Hash // nil for a file of one object
+	list    builder
+	sawLeaf bool // a leaf has been reported
 
 	stages  *errgroup.Group // nil for a file of one run
 	stopped <-chan struct{}
@@ -91,12 +91,12 @@ func (b *fileBuilder) take(run *object.Run) error {
 		b.whole = sha256.New()
 		b.list = builder{chunkList: true, put: b.putNode}
 		if run.Last {
-			b.sum(run)
-			return b.name(run)
+			b.hashWhole(run)
+			return b.addChunks(run)
 		}
 		b.startStages()
 	}
-	return pass(b.runs, run, b.stopped)
+	return sendRun(b.runs, run, b.stopped)
 }
 
 func (b *fileBuilder) startStages() {
@@ -108,8 +108,8 @@ func (b *fileBuilder) startStages() {
 	stages.Go(func() error {
 		defer close(summed)
 		for run := range b.runs {
-			b.sum(run)
-			if err := pass(summed, run, b.stopped); err != nil {
+			b.hashWhole(run)
+			if err := sendRun(summed, run, b.stopped); err != nil {
 				return err
 			}
 		}
@@ -117,7 +117,7 @@ func (b *fileBuilder) startStages() {
 	})
 	stages.Go(func() error {
 		for run := range summed {
-			if err := b.name(run); err != nil {
+			if err := b.addChunks(run); err != nil {
 				return err
 			}
 		}
@@ -125,7 +125,7 @@ func (b *fileBuilder) startStages() {
 	})
 }
 
-func pass(to chan<- *object.Run, run *object.Run, stopped <-chan struct{}) error {
+func sendRun(to chan<- *object.Run, run *object.Run, stopped <-chan struct{}) error {
 	select {
 	case to <- run:
 		return nil
@@ -134,14 +134,14 @@ func pass(to chan<- *object.Run, run *object.Run, stopped <-chan struct{}) error
 	}
 }
 
-func (b *fileBuilder) sum(run *object.Run) {
+func (b *fileBuilder) hashWhole(run *object.Run) {
 	for _, chunk := range run.Chunks {
 		b.whole.Write(chunk)
 	}
 }
 
-// name hashes a run's chunks, puts them and lists them.
-func (b *fileBuilder) name(run *object.Run) error {
+// addChunks hashes a run's chunks, puts them and lists them.
+func (b *fileBuilder) addChunks(run *object.Run) error {
 	defer run.Return()
 	for _, data := range run.Chunks {
 		chunk := object.New(data)
@@ -156,8 +156,8 @@ func (b *fileBuilder) name(run *object.Run) error {
 func (b *fileBuilder) putNode(node object.Object) error {
 	err := b.sink.Put(node)
 	if height := node.Plain[2]; err == nil && height == 0 {
-		b.sink.Leaf(node.ID, !b.later)
-		b.later = true
+		b.sink.Leaf(node.ID, !b.sawLeaf)
+		b.sawLeaf = true
 	}
 	return err
 }

@@ -156,7 +156,9 @@ func (d *differ) compareChunkLists(ctx context.Context, from, to object.ID) erro
 		if newer, err = d.openLevel(ctx, newer, height, d.opened); err != nil {
 			return err
 		}
-		older, newer = older.without(newer), newer.without(older)
+		onlyOlder := older.without(newer)
+		newer = newer.without(older)
+		older = onlyOlder
 		height = 0
 		for _, level := range []cursor{older, newer} {
 			if len(level) > 0 {

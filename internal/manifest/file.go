@@ -53,8 +53,8 @@ func Chunks(ctx context.Context, nodes Loader, file Entry, offset uint64) iter.S
 	})
 }
 
-// checkSpan checks that a chunk list's node covers exactly its part of the
-// file, and not in crumbs.
+// checkSpan checks that a chunk list's node covers exactly its part of the file, and that no
+// chunk but the file's last is below the minimum size.
 func (n *Node) checkSpan(span Chunk, fileSize uint64) error {
 	end := span.Offset
 	for _, link := range n.Links {

@@ -64,7 +64,9 @@ func (t Tree) Folder(ctx context.Context, path string) (object.ID, error) {
 
 // Child returns the entry called name in dir, or an Absent one.
 func (t Tree) Child(ctx context.Context, dir Entry, name string) (Entry, error) {
-	for id, height := dir.subtree(), anyHeight; !id.IsZero(); {
+	id := dir.subtree()
+	height := anyHeight
+	for !id.IsZero() {
 		step, err := t.search(ctx, id, name)
 		if err == nil {
 			err = checkPlace(id, !step.ChunkList, step.Height, height)
@@ -127,7 +129,8 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
 	links := 0
 	linkStamp := int64(0)
-	for rest, more := path, true; more; {
+	rest := path
+	for more := true; more; {
 		var name string
 		name, rest, more = strings.Cut(rest, "/")
 		here := trail[len(trail)-1]

@@ -32,7 +32,7 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 		return nil
 	}
 
-	race := retention.Race{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
+	race := retention.Position{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
 	var other *retention.Backlog
 	// Sizes don't tell which is nearer: a mistake may replace bytes and add none.
 	if t.backlog != nil && (!race.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextSurvey))) {
@@ -45,7 +45,7 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 	}
 	if !race.KeepTarget() {
 		f.jump(newest, other)
-		if race.Moot() {
+		if race.MostlyObsolete() {
 			return errMoot
 		}
 		if !race.InReach() {
@@ -79,7 +79,7 @@ func (f *follower) jump(target trust.SignedRoot, backlog *retention.Backlog) {
 		t.total, t.cutoffs = backlog.Bytes, backlog.Cutoffs(t.pace, target.Retention)
 	}
 	// What a version that was served needs is retained anyway.
-	if f.version() == 0 && retention.WorthSparing(old.held(), t.held(), old.target.Size) {
+	if f.version() == 0 && retention.WorthKeeping(old.held(), t.held(), old.target.Size) {
 		f.health.report(cleanUp, f.lease.spare(target.Retention))
 	}
 }
@@ -89,7 +89,7 @@ func (f *follower) jump(target trust.SignedRoot, backlog *retention.Backlog) {
 func (f *follower) measure(ctx context.Context, t *trip) {
 	expiries := f.keeper.expiries.Load()
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
-	unknown := t.backlog == nil && (f.version() > 0 || t.pace.Outlasts(t.left(), min(longTrip, t.target.Retention/2)))
+	unknown := t.backlog == nil && (f.version() > 0 || t.pace.TakesLongerThan(t.left(), min(longTrip, t.target.Retention/2)))
 	if (!unknown && expiries == f.expiries) || !t.scouted.Load() || time.Now().Before(t.nextSurvey) {
 		return
 	}

@@ -26,7 +26,7 @@ type Getter interface {
 	Get(ctx context.Context, id ID) (Object, error)
 }
 
-// New names plain, which it keeps without copying.
+// New hashes plain and returns it as an object. It keeps plain without copying.
 func New(plain []byte) Object {
 	return Object{Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, plain}
 }

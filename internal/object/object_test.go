@@ -108,7 +108,7 @@ func TestCutPointsNeverMove(t *testing.T) {
 		want []int
 	}{
 		"empty":  {nil, nil},
-		"small":  {noise(maxUncut), []int{maxUncut}},
+		"small":  {noise(maxUnsplit), []int{maxUnsplit}},
 		"text":   {listing(1200), []int{23011, 22841, 16424, 20183, 4167, 5864}},
 		"binary": {noise(700 << 10), []int{190075, 174156, 149520, 203049}},
 	} {

@@ -44,8 +44,8 @@ func NewPatch(objects, bases []Record) Patch {
 	for _, o := range objects {
 		p = binary.BigEndian.AppendUint32(p, uint32(o.Size))
 	}
-	// Most of the time goes on making the encoder's tables, and small ones lose
-	// sight of a long dictionary.
+	// Building the encoder's tables takes most of the time, so the fastest level is preferred.
+	// Its tables are too small to index a long dictionary, though.
 	level := zstd.SpeedFastest
 	if len(dictionary) > 64<<10 {
 		level = zstd.SpeedDefault

@@ -14,13 +14,13 @@ const (
 	MinChunk = 4 << 10
 	// MaxTextChunk is the most that a chunk of a text file holds.
 	MaxTextChunk = 64 << 10
-	// maxUncut is the size up to which a file is one object.
-	maxUncut = 64 << 10
+	// maxUnsplit is the size up to which a file is one object.
+	maxUnsplit = 64 << 10
 )
 
-// A cutter is FastCDC at one size. It cuts exactly where the library's
+// A chunker is FastCDC at one size. It cuts exactly where the library's
 // "fastcdc-v1.0.0" does, but in its caller's memory.
-type cutter struct {
+type chunker struct {
 	min, normal, max int
 	strict, loose    uint64 // the hash's bits that must be zero, up to and from the normal size
 }
@@ -28,24 +28,24 @@ type cutter struct {
 // Text is edited in place, so small chunks keep an edit small. Archives are
 // replaced whole, so large chunks keep the index small.
 var (
-	textCutter   = cutter{MinChunk, 16 << 10, MaxTextChunk, 0x8888888888888888, 0x8421084210842100}
-	binaryCutter = cutter{64 << 10, 128 << 10, MaxSize, 0x9249249249249200, 0x8888888888888880}
+	textChunker   = chunker{MinChunk, 16 << 10, MaxTextChunk, 0x8888888888888888, 0x8421084210842100}
+	binaryChunker = chunker{64 << 10, 128 << 10, MaxSize, 0x9249249249249200, 0x8888888888888880}
 )
 
-// cutterFor chooses by the start of a file.
-func cutterFor(head []byte) cutter {
+// chunkerFor chooses by the start of a file.
+func chunkerFor(head []byte) chunker {
 	switch {
-	case len(head) <= maxUncut:
-		return cutter{min: maxUncut, normal: maxUncut, max: maxUncut}
-	case bytes.IndexByte(head[:maxUncut+1], 0) < 0:
-		return textCutter
+	case len(head) <= maxUnsplit:
+		return chunker{min: maxUnsplit, normal: maxUnsplit, max: maxUnsplit}
+	case bytes.IndexByte(head[:maxUnsplit+1], 0) < 0:
+		return textChunker
 	}
-	return binaryCutter
+	return binaryChunker
 }
 
 // cut returns the length of the chunk that starts data. If that is all of data,
 // and under c.max, more bytes might lengthen it.
-func (c cutter) cut(data []byte) int {
+func (c chunker) cut(data []byte) int {
 	start := min(c.min, len(data))
 	normal := min(c.normal, len(data))
 	end := min(c.max, len(data))
@@ -57,7 +57,8 @@ func (c cutter) cut(data []byte) int {
 	return normal + n
 }
 
-// roll adds bytes to the gear hash, and counts those before the one that clears mask.
+// roll feeds data to the rolling gear hash. It returns the offset of the first byte at which
+// hash&mask is zero, which is a chunk boundary, or else len(data).
 func roll(data []byte, hash, mask uint64) (int, uint64) {
 	gear := &fastcdc.G
 	i := 0
@@ -78,7 +79,7 @@ func roll(data []byte, hash, mask uint64) (int, uint64) {
 	return len(data), hash
 }
 
-// A Run is consecutive chunks of a file, in borrowed memory.
+// A Run is consecutive chunks of a file, in a pooled buffer.
 type Run struct {
 	Chunks [][]byte
 	Last   bool // of its file
@@ -93,8 +94,10 @@ func (r *Run) Return() { runs.Put(r) }
 // SplitRuns cuts a file by its content, and hands the runs to emit in order.
 // There is always a last run, which may have no chunk.
 func SplitRuns(r io.Reader, emit func(*Run) error) error {
-	var c cutter
-	for run, held := runs.Get().(*Run), 0; ; {
+	var c chunker
+	run := runs.Get().(*Run)
+	held := 0 // bytes in run.memory
+	for {
 		var err error
 		for n := 0; err == nil && held < len(run.memory); held += n {
 			n, err = r.Read(run.memory[held:])
@@ -105,7 +108,7 @@ func SplitRuns(r io.Reader, emit func(*Run) error) error {
 		}
 		rest := run.memory[:held]
 		if c.max == 0 {
-			c = cutterFor(rest)
+			c = chunkerFor(rest)
 		}
 		for run.Chunks = run.Chunks[:0]; len(rest) > 0; {
 			n := c.cut(rest)

@@ -18,16 +18,16 @@ func TestCutsWhereTheLibraryDoes(t *testing.T) {
 	text := bytes.ReplaceAll(binary, []byte{0}, []byte{' '})
 	for _, kind := range []struct {
 		data []byte
-		c    cutter
+		c    chunker
 	}{
-		{binary, binaryCutter},
-		{text, textCutter},
-		{make([]byte, 3<<20), binaryCutter},
-		{bytes.Repeat([]byte{'a'}, 3<<20), textCutter},
-		{slices.Concat(text[:maxUncut], []byte{0}, text[:3<<20]), binaryCutter},
-		{slices.Concat(text[:maxUncut+1], binary[:3<<20]), textCutter},
+		{binary, binaryChunker},
+		{text, textChunker},
+		{make([]byte, 3<<20), binaryChunker},
+		{bytes.Repeat([]byte{'a'}, 3<<20), textChunker},
+		{slices.Concat(text[:maxUnsplit], []byte{0}, text[:3<<20]), binaryChunker},
+		{slices.Concat(text[:maxUnsplit+1], binary[:3<<20]), textChunker},
 	} {
-		for _, size := range []int{maxUncut + 1, 2*MaxSize - 1, 2 * MaxSize, 2*MaxSize + 1, maxUncut + 1 + random.IntN(2<<20), len(kind.data)} {
+		for _, size := range []int{maxUnsplit + 1, 2*MaxSize - 1, 2 * MaxSize, 2*MaxSize + 1, maxUnsplit + 1 + random.IntN(2<<20), len(kind.data)} {
 			data := kind.data[:size]
 			if got, want := chunkSizes(t, data), librarySizes(t, data, kind.c); !slices.Equal(got, want) {
 				t.Fatalf("%d bytes at %d: cut into %v, want %v", size, kind.c.normal, got, want)
@@ -36,7 +36,7 @@ func TestCutsWhereTheLibraryDoes(t *testing.T) {
 	}
 }
 
-func librarySizes(t *testing.T, data []byte, c cutter) (sizes []int) {
+func librarySizes(t *testing.T, data []byte, c chunker) (sizes []int) {
 	t.Helper()
 	chunker := must(chunkers.NewChunker("fastcdc-v1.0.0", bytes.NewReader(data), &chunkers.ChunkerOpts{MinSize: c.min, NormalSize: c.normal, MaxSize: c.max}))
 	for {

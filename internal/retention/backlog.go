@@ -6,20 +6,21 @@ import (
 	"time"
 )
 
-// smallestPass is the share of a backlog, as one part in this many, that is
-// worth another walk of the tree.
-const smallestPass = 50
+// maxPasses bounds the passes over a backlog. Each pass costs a walk of the tree, so it must
+// fetch at least 1/maxPasses of the bytes.
+const maxPasses = 50
 
 // Backlog is what a mirror lacks of a version, by the age of its files.
 type Backlog struct {
 	// Bytes is the total.
 	Bytes uint64
 
-	stamps []int64  // rising
-	upTo   []uint64 // the bytes stamped after the one before, and up to each
+	stamps []int64  // upper bounds of the age buckets, ascending
+	upTo   []uint64 // upTo[i] is the bytes stamped in (stamps[i-1], stamps[i]]
 
-	// An import gives all files one stamp. Any that is even a little younger has
-	// changed since, and so is far likelier to change again.
+	// oldest is the lowest stamp seen, and atOldest the bytes that have exactly that stamp.
+	// They get a pass of their own: an import gives all files one stamp, so a file that is even
+	// a little younger has changed since, and is far likelier to change again.
 	oldest   int64
 	atOldest uint64
 }
@@ -55,12 +56,12 @@ func (b *Backlog) Add(stamp int64, size uint64) {
 // The order matters only if the target may have to be given up, so a backlog
 // that is soon done gets no cutoffs.
 func (b *Backlog) Cutoffs(pace Pace, period time.Duration) (cutoffs []int64) {
-	if !pace.Outlasts(b.Bytes, period/2) {
+	if !pace.TakesLongerThan(b.Bytes, period/2) {
 		return nil
 	}
 	var gathered, planned uint64
 	consider := func(stamp int64, upTo uint64) {
-		if upTo > planned+b.Bytes/smallestPass && upTo < b.Bytes {
+		if upTo > planned+b.Bytes/maxPasses && upTo < b.Bytes {
 			cutoffs = append(cutoffs, stamp)
 			planned = upTo
 		}

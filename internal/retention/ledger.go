@@ -1,7 +1,17 @@
-// Package retention decides how long versions are kept and which one a slow
-// mirror aims for. It has no clock: callers tell it how much monotonic time has
-// passed while they ran. Downtime and a wrong wall clock go uncounted, so they
-// can lengthen retention but never shorten it.
+// Package retention decides how long versions are kept, and which version a slow mirror syncs
+// to. It has no clock: callers tell it how much monotonic time has passed while they ran.
+// Downtime and a wrong wall clock go uncounted, so they can lengthen retention but never
+// shorten it.
+//
+// In a [Ledger], a version is in one of three states:
+//
+//   - Newest. It has no deadline and never expires.
+//   - Superseded. Its deadline is one period after it was superseded. A read near the deadline
+//     is a "hold", which moves the deadline back by one [Extension], to at most two periods in
+//     all.
+//   - Due. Its deadline has passed. The caller expires it and then removes it.
+//
+// Invariant: a deadline never moves earlier.
 package retention
 
 import (
@@ -30,8 +40,9 @@ func TickEvery(period time.Duration) time.Duration {
 	return min(max(Extension(period), 50*time.Millisecond), time.Minute)
 }
 
-// Counted is how much of a sleep of at most one tick counts as running time. One
-// that overran by far was a freeze, in which readers could hold nothing.
+// Counted returns how much running time to count for a sleep that should have lasted at most
+// one tick. If the sleep took far longer, the process was frozen. Readers could not renew their
+// holds meanwhile, so none of that time counts.
 func Counted(slept, tick time.Duration) time.Duration {
 	if slept > 2*tick {
 		return 0
@@ -65,8 +76,9 @@ func (l *Ledger) Add(version uint64, period time.Duration) {
 	}
 }
 
-// Advance counts elapsed time. Versions superseded since the last call start
-// their term only now, because some of that time passed before they were.
+// Advance counts elapsed time. A version that was superseded since the last call starts its
+// term now, not at the last call: it was still the newest for an unknown part of the elapsed
+// time.
 func (l *Ledger) Advance(elapsed time.Duration) {
 	l.Now += max(elapsed, 0)
 	for i := range len(l.Terms) - 1 {
@@ -79,7 +91,7 @@ func (l *Ledger) Advance(elapsed time.Duration) {
 
 // NeedsHold reports whether a read of version would extend it.
 func (l *Ledger) NeedsHold(version uint64) bool {
-	t := l.running(version)
+	t := l.startedTerm(version)
 	return t != nil && t.Deadline < t.Limit && t.Deadline-l.Now < 4*Extension(t.Period)
 }
 
@@ -88,7 +100,7 @@ func (l *Ledger) Hold(version uint64) bool {
 	if !l.NeedsHold(version) {
 		return false
 	}
-	t := l.running(version)
+	t := l.startedTerm(version)
 	t.Deadline = min(max(t.Deadline, l.Now)+Extension(t.Period), t.Limit)
 	return true
 }
@@ -123,8 +135,8 @@ func (l *Ledger) search(version uint64) (int, bool) {
 	return slices.BinarySearchFunc(l.Terms, version, func(t Term, v uint64) int { return cmp.Compare(t.Version, v) })
 }
 
-// running returns version's term if it has begun.
-func (l *Ledger) running(version uint64) *Term {
+// startedTerm returns version's term if it has begun.
+func (l *Ledger) startedTerm(version uint64) *Term {
 	if i, found := l.search(version); found && l.Terms[i].Deadline != 0 {
 		return &l.Terms[i]
 	}

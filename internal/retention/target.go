@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// Race is a mirror's position when a newer version than its target is known.
-type Race struct {
+// Position is where a mirror stands when it hears of a version newer than its target, the
+// version that it is syncing to.
+type Position struct {
 	// Left is what the target still lacks, in bytes.
 	Left uint64
 	// NewestLeft is the same for the newest version, or [Unmeasured].
@@ -27,48 +28,49 @@ const Unmeasured = math.MaxUint64
 // KeepTarget reports whether a mirror should finish its target rather than jump
 // to the newest version. Jumping loses nothing that the two share, but a mirror
 // that always jumps may never finish anything.
-func (r Race) KeepTarget() bool {
+func (r Position) KeepTarget() bool {
 	switch {
 	case r.Expired || r.Overtaken():
 		return false
 	case r.InReach():
 		return true
 	}
-	// The newest is no nearer. Each jump costs a walk of what is unfinished, and a
-	// pace that was only just taken may be wrong, so make few.
+	// The target can't arrive in time, but the newest version is no closer. Each jump costs a
+	// walk of the unfinished tree, and a pace measured over a short time may be wrong, so jump
+	// at most once in a quarter of a period.
 	return r.Superseded < r.Period/4
 }
 
-// Overtaken reports whether the newest version would be whole sooner than the
-// target, as after a revert, by more than the two measurements could differ.
-func (r Race) Overtaken() bool { return r.NewestLeft < r.Left-r.Left/20 }
+// Overtaken reports whether the newest version needs fewer bytes than the target, as it may
+// after a revert. The margin of 5% allows for the two having been measured at different times.
+func (r Position) Overtaken() bool { return r.NewestLeft < r.Left-r.Left/20 }
 
-// Moot reports whether most of what the target lacks is of no use to the newest
+// MostlyObsolete reports whether most of what the target lacks is of no use to the newest
 // version. Otherwise a jump should first finish the objects under way.
-func (r Race) Moot() bool { return r.NewestLeft < r.Left/2 }
+func (r Position) MostlyObsolete() bool { return r.NewestLeft < r.Left/2 }
 
 // InReach reports whether the target can arrive while holds still keep it.
-func (r Race) InReach() bool {
-	rate := r.Pace.hoped()
+func (r Position) InReach() bool {
+	rate := r.Pace.optimisticRate()
 	return !r.Expired && (rate == 0 || float64(r.Left) <= rate*(2*r.Period-r.Superseded).Seconds())
 }
 
-// WorthSparing reports whether a change of target leaves so much of a tree
+// WorthKeeping reports whether a change of target leaves so much of a tree
 // behind that it should be kept for a retention, in case the change is a mistake
 // that gets reverted. before and after are the bytes held of each target.
-func WorthSparing(before, after, treeSize uint64) bool { return before > after+treeSize/20 }
+func WorthKeeping(before, after, treeSize uint64) bool { return before > after+treeSize/20 }
 
 // Pace follows the rate of a mirror's transfers. The zero value has seen none.
 type Pace struct {
 	recent, sustained float64 // bytes a second
-	watched           time.Duration
+	observed          time.Duration
 }
 
 // Observe takes the bytes that arrived in the time since the last call.
 func (p *Pace) Observe(bytes uint64, elapsed, period time.Duration) {
-	p.watched += elapsed
+	p.observed += elapsed
 	average := func(rate *float64, memory time.Duration) {
-		weight := min(1, elapsed.Seconds()/min(p.watched, memory).Seconds())
+		weight := min(1, elapsed.Seconds()/min(p.observed, memory).Seconds())
 		*rate += weight * (float64(bytes)/elapsed.Seconds() - *rate)
 	}
 	average(&p.recent, time.Minute)
@@ -78,11 +80,12 @@ func (p *Pace) Observe(bytes uint64, elapsed, period time.Duration) {
 // Rate is that of about the last minute, in bytes a second.
 func (p Pace) Rate() float64 { return p.recent }
 
-// hoped errs high. Giving a target up wrongly may cost days, and a link that is
-// slow every evening would cause that daily; keeping one too long costs little.
-func (p Pace) hoped() float64 { return max(p.recent, p.sustained) }
+// optimisticRate is the higher of the recent and the long-run rate. It errs high on purpose:
+// giving up a target wrongly may cost days, and a link that is slow every evening would cause
+// that daily. Keeping a target too long costs little.
+func (p Pace) optimisticRate() float64 { return max(p.recent, p.sustained) }
 
-// Outlasts reports whether that many bytes would take longer than d.
-func (p Pace) Outlasts(bytes uint64, d time.Duration) bool {
+// TakesLongerThan reports whether that many bytes would take longer than d.
+func (p Pace) TakesLongerThan(bytes uint64, d time.Duration) bool {
 	return float64(bytes) > p.recent*d.Seconds()
 }

@@ -92,7 +92,7 @@ type arrival struct {
 
 // policy is what a rival to the package's decisions replaces.
 type policy struct {
-	keep    func(Race) bool
+	keep    func(Position) bool
 	cutoffs func(*Backlog, Pace, time.Duration) []int64
 	spare   func(before, after, treeSize uint64) bool
 }
@@ -112,7 +112,7 @@ type trip struct {
 
 func newWorld(t testing.TB, mbit float64) *world {
 	w := &world{t: t, indexBytes: 10e6, mbit: mbit, before: func(*world) {}, random: rand.New(rand.NewPCG(1, 2))}
-	w.policy = policy{Race.KeepTarget, (*Backlog).Cutoffs, WorthSparing}
+	w.policy = policy{Position.KeepTarget, (*Backlog).Cutoffs, WorthKeeping}
 	w.origin.superseded, w.mirror.superseded = map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	w.files = make([]file, 1+packages)
 	for i := range w.files {
@@ -215,7 +215,7 @@ func (w *world) review() {
 	}
 	_, retained := w.origin.search(t.version)
 	t.expired = !retained
-	race := Race{Left: t.left, NewestLeft: Unmeasured, Pace: w.pace, Superseded: t.superseded, Period: period, Expired: t.expired}
+	race := Position{Left: t.left, NewestLeft: Unmeasured, Pace: w.pace, Superseded: t.superseded, Period: period, Expired: t.expired}
 	if w.now%(6*time.Hour) == 0 { // a real mirror looks at every version, which would make this slow
 		race.NewestLeft = missing(w.files)
 	}

@@ -18,7 +18,7 @@ type Pair struct{ Key, Value []byte }
 // while another goroutine uses the Sorter.
 func (s *Sorter) All() iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {
-		var queue []*cursor // those with a pair to give, smallest last
+		var queue []*cursor // cursors that have pairs left, smallest pair last
 		advance := func(c *cursor) (err error) {
 			c.head, err = c.next()
 			if err == nil {

@@ -52,7 +52,7 @@ func (c *Chain) Extend(signed []byte) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	kept, err := withoutStrangers(opened)
+	kept, err := withoutUnverified(opened)
 	if err != nil {
 		return nil, err
 	}
@@ -119,15 +119,15 @@ func (c *Chain) OpenMirrors(signed []byte) (MirrorList, error) {
 func (c *Chain) isCurrent(k OnlineKey) bool { return k == c.latest.Current() }
 
 // openOnline fills d from a note that an entitled online key signed.
-func (c *Chain) openOnline(signed []byte, d document, repository *string, entitled func(OnlineKey) bool) ([]byte, error) {
+func (c *Chain) openOnline(signed []byte, d document, repository *string, allowed func(OnlineKey) bool) ([]byte, error) {
 	opened, err := c.open(signed, d, repository, note.VerifierList(c.online...))
 	if err != nil {
 		return nil, err
 	}
 	for i, verifier := range c.online {
 		signedIt := func(s note.Signature) bool { return s.Hash == verifier.KeyHash() }
-		if entitled(c.latest.Keys[i]) && slices.ContainsFunc(opened.Sigs, signedIt) {
-			return withoutStrangers(opened)
+		if allowed(c.latest.Keys[i]) && slices.ContainsFunc(opened.Sigs, signedIt) {
+			return withoutUnverified(opened)
 		}
 	}
 	if opened.Sigs[0].Hash == c.online[len(c.online)-1].KeyHash() {
@@ -173,8 +173,8 @@ func checkSize(signed []byte, k kind) error {
 	return nil
 }
 
-// withoutStrangers drops unverified signatures, so that nothing a relay appends
+// withoutUnverified drops unverified signatures, so that nothing a relay appends
 // to a note is stored or passed on.
-func withoutStrangers(n *note.Note) ([]byte, error) {
+func withoutUnverified(n *note.Note) ([]byte, error) {
 	return note.Sign(&note.Note{Text: n.Text, Sigs: n.Sigs})
 }

@@ -21,15 +21,15 @@ func ParseMirrors(note []byte) (MirrorList, error) {
 // gives exponentially distributed numbers.
 func Shuffle(mirrors []Mirror, exp func() float64) []Mirror {
 	const unmeasured = 10e6 / 8
-	type entrant struct {
+	type ranked struct {
 		Mirror
 		key float64
 	}
-	entrants := make([]entrant, len(mirrors))
+	ranking := make([]ranked, len(mirrors))
 	for i, m := range mirrors {
-		entrants[i] = entrant{m, exp() / cmp.Or(float64(m.Uplink), unmeasured)}
+		ranking[i] = ranked{m, exp() / cmp.Or(float64(m.Uplink), unmeasured)}
 	}
-	slices.SortFunc(entrants, func(a, b entrant) int {
+	slices.SortFunc(ranking, func(a, b ranked) int {
 		switch {
 		case a.Fresh == b.Fresh:
 			return cmp.Compare(a.key, b.key)
@@ -38,8 +38,8 @@ func Shuffle(mirrors []Mirror, exp func() float64) []Mirror {
 		}
 		return +1
 	})
-	shuffled := make([]Mirror, len(entrants))
-	for i, e := range entrants {
+	shuffled := make([]Mirror, len(ranking))
+	for i, e := range ranking {
 		shuffled[i] = e.Mirror
 	}
 	return shuffled

@@ -139,10 +139,10 @@ func TestRotationAndRecovery(t *testing.T) {
 	chain = must(chain.Extend(must(offline.SignKeyList(chain.Latest().Rotate(c.Public(), 10))))) // b signed nothing
 	chain = must(chain.Extend(must(offline.SignKeyList(chain.Latest().Recover(d.Public(), 20)))))
 
-	for version, entitled := range map[uint64]string{1: a.Public(), 10: a.Public(), 11: c.Public(), 20: c.Public(),
+	for version, allowed := range map[uint64]string{1: a.Public(), 10: a.Public(), 11: c.Public(), 20: c.Public(),
 		21: "", EpochSize: "", EpochSize + 1: d.Public(), 2 * EpochSize: d.Public(), 2*EpochSize + 1: ""} {
 		for _, s := range []Signer{a, b, c, d} {
-			if _, err := chain.OpenRoot(rootNote(s, version)); (err == nil) != (s.Public() == entitled) {
+			if _, err := chain.OpenRoot(rootNote(s, version)); (err == nil) != (s.Public() == allowed) {
 				t.Errorf("version %d signed by %s: %v", version, s, err)
 			}
 		}

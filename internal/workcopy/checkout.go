@@ -48,7 +48,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	}
 	defer steps.Close()
 	if recoveries > 0 {
-		if err := spareSurvivors(steps.all, discard); err != nil {
+		if err := refuseToRemoveFiles(steps.all, discard); err != nil {
 			return err
 		}
 	}
@@ -64,7 +64,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.write(ctx, v, steps, results, tally); err != nil {
 		return err
 	}
-	if err := c.enter(results, &base{version, top.Tree}); err != nil || recoveries == 0 {
+	if err := c.recordEdits(results, &base{version, top.Tree}); err != nil || recoveries == 0 {
 		return err
 	}
 	return c.SetEpoch(version)
@@ -113,7 +113,7 @@ func (c *Copy) plan(ctx context.Context, v Version, tree object.ID, discard []st
 		return nil, err
 	}
 	steps := c.NewEdits()
-	pairs := sparingExcluded(align(incoming, local), Filter(c.tree, rules))
+	pairs := withoutLocalExcluded(align(incoming, local), Filter(c.tree, rules))
 	if err := reconcile(pairs, discard, steps.add); err != nil {
 		steps.Close()
 		return nil, err
@@ -184,7 +184,7 @@ func compareWhole(ctx context.Context, entries *cursor, v Version, tree object.I
 		if err == nil {
 			err = dropUntil(change.Path)
 		}
-		var old known
+		var old fileState
 		if more && path == change.Path {
 			old = held
 			path, held, more = next()
@@ -199,7 +199,7 @@ func compareWhole(ctx context.Context, entries *cursor, v Version, tree object.I
 	return dropUntil("")
 }
 
-func addIncoming(into *Edits, path string, recorded known, wanted manifest.Entry) error {
+func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.Entry) error {
 	if recorded.Same(wanted) {
 		return nil
 	}

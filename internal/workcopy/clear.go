@@ -86,8 +86,11 @@ func remove(ctx context.Context, dir *folder, name string, step Edit) error {
 	}
 	if step.Old.Kind != manifest.Dir {
 		err = unix.Unlinkat(dir.fd, name, 0)
-	} else if err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent {
-		return nil // it stays for the local files in it
+	} else {
+		err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR)
+		if errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent {
+			return nil // it stays for the local files in it
+		}
 	}
 	if err != nil {
 		return dir.errorf(name, "cannot be removed: %v", err)

@@ -89,7 +89,7 @@ func distance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
 
 // measure adds a subdirectory on disk to the totals, and returns some of its
 // entries. It passes over faults, which the scan proper reports.
-func (d *sizedDir) measure(parent *folder, name string) (sample []known) {
+func (d *sizedDir) measure(parent *folder, name string) (sample []fileState) {
 	dir, err := parent.enter(name)
 	if err != nil {
 		return nil
@@ -102,7 +102,7 @@ func (d *sizedDir) measure(parent *folder, name string) (sample []known) {
 			return sample
 		}
 		for _, name := range names {
-			e, skip, err := dir.examine(&known{Entry: manifest.Entry{Name: name}})
+			e, skip, err := dir.examine(&fileState{Entry: manifest.Entry{Name: name}})
 			if skip || err != nil {
 				continue
 			}
@@ -144,7 +144,7 @@ func largeDirs(record *cursor) (large []sizedDir) {
 }
 
 // likelyContent returns a recorded file that one on disk is probably the same as.
-func (w *worker) likelyContent(dir *folder, old, file known) (_ known, ok bool) {
+func (w *worker) likelyContent(dir *folder, old, file fileState) (_ fileState, ok bool) {
 	if dir.original != "" {
 		original := w.record.get(manifest.Join(dir.original, file.Name))
 		return original, original.Kind == manifest.File && original.Size == file.Size
@@ -154,10 +154,10 @@ func (w *worker) likelyContent(dir *folder, old, file known) (_ known, ok bool) 
 	return old, onlyLinked && old.Exec == file.Exec
 }
 
-// readKnown reads a file whose content the origin probably has, and offers its
+// readLikely reads a file whose content the origin probably has, and offers its
 // objects only if that turns out to be wrong.
-func (w *worker) readKnown(dir *folder, likely, file known) (known, error) {
-	if likely.vouchesFor(file) { // renaming a directory leaves its files' fingerprints alone
+func (w *worker) readLikely(dir *folder, likely, file fileState) (fileState, error) {
+	if likely.provesUnchanged(file) { // renaming a directory leaves its files' fingerprints alone
 		file.Sum = likely.Sum
 		file.Tree = likely.Tree
 		return file, nil

@@ -15,7 +15,7 @@ import (
 type cursor struct {
 	it      *pebble.Iterator // nil over an empty record
 	key     []byte
-	scratch excerpt
+	scratch page
 	err     error
 }
 
@@ -42,10 +42,10 @@ func (c *cursor) at(valid bool, prefix []byte) bool {
 	return valid && c.err == nil && bytes.HasPrefix(c.it.Key(), prefix)
 }
 
-func (c *cursor) value() (k known) {
+func (c *cursor) value() (k fileState) {
 	value, err := c.it.ValueAndErr()
 	if err == nil {
-		k, _, err = parseKnown(value)
+		k, _, err = parseState(value)
 	}
 	if err != nil {
 		c.err = fmt.Errorf("the working copy's record of %q: %w", KeyPath(c.it.Key()), err)
@@ -54,27 +54,27 @@ func (c *cursor) value() (k known) {
 }
 
 // get returns what path last held.
-func (c *cursor) get(path string) known {
+func (c *cursor) get(path string) fileState {
 	c.key = AppendKey(c.key[:0], path)
 	if c.it == nil || !c.at(c.it.SeekGE(c.key), c.key) || len(c.it.Key()) != len(c.key) {
-		return known{}
+		return fileState{}
 	}
 	return c.value()
 }
 
-// An excerpt is some of a directory's entries in tree order, each followed by
-// all that lies beneath it unless that is much. Most directories are small, and
-// reading on through one is far cheaper than seeking past it and back.
-type excerpt []excerpted
+// A page is some of a directory's recorded entries, in tree order. Each is followed by
+// everything beneath it, unless that is over batchSize entries. Most directories are small, and
+// reading straight through one is far cheaper than seeking past it and back.
+type page []pageEntry
 
-type excerpted struct {
-	known
+type pageEntry struct {
+	fileState
 	depth   int
-	omitted bool // what lies beneath it
+	omitted bool // the page leaves out the entries beneath this one
 }
 
-// children yields the excerpt's topmost entries, each with those beneath it.
-func (e excerpt) children(yield func(*excerpted, excerpt) bool) {
+// children yields the page's topmost entries, each with those beneath it.
+func (e page) children(yield func(*pageEntry, page) bool) {
 	for end := 0; len(e) > 0; e = e[end:] {
 		for end = 1; end < len(e) && e[end].depth > e[0].depth; {
 			end++
@@ -85,12 +85,13 @@ func (e excerpt) children(yield func(*excerpted, excerpt) bool) {
 	}
 }
 
-// excerpts yields all of dir, in pieces of about batchSize. The cursor may be
+// pages yields all of dir, in pieces of about batchSize. The cursor may be
 // used in between.
-func (c *cursor) excerpts(dir string) iter.Seq[excerpt] {
-	return func(yield func(excerpt) bool) {
-		for after, more := "", c.it != nil; more; {
-			after, more = c.readExcerpt(dir, after)
+func (c *cursor) pages(dir string) iter.Seq[page] {
+	return func(yield func(page) bool) {
+		after := ""
+		for more := c.it != nil; more; {
+			after, more = c.readPage(dir, after)
 			if len(c.scratch) == 0 || !yield(slices.Clone(c.scratch)) {
 				return
 			}
@@ -98,8 +99,8 @@ func (c *cursor) excerpts(dir string) iter.Seq[excerpt] {
 	}
 }
 
-// readExcerpt fills scratch from the children of dir that sort after a name.
-func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
+// readPage fills scratch from the children of dir that sort after a name.
+func (c *cursor) readPage(dir, after string) (last string, more bool) {
 	c.key = append(AppendKey(c.key[:0], dir), 0)
 	c.scratch = c.scratch[:0]
 	nameAt := len(c.key)
@@ -115,13 +116,14 @@ func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
 		case depth == 0 && len(c.scratch) >= batchSize:
 			return c.scratch[child].Name, true
 		case depth > 0 && len(c.scratch) > child+batchSize:
-			c.scratch[child].omitted, c.scratch = true, c.scratch[:child+1]
+			c.scratch[child].omitted = true
+			c.scratch = c.scratch[:child+1]
 			valid = beyond(c.scratch[child].Name)
 		default:
 			if depth == 0 {
 				child = len(c.scratch)
 			}
-			entry := excerpted{known: c.value(), depth: depth}
+			entry := pageEntry{fileState: c.value(), depth: depth}
 			entry.Name = string(path[bytes.LastIndexByte(path, 0)+1:])
 			c.scratch = append(c.scratch, entry)
 			valid = c.it.Next()
@@ -130,9 +132,9 @@ func (c *cursor) readExcerpt(dir, after string) (last string, more bool) {
 	return "", false
 }
 
-// holdsOver reports whether dir has more than n children.
-func (c *cursor) holdsOver(dir string, n int) bool {
-	for piece := range c.excerpts(dir) {
+// hasMoreThan reports whether dir has more than n children.
+func (c *cursor) hasMoreThan(dir string, n int) bool {
+	for piece := range c.pages(dir) {
 		for range piece.children {
 			n--
 			if n < 0 {
@@ -144,7 +146,7 @@ func (c *cursor) holdsOver(dir string, n int) bool {
 }
 
 // entries yields the whole record in tree order. The cursor has no other use meanwhile.
-func (c *cursor) entries(yield func(string, known) bool) {
+func (c *cursor) entries(yield func(string, fileState) bool) {
 	root := []byte{0}
 	for valid := c.it != nil && c.at(c.it.SeekGE(root), root); valid; valid = c.at(c.it.Next(), root) {
 		if !yield(KeyPath(c.it.Key()), c.value()) {

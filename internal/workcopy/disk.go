@@ -134,8 +134,8 @@ func (f *folder) names(buffer []byte) (names []string, _ error) {
 
 // stat says what name holds, short of a file's content, and refuses what a
 // tree cannot hold.
-func (f *folder) stat(name string) (known, error) {
-	k := known{Entry: manifest.Entry{Name: name}}
+func (f *folder) stat(name string) (fileState, error) {
+	k := fileState{Entry: manifest.Entry{Name: name}}
 	if f.fd < 0 {
 		return k, nil
 	}
@@ -178,7 +178,8 @@ func (f *folder) stat(name string) (known, error) {
 // OnlyKinds explains the refusal of a special file.
 const OnlyKinds = "a tree holds only files, symlinks and directories"
 
-// vouchesFor reports whether a file that stat has just described is k, unchanged.
-func (k known) vouchesFor(file known) bool {
+// provesUnchanged reports whether k's fingerprint proves that a file, as stat has just
+// described it, still holds k's content.
+func (k fileState) provesUnchanged(file fileState) bool {
 	return k.Kind == manifest.File && k.seen == file.seen && k.seen != fingerprint{} && k.Exec == file.Exec
 }

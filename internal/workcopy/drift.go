@@ -62,7 +62,7 @@ func (s *Edits) Without(other *Edits) iter.Seq2[manifest.Change, error] {
 }
 
 // changes reports whether there is an edit, and one for the origin to take.
-func (e *Edit) changes() bool { return e != nil && !e.touched() }
+func (e *Edit) changes() bool { return e != nil && !e.fingerprintOnly() }
 
 // FirstDifference returns a path that two scans of one tree disagree about, or "".
 func FirstDifference(a, b *Edits) (string, error) {

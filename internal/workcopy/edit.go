@@ -20,9 +20,9 @@ type Edit struct {
 	seen fingerprint // of the file on disk, if there is one
 }
 
-// touched reports whether the edit only notes a new fingerprint for a file
+// fingerprintOnly reports whether the edit only notes a new fingerprint for a file
 // whose content is the same.
-func (e Edit) touched() bool { return e.New.Kind == manifest.File && e.Old.Same(e.New) }
+func (e Edit) fingerprintOnly() bool { return e.New.Kind == manifest.File && e.Old.Same(e.New) }
 
 // Edits collects edits in any order, from any goroutine, and gives them back
 // in tree order. It holds a bounded number of them in memory.
@@ -53,7 +53,7 @@ func (s *Edits) Add(c manifest.Change) error { return s.add(Edit{Change: c}) }
 
 func (s *Edits) add(e Edit) error {
 	s.edits.Add(1)
-	if !e.touched() {
+	if !e.fingerprintOnly() {
 		s.changes.Add(1)
 	}
 	if e.Old.Kind == manifest.Absent && isLeaf(e.New) {
@@ -64,7 +64,7 @@ func (s *Edits) add(e Edit) error {
 	}
 	s.renames.Note(e.Change)
 	var key, value [256]byte
-	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendKnown(value[:0], e.New, e.seen), e.Old))
+	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendState(value[:0], e.New, e.seen), e.Old))
 }
 
 // Empty reports whether there is nothing for a record to take.
@@ -81,7 +81,7 @@ func (s *Edits) Changes(prefix string) iter.Seq2[manifest.Change, error] {
 	return func(yield func(manifest.Change, error) bool) {
 		for e, err := range s.all {
 			e.Path = manifest.Join(prefix, e.Path)
-			if !e.touched() && !yield(e.Change, err) {
+			if !e.fingerprintOnly() && !yield(e.Change, err) {
 				return
 			}
 		}
@@ -107,7 +107,7 @@ func (s *Edits) all(yield func(Edit, error) bool) {
 }
 
 func parseEdit(pair spill.Pair) (Edit, error) {
-	now, rest, err := parseKnown(pair.Value)
+	now, rest, err := parseState(pair.Value)
 	if err != nil {
 		return Edit{}, err
 	}
@@ -139,26 +139,26 @@ func KeyPath(key []byte) string {
 	return string(path)
 }
 
-// known is an entry, and the fingerprint under which the disk was seen to hold it.
-type known struct {
+// fileState is an entry, and the fingerprint under which the disk was seen to hold it.
+type fileState struct {
 	manifest.Entry
 	seen fingerprint
 	// modified is the Unix time that stat gave. The record doesn't keep it.
 	modified int64
 }
 
-func appendKnown(dst []byte, e manifest.Entry, seen fingerprint) []byte {
+func appendState(dst []byte, e manifest.Entry, seen fingerprint) []byte {
 	for _, n := range seen {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	return manifest.AppendEntry(dst, e)
 }
 
-func parseKnown(data []byte) (k known, rest string, err error) {
+func parseState(data []byte) (k fileState, rest string, err error) {
 	for i := range k.seen {
 		n, size := binary.Uvarint(data)
 		if size <= 0 {
-			return known{}, "", fail.As(fail.ErrCorrupt, "malformed fingerprint")
+			return fileState{}, "", fail.As(fail.ErrCorrupt, "malformed fingerprint")
 		}
 		k.seen[i] = n
 		data = data[size:]

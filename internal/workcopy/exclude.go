@@ -62,9 +62,9 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 
 // examine is stat for a scan, given the name's record. It reports whether the
 // name needs no more attention, since it is unchanged or is left out.
-func (f *folder) examine(old *known) (now known, skip bool, _ error) {
+func (f *folder) examine(old *fileState) (now fileState, skip bool, _ error) {
 	now, statErr := f.stat(old.Name)
-	if statErr == nil && old.vouchesFor(now) {
+	if statErr == nil && old.provesUnchanged(now) {
 		return now, true, nil
 	}
 	rules, err := f.rules()
@@ -95,9 +95,9 @@ func Filter(tree string, rules *pathlist.Rules) *pathlist.Filter {
 	}}
 }
 
-// sparingExcluded hides from a checkout the excluded paths that exist only on
+// withoutLocalExcluded hides from a checkout the excluded paths that exist only on
 // disk, so that it never discards them: nothing else has a copy.
-func sparingExcluded(pairs iter.Seq2[pairing, error], filter *pathlist.Filter) iter.Seq2[pairing, error] {
+func withoutLocalExcluded(pairs iter.Seq2[pairing, error], filter *pathlist.Filter) iter.Seq2[pairing, error] {
 	return func(yield func(pairing, error) bool) {
 		for pair, err := range pairs {
 			excluded := false

@@ -60,7 +60,7 @@ type fold struct {
 func (f *fold) covers(path string) bool { return path != f.path && manifest.Within(path, f.path) }
 
 // original returns what the record has at the original of a path in the copy.
-func (f *fold) original(record *cursor, path string) known {
+func (f *fold) original(record *cursor, path string) fileState {
 	return record.get(f.copyOf + path[len(f.path):])
 }
 

@@ -21,11 +21,11 @@ func (w *worker) scanListed(root *folder) error {
 // follow takes the paths beneath dir off the list. For a dir that is missing,
 // it returns how many of its recorded children that has deleted.
 func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
-	var batch []known
+	var batch []fileState
 	flush := func() error {
 		full := batch
 		batch = nil
-		return w.share(dir, func(w *worker) error { return w.visitListed(dir, full) })
+		return w.submit(dir, func(w *worker) error { return w.visitListed(dir, full) })
 	}
 	for err == nil && list.within(dir.path) {
 		name, _, isParent := strings.Cut(strings.TrimPrefix(list.head.Path[len(dir.path):], "/"), "/")
@@ -35,8 +35,11 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 		gone := old.Kind != manifest.Absent
 		if isParent {
 			gone, err = w.followParent(list, dir, old)
-		} else if batch = append(batch, old); len(batch) == batchSize {
-			err = flush()
+		} else {
+			batch = append(batch, old)
+			if len(batch) == batchSize {
+				err = flush()
+			}
 		}
 		for list.within(path) {
 			list.take()
@@ -54,7 +57,7 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 // followParent goes through a name that is only on the way to listed paths. It
 // adds the directory if that is new, and deletes it if it has left the disk and
 // all that it held is listed.
-func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool, _ error) {
+func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted bool, _ error) {
 	now, skip, err := dir.examine(&old)
 	switch {
 	case skip || err != nil: // no path leads through an unchanged file
@@ -66,7 +69,7 @@ func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool
 		}
 		defer sub.release()
 		_, err = w.follow(list, sub)
-		return false, cmp.Or(err, w.note(dir, old, now))
+		return false, cmp.Or(err, w.addEdit(dir, old, now))
 	case now.Kind != manifest.Absent && w.obstacles:
 		return false, w.visit(dir, old, now)
 	case now.Kind == manifest.Symlink:
@@ -74,13 +77,13 @@ func (w *worker) followParent(list *queue, dir *folder, old known) (deleted bool
 	}
 	sub := dir.missing(old.Name)
 	n, err := w.follow(list, sub)
-	if err != nil || n == 0 || now.Kind != manifest.Absent || w.record.holdsOver(sub.path, n) {
+	if err != nil || n == 0 || now.Kind != manifest.Absent || w.record.hasMoreThan(sub.path, n) {
 		return false, err
 	}
-	return true, w.note(dir, old, now)
+	return true, w.addEdit(dir, old, now)
 }
 
-func (w *worker) visitListed(dir *folder, entries []known) error {
+func (w *worker) visitListed(dir *folder, entries []fileState) error {
 	w.Tally.Paths.Add(uint64(len(entries)))
 	for _, old := range entries {
 		now, skip, err := dir.examine(&old)

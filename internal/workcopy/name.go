@@ -28,7 +28,7 @@ func formerTarget(o Options, tree string) (name, target string, _ error) {
 	if err != nil {
 		return "", "", err
 	}
-	if resolved, _ := realPath(name); resolved != tree { // Abs took a ".." after a symlink at its word
+	if resolved, _ := realPath(name); resolved != tree { // Abs drops "link/.." without following the link
 		name = tree
 	}
 	var l link

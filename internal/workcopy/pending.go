@@ -56,7 +56,7 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 	}
 	switch landed, err := settle(ctx, p.Request); {
 	case errors.Is(err, control.ErrForgotten):
-		return c.finish(doubted(edits), nil)
+		return c.finish(markUnknown(edits), nil)
 	case err != nil:
 		return err
 	case landed:
@@ -124,23 +124,24 @@ func (c *Copy) finish(edits iter.Seq2[Edit, error], newBase *base) error {
 	return c.Abandon()
 }
 
-// enter records edits that the disk already holds.
-func (c *Copy) enter(edits *Edits, newBase *base) error {
+// recordEdits records edits that the disk already holds.
+func (c *Copy) recordEdits(edits *Edits, newBase *base) error {
 	if err := c.save(pending{Stage: recording, Base: newBase}, edits); err != nil {
 		return err
 	}
 	return c.finish(edits.all, newBase)
 }
 
-// doubted is for a request so old that nobody knows whether it landed. It gives
-// each changed path a past that no version has, so that the next publish passes
-// where the origin agrees with the disk, and is a conflict anywhere else.
-func doubted(edits *Edits) iter.Seq2[Edit, error] {
+// markUnknown is for a request so old that the origin no longer knows whether it landed. It
+// records each changed path with content that no version has. The next publish then sends the
+// path again, which succeeds where the origin already agrees with the disk, and is a conflict
+// anywhere else.
+func markUnknown(edits *Edits) iter.Seq2[Edit, error] {
 	unknown := manifest.Entry{Kind: manifest.File, Size: 1, Sum: object.ID{1}}
 	return func(yield func(Edit, error) bool) {
 		for e, err := range edits.all {
 			switch {
-			case e.touched():
+			case e.fingerprintOnly():
 			case e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir: // it may have entries beneath it
 				e.New = manifest.Entry{Kind: manifest.Dir}
 				e.seen = fingerprint{}

@@ -31,14 +31,14 @@ func discardingHasher(progress *atomic.Uint64) fileHasher {
 // read completes what stat said of a file. It fails if the content changes
 // meanwhile. A new hard link, owner or time moves the fingerprint too, so a
 // file whose fingerprint has moved is read again to tell which it was.
-func (h fileHasher) read(ctx context.Context, dir *folder, file known) (known, error) {
+func (h fileHasher) read(ctx context.Context, dir *folder, file fileState) (fileState, error) {
 	first, steady, err := h.readOnce(ctx, dir, file)
 	if err != nil || steady {
 		return first, err
 	}
 	file, err = dir.stat(file.Name)
 	if err != nil {
-		return known{}, err
+		return fileState{}, err
 	}
 	if file.Kind == manifest.File && file.Size == first.Size {
 		h.sink = manifest.Discard
@@ -47,37 +47,37 @@ func (h fileHasher) read(ctx context.Context, dir *folder, file known) (known, e
 			return second, err
 		}
 	}
-	return known{}, dir.errorf(file.Name, "changed while it was being read")
+	return fileState{}, dir.errorf(file.Name, "changed while it was being read")
 }
 
 // readOnce reports whether the file's fingerprint stayed the same from the stat
 // to the end of the read. If not, the result has no fingerprint.
-func (h fileHasher) readOnce(ctx context.Context, dir *folder, file known) (_ known, steady bool, _ error) {
+func (h fileHasher) readOnce(ctx context.Context, dir *folder, file fileState) (_ fileState, steady bool, _ error) {
 	settled := file.seen.settle()
 	// O_NONBLOCK is for a pipe that has taken the file's place.
 	fd, err := unix.Openat(dir.fd, file.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return known{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
+		return fileState{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
 	}
 	defer unix.Close(fd)
 	content := io.LimitReader(fileReader{ctx, dir, file.Name, fd, h.progress}, int64(file.Size))
 	e, err := h.build(manifest.Join(dir.path, file.Name), content, h.sink)
 	if err != nil {
-		return known{}, false, err
+		return fileState{}, false, err
 	}
 	var after unix.Stat_t
 	if err := unix.Fstat(fd, &after); err != nil {
-		return known{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
+		return fileState{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
 	}
 	if e.Size != file.Size || uint64(after.Size) != file.Size {
-		return known{}, false, dir.errorf(file.Name, "changed while it was being read")
+		return fileState{}, false, dir.errorf(file.Name, "changed while it was being read")
 	}
 	e.Name = file.Name
 	e.Exec = file.Exec
 	if fingerprintOf(&after) != file.seen {
-		return known{Entry: e, modified: file.modified}, false, nil
+		return fileState{Entry: e, modified: file.modified}, false, nil
 	}
-	return known{Entry: e, seen: settled, modified: file.modified}, true, nil
+	return fileState{Entry: e, seen: settled, modified: file.modified}, true, nil
 }
 
 // fileReader spares each of millions of files the system calls of an os.File.

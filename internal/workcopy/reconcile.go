@@ -15,9 +15,9 @@ import (
 // the wanted one. A step whose two entries are the same is only to be recorded.
 func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit) error) error {
 	var (
-		blocked  conflicts
-		obstacle string // the last local file or symlink to be kept
-		doomed   string // the last directory that a file or symlink is to replace
+		blocked     conflicts
+		obstacle    string // the last local file or symlink to be kept
+		replacedDir string // the last directory that a file or symlink is to replace
 	)
 	beneath := func(path, dir string) bool { return dir != "" && manifest.Within(path, dir) }
 	for pair, err := range pairs {
@@ -36,9 +36,9 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 			step = Edit{manifest.Change{Path: local.Path, Old: local.New, New: incoming.New}, local.seen}
 		}
 
-		edited := local != nil && !local.touched() && !step.Old.Same(step.New)
+		edited := local != nil && !local.fingerprintOnly() && !step.Old.Same(step.New)
 		if edited && !withinAny(step.Path, discard) {
-			if incoming != nil || (step.Old.Kind != manifest.Absent && beneath(step.Path, doomed)) {
+			if incoming != nil || (step.Old.Kind != manifest.Absent && beneath(step.Path, replacedDir)) {
 				blocked.add(step.Path)
 			}
 			if isLeaf(step.Old) {
@@ -50,7 +50,7 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 			blocked.add(obstacle)
 		}
 		if step.Old.Kind == manifest.Dir && isLeaf(step.New) {
-			doomed = step.Path
+			replacedDir = step.Path
 		}
 		if err := emit(step); err != nil {
 			return err
@@ -59,9 +59,9 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 	return blocked.err(inTheWay)
 }
 
-// spareSurvivors refuses steps that would take a file or symlink off the disk,
+// refuseToRemoveFiles refuses steps that would take a file or symlink off the disk,
 // other than those to discard.
-func spareSurvivors(steps iter.Seq2[Edit, error], discard []string) error {
+func refuseToRemoveFiles(steps iter.Seq2[Edit, error], discard []string) error {
 	var survivors conflicts
 	for step, err := range steps {
 		if err != nil {

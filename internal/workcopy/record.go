@@ -19,7 +19,7 @@ import (
 
 // A record is a Pebble database with three kinds of key:
 //
-//	"\x00name\x00name"   what the path last held, as a known
+//	"\x00name\x00name"   what the path last held, as a fileState
 //	"base"               the version last checked out
 //	"m\x00name\x00name"  a mark: the path may no longer hold what the base does
 //
@@ -30,8 +30,8 @@ const (
 	baseKey    = "base"
 	markPrefix = "m"
 	marksEnd   = "n"
-	// maxMarks is where looking up each marked path costs more than comparing
-	// the whole record, so that an update drops the base instead.
+	// maxMarks is the number of marks past which looking each one up costs more than comparing
+	// the whole record. An update that reaches it drops the base.
 	maxMarks = 20_000
 )
 
@@ -145,10 +145,10 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 		if e.New.Kind == manifest.Absent {
 			_ = batch.Delete(key[len(markPrefix):], nil)
 		} else {
-			value = appendKnown(value[:0], e.New, e.seen)
+			value = appendState(value[:0], e.New, e.seen)
 			_ = batch.Set(key[len(markPrefix):], value, nil)
 		}
-		if marking && !e.touched() {
+		if marking && !e.fingerprintOnly() {
 			_ = batch.Set(key, nil, nil)
 			marks++
 			if marks == maxMarks {
@@ -176,6 +176,6 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 	if err := b.guard(db.Flush); err != nil || !bulk {
 		return err
 	}
-	// Or the next few small updates would pay for this one's compactions.
+	// Compact now, or the next few small updates would pay for this large one.
 	return b.guard(func() error { return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true) })
 }

@@ -83,9 +83,9 @@ func (c *Copy) Scan(ctx context.Context, s Scan) error {
 	return s.run(ctx, c.tree, rec)
 }
 
-// A crew is the workers of one scan. They take the tree in no order, so that
+// A workerPool is the workers of one scan. They take the tree in no order, so that
 // none waits for another; the edits are sorted afterwards.
-type crew struct {
+type workerPool struct {
 	Scan
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -99,7 +99,7 @@ type task struct {
 }
 
 type worker struct {
-	*crew
+	*workerPool
 	record *cursor
 	files  fileHasher
 	buffer [8 << 10]byte // about batchSize directory entries
@@ -111,7 +111,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 		return err
 	}
 	root.exclusions.rules = s.Exclude
-	c := &crew{Scan: s, tasks: make(chan task, 4*Workers())}
+	c := &workerPool{Scan: s, tasks: make(chan task, 4*Workers())}
 	c.ctx, c.abort = context.WithCancelCause(parent)
 	defer c.abort(nil)
 	c.open.Add(1)
@@ -131,8 +131,8 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 	return context.Cause(c.ctx)
 }
 
-func (c *crew) work(rec record) {
-	w := &worker{crew: c, record: rec.cursor(), files: discardingHasher(&c.Tally.Bytes)}
+func (c *workerPool) work(rec record) {
+	w := &worker{workerPool: c, record: rec.cursor(), files: discardingHasher(&c.Tally.Bytes)}
 	if c.NewSink != nil {
 		w.files.sink = c.NewSink()
 	}
@@ -151,8 +151,8 @@ func (c *crew) work(rec record) {
 	}
 }
 
-// share queues a task, or does it at once if the others have enough to do.
-func (w *worker) share(in *folder, do func(*worker) error) error {
+// submit queues a task, or does it at once if the others have enough to do.
+func (w *worker) submit(in *folder, do func(*worker) error) error {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
@@ -169,9 +169,9 @@ func (w *worker) share(in *folder, do func(*worker) error) error {
 
 // scanFolder visits first what the record has in dir, then whatever else the
 // disk has. If omitted is set, the record's side has yet to be read.
-func (w *worker) scanFolder(dir *folder, recorded excerpt, omitted bool) error {
+func (w *worker) scanFolder(dir *folder, recorded page, omitted bool) error {
 	var visited []string // in order, up to maxVisited or so
-	remember := func(piece excerpt) {
+	remember := func(piece page) {
 		if len(visited) < maxVisited {
 			for child := range piece.children {
 				visited = append(visited, child.Name)
@@ -179,9 +179,9 @@ func (w *worker) scanFolder(dir *folder, recorded excerpt, omitted bool) error {
 		}
 	}
 	if omitted {
-		for piece := range w.record.excerpts(dir.path) {
+		for piece := range w.record.pages(dir.path) {
 			remember(piece)
-			if err := w.share(dir, func(w *worker) error { return w.visitRecorded(dir, piece) }); err != nil {
+			if err := w.submit(dir, func(w *worker) error { return w.visitRecorded(dir, piece) }); err != nil {
 				return err
 			}
 		}
@@ -198,7 +198,7 @@ func (w *worker) scanFolder(dir *folder, recorded excerpt, omitted bool) error {
 		if len(names) < batchSize/4 { // not worth a task
 			err = w.visitNew(dir, names, visited)
 		} else {
-			err = w.share(dir, func(w *worker) error { return w.visitNew(dir, names, visited) })
+			err = w.submit(dir, func(w *worker) error { return w.visitNew(dir, names, visited) })
 		}
 		if err != nil {
 			return err
@@ -206,7 +206,7 @@ func (w *worker) scanFolder(dir *folder, recorded excerpt, omitted bool) error {
 	}
 }
 
-func (w *worker) visitRecorded(dir *folder, entries excerpt) error {
+func (w *worker) visitRecorded(dir *folder, entries page) error {
 	count := uint64(0)
 	for old, beneath := range entries.children {
 		if err := w.visitName(dir, old, beneath); err != nil {
@@ -227,41 +227,41 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 			continue
 		}
 		w.Tally.Paths.Add(1)
-		if err := w.visitName(dir, &excerpted{known: known{Entry: manifest.Entry{Name: name}}}, nil); err != nil {
+		if err := w.visitName(dir, &pageEntry{fileState: fileState{Entry: manifest.Entry{Name: name}}}, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *worker) visitName(dir *folder, old *excerpted, beneath excerpt) error {
-	now, skip, err := dir.examine(&old.known)
+func (w *worker) visitName(dir *folder, old *pageEntry, beneath page) error {
+	now, skip, err := dir.examine(&old.fileState)
 	if skip || err != nil {
 		return err
 	}
-	return w.compare(dir, old.known, now, beneath, old.omitted)
+	return w.compare(dir, old.fileState, now, beneath, old.omitted)
 }
 
 // visit compares one name, and everything beneath it, with its record.
-func (w *worker) visit(dir *folder, old, now known) error {
+func (w *worker) visit(dir *folder, old, now fileState) error {
 	return w.compare(dir, old, now, nil, old.Kind == manifest.Dir)
 }
 
-func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted bool) (err error) {
+func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted bool) (err error) {
 	switch {
 	case now.Kind != manifest.File:
-		err = w.note(dir, old, now)
+		err = w.addEdit(dir, old, now)
 	case now.Size < largeFile:
 		err = w.readFile(dir, old, now)
 	default:
-		err = w.shareFile(dir, old, now)
+		err = w.submitFile(dir, old, now)
 	}
 	recorded := old.Kind == manifest.Dir
 	name := now.Name
 	switch {
 	case err != nil:
 	case now.Kind == manifest.Dir:
-		return w.share(dir, func(w *worker) error {
+		return w.submit(dir, func(w *worker) error {
 			sub, err := dir.enter(name)
 			if err != nil {
 				return err
@@ -281,26 +281,26 @@ func (w *worker) compare(dir *folder, old, now known, beneath excerpt, omitted b
 	return err
 }
 
-// shareFile is apart so that its closure moves only large files' entries to the heap.
-func (w *worker) shareFile(dir *folder, old, file known) error {
-	return w.share(dir, func(w *worker) error { return w.readFile(dir, old, file) })
+// submitFile is apart so that its closure moves only large files' entries to the heap.
+func (w *worker) submitFile(dir *folder, old, file fileState) error {
+	return w.submit(dir, func(w *worker) error { return w.readFile(dir, old, file) })
 }
 
-func (w *worker) readFile(dir *folder, old, file known) (err error) {
-	var now known
+func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
+	var now fileState
 	if likely, ok := w.likelyContent(dir, old, file); ok {
-		now, err = w.readKnown(dir, likely, file)
+		now, err = w.readLikely(dir, likely, file)
 	} else {
 		now, err = w.files.read(w.ctx, dir, file)
 	}
 	if err != nil {
 		return err
 	}
-	return w.note(dir, old, now)
+	return w.addEdit(dir, old, now)
 }
 
-// note adds an edit unless the record needs none.
-func (w *worker) note(dir *folder, old, now known) error {
+// addEdit adds an edit unless the record needs none.
+func (w *worker) addEdit(dir *folder, old, now fileState) error {
 	if old.Same(now.Entry) && old.seen == now.seen {
 		return nil
 	}

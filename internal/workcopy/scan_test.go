@@ -72,7 +72,7 @@ func commit(t *testing.T, c *Copy, listed []string, want ...string) {
 	if want != nil && !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	check(t, errors.Join(c.begin(1), c.enter(edits, nil)))
+	check(t, errors.Join(c.begin(1), c.recordEdits(edits, nil)))
 }
 
 func TestAWideDirectory(t *testing.T) {
@@ -232,13 +232,13 @@ func TestMassDeleteIsOverHalf(t *testing.T) {
 }
 
 func FuzzParseEdit(f *testing.F) {
-	f.Add([]byte("\x00a"), manifest.AppendEntry(appendKnown(nil, manifest.Entry{Kind: manifest.Symlink, Target: "t"}, fingerprint{1, 2, 3, 4}), manifest.Entry{}))
+	f.Add([]byte("\x00a"), manifest.AppendEntry(appendState(nil, manifest.Entry{Kind: manifest.Symlink, Target: "t"}, fingerprint{1, 2, 3, 4}), manifest.Entry{}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		e, err := parseEdit(spill.Pair{Key: key, Value: value})
 		if err != nil {
 			return
 		}
-		again, err := parseEdit(spill.Pair{Key: key, Value: manifest.AppendEntry(appendKnown(nil, e.New, e.seen), e.Old)})
+		again, err := parseEdit(spill.Pair{Key: key, Value: manifest.AppendEntry(appendState(nil, e.New, e.seen), e.Old)})
 		if err != nil || again != e {
 			t.Fatalf("%+v became %+v, %v", e, again, err)
 		}

@@ -82,7 +82,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 // checkUnedited looks once more, at the last moment, at what a step overwrites.
 func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) error {
 	now, err := dir.stat(name)
-	if err != nil || (known{Entry: step.Old, seen: step.seen}).vouchesFor(now) {
+	if err != nil || (fileState{Entry: step.Old, seen: step.seen}).provesUnchanged(now) {
 		return err
 	}
 	if now.Kind == manifest.File {
@@ -105,7 +105,7 @@ func (c *Copy) salvage(ctx context.Context, steps *Edits) error {
 	if err := c.findDone(ctx, steps, done); err != nil {
 		return err
 	}
-	return c.enter(done, nil)
+	return c.recordEdits(done, nil)
 }
 
 func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
@@ -119,7 +119,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer root.release()
-	if err := sweepPartials(root, rec, steps); err != nil {
+	if err := removePartials(root, rec, steps); err != nil {
 		return err
 	}
 	local, err := c.localEdits(ctx, rec, steps, nil, new(Tally))
@@ -149,8 +149,8 @@ func (e Edit) explains(found Edit) bool {
 	return found.New.Same(e.New) || halfway || torn
 }
 
-// sweepPartials removes a killed download's temporary files.
-func sweepPartials(root *folder, rec record, steps *Edits) (err error) {
+// removePartials removes a killed download's temporary files.
+func removePartials(root *folder, rec record, steps *Edits) (err error) {
 	entries := rec.cursor()
 	defer func() { err = errors.Join(err, entries.close()) }()
 	var swept []string // the directories above the last step that are done
@@ -166,7 +166,7 @@ func sweepPartials(root *folder, rec record, steps *Edits) (err error) {
 		}
 		if len(swept) == 0 || swept[len(swept)-1] != parent {
 			swept = append(swept, parent)
-			if err := sweepBeside(root, entries, step.Path); err != nil {
+			if err := removePartialsBeside(root, entries, step.Path); err != nil {
 				return err
 			}
 		}
@@ -174,7 +174,7 @@ func sweepPartials(root *folder, rec record, steps *Edits) (err error) {
 	return nil
 }
 
-func sweepBeside(root *folder, entries *cursor, file string) error {
+func removePartialsBeside(root *folder, entries *cursor, file string) error {
 	dir, err := root.parentOf(file)
 	if err != nil {
 		return err

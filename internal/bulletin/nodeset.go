@@ -8,41 +8,42 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// parcel is the nodes that are new in a version, in the two forms that may
+// nodeSet is the nodes that are new in a version, in the two forms that may
 // follow an announcement's line. Either may be absent.
-type parcel struct {
+type nodeSet struct {
 	records []byte
 	patch   object.Patch
 }
 
-// newParcel returns an empty parcel if the nodes are too many.
-func newParcel(nodes []object.Record, patch object.Patch) parcel {
+// newNodeSet returns an empty node set if the nodes are too many.
+func newNodeSet(nodes []object.Record, patch object.Patch) nodeSet {
 	var records []byte
 	for _, node := range nodes {
 		records = node.Append(records)
 		if len(records) > wire.MaxAnnouncedBytes {
-			return parcel{}
+			return nodeSet{}
 		}
 	}
 	if len(patch) >= len(records) {
 		patch = nil
 	}
-	return parcel{records, patch}
+	return nodeSet{records, patch}
 }
 
-// pack works out the parcel that leads from one tree to another. final is false
+// buildNodeSet works out the node set that leads from one tree to another. final is false
 // if some nodes haven't reached the store yet.
-func (b *Board) pack(old, newest object.ID) (p parcel, final bool) {
+func (b *Board) buildNodeSet(old, newest object.ID) (p nodeSet, final bool) {
 	added, err := b.newNodes(old, newest)
 	if err != nil || len(added) == 0 {
-		return newParcel(added, nil), err == nil
+		return newNodeSet(added, nil), err == nil
 	}
-	// A follower makes a copy's nodes itself. An error is a node that is yet to come.
+	// A follower rebuilds the nodes of a copied directory itself, so they are not sent. An
+	// error here only means that a node hasn't arrived yet.
 	if copied, _ := manifest.LikelyCopy(context.Background(), b.store.Nodes(), old, newest); copied {
-		return parcel{}, true
+		return nodeSet{}, true
 	}
 	dropped, _ := b.newNodes(newest, old) // any bases will do
-	return newParcel(added, object.NewPatch(added, dropped)), true
+	return newNodeSet(added, object.NewPatch(added, dropped)), true
 }
 
 // newNodes returns the nodes that are new in one tree since another, or none if
