@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
@@ -12,7 +13,7 @@ type cursor func(*Item) (more bool, err error)
 
 func compareIDs(a, b *object.ID) int {
 	if pa, pb := prefix(a), prefix(b); pa != pb {
-		return int(int64(pa) - int64(pb))
+		return cmp.Compare(pa, pb)
 	}
 	return bytes.Compare(a[:], b[:])
 }

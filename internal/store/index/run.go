@@ -29,9 +29,11 @@ const (
 // runInfo is what the checkpoint records of a run.
 type runInfo struct{ Number, Items, FilterWords int }
 
-func (r runInfo) name() string     { return fmt.Sprintf("%08d.run", r.Number) }
-func (r runInfo) blocks() int      { return (r.Items + blockItems - 1) / blockItems }
-func (r runInfo) itemsEnd() int64  { return int64(r.Items*itemSize + r.blocks()*disk.ChecksumSize) }
+func (r runInfo) name() string { return fmt.Sprintf("%08d.run", r.Number) }
+func (r runInfo) blocks() int  { return (r.Items + blockItems - 1) / blockItems }
+func (r runInfo) itemsEnd() int64 {
+	return int64(r.Items)*EntryBytes + int64(r.blocks())*disk.ChecksumSize
+}
 func (r runInfo) trailerSize() int { return 4*r.blocks() + 8*r.FilterWords + disk.ChecksumSize }
 
 // run is an immutable file of items sorted by ID: checksummed blocks, then a
