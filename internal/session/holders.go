@@ -38,14 +38,14 @@ func (s *Session) namedHolders(ctx context.Context) []server {
 // listedHolders needs no request when enough mirrors offered the version to begin with.
 //
 // A stock tool may check nothing, so it is sent to a mirror that the signed list
-// doesn't name only if no other server gave the version, and then after the origin.
+// doesn't name only if neither the origin nor any listed mirror gave the version.
 func (s *Session) listedHolders(ctx context.Context) []server {
 	r := s.reader
 	set := s.servers
-	ctx, cancel := context.WithTimeout(ctx, 2*s.patience)
-	defer cancel()
 	if list, _ := r.mirrorList(); list.retired {
-		_ = r.refreshList(ctx, set.waves())
+		refreshing, cancel := context.WithTimeout(ctx, 2*s.patience)
+		_ = r.refreshList(refreshing, set.waves())
+		cancel()
 		set = r.known()
 	}
 	listed := func(c server) bool {
@@ -61,15 +61,19 @@ func (s *Session) listedHolders(ctx context.Context) []server {
 	}
 
 	holders = s.addHolders(ctx, holders, slices.DeleteFunc(without(set.mirrors, holders), func(c server) bool { return !listed(c) }))
-	if len(holders) < wantedHolders {
+	if len(holders) == 0 && len(unlisted) > 0 {
+		holders = unlisted
+	} else if len(holders) < wantedHolders {
 		// The cached list, and the mirrors' copies of it, may be out of date.
-		_ = r.refreshList(ctx, [][]server{set.origins[:1]})
+		refreshing, cancel := context.WithTimeout(ctx, s.patience)
+		_ = r.refreshList(refreshing, [][]server{set.origins[:1]})
+		cancel()
 		holders = s.addHolders(ctx, holders, without(r.known().mirrors, slices.Concat(set.mirrors, holders)))
 	}
 	if len(holders) == 0 && len(s.holders) == 0 {
 		return nil
 	}
-	return slices.Concat(holders[:min(len(holders), wantedHolders)], set.origins, unlisted[:min(len(unlisted), wantedHolders)])
+	return slices.Concat(holders[:min(len(holders), wantedHolders)], set.origins)
 }
 
 // addHolders appends, in order, the candidates that soon say they hold the version.

@@ -178,8 +178,8 @@ func TestReadingGoesOnWithTheOriginDown(t *testing.T) {
 
 					s := pin(t, openWith(t, o), repo.Head.Version)
 					wantFile(t, s, "f", "1")
-					if got := s.Holders(t.Context()); !slices.Contains(got, m.URL) {
-						t.Errorf("a stock tool would get only %q", got)
+					if got := s.Holders(t.Context()); !slices.Equal(got, []string{m.URL, repo.Origin.URL}) {
+						t.Errorf("a stock tool would get %q", got)
 					}
 					wantFile(t, must(openWith(t, o).At(t.Context(), 1)), "f", "1")
 				})
