@@ -115,18 +115,16 @@ type meteredBody struct {
 	meter   *meter        // nil unless a pool made the request
 	start   time.Time
 	read    int
-	guess   float64 // the rate, until something has been read
+	guess   float64 // this body's share of the link's rate
 }
 
-// piece is what has lately taken 150 ms to arrive. net/http returns from reading
-// a chunked body only with a full buffer or at the end of a chunk, so on a slow
+// piece is what has lately taken 150 ms to arrive. A read of a body returns only
+// with a full buffer or at the end of a chunk, so on a slow
 // link a large read would look like seconds of silence.
 func (b *meteredBody) piece() int {
 	const span, least = 150 * time.Millisecond, 2 << 10
-	if b.read == 0 {
-		return max(least, int(b.guess*span.Seconds()))
-	}
-	return max(least, int(float64(b.read)*float64(span)/float64(span+time.Since(b.start))))
+	observed := float64(b.read) / (span + time.Since(b.start)).Seconds()
+	return max(least, int(max(observed, b.guess)*span.Seconds()))
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {

@@ -15,23 +15,25 @@ import (
 )
 
 // bulkRead is more than net/http buffers. It asks a connection for this much of
-// a chunked body only when the current chunk has that much left, and then keeps
-// reading until it has it all.
+// a body only when the body, or its current chunk, has that much left.
 const bulkRead = 8 << 10
 
 // Bytes left unread narrow TCP's window, which is scarce until the kernel has
-// seen the connection at work. So a read waits for no more than this share of
-// what has come so far.
-const warmShare = 16
+// seen the connection at work. So a read waits for no more than coldWait, which
+// any window has room for, and this share of what has come so far.
+const (
+	coldWait  = 14 << 10
+	warmShare = 16
+)
 
 // coalescedConn wakes the process once for such a read, and not for each packet,
 // which on a slow link costs several times the work done with the bytes.
 type coalescedConn struct {
 	net.Conn
 	raw syscall.RawConn
-	// chunked says that a chunked body is being read, with no TLS in between.
+	// framed says that a body is being read whose pieces are on their way, with no TLS in between.
 	// Any other reader may ask for bytes that will never come.
-	chunked  atomic.Bool
+	framed   atomic.Bool
 	received uint64 // in large reads
 }
 
@@ -53,24 +55,25 @@ func coalescing(dial dialFunc, window uint64) dialFunc {
 }
 
 // doCoalesced sends a request, and tells its connection how the reply is framed.
-func doCoalesced(client *http.Client, r *http.Request) (*http.Response, error) {
+// atOnce says that the server sends the reply without a pause.
+func doCoalesced(client *http.Client, r *http.Request, atOnce bool) (*http.Response, error) {
 	var conn atomic.Pointer[coalescedConn]
 	resp, err := client.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			c, _ := info.Conn.(*coalescedConn)
 			if conn.Store(c); c != nil {
-				c.chunked.Store(false)
+				c.framed.Store(false)
 			}
 		},
 	})))
-	if c := conn.Load(); c != nil && err == nil && len(resp.TransferEncoding) > 0 {
-		c.chunked.Store(true)
+	if c := conn.Load(); c != nil && err == nil && (len(resp.TransferEncoding) > 0 || (atOnce && resp.ContentLength > 0)) {
+		c.framed.Store(true)
 	}
 	return resp, err
 }
 
 func (c *coalescedConn) Read(p []byte) (n int, err error) {
-	if len(p) < bulkRead || !c.chunked.Load() {
+	if len(p) < bulkRead || !c.framed.Load() {
 		return c.Conn.Read(p)
 	}
 	waited := false
@@ -79,7 +82,7 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 			switch got, readErr := syscall.Read(int(fd), p[n:]); {
 			case errors.Is(readErr, syscall.EAGAIN):
 				waited = true
-				wakeAt(fd, min(uint64(len(p)-n), 1+c.received/warmShare))
+				wakeAt(fd, min(uint64(len(p)-n), coldWait+c.received/warmShare))
 				return false
 			case readErr != nil:
 				err = os.NewSyscallError("read", readErr)

@@ -32,7 +32,7 @@ func noisyObjects(sizes ...int) (objects []object.Object, ids []object.ID) {
 func TestEachRecordIsDeliveredWithoutWaitingForMore(t *testing.T) {
 	t.Parallel()
 	objects, ids := noisyObjects(object.MaxSize, 1, 100<<10, bulkRead, 20<<10, 3)
-	for _, framing := range []string{"chunked", "identity", "tls"} {
+	for _, framing := range []string{"chunked", "identity", "length", "tls"} {
 		t.Run(framing, func(t *testing.T) {
 			t.Parallel()
 			taken := make(chan struct{}, len(ids))
@@ -41,6 +41,13 @@ func TestEachRecordIsDeliveredWithoutWaitingForMore(t *testing.T) {
 				w.Header().Set(HeaderProtocol, Protocol)
 				if framing == "identity" {
 					w.Header().Set("Transfer-Encoding", framing)
+				}
+				if framing == "length" {
+					var all []byte
+					for _, o := range objects {
+						all = o.Append(all)
+					}
+					w.Header().Set("Content-Length", fmt.Sprint(len(all)))
 				}
 				for _, o := range objects {
 					_, _ = w.Write(o.Append(nil))

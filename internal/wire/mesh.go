@@ -83,7 +83,7 @@ func (c *Client) Parts(ctx context.Context, id object.ID, span object.Span, each
 	query.Set("from", strconv.Itoa(span.From))
 	query.Set("to", strconv.Itoa(span.To))
 	query.Set("of", strconv.Itoa(span.Of))
-	return c.do(ctx, request{path: PathParts + id.String(), query: query, versioned: true, once: true}, func(body io.Reader) error {
+	return c.do(ctx, request{path: PathParts + id.String(), query: query, atOnce: true, versioned: true, once: true}, func(body io.Reader) error {
 		r := bufio.NewReaderSize(body, 2*object.MaxHeaderSize) // the data goes straight to its part
 		err := object.ReadParts(r, id, span, func(part object.Part) error {
 			if err := each(part); err != nil {

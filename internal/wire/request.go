@@ -66,6 +66,7 @@ type request struct {
 	query     url.Values
 	body      []byte        // makes it a POST
 	silence   time.Duration // how long the server was asked to wait
+	atOnce    bool          // the server has all of the reply when it begins
 	versioned bool          // the reply must name our Protocol
 	once      bool          // the caller has its own answer to ErrBusy
 }
@@ -141,7 +142,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	r.Header["Idempotency-Key"] = nil
 	client := *c.http
 	client.CheckRedirect = c.followRedirect(req.path)
-	resp, err := doCoalesced(&client, r)
+	resp, err := doCoalesced(&client, r, req.atOnce)
 	if ctx.Err() == nil && (err != nil || resp.StatusCode != http.StatusOK) {
 		c.moved.Store(nil) // it may have moved again
 	}
