@@ -47,12 +47,12 @@ func (a *Admin) Close() { a.origin.Close() }
 func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, prefixes []string, file string) error {
 	grant := control.Grant{Name: name, Role: role}
 	for _, prefix := range prefixes {
-		if prefix != "" { // which is refused, not taken for the whole tree
+		if prefix != "" { // an empty prefix must be refused, not cleaned into the whole tree
 			prefix = path.Clean(prefix)
 		}
 		grant.Prefixes = append(grant.Prefixes, control.Path(prefix))
 	}
-	if err := errors.Join(state.CheckGrant(grant), vacant(file)); err != nil {
+	if err := errors.Join(state.CheckGrant(grant), checkAbsent(file)); err != nil {
 		return err
 	}
 	key, err := a.key.Issue(role, name)
@@ -60,17 +60,17 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 		return err
 	}
 	grant.Key = key.Key
-	return a.introduce(ctx, file, key.Save, func() error {
+	return a.saveAndRegister(ctx, file, key.Save, func() error {
 		_, err := control.AddGrant.Do(ctx, a.origin, grant)
 		return err
 	})
 }
 
-// introduce saves a secret and then tells the origin of it. The file stays
+// saveAndRegister saves a secret and then tells the origin of it. The file stays
 // unless the origin is known not to have accepted it.
-func (a *Admin) introduce(ctx context.Context, file string, save func(string) error, tell func() error) error {
+func (a *Admin) saveAndRegister(ctx context.Context, file string, save func(string) error, tell func() error) error {
 	if err := a.fenceOldCluster(ctx); err != nil {
-		return err // the usual failure, with nothing to clear up
+		return err // an unreachable origin fails here, before any file is written
 	}
 	if err := save(file); err != nil {
 		return err

@@ -65,13 +65,13 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 	}
 
 	// Nothing is written until all is known to be in order.
-	if err := errors.Join(repo.Validate(), vacant(filepath.Join(dir, RepoFile)), vacant(filepath.Join(dir, RootKeyFile)), vacant(filepath.Join(dir, AdminKeyFile))); err != nil {
+	if err := errors.Join(repo.Validate(), checkAbsent(filepath.Join(dir, RepoFile)), checkAbsent(filepath.Join(dir, RootKeyFile)), checkAbsent(filepath.Join(dir, AdminKeyFile))); err != nil {
 		return err
 	}
 	var nodes []origin.Config
 	for i, m := range cluster.Members {
 		node, err := nodeConfig(authority, repo, cluster, m.ID)
-		if err = errors.Join(err, vacant(filepath.Join(dir, NodeFile(i)))); err != nil {
+		if err = errors.Join(err, checkAbsent(filepath.Join(dir, NodeFile(i)))); err != nil {
 			return err
 		}
 		node.OnlineKey = onlineSecret
@@ -111,8 +111,8 @@ func nodeConfig(authority *credential.Credential, repo config.Repo, cluster cont
 	return node, node.Validate()
 }
 
-// vacant refuses a path that holds something.
-func vacant(path string) error {
+// checkAbsent refuses a path that holds something.
+func checkAbsent(path string) error {
 	_, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

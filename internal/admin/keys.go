@@ -38,8 +38,8 @@ func loadRootKey(file string, repo config.Repo) (rootKey, error) {
 	return rootKey{signer, file + ".lists"}, err
 }
 
-// succeed extends chain with a list, made by next, that names a new online key.
-func (k rootKey) succeed(chain *trust.Chain, next func(key string) trust.KeyList) (_ *trust.Chain, secret string, err error) {
+// appendKeyList extends chain with a list, made by next, that names a new online key.
+func (k rootKey) appendKeyList(chain *trust.Chain, next func(key string) trust.KeyList) (_ *trust.Chain, secret string, err error) {
 	secret, online, err := newSigner(fmt.Sprintf("%s-online-%d", chain.Repository(), chain.Seq()+1))
 	if err != nil {
 		return nil, "", err
@@ -51,12 +51,12 @@ func (k rootKey) succeed(chain *trust.Chain, next func(key string) trust.KeyList
 	return chain, secret, err
 }
 
-func (k rootKey) remember(chain *trust.Chain) error {
+func (k rootKey) saveLists(chain *trust.Chain) error {
 	return durable.WriteJSON(k.listsFile, listsFile{listsFormat, state.Lists(chain)})
 }
 
-// recall extends chain with the lists that were remembered.
-func (k rootKey) recall(chain *trust.Chain) (*trust.Chain, error) {
+// loadLists extends chain with the lists that were remembered.
+func (k rootKey) loadLists(chain *trust.Chain) (*trust.Chain, error) {
 	var file listsFile
 	err := durable.ReadJSON(k.listsFile, &file)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +89,7 @@ func (a *Admin) Rotate(ctx context.Context, rootKeyFile string) (trust.KeyList, 
 		if err != nil {
 			return trust.KeyList{}, err
 		}
-		if err := root.remember(chain); err != nil {
+		if err := root.saveLists(chain); err != nil {
 			return trust.KeyList{}, fmt.Errorf("the key was replaced, but that could not be noted beside the root key: %w", err)
 		}
 		return chain.Latest(), nil
@@ -108,13 +108,13 @@ func (a *Admin) rotateOnce(ctx context.Context, root rootKey) (*trust.Chain, err
 	if chain, err = state.Extend(chain, keys.Lists); err != nil {
 		return nil, err
 	}
-	if known, err := root.recall(chain); err != nil {
+	if known, err := root.loadLists(chain); err != nil {
 		return nil, err
 	} else if known.Seq() > chain.Seq() {
 		return nil, fmt.Errorf("the origin lacks key list %d, so it has lost data or been replaced: run slipway recover", known.Seq())
 	}
 	current := chain.Latest()
-	chain, secret, err := root.succeed(chain, func(key string) trust.KeyList { return current.Rotate(key, keys.Head) })
+	chain, secret, err := root.appendKeyList(chain, func(key string) trust.KeyList { return current.Rotate(key, keys.Head) })
 	if err == nil {
 		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: keys.Head})
 	}

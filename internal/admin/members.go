@@ -29,16 +29,16 @@ func (a *Admin) AddMember(ctx context.Context, address, file string) error {
 	member := control.Member{ID: 1 + rand.Uint64N(math.MaxInt64), Address: address}
 	cluster.Members = append(cluster.Members, member)
 	node, err := nodeConfig(a.key, a.repoOf(cluster), cluster, member.ID)
-	if err = errors.Join(err, vacant(file)); err != nil {
+	if err = errors.Join(err, checkAbsent(file)); err != nil {
 		return err
 	}
-	if err := a.introduce(ctx, file, node.Save, func() error {
+	if err := a.saveAndRegister(ctx, file, node.Save, func() error {
 		_, err := control.AddMember.Do(ctx, a.origin, member)
 		return err
 	}); err != nil {
 		return err
 	}
-	return a.record(cluster)
+	return a.saveMembership(cluster)
 }
 
 // RemoveMember takes the node at address out of the origin for good. Whoever has
@@ -63,7 +63,7 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	}
 	cluster.Removed = append(cluster.Removed, cluster.Members[i].ID)
 	cluster.Members = slices.Delete(cluster.Members, i, i+1)
-	return a.record(cluster)
+	return a.saveMembership(cluster)
 }
 
 // Vouch tells the node at address that its disk is the one it last ran on, so
@@ -87,7 +87,7 @@ func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
 	}
 	now := a.repoOf(cluster)
 	if now.Authority != a.repo.Authority || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) }) {
-		err = a.record(cluster)
+		err = a.saveMembership(cluster)
 	}
 	return cluster, err
 }
@@ -102,9 +102,9 @@ func (a *Admin) repoOf(cluster control.Cluster) config.Repo {
 	return repo
 }
 
-// record writes a membership into the members' configs that lie beside repo.toml,
+// saveMembership writes a membership into the members' configs that lie beside repo.toml,
 // and last into that, so that the next run mends any failure.
-func (a *Admin) record(cluster control.Cluster) (err error) {
+func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	repo := a.repoOf(cluster)
 	dir := filepath.Dir(a.repoFile)
 	files, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
@@ -113,9 +113,8 @@ func (a *Admin) record(cluster control.Cluster) (err error) {
 		node, unreadable := origin.LoadConfig(file)
 		node.Members = cluster.Members
 		if unreadable == nil && node.Cluster == cluster.Name && node.Address() != "" {
-			// the cluster is founded
 			node.Repo = repo
-			node.OnlineKey = ""
+			node.OnlineKey = "" // only needed to found the cluster
 			err = errors.Join(err, node.Save(file))
 		}
 	}

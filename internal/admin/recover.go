@@ -65,7 +65,7 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 	recovery := origin.Recovery{Config: node, Dir: r.DataDir, Logs: others.copyLogs(ctx, r.Logger), UpTo: r.UpTo, Logger: r.Logger}
 	recovery.Search = func(known origin.Survivor) (found origin.Found, err error) {
 		others.add(known.Mirrors.Origins)
-		chain, err := root.recall(known.Chain)
+		chain, err := root.loadLists(known.Chain)
 		if err != nil {
 			return found, err
 		}
@@ -88,12 +88,12 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 			}
 		}
 		current := servers.chain.Latest()
-		chain, secret, err := root.succeed(servers.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
+		chain, secret, err := root.appendKeyList(servers.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
 		if err != nil {
 			return nil, "", err
 		}
 		proof = chain.Note(chain.Seq())
-		return chain, secret, root.remember(chain)
+		return chain, secret, root.saveLists(chain)
 	}
 	done, err := recovery.Run(ctx)
 	if err != nil {

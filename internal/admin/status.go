@@ -19,9 +19,9 @@ import (
 
 const (
 	nodeTimeout = 2 * time.Second
-	// followerPatience is how long the followers get once the leader has answered.
-	followerPatience = 200 * time.Millisecond
-	pollEvery        = 100 * time.Millisecond
+	// followerWait is how long the followers get once the leader has answered.
+	followerWait = 200 * time.Millisecond
+	pollEvery    = 100 * time.Millisecond
 )
 
 // Status is the origin and its fleet, as one node sees them. It comes from the
@@ -32,7 +32,7 @@ type Status struct {
 	listed int // mirrors on the signed list, which outlasts a change of leader
 }
 
-func (s Status) led() bool {
+func (s Status) fromLeader() bool {
 	return slices.ContainsFunc(s.Members, func(m wire.Member) bool { return m.Leader && m.Healthy && m.Address == s.Name })
 }
 
@@ -169,15 +169,16 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	var fullLinks []string
 	for heard := 0; heard != len(asked); heard++ { // asked grows
 		a := <-answers
-		if a.LinkFull && !a.led() {
+		if a.LinkFull && !a.fromLeader() {
 			fullLinks = append(fullLinks, "the link of "+a.Name+" is full, so its readers are being slowed")
 		}
 		switch {
-		case best.led():
-		case a.led():
+		case best.fromLeader():
+		case a.fromLeader():
 			best = a.Status
 			err = a.err
-			defer time.AfterFunc(followerPatience, cancel).Stop()
+			giveUp := time.AfterFunc(followerWait, cancel)
+			defer giveUp.Stop()
 		case a.err != nil && best.Role == "":
 			err = fmt.Errorf("no origin node answers: %w", a.err)
 		case a.err != nil:
@@ -198,7 +199,7 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 func askNode(ctx context.Context, url string) (s Status, err error) {
 	node := wire.NewClient(url, http.DefaultClient)
 	s.Status, err = node.Status(ctx)
-	if err != nil || !s.led() {
+	if err != nil || !s.fromLeader() {
 		return s, err
 	}
 	list, _ := node.Mirrors(ctx) // a new leader may have none yet

@@ -34,12 +34,12 @@ type survey struct {
 	mu      sync.Mutex
 	chain   *trust.Chain
 	roots   map[uint64][]trust.SignedRoot // by version; several only after a fork
-	servers []*surveyed                   // those that answered
+	servers []*surveyedServer             // those that answered
 	named   []string                      // the URLs in their mirror lists
 }
 
-// surveyed is one server, and the newest version that it claims to hold whole.
-type surveyed struct {
+// surveyedServer is one server, and the newest version that it claims to hold whole.
+type surveyedServer struct {
 	*wire.Client
 	whole uint64
 }
@@ -58,7 +58,7 @@ func (s *survey) run(ctx context.Context, urls []string, after uint64) (origin.F
 		for _, url := range urls {
 			if !asked[url] {
 				asked[url] = true
-				group.Go(func() error { s.hear(ctx, wire.NewClient(url, http.DefaultClient)); return nil })
+				group.Go(func() error { s.query(ctx, wire.NewClient(url, http.DefaultClient)); return nil })
 			}
 		}
 		_ = group.Wait() // none fails
@@ -84,15 +84,15 @@ func (s *survey) run(ctx context.Context, urls []string, after uint64) (origin.F
 		_, err := s.chain.OpenRoot(root.Note)
 		return err != nil
 	})
-	slices.SortStableFunc(s.servers, func(a, b *surveyed) int { return cmp.Compare(b.whole, a.whole) })
+	slices.SortStableFunc(s.servers, func(a, b *surveyedServer) int { return cmp.Compare(b.whole, a.whole) })
 	for _, server := range s.servers {
 		found.Sources = append(found.Sources, server.Client)
 	}
 	return found, ctx.Err()
 }
 
-// hear takes a server's key lists, its newest root and its mirror list.
-func (s *survey) hear(ctx context.Context, server *wire.Client) {
+// query takes a server's key lists, its newest root and its mirror list.
+func (s *survey) query(ctx context.Context, server *wire.Client) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	news, err := server.Watch(ctx, wire.Watch{Wait: time.Millisecond})
@@ -122,7 +122,7 @@ func (s *survey) hear(ctx context.Context, server *wire.Client) {
 	if chain.Seq() > s.chain.Seq() {
 		s.chain = chain
 	}
-	s.servers = append(s.servers, &surveyed{server, news.Whole})
+	s.servers = append(s.servers, &surveyedServer{server, news.Whole})
 	s.named = append(s.named, urlsIn(list)...)
 }
 
@@ -136,7 +136,7 @@ func urlsIn(list trust.MirrorList) []string {
 
 // list takes the roots of a server's versions, from newest down to just above
 // after. It skips those that another server has given, and stops at a failure.
-func (s *survey) list(ctx context.Context, server *surveyed, after, newest uint64) {
+func (s *survey) list(ctx context.Context, server *surveyedServer, after, newest uint64) {
 	if newest <= after {
 		return
 	}

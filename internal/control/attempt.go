@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
-"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fail"
 )
 
 const maxReply = 16 << 20
@@ -28,12 +28,12 @@ type route struct {
 // An attempt is one call to one node.
 type attempt struct {
 	route
-	ctx      context.Context
-	http     *http.Transport
-	silence  time.Duration
-	advanced func()
+	ctx          context.Context
+	http         *http.Transport
+	replyTimeout time.Duration
+	advanced     func()
 
-	answered, silent bool
+	answered, timedOut bool
 }
 
 var errSilent = errors.New("the node stopped answering")
@@ -41,14 +41,17 @@ var errSilent = errors.New("the node stopped answering")
 func (a *attempt) post(path string, body io.Reader, out any) error {
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
-	silent := time.AfterFunc(a.silence, func() { cancel(errSilent) })
+	silent := time.AfterFunc(a.replyTimeout, func() { cancel(errSilent) })
 	defer silent.Stop()
 	var progress string
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { connected.Store(true); silent.Reset(a.silence) },
+		GotConn: func(httptrace.GotConnInfo) {
+			connected.Store(true)
+			silent.Reset(a.replyTimeout)
+		},
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
-			silent.Reset(a.silence)
+			silent.Reset(a.replyTimeout)
 			now := header.Get(progressHeader)
 			if progress != "" && now != progress {
 				a.advanced()
@@ -66,7 +69,7 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	}
 	status, reply, err := a.exchange(request, silent)
 	if err != nil {
-		a.silent = errors.Is(context.Cause(ctx), errSilent)
+		a.timedOut = errors.Is(context.Cause(ctx), errSilent)
 		return &RetryError{Reason: err.Error(), Proposed: connected.Load()}
 	}
 	a.answered = true
@@ -75,9 +78,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	}
 	var failure Failure
 	if json.Unmarshal(reply, &failure) != nil {
-if status == http.StatusNotFound {
-return fail.As(ErrNoSuchCall, "%s has no call %s: it may run an earlier release", a.node, path)
-}
+		if status == http.StatusNotFound {
+			return fail.As(ErrNoSuchCall, "%s has no call %s: it may run an earlier release", a.node, path)
+		}
 		return fmt.Errorf("%s answered %d to %s", a.node, status, path)
 	}
 	if failure.Kind == "" && !failure.Decided { // the node's own trouble, such as a full disk
@@ -92,7 +95,7 @@ func (a *attempt) exchange(request *http.Request, silent *time.Timer) (status in
 		return 0, nil, err
 	}
 	defer response.Body.Close()
-	silent.Reset(5 * a.silence)
+	silent.Reset(5 * a.replyTimeout)
 	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
 	return response.StatusCode, reply, err
 }

@@ -16,14 +16,14 @@ import (
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
-	http      *http.Transport
-	origins   atomic.Pointer[[]string]
-	timeout   time.Duration
-	stretch   atomic.Int64          // see Stretch
-	leader    atomic.Pointer[route] // nil until one is found
-	peer      bool                  // leader is one node for good, whether or not it leads
-	inDoubt   sync.Map              // ids of requests that were sent whole and not answered
-	connected sync.Once             // see connectAhead
+	http          *http.Transport
+	origins       atomic.Pointer[[]string]
+	timeout       time.Duration
+	timeoutFactor atomic.Int64          // see Stretch
+	leader        atomic.Pointer[route] // nil until one is found
+	peer          bool                  // leader is one node for good, whether or not it leads
+	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
+	connected     sync.Once             // see connectAhead
 }
 
 // Open returns a client that uses the credential in keyFile. Each call keeps
@@ -78,7 +78,7 @@ func NewClientWith(origins []string, transport *http.Transport, timeout time.Dur
 	return c
 }
 
-// SetOrigins names the nodes among which to look when the leader is next lost.
+// SetOrigins sets the nodes to ask when the leader next has to be found.
 func (c *Client) SetOrigins(origins []string) { c.origins.Store(&origins) }
 
 // Close drops the idle connections.
@@ -94,5 +94,5 @@ func (c Call[In, Out]) Do(ctx context.Context, client *Client, in In) (out Out, 
 }
 
 func (c *Client) do(ctx context.Context, path string, body func() io.Reader, out any) error {
-	return c.newSearch(string(Leads)).retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
+	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
 }

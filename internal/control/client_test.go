@@ -179,7 +179,7 @@ func TestTheTimeoutRunsOnlyWithoutProgress(t *testing.T) {
 		t.Run(strconv.FormatUint(step, 10), func(t *testing.T) {
 			simulate(t, func(t *testing.T, f fixture) {
 				node := f.node("", func(ctx context.Context, from Caller, _ Request, _ io.Reader) (Outcome, error) {
-					for began := time.Now(); ctx.Err() == nil && (step == 0 || time.Since(began) < timeout*3/2); time.Sleep(pulse / 4) {
+					for began := time.Now(); ctx.Err() == nil && (step == 0 || time.Since(began) < timeout*3/2); time.Sleep(keepAliveEvery / 4) {
 						from.Progress.Add(step)
 					}
 					return Outcome{}, ctx.Err()

@@ -44,14 +44,14 @@ func DigestChanges(changes changeSeq) (object.ID, error) {
 		if err != nil {
 			return object.ID{}, err
 		}
-		encoded = manifest.AppendChange(encoded[:0], manifest.Change{Path: c.Path, Old: bare(c.Old), New: bare(c.New)})
+		encoded = manifest.AppendChange(encoded[:0], manifest.Change{Path: c.Path, Old: withoutMetadata(c.Old), New: withoutMetadata(c.New)})
 		hash.Write(encoded)
 	}
 	return object.ID(hash.Sum(nil)), nil
 }
 
-// bare returns an entry as a publisher's scan describes it.
-func bare(e manifest.Entry) manifest.Entry {
+// withoutMetadata returns an entry as a publisher's scan describes it.
+func withoutMetadata(e manifest.Entry) manifest.Entry {
 	if e.Kind == manifest.Dir {
 		return manifest.Entry{Kind: manifest.Dir}
 	}
@@ -100,7 +100,7 @@ func (f *Folding) implied(ctx context.Context, head manifest.Tree) changeSeq {
 				return
 			}
 			for c, err := range manifest.Diff(ctx, head.Nodes, from, to) {
-				c = manifest.Change{Path: manifest.Join(string(fold.Path), c.Path), Old: bare(c.Old), New: bare(c.New)}
+				c = manifest.Change{Path: manifest.Join(string(fold.Path), c.Path), Old: withoutMetadata(c.Old), New: withoutMetadata(c.New)}
 				if !yield(c, err) || err != nil {
 					return
 				}

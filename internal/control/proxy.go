@@ -32,7 +32,7 @@ const (
 // passed on to, or "" if it is for this node.
 func ProxyTarget(r *http.Request) string { return r.Header.Get(proxyHeader) }
 
-// Proxy passes a call on to the node at target, and its pulses and reply back.
+// Proxy passes a call on to the node at target, and its keep-alives and reply back.
 func Proxy(w http.ResponseWriter, r *http.Request, target string, transport http.RoundTripper, log *slog.Logger) {
 	caller, _ := json.Marshal(credential.Peer(*r.TLS)) // strings can't fail
 	proxy := httputil.ReverseProxy{

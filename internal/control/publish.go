@@ -31,8 +31,11 @@ const (
 // Begin opens a publish. If it must look for the leader, it does so with the
 // call itself, and opens the uploads' first connections while it waits.
 func (c *Client) Begin(ctx context.Context) (ticket Ticket, err error) {
-	defer time.AfterFunc(connectAfter, func() { c.connected.Do(func() { c.connectAhead(ctx) }) }).Stop()
-	s := c.newSearch(string(Begin))
+	connect := time.AfterFunc(connectAfter, func() {
+		c.connected.Do(func() { c.connectAhead(ctx) })
+	})
+	defer connect.Stop()
+	s := c.newLeaderSearch(string(Begin))
 	err = s.retry(ctx, func(try *attempt) error {
 		if s.reply != nil {
 			return json.Unmarshal(s.reply, &ticket)
@@ -44,7 +47,7 @@ func (c *Client) Begin(ctx context.Context) (ticket Ticket, err error) {
 
 // connectAhead leaves idle connections to every node, since any may turn out to lead.
 func (c *Client) connectAhead(ctx context.Context) {
-	s := c.newSearch(string(Leads))
+	s := c.newLeaderSearch(string(Leads))
 	for _, node := range *c.origins.Load() {
 		for range earlyConnections {
 			go func() { _ = s.attempt(ctx, route{node: node}).post(s.probe, noFields(), &None{}) }()
@@ -76,7 +79,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		path = publish2Path
 	}
 	var outcome Outcome
-	err = c.newSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		r, w := io.Pipe()
 		written := make(chan error, 1)
 		go func() {

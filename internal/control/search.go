@@ -20,44 +20,45 @@ import (
 const Leads Call[None, None] = "/v1/leads"
 
 const (
-	// firstSilence is how long a node may say nothing before it is given up on.
+	// firstReplyTimeout is how long a node may say nothing before it is given up on.
 	// It grows each time, for links that are slower than that.
-	firstSilence  = 2 * time.Second
-	shortestPause = 10 * time.Millisecond
-	longestPause  = 2 * time.Second
+	firstReplyTimeout = 2 * time.Second
+	shortestPause     = 10 * time.Millisecond
+	longestPause      = 2 * time.Second
 )
 
-// A search is one call's effort to reach the leader.
-type search struct {
+// A leaderSearch holds the state of one call's retries, while it looks for the leader.
+type leaderSearch struct {
 	client *Client
 	began  time.Time
 	probe  string          // the call that finds the leader, which takes no fields
-	reply  json.RawMessage // the leader's to that, if it succeeded
+	reply  json.RawMessage // the leader's reply to the probe, if that succeeded
 
 	mu       sync.Mutex
-	silences int
-	reason   error // the most telling failure so far
-	answered bool  // whether a node gave it
+	timeouts int
+	reason   error // the most informative failure so far
+	answered bool  // whether reason is a node's own reply
 }
 
-func (c *Client) newSearch(probe string) *search {
-	return &search{client: c, probe: probe, began: time.Now(), reason: errors.New("no answer")}
+func (c *Client) newLeaderSearch(probe string) *leaderSearch {
+	return &leaderSearch{client: c, probe: probe, began: time.Now(), reason: errors.New("no answer")}
 }
 
-// Stretch multiplies the time limits of later calls, for a caller that fills its own link.
-func (c *Client) Stretch(factor int) { c.stretch.Store(int64(factor)) }
+// Stretch multiplies the timeouts of later calls. It is for a caller that saturates its own
+// link, and so delays the replies.
+func (c *Client) Stretch(factor int) { c.timeoutFactor.Store(int64(factor)) }
 
-func (c *Client) stretched(limit time.Duration) time.Duration {
-	return limit * time.Duration(max(1, c.stretch.Load()))
+func (c *Client) scaled(limit time.Duration) time.Duration {
+	return limit * time.Duration(max(1, c.timeoutFactor.Load()))
 }
 
 func noFields() io.Reader { return strings.NewReader("{}") }
 
 // retry runs call against the leader until it gives anything but a RetryError,
 // or nothing has advanced for the client's timeout.
-func (s *search) retry(parent context.Context, call func(*attempt) error) error {
+func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) error {
 	c := s.client
-	timeout := s.client.stretched(s.client.timeout)
+	timeout := s.client.scaled(s.client.timeout)
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	stalled := time.AfterFunc(timeout, cancel)
@@ -76,7 +77,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 		}
 		if ctx.Err() == nil {
 			c.leader.CompareAndSwap(node, nil)
-			s.note(try, err)
+			s.noteFailure(try, err)
 			s.pause(ctx)
 		}
 	}
@@ -89,7 +90,7 @@ func (s *search) retry(parent context.Context, call func(*attempt) error) error 
 // find asks all the nodes at once, so that a dead one costs nothing, and any
 // other that they name. A leader that gives no answer is also tried through the
 // followers that name it. It returns the first route to work, or nil when ctx ends.
-func (s *search) find(ctx context.Context) *route {
+func (s *leaderSearch) find(ctx context.Context) *route {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var leader atomic.Pointer[route]
@@ -117,7 +118,7 @@ func (s *search) find(ctx context.Context) *route {
 				if ctx.Err() != nil || to.via != "" {
 					continue
 				}
-				s.note(try, err)
+				s.noteFailure(try, err)
 				if !try.answered {
 					unreachable.Store(to, true)
 				}
@@ -138,20 +139,21 @@ func (s *search) find(ctx context.Context) *route {
 	return leader.Load()
 }
 
-func (s *search) attempt(ctx context.Context, to route) *attempt {
+func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	silence := s.client.stretched(firstSilence) + time.Duration(s.silences)*firstSilence/4
-	return &attempt{ctx: ctx, http: s.client.http, route: to, silence: silence, advanced: func() {}}
+	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
+	return &attempt{ctx: ctx, http: s.client.http, route: to, replyTimeout: silence, advanced: func() {}}
 }
 
-func (s *search) note(try *attempt, err error) {
+func (s *leaderSearch) noteFailure(try *attempt, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if try.silent {
-		s.silences++
+	if try.timedOut {
+		s.timeouts++
 	}
-	if try.answered || !s.answered { // what a node says tells more than another's refused connection
+	// A node's reply explains more than another's refused connection.
+	if try.answered || !s.answered {
 		s.reason = fmt.Errorf("%s: %w", try.node, err)
 		s.answered = try.answered
 	}
@@ -159,7 +161,7 @@ func (s *search) note(try *attempt, err error) {
 
 // pause waits in proportion to the time spent, so that an election is noticed
 // at once and a long outage draws few calls.
-func (s *search) pause(ctx context.Context) {
+func (s *leaderSearch) pause(ctx context.Context) {
 	wait := min(max(time.Since(s.began)/20, shortestPause), longestPause)
 	delay.For(ctx, wait/2+rand.N(wait))
 }

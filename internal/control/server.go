@@ -16,7 +16,7 @@ import (
 const (
 	// A node that is working on a call sends an interim response this often,
 	// so that a client can tell a slow leader from a dead one.
-	pulse = 400 * time.Millisecond
+	keepAliveEvery = 400 * time.Millisecond
 	// progressHeader, on interim responses, changes while the work advances.
 	progressHeader = "Slipway-Progress"
 	// bodyStall is how long a request's body may stop arriving.
@@ -33,8 +33,8 @@ type Caller struct {
 	term *atomic.Pointer[context.Context]
 }
 
-// WaitsOnlyDuring has the node fall silent once term ends, so that the caller
-// looks for another even if the call is stuck on a disk.
+// WaitsOnlyDuring stops the call's keep-alives once term ends. The caller then times out and
+// looks for the new leader, even if this call is stuck on a disk.
 func (c Caller) WaitsOnlyDuring(term context.Context) { c.term.Store(&term) }
 
 // Handle serves the call on mux.
@@ -54,13 +54,13 @@ func (c Call[In, Out]) Handle(mux *http.ServeMux, serve func(context.Context, Ca
 
 func malformed(err error) error { return fail.As(fail.ErrUsage, "malformed request: %v", err) }
 
-// handle runs serve, sending pulses meanwhile, and replies with its result as JSON.
+// handle runs serve, sending keep-alives meanwhile, and replies with its result as JSON.
 func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (any, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		from := Caller{Identity: callerOf(r), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		r.Body = &stallLimited{r.Body, http.NewResponseController(w), from.Progress}
-		stop := startPulses(w, from)
+		stop := startKeepAlives(w, from)
 		reply, err := serve(r, from)
 		stop()
 		if err != nil && r.Context().Err() != nil {
@@ -81,10 +81,10 @@ func Reply(w http.ResponseWriter, result any, err error) {
 	_ = json.NewEncoder(w).Encode(result) // a client that is gone will ask again
 }
 
-func startPulses(w http.ResponseWriter, to Caller) (stop func()) {
+func startKeepAlives(w http.ResponseWriter, to Caller) (stop func()) {
 	quit := make(chan struct{})
 	go func() {
-		ticker := time.NewTicker(pulse)
+		ticker := time.NewTicker(keepAliveEvery)
 		defer ticker.Stop()
 		for {
 			select {

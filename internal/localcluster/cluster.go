@@ -97,7 +97,8 @@ func Run(ctx context.Context, o Options, ready func(Cluster) error) error {
 	} else if err != nil {
 		return cmp.Or(context.Cause(starting), err)
 	}
-	failed(nil) // from here on a node's death is only news: killing one is a thing to try
+	// From here on a node's death is only reported, since users are invited to kill one.
+	failed(nil)
 	c.PIDs = nodes.pids
 	if err := ready(c); err != nil {
 		return err

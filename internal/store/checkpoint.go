@@ -39,15 +39,16 @@ func (s *Store) checkpointLocked() error {
 	if s.index.Damaged() {
 		return index.ErrDamaged
 	}
-	// Rescued objects move, and a checkpoint must not name their old places.
-	if s.anyTainted() {
+	// After a failed sync, syncPacks moves objects out of the affected packs. That must come
+	// first, so that the checkpoint has their new places.
+	if s.anySyncFailed() {
 		if err := s.syncPacks(); err != nil {
 			return err
 		}
 	}
 	state, dead, unindexed := s.freeze()
 	err := s.syncAll()
-	if err == nil && slices.ContainsFunc(state.Packs, s.pointsIntoTainted) {
+	if err == nil && slices.ContainsFunc(state.Packs, s.pointsIntoFailedPack) {
 		err = errors.New("a pack failed to sync")
 	}
 	if err == nil {
@@ -58,22 +59,22 @@ func (s *Store) checkpointLocked() error {
 		defer s.mu.Unlock()
 		s.index.Thaw()
 		s.packs.unindexed.Add(unindexed)
-		return explain("checkpoint", err)
+		return wrapStep("checkpoint", err)
 	}
 	s.flushing.Store(false)
 	return nil
 }
 
-func (s *Store) anyTainted() bool {
+func (s *Store) anySyncFailed() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.packs.unsynced, func(p *packFile) bool { return p.tainted })
+	return slices.ContainsFunc(s.packs.unsynced, func(p *packFile) bool { return p.syncFailed })
 }
 
-func (s *Store) pointsIntoTainted(state packState) bool {
+func (s *Store) pointsIntoFailedPack(state packState) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return state.Objects > 0 && s.packs.get(state.Number).tainted
+	return state.Objects > 0 && s.packs.get(state.Number).syncFailed
 }
 
 func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int64) {
@@ -85,7 +86,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Counted:    slices.Collect(maps.Keys(s.counted)),
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,
-		Forgetting: s.forgetting,
+		Forgetting: s.clearingCounts,
 		Withdrawn:  s.withdrawals(),
 	}
 	for _, p := range s.packs.all() {
@@ -104,10 +105,11 @@ func (s *Store) save(state checkpointState, dead []*packFile) error {
 	if err != nil {
 		return err
 	}
-	err = s.spending(func() error { return s.index.Save(data) })
+	err = s.withReserve(func() error { return s.index.Save(data) })
 	if disk.IsFull(err) && len(dead) > 0 {
-		// The only room left is in the dead packs, which the old checkpoint may
-		// point into. Do without one for a moment.
+		// The disk is full, and the only space to be had is in the dead packs. The old
+		// checkpoint may point into them, so delete that first. A crash before the new one is
+		// saved costs a rebuild of the index.
 		if err := s.index.Forget(); err != nil {
 			return err
 		}
@@ -139,17 +141,17 @@ func (s *Store) remove(dead []*packFile) error {
 	return nil
 }
 
-// pace bounds the index's table and the work of a restart. Callers that change
+// checkpointIfDue bounds the index's table and the work of a restart. Callers that change
 // entries call it holding no lock but the gate. It starts a checkpoint when one
 // is due, and waits for it only when they are far ahead of the disk.
-func (s *Store) pace() error {
-	if !s.backlog(1) {
+func (s *Store) checkpointIfDue() error {
+	if !s.checkpointOverdue(1) {
 		return nil
 	}
-	if s.backlog(2) {
+	if s.checkpointOverdue(2) {
 		s.checkpointing.Lock()
 		defer s.checkpointing.Unlock()
-		if s.backlog(2) {
+		if s.checkpointOverdue(2) {
 			defer s.background.Go(s.mergeIndex)
 			return s.checkpointLocked()
 		}
@@ -160,11 +162,11 @@ func (s *Store) pace() error {
 
 // checkpointSoon starts a checkpoint in the background if one is due.
 func (s *Store) checkpointSoon() {
-	if s.backlog(1) && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
+	if s.checkpointOverdue(1) && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
 		s.background.Go(func() {
 			s.checkpointing.Lock()
 			var err error
-			if s.backlog(1) {
+			if s.checkpointOverdue(1) {
 				err = s.checkpointLocked()
 			} else {
 				s.flushing.Store(false)
@@ -180,7 +182,9 @@ func (s *Store) checkpointSoon() {
 	}
 }
 
-func (s *Store) backlog(times int) bool {
+// checkpointOverdue reports whether the changes since the last checkpoint have reached that
+// many times the amount that calls for one.
+func (s *Store) checkpointOverdue(times int) bool {
 	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
 }
 

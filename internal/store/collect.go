@@ -15,7 +15,43 @@ import (
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
-// maxDeferred bounds the shielded garbage remembered between collections. The
+// The collector frees objects by reference counting, so that its cost follows what
+// it frees and not the size of the store.
+//
+// An object's count is the number of sealed nodes that point to it, plus one if it
+// is the root of a held tree. A tree is held by a retained version, a pin, a reader
+// or a commit in progress. Every object is in one of three states:
+//
+//   - Referenced: its count is above zero. It is never freed.
+//   - Protected: its count is zero, but a writer has put it or found it present
+//     since the oldest open lease began. An upload or a sync is in this state until
+//     its tree is sealed. It is not freed until those leases end.
+//   - Garbage: neither. It may be freed at any time.
+//
+// Leases are tracked by epoch, a counter that rises whenever a lease opens. Each
+// index entry records the epoch in which a writer last relied on it (Seen), so an
+// object is protected if Seen >= oldestLeaseEpoch. That takes no memory per lease.
+//
+// Invariant: all the children of a sealed node are present, and it counts each once.
+// Sealing (sealer.attach) and freeing (Store.free) each check and change the counts
+// in one step under Store.mu. So a writer that races with the collector either seals
+// a whole subtree or is told what is missing. It never seals over a freed object.
+//
+// A collection has four steps:
+//
+//  1. Count any held tree that is not yet counted, as after a restart. If one can't
+//     be, because it has lost objects, the counts are too low and nothing is freed.
+//  2. Take the reference from each root that is no longer held.
+//  3. Free the objects whose count is zero. Freeing a node lowers its children's
+//     counts, which may free them in turn. Then search the packs for objects that were
+//     never referenced, such as those of an abandoned upload.
+//  4. Compact: copy the live objects out of mostly dead packs, and delete those packs.
+//
+// Steps 1 to 3 change only the index. A crash takes the index back to its last
+// checkpoint, where the counts were consistent, and the work is done again.
+// journal/collector.md compares this with mark and sweep.
+
+// maxDeferred bounds the protected garbage remembered between collections. The
 // rest is found again in its packs.
 const maxDeferred = 16384
 
@@ -24,39 +60,40 @@ const maxDeferred = 16384
 // point. Maintain calls it as needed.
 func (s *Store) Collect(ctx context.Context) error { return s.collect(ctx, math.MaxUint32) }
 
-// collect leaves alone objects that were never referenced, unless their pack has
-// been quiet since before the given epoch.
-func (s *Store) collect(ctx context.Context, quiet uint32) error {
+// collect is Collect with a grace period. An object that was never referenced is kept unless
+// its pack's unreferenced objects were all last used before the epoch quietSince.
+func (s *Store) collect(ctx context.Context, quietSince uint32) error {
 	if err := s.rebuildIfDamaged(); err != nil {
 		return err
 	}
-	if err := s.collectOnce(ctx, quiet); err != nil || !s.recountDue(quiet) {
+	if err := s.collectOnce(ctx, quietSince); err != nil || !s.recountDue(quietSince) {
 		return err
 	}
 	if err := s.recount(ctx); err != nil {
 		return err
 	}
-	return s.collectOnce(ctx, quiet)
+	return s.collectOnce(ctx, quietSince)
 }
 
-func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
-	if err := s.enter(); err != nil {
+func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
 	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage())
-	// An uncounted tree protects nothing, so nothing is known to be garbage.
+	// Until every held tree is counted, a count of zero doesn't prove that an object is
+	// garbage.
 	if err == nil && len(s.uncounted()) == 0 && !s.index.Damaged() {
-		err = s.uncount()
+		err = s.uncountReleased()
 		if err == nil {
-			err = s.sweep(ctx, quiet)
+			err = s.sweep(ctx, quietSince)
 		}
 	}
 	err = errors.Join(err, s.compact(ctx))
-	if s.starved.Load() {
+	if s.full.Load() {
 		err = errors.Join(err, s.shrinkIndex())
 	}
 	if s.packs.objects.Load() > 0 {
@@ -65,13 +102,14 @@ func (s *Store) collectOnce(ctx context.Context, quiet uint32) error {
 	return err
 }
 
-// uncount takes the reference away from each tree that is no longer held.
-func (s *Store) uncount() error {
+// uncountReleased takes the reference away from each tree that is no longer held.
+func (s *Store) uncountReleased() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// A restart may forget what the older leases have relied on, so they keep
-	// everything. But a writer that is waiting for room would wait on its own for ever.
-	if s.horizon() <= s.restarted && !s.starved.Load() {
+	// A restart may lose the record of which objects a lease has relied on. So while a lease
+	// from before the restart is open, no tree loses its reference. The exception is a full
+	// store, where that lease's own writer is waiting for the space.
+	if s.oldestLeaseEpoch() <= s.restarted && !s.full.Load() {
 		return nil
 	}
 	for tree := range s.counted {
@@ -82,7 +120,7 @@ func (s *Store) uncount() error {
 	return nil
 }
 
-// uncountTree is uncount for one tree. It needs mu.
+// uncountTree takes the reference from one tree, unless it is held. The caller holds mu.
 func (s *Store) uncountTree(tree object.ID) error {
 	if !s.counted[tree] || s.roots.isHeld(tree) {
 		return nil
@@ -96,7 +134,7 @@ func (s *Store) uncountTree(tree object.ID) error {
 	return nil
 }
 
-// dropRef needs mu.
+// dropRef lowers an object's count, and lists it as garbage at zero. The caller holds mu.
 func (s *Store) dropRef(item index.Item) {
 	if item.Refs == 0 {
 		return // a takedown has cleared its count
@@ -109,7 +147,8 @@ func (s *Store) dropRef(item index.Item) {
 	}
 }
 
-// freeGarbage frees the listed objects and whatever that lets go, depth first.
+// freeGarbage frees the objects in s.garbage, and then, depth first, the children that this
+// leaves unreferenced. Protected objects stay listed for a later collection.
 func (s *Store) freeGarbage(ctx context.Context) error {
 	var deferred []object.ID
 	var full bool
@@ -130,16 +169,16 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 		s.garbage = s.garbage[:last]
 		s.mu.Unlock()
 
-		shielded, err := s.free(ctx, id)
+		protected, err := s.free(ctx, id)
 		if err != nil {
 			return err
 		}
-		if shielded && len(deferred) < maxDeferred {
+		if protected && len(deferred) < maxDeferred {
 			deferred = append(deferred, id)
 		}
 		// If there is no room for a checkpoint, freeing more is the way to get some.
 		if !full {
-			err := s.pace()
+			err := s.checkpointIfDue()
 			full = errors.Is(err, ErrFull)
 			if err != nil && !full {
 				return err
@@ -149,9 +188,11 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// free deletes an object's entry unless something counts it or a lease shields
-// it. A sealed node lets go of its children in the same step.
-func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err error) {
+// free deletes an object's index entry, unless it is referenced or protected. If it is a sealed
+// node, its children's counts fall in the same step.
+//
+// The node is read without the lock, so everything is checked again once the lock is held.
+func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err error) {
 	found, err := s.index.Get(id)
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
@@ -160,9 +201,9 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	wasSealed := found.Sealed
 	if wasSealed {
 		s.mu.Lock()
-		shielded = found.Seen >= s.horizon()
+		protected = found.Seen >= s.oldestLeaseEpoch()
 		s.mu.Unlock()
-		if shielded {
+		if protected {
 			return true, nil // not worth reading yet
 		}
 		children, err = s.storedChildren(ctx, id)
@@ -170,7 +211,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if found.Damaged && errors.Is(err, fail.ErrCorrupt) {
-		s.deadEnd = cmp.Or(s.deadEnd, &deadEnd{id, s.epoch.Load()})
+		s.unreadableNode = cmp.Or(s.unreadableNode, &unreadableNode{id, s.epoch.Load()})
 		return false, nil
 	}
 	if err != nil {
@@ -180,7 +221,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	if found.Seen >= s.horizon() || found.Sealed != wasSealed || s.roots.isHeld(id) {
+	if found.Seen >= s.oldestLeaseEpoch() || found.Sealed != wasSealed || s.roots.isHeld(id) {
 		return true, nil
 	}
 	if err := s.refresh(children); err != nil {
@@ -194,7 +235,8 @@ func (s *Store) free(ctx context.Context, id object.ID) (shielded bool, err erro
 	return false, nil
 }
 
-// storedChildren goes past the node cache, which has no use for dying nodes.
+// storedChildren reads a node's children from its pack. It bypasses the node cache, since the
+// node is about to be freed.
 func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, error) {
 	o, err := s.Get(ctx, id)
 	if err != nil {
@@ -207,10 +249,11 @@ func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, erro
 	return s.children(node)
 }
 
-// sweep searches packs for the unreferenced objects that their totals admit to:
-// abandoned uploads, and garbage that was listed only in a process that died.
-func (s *Store) sweep(ctx context.Context, quiet uint32) error {
-	// Damaged frames cannot be found in their packs.
+// sweep frees the listed garbage. Then it scans the packs whose totals show unreferenced
+// objects that the list doesn't have: abandoned uploads, and garbage that was listed before a
+// restart.
+func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
+	// A scan would miss damaged frames, so take those from the list of damage.
 	s.mu.Lock()
 	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.damage.listed))
 	s.mu.Unlock()
@@ -219,7 +262,7 @@ func (s *Store) sweep(ctx context.Context, quiet uint32) error {
 	}
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
-		due := p.Loose > 0 && !p.swept && p.seen < min(quiet, s.horizon())
+		due := p.Loose > 0 && !p.swept && p.seen < min(quietSince, s.oldestLeaseEpoch())
 		p.swept = p.swept || due
 		s.mu.Unlock()
 		if !due {

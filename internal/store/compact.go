@@ -14,14 +14,15 @@ import (
 const (
 	// Dead bytes may reach this share of the live ones before packs are rewritten,
 	// or the smaller share when the store is full.
-	tolerance, toleranceWhenFull = 0.10, 0.01
+	deadShare         = 0.10
+	deadShareWhenFull = 0.01
 	// maxSmallPacks bounds the short packs that restarts leave behind.
 	maxSmallPacks = 32
 )
 
-// compact moves the survivors out of the emptiest packs, and deletes the packs.
+// compact copies the live objects out of the emptiest packs, and deletes those packs.
 func (s *Store) compact(ctx context.Context) error {
-	full := s.starved.Load()
+	full := s.full.Load()
 	var states []packState
 	s.mu.Lock()
 	for _, p := range s.packs.all() {
@@ -48,7 +49,7 @@ func (s *Store) compact(ctx context.Context) error {
 			_, err = s.evacuate(ctx, p)
 		}
 		if err != nil {
-			return errors.Join(explain("compact", err), s.removeDead())
+			return errors.Join(wrapStep("compact", err), s.removeDead())
 		}
 		moved += victim.Live
 	}
@@ -59,18 +60,19 @@ func (s *Store) compact(ctx context.Context) error {
 // flawed, enough of the emptiest to bring dead bytes within a share of the live
 // ones, and the small ones if they are many.
 func chooseVictims(packs []packState, full bool, small int64) (victims []packState) {
-	share := tolerance
+	share := deadShare
 	moveCost := int64(0)
 	if full {
 		// A move adds an index entry until the next merge, and must not cost more than it gains.
-		share = toleranceWhenFull
+		share = deadShareWhenFull
 		moveCost = index.EntryBytes
 	}
 	var live, dead int64
 	var smallPacks int
 	waste := func(p packState) int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
 	for _, p := range packs {
-		live, dead = live+p.Live, dead+waste(p)
+		live += p.Live
+		dead += waste(p)
 		if p.Size < small {
 			smallPacks++
 		}
@@ -79,7 +81,8 @@ func chooseVictims(packs []packState, full bool, small int64) (victims []packSta
 	for _, p := range slices.SortedStableFunc(slices.Values(packs), func(a, b packState) int { return cmp.Compare(use(a), use(b)) }) {
 		wasteful := waste(p) > p.Objects*moveCost && (p.Live == 0 || float64(dead) > share*float64(live))
 		if wasteful || p.Flawed || (p.Size < small && smallPacks > maxSmallPacks) {
-			victims, dead = append(victims, p), dead-waste(p)
+			victims = append(victims, p)
+			dead -= waste(p)
 		}
 	}
 	return victims
@@ -115,20 +118,20 @@ func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err erro
 	return p.Objects, err
 }
 
-// move copies a frame to the survivors' pack if its object still lives there.
+// move copies a frame to compaction's own pack, if the index still points to that frame.
 func (s *Store) move(item pack.Item) error {
 	found, err := s.index.Get(item.ID)
 	if err != nil || found.Place != item.Place || found.Damaged {
 		return err
 	}
 	defer s.checkpointSoon()
-	return s.spending(func() error {
-		frame := parcels.Get().(*parcel)
+	return s.withReserve(func() error {
+		frame := batchPool.Get().(*batch)
 		defer frame.recycle()
 		frame.add(item.Record, found)
-		s.survivors.Lock()
-		defer s.survivors.Unlock()
-		return s.append(&s.survivors, frame, func(old index.Item, stored index.Entry) {
+		s.compactionWriter.Lock()
+		defer s.compactionWriter.Unlock()
+		return s.append(&s.compactionWriter, frame, func(old index.Item, stored index.Entry) {
 			if moved := old.Entry; old.Place == item.Place {
 				moved.Place = stored.Place
 				s.set(old, moved)

@@ -106,7 +106,7 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 		p.Flawed = true
 		p.reported = true
 		s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
-		s.nudge() // compaction checks the rest of the pack
+		s.wakeMaintenance() // compaction checks the rest of the pack
 	}
 	return true
 }

@@ -8,7 +8,7 @@ import (
 // Has reports whether the store has a sound copy of an object. After a yes, the
 // leases now open keep it as if it had just been put.
 func (s *Store) Has(id object.ID) (bool, error) {
-	found, err := s.rely(id)
+	found, err := s.lookupAndProtect(id)
 	return readable(found.Entry), err
 }
 
@@ -18,24 +18,27 @@ func (s *Store) Whole(node object.ID) (bool, error) {
 	if node.IsZero() {
 		return true, nil
 	}
-	found, err := s.rely(node)
+	found, err := s.lookupAndProtect(node)
 	return readable(found.Entry) && found.Sealed, err
 }
 
 func readable(e index.Entry) bool { return e.Exists() && !e.Damaged }
 
-func (s *Store) rely(id object.ID) (index.Found, error) {
-	if err := s.enter(); err != nil {
+// lookupAndProtect is protect for a caller that has not called beginChange.
+func (s *Store) lookupAndProtect(id object.ID) (index.Found, error) {
+	if err := s.beginChange(); err != nil {
 		return index.Found{}, err
 	}
-	defer s.leave()
-	return s.shield(id)
+	defer s.endChange()
+	return s.protect(id)
 }
 
-// shield looks an object up and, if it exists, marks it as seen in this epoch.
-func (s *Store) shield(id object.ID) (index.Found, error) {
+// protect looks an object up and, if it exists, marks it as used in this epoch. The leases now
+// open then keep it from being freed.
+func (s *Store) protect(id object.ID) (index.Found, error) {
 	found, err := s.index.Get(id)
-	// A lease that opens later starts a new epoch, and the older ones honour this mark.
+	// An entry that already has this epoch needs no write: every open lease began in this epoch
+	// or earlier.
 	if err != nil || !found.Exists() || found.Seen == s.epoch.Load() {
 		return found, err
 	}
@@ -49,13 +52,13 @@ func (s *Store) shield(id object.ID) (index.Found, error) {
 	}
 	s.mu.Unlock()
 	if changed && !found.Damaged {
-		err = s.pace()
+		err = s.checkpointIfDue()
 	}
 	return found, err
 }
 
-// adopt points an object's entry at a newly written frame. It needs mu.
-func (s *Store) adopt(old index.Item, stored index.Entry) {
+// pointAt points an object's entry at a newly written frame. The caller holds mu.
+func (s *Store) pointAt(old index.Item, stored index.Entry) {
 	stored.Refs = old.Refs
 	stored.Sealed = old.Sealed
 	stored.Seen = s.epoch.Load()
@@ -77,10 +80,10 @@ func (s *Store) OnArrival(notify func(object.ID)) {
 	s.onArrival = notify
 }
 
-// set is the only way to change an entry, and keeps the totals true. It needs mu.
+// set is the only way to change an entry, and keeps the totals true. The caller holds mu.
 func (s *Store) set(old index.Item, e index.Entry) {
-	// Replay cannot tell when an object was put, and shields them all. What a tree
-	// counts needs no shield, and with one would not go when that tree expires.
+	// Replay can't tell when an object was put, so it protects them all. A referenced object
+	// needs no protection, and with it would outlive its tree's expiry.
 	if s.recovering && e.Refs > 0 {
 		e.Seen = 0
 	}

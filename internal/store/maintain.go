@@ -36,19 +36,19 @@ const (
 // closes. It logs failures and tries again, and returns nil.
 func (s *Store) Maintain(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.keepTidy(ctx) })
-	g.Go(func() error { return s.keepScrubbing(ctx) })
+	g.Go(func() error { return s.collectLoop(ctx) })
+	g.Go(func() error { return s.scrubLoop(ctx) })
 	_ = g.Wait() // only says why they stopped
 	return nil
 }
 
-func (s *Store) keepTidy(ctx context.Context) error {
+func (s *Store) collectLoop(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	var quiet, lastTick uint32
+	var quietSince, lastTick uint32
 	complain := rate.Sometimes{Interval: 10 * time.Minute}
 	for {
-		err := s.expiries.cover(func() error { return s.collect(ctx, quiet) })
+		err := s.expiries.cover(func() error { return s.collect(ctx, quietSince) })
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		case <-s.urgent:
 		}
 		if err == nil && s.repairing() {
-			s.nudge()
+			s.wakeMaintenance()
 		}
 		select {
 		case <-ctx.Done():
@@ -71,23 +71,23 @@ func (s *Store) keepTidy(ctx context.Context) error {
 		case <-ticker.C:
 			s.mu.Lock()
 			s.epoch.Add(1)
-			quiet = lastTick
+			quietSince = lastTick
 			lastTick = s.epoch.Load()
 			s.mu.Unlock()
-			if err := s.settle(); err != nil && !errors.Is(err, ErrClosed) {
+			if err := s.syncOrCheckpoint(); err != nil && !errors.Is(err, ErrClosed) {
 				complain.Do(func() { s.log.Warn("store sync failed and will be tried again", "error", err) })
 			}
 		}
 	}
 }
 
-// settle syncs stray writes, and saves a checkpoint if a restart would otherwise
+// syncOrCheckpoint syncs stray writes, and saves a checkpoint if a restart would otherwise
 // have much to read.
-func (s *Store) settle() error {
-	if err := s.enter(); err != nil {
+func (s *Store) syncOrCheckpoint() error {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	if s.packs.unindexed.Load() < replayLimit/8 && s.index.Pending() < s.tableLimit/8 {
 		return s.syncAll()
 	}
@@ -95,8 +95,8 @@ func (s *Store) settle() error {
 	return s.checkpoint()
 }
 
-// repairing reports whether healing what is listed as damaged has uncovered
-// more, or may have.
+// repairing reports whether there may be more damage to list once the listed objects have been
+// repaired.
 func (s *Store) repairing() bool {
 	incomplete := len(s.uncounted()) > 0
 	s.mu.Lock()
@@ -119,7 +119,7 @@ func (s *Store) rebuildIfDamaged() error {
 	return s.rebuild()
 }
 
-func (s *Store) keepScrubbing(ctx context.Context) error {
+func (s *Store) scrubLoop(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
 	for rest := rand.N(scrubStart); ; {
 		if !delay.For(ctx, rest) {
@@ -149,15 +149,15 @@ func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
 		if p.Number <= done {
 			continue
 		}
-		owed := 0
+		unpaced := 0
 		sound := s.isSound(p, func(item pack.Item) error {
-			// Paying in lumps keeps an idle server asleep.
-			owed += int(item.Length)
-			if owed < object.MaxSize {
+			// Wait for the limiter in large steps, so that an idle server seldom wakes.
+			unpaced += int(item.Length)
+			if unpaced < object.MaxSize {
 				return nil
 			}
-			defer func() { owed = 0 }()
-			return limiter.WaitN(ctx, min(owed, limiter.Burst()))
+			defer func() { unpaced = 0 }()
+			return limiter.WaitN(ctx, min(unpaced, limiter.Burst()))
 		})
 		if !sound {
 			unsound = append(unsound, p)
@@ -192,18 +192,18 @@ func (s *Store) inspectUnsound(ctx context.Context, packs []*packFile) error {
 	if err := errors.Join(ctx.Err(), s.usable()); err != nil || len(packs) == 0 {
 		return err
 	}
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	return s.inspect(ctx, packs...)
 }
 
 func (s *Store) checkIndex(ctx context.Context) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	return s.index.Check(ctx)
 }
 

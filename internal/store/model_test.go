@@ -184,8 +184,8 @@ func (m *model) Restart(t *rapid.T) {
 
 func (m *model) Check(t *rapid.T) {
 	trees := m.held()
-	for _, shielded := range m.leases {
-		trees = append(trees, shielded...)
+	for _, protected := range m.leases {
+		trees = append(trees, protected...)
 	}
 	for _, tr := range trees {
 		wantReadable(t, m.store, tr)

@@ -34,7 +34,7 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 	for {
 		found, err := s.index.Get(id)
 		if err != nil {
-			s.nudge()
+			s.wakeMaintenance()
 			return object.Record{}, errors.Join(err, s.usable())
 		}
 		if !found.Exists() {

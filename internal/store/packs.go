@@ -31,14 +31,14 @@ type packState struct {
 // packFile is a pack in use. Its fields change under [Store.mu].
 type packFile struct {
 	packState
-	file     *disk.File
-	synced   int64  // the bytes known to be durable
-	open     bool   // a lane may append to it
-	tainted  bool   // a sync failed, so it can never be trusted past synced
-	drained  bool   // compaction has moved all that it could read
-	reported bool   // damage in it has been logged
-	seen     uint32 // no loose object in it was seen later
-	swept    bool   // it has gained no loose object since it was last searched for them
+	file       *disk.File
+	synced     int64  // the bytes known to be durable
+	open       bool   // a pack writer may append to it
+	syncFailed bool   // a sync failed, so it can never be trusted past synced
+	drained    bool   // compaction has moved all that it could read
+	reported   bool   // damage in it has been logged
+	seen       uint32 // the last epoch in which a writer used an unreferenced object in it
+	swept      bool   // it has gained no loose object since it was last searched for them
 }
 
 // packTable lists the packs. Only get may be called without [Store.mu].
@@ -135,62 +135,63 @@ func (s *Store) packSize() int64 {
 	return min(max(s.packs.bytes.Load()/64, s.options.minPack), maxPackSize)
 }
 
-// lane appends to one pack at a time.
-type lane struct {
+// A packWriter appends to one pack at a time. The store has several, so that bulk loads can
+// write in parallel.
+type packWriter struct {
 	sync.Mutex
 	pack *packFile
 }
 
-// bulkIntake is how many bytes put without a sync make a bulk load.
-const bulkIntake = 32 << 20
+// bulkBytes is how many bytes put without a sync make a bulk load.
+const bulkBytes = 32 << 20
 
-func (s *Store) inBulk() bool { return s.unsyncedIntake.Load() > bulkIntake }
+func (s *Store) inBulk() bool { return s.unsyncedBytes.Load() > bulkBytes }
 
-// stretch is how much of a pack goes to the disk at a time. A change is about to
-// be synced, and should leave little for that. A bulk load's packs take turns, and
-// each turn costs a spinning disk a seek.
-func (s *Store) stretch() int64 {
+// writebackSize is how much of a pack is written before the kernel is asked to start flushing
+// it. A small change is about to be synced, and should leave little for the sync to do. In a
+// bulk load several packs are flushed in turn, and each turn costs a spinning disk a seek.
+func (s *Store) writebackSize() int64 {
 	if s.inBulk() {
 		return 16 << 20
 	}
 	return 2 << 20
 }
 
-// lockIntake returns a locked lane for a new object. A file takes one writer at
-// a time, so bulk loads spread over several; small changes keep to one, which
-// costs one sync.
-func (s *Store) lockIntake() *lane {
-	l := &s.intake[0]
+// lockWriter returns a locked packWriter for new objects. A file takes one write at a time, so
+// bulk loads spread over several packs. Small changes keep to one, which needs only one sync.
+func (s *Store) lockWriter() *packWriter {
+	l := &s.writers[0]
 	if s.inBulk() {
-		for i := range s.intake {
-			if l := &s.intake[i]; l.TryLock() {
+		for i := range s.writers {
+			if l := &s.writers[i]; l.TryLock() {
 				return l
 			}
 		}
-		l = &s.intake[rand.N(len(s.intake))]
+		l = &s.writers[rand.N(len(s.writers))]
 	}
 	l.Lock()
 	return l
 }
 
-// append writes a parcel through a locked lane. Then, holding mu, it offers claim
-// each frame's entry beside its object's present one. An unclaimed frame is dead space.
-func (s *Store) append(l *lane, frames *parcel, claim func(old index.Item, stored index.Entry)) error {
+// append writes a batch through a locked packWriter. Then, holding mu, it calls claim for each
+// frame, with the object's present index entry and the entry for the new frame. If claim
+// doesn't point the index at the new frame, that is dead space.
+func (s *Store) append(l *packWriter, frames *batch, claim func(old index.Item, stored index.Entry)) error {
 	for {
 		if l.pack == nil {
 			if err := s.startPack(l); err != nil {
-				return explain("start a pack", err)
+				return wrapStep("start a pack", err)
 			}
 		}
 		p := l.pack
-		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
+		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this pack writer changes Size
 		frames.Bind(place)
-		err := p.file.Append(frames.Bytes, p.Size, s.stretch())
+		err := p.file.Append(frames.Bytes, p.Size, s.writebackSize())
 		s.mu.Lock()
 		if p.open {
 			defer s.mu.Unlock()
 			if err != nil {
-				return explain("write a pack", err)
+				return wrapStep("write a pack", err)
 			}
 			s.packs.grow(p, p.Size+int64(len(frames.Bytes)))
 			if p.Size >= s.packSize() {
@@ -208,12 +209,12 @@ func (s *Store) append(l *lane, frames *parcel, claim func(old index.Item, store
 			return nil
 		}
 		s.mu.Unlock()
-		frames.Bind(place) // the pack was closed under the lane: start another
+		frames.Bind(place) // the pack was closed under the pack writer: start another
 		l.pack = nil
 	}
 }
 
-func (s *Store) startPack(l *lane) error {
+func (s *Store) startPack(l *packWriter) error {
 	s.mu.Lock()
 	s.packs.last++
 	number := s.packs.last

@@ -18,10 +18,10 @@ func (s *Store) Pin(name string, tree object.ID) error {
 
 // PinAll is Pin for many trees, by name, at the cost of one.
 func (s *Store) PinAll(trees map[string]object.ID) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	release, err := s.hold(slices.Collect(maps.Values(trees)))
 	defer release()
 	if err != nil {
@@ -35,7 +35,7 @@ func (s *Store) PinAll(trees map[string]object.ID) error {
 			changes[pinPrefix+name] = []byte(tree.String())
 		}
 	}
-	if err := s.recordAll(changes); err != nil {
+	if err := s.writeCatalogAll(changes); err != nil {
 		return err
 	}
 	for name, tree := range trees {
@@ -57,13 +57,13 @@ func (s *Store) Unpin(name string) error {
 	return s.edit(func() error { return s.unpin(name, s.catalog.SetLazily) })
 }
 
-// unpin needs editing.
+// unpin drops a pin, recording that with set. The caller holds editing.
 func (s *Store) unpin(name string, set func(string, []byte) error) error {
 	tree, ok := s.roots.pins[name]
 	if !ok {
 		return nil
 	}
-	if err := s.record(set, pinPrefix+name, nil); err != nil {
+	if err := s.writeCatalog(set, pinPrefix+name, nil); err != nil {
 		return err
 	}
 	defer s.unhold(tree)
@@ -93,7 +93,7 @@ func (s *Store) Lease(name string) error {
 		start := s.epoch.Load()
 		s.leases[name] = start
 		s.mu.Unlock()
-		err := s.record(s.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
+		err := s.writeCatalog(s.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
 		if err != nil {
 			s.endLease(name)
 		}
@@ -107,7 +107,7 @@ func (s *Store) Release(name string) error {
 		if _, open := s.leases[name]; !open {
 			return nil
 		}
-		err := s.record(s.catalog.SetLazily, leasePrefix+name, nil)
+		err := s.writeCatalog(s.catalog.SetLazily, leasePrefix+name, nil)
 		if err == nil {
 			s.endLease(name)
 		}
@@ -119,7 +119,7 @@ func (s *Store) endLease(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.leases, name)
-	s.nudge()
+	s.wakeMaintenance()
 }
 
 // Leases returns the names of the open leases, sorted.
@@ -129,13 +129,14 @@ func (s *Store) Leases() []string {
 	return slices.Sorted(maps.Keys(s.leases))
 }
 
-// horizon is the first epoch that an open lease shields. It needs mu.
-func (s *Store) horizon() uint32 {
-	horizon := s.epoch.Load() + 1
+// oldestLeaseEpoch returns the epoch in which the oldest open lease began, or the next epoch if
+// none is open. Objects used in that epoch or later are protected. The caller holds mu.
+func (s *Store) oldestLeaseEpoch() uint32 {
+	oldestLeaseEpoch := s.epoch.Load() + 1
 	for _, start := range s.leases {
-		horizon = min(horizon, start)
+		oldestLeaseEpoch = min(oldestLeaseEpoch, start)
 	}
-	return horizon
+	return oldestLeaseEpoch
 }
 
 // Meta returns what SetMeta last stored under a key, or nil and no error.
@@ -149,15 +150,15 @@ func (s *Store) Meta(key string) ([]byte, error) {
 // SetMeta durably stores a small value for the store's owner. An empty value
 // deletes the key. All values are kept in memory.
 func (s *Store) SetMeta(key string, value []byte) error {
-	return s.edit(func() error { return s.record(s.catalog.Set, metaPrefix+key, value) })
+	return s.edit(func() error { return s.writeCatalog(s.catalog.Set, metaPrefix+key, value) })
 }
 
 // edit runs a change to the catalog.
 func (s *Store) edit(change func() error) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	return change()

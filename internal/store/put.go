@@ -24,7 +24,7 @@ const (
 // with it, only a lease keeps it.
 func (s *Store) Put(o object.Object) error {
 	w := Writer{store: s}
-	return cmp.Or(w.gather(o), w.Flush())
+	return cmp.Or(w.add(o), w.Flush())
 }
 
 // Writer puts a stream of objects with one write for many small ones. An object
@@ -33,34 +33,34 @@ func (s *Store) Put(o object.Object) error {
 type Writer struct {
 	store *Store
 
-	mu     sync.Mutex
-	parcel *parcel // nil while there is nothing to write
-	timer  *time.Timer
-	err    error
+	mu      sync.Mutex
+	pending *batch // nil while there is nothing to write
+	timer   *time.Timer
+	err     error
 }
 
-// parcel is the frames of one write.
-type parcel struct {
+// batch is the frames of one write.
+type batch struct {
 	pack.Frames
-	objects []parcelled
+	objects []batchEntry
 }
 
-// parcelled is an object in a parcel, with what the index last said of it.
-type parcelled struct {
+// batchEntry is an object in a batch, with what the index last said of it.
+type batchEntry struct {
 	index.Found
 	frameLength, plainSize uint32
 }
 
-var parcels = sync.Pool{New: func() any { return new(parcel) }}
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
 
-func (p *parcel) add(r object.Record, found index.Found) {
-	p.objects = append(p.objects, parcelled{found, p.Add(r), uint32(r.Size)})
+func (p *batch) add(r object.Record, found index.Found) {
+	p.objects = append(p.objects, batchEntry{found, p.Add(r), uint32(r.Size)})
 }
 
-func (p *parcel) recycle() {
+func (p *batch) recycle() {
 	p.Reset()
 	p.objects = p.objects[:0]
-	parcels.Put(p)
+	batchPool.Put(p)
 }
 
 // NewWriter returns a Writer, which must be flushed.
@@ -71,11 +71,11 @@ func (w *Writer) Put(o object.Object) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {
-		w.err = w.gather(o)
+		w.err = w.add(o)
 	}
 	switch {
-	case w.err != nil || w.parcel == nil:
-	case len(w.parcel.Bytes) >= writeSize:
+	case w.err != nil || w.pending == nil:
+	case len(w.pending.Bytes) >= writeSize:
 		w.write()
 	case w.timer == nil:
 		w.timer = time.AfterFunc(writeDelay, func() { _ = w.Flush() }) // the error stays
@@ -91,50 +91,50 @@ func (w *Writer) Flush() error {
 		w.timer.Stop()
 		w.timer = nil
 	}
-	if w.parcel != nil {
+	if w.pending != nil {
 		w.write()
 	}
 	return w.err
 }
 
-func (w *Writer) gather(o object.Object) error {
-	found, err := w.store.rely(o.ID)
+func (w *Writer) add(o object.Object) error {
+	found, err := w.store.lookupAndProtect(o.ID)
 	if err != nil || readable(found.Entry) {
 		return err
 	}
-	if w.parcel == nil {
-		w.parcel = parcels.Get().(*parcel)
+	if w.pending == nil {
+		w.pending = batchPool.Get().(*batch)
 	}
-	w.parcel.add(o.Record, found)
+	w.pending.add(o.Record, found)
 	return nil
 }
 
 func (w *Writer) write() {
-	w.err = cmp.Or(w.err, w.store.take(w.parcel))
-	w.parcel.recycle()
-	w.parcel = nil
+	w.err = cmp.Or(w.err, w.store.writeBatch(w.pending))
+	w.pending.recycle()
+	w.pending = nil
 }
 
-// take writes a parcel of objects that were absent or damaged.
-func (s *Store) take(objects *parcel) error {
-	if err := s.enter(); err != nil {
+// writeBatch writes a batch of objects that were absent or damaged.
+func (s *Store) writeBatch(objects *batch) error {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
-	// Healing goes on whatever else is stuck.
-	if slices.ContainsFunc(objects.objects, func(o parcelled) bool { return !o.Exists() }) {
+	defer s.endChange()
+	// A batch that only repairs damaged objects is let in even when the store is full.
+	if slices.ContainsFunc(objects.objects, func(o batchEntry) bool { return !o.Exists() }) {
 		if err := s.admit(len(objects.Bytes)); err != nil {
 			return err
 		}
 	}
-	s.unsyncedIntake.Add(int64(len(objects.Bytes)))
-	l := s.lockIntake()
+	s.unsyncedBytes.Add(int64(len(objects.Bytes)))
+	l := s.lockWriter()
 	defer l.Unlock()
 	err := s.append(l, objects, func(old index.Item, stored index.Entry) {
 		if !readable(old.Entry) {
-			s.adopt(old, stored)
+			s.pointAt(old, stored)
 		}
 	})
-	s.starved.Store(errors.Is(err, ErrFull))
+	s.full.Store(errors.Is(err, ErrFull))
 	return err
 }

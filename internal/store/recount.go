@@ -40,22 +40,22 @@ func (s *Store) noteLacking(tree object.ID) {
 	s.roots.setLacking(tree, !s.counted[tree])
 }
 
-// doubtHeld makes countHeld look at every tree now held, even if only by a
-// reader. It needs mu, and no commit under way.
-func (s *Store) doubtHeld() {
+// recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
+// holds mu, and no commit may be in progress.
+func (s *Store) recheckHeld() {
 	s.roots.Lock()
 	defer s.roots.Unlock()
-	s.doubted = slices.Collect(maps.Keys(s.roots.holds))
+	s.maybeUncounted = slices.Collect(maps.Keys(s.roots.holds))
 }
 
 // uncounted returns the held trees that are not known to be whole.
 func (s *Store) uncounted() []object.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.doubted = slices.DeleteFunc(s.doubted, func(tree object.ID) bool {
+	s.maybeUncounted = slices.DeleteFunc(s.maybeUncounted, func(tree object.ID) bool {
 		return s.counted[tree] || tree.IsZero() || !s.roots.isHeld(tree)
 	})
-	return slices.Clone(s.doubted)
+	return slices.Clone(s.maybeUncounted)
 }
 
 // Incomplete returns the retained versions that lost objects along with the
@@ -72,27 +72,27 @@ func (s *Store) Incomplete() (versions []uint64) {
 	return versions
 }
 
-// deadEnd is a sealed node that is garbage but cannot be read. Nothing says which
+// unreadableNode is a sealed node that is garbage but cannot be read. Nothing says which
 // objects it counts, so unless it is healed they can be freed only by counting
 // the whole store again.
-type deadEnd struct {
+type unreadableNode struct {
 	id    object.ID
 	since uint32 // the epoch in which it was met
 }
 
-// recountDue reports whether a dead end has stood since before an epoch.
-func (s *Store) recountDue(quiet uint32) bool {
+// recountDue reports whether an unreadable node has gone unrepaired since before an epoch.
+func (s *Store) recountDue(quietSince uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.deadEnd == nil {
+	if s.unreadableNode == nil {
 		return false
 	}
-	found, err := s.index.Get(s.deadEnd.id)
+	found, err := s.index.Get(s.unreadableNode.id)
 	if err != nil || !found.Sealed || !found.Damaged || found.Refs > 0 {
-		s.deadEnd = nil
+		s.unreadableNode = nil
 		return false
 	}
-	return s.deadEnd.since < quiet
+	return s.unreadableNode.since < quietSince
 }
 
 // recount forgets every count and seal, and makes them again from the held
@@ -104,27 +104,29 @@ func (s *Store) recount(ctx context.Context) error {
 		return err
 	}
 	s.log.Warn("an expired tree is damaged; counting the store's references again to free it")
-	if err := s.forgetCounts(); err != nil {
+	if err := s.clearCounts(); err != nil {
 		return err
 	}
 	return s.countHeld(ctx)
 }
 
-// forgetCounts needs the gate alone. Halfway, the counts are nonsense; a restart
-// then begins it again, and a failure calls for a rebuild.
-func (s *Store) forgetCounts() error {
+// clearCounts sets every count to zero and unseals every node. The caller holds the gate
+// exclusively. Until it finishes the counts are inconsistent, so checkpoints record that it has
+// begun, and a restart does it again.
+func (s *Store) clearCounts() error {
 	s.mu.Lock()
-	s.forgetting = true
+	s.clearingCounts = true
 	s.counted = map[object.ID]bool{}
-	s.deadEnd = nil
-	s.doubtHeld()
+	s.unreadableNode = nil
+	s.recheckHeld()
 	s.mu.Unlock()
 	var stuck error
 	err := s.index.Each(func(item index.Item) error {
 		s.mu.Lock()
 		found, err := s.index.Get(item.ID)
 		if err == nil {
-			// Leases shielded whole subtrees through their seals.
+			// A lease may have relied on a sealed node to keep its subtree. With the seals
+			// gone, protect everything.
 			e := found.Entry
 			e.Refs = 0
 			e.Sealed = false
@@ -133,7 +135,7 @@ func (s *Store) forgetCounts() error {
 		}
 		s.mu.Unlock()
 		if stuck == nil { // with no room for checkpoints, go on in memory
-			stuck = s.pace()
+			stuck = s.checkpointIfDue()
 		}
 		return err
 	})
@@ -142,6 +144,6 @@ func (s *Store) forgetCounts() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.forgetting = false
+	s.clearingCounts = false
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // recover brings the index from a checkpoint, or from nothing, up to date with
-// the packs and the catalog. The caller holds the gate alone.
+// the packs and the catalog. The caller holds the gate exclusively.
 func (s *Store) recover(saved []byte) error {
 	var state checkpointState
 	if saved != nil {
@@ -46,7 +46,7 @@ func (s *Store) recover(saved []byte) error {
 	}
 	s.rebuilding.Store(false)
 	if state.Forgetting {
-		if err := s.forgetCounts(); err != nil {
+		if err := s.clearCounts(); err != nil {
 			return err
 		}
 	}
@@ -90,10 +90,10 @@ func (s *Store) restore(state checkpointState) error {
 	for _, tree := range state.Counted {
 		s.counted[tree] = true
 	}
-	s.forgetting = state.Forgetting
-	s.deadEnd = nil
+	s.clearingCounts = state.Forgetting
+	s.unreadableNode = nil
 	s.withdrawn.Store(&state.Withdrawn)
-	s.doubtHeld()
+	s.recheckHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
 
 	previous := s.packs.view()
@@ -111,7 +111,7 @@ func (s *Store) restore(state checkpointState) error {
 	for number, saved := range states {
 		p := &packFile{packState: saved, file: s.packs.finished.Add(s.packDir.File(pack.Name(number), nil)), synced: saved.Size, seen: s.epoch.Load()}
 		if old := previous[number]; old != nil {
-			p.tainted = old.tainted
+			p.syncFailed = old.syncFailed
 		}
 		packs = append(packs, p)
 	}
@@ -136,11 +136,11 @@ func (s *Store) replay(p *packFile, size int64) error {
 		}
 		s.mu.Lock()
 		s.packs.grow(p, int64(item.Offset)+int64(item.Length))
-		s.adopt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
+		s.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
 		s.mu.Unlock()
 		// With no room for checkpoints, go on in memory.
 		if stuck == nil {
-			stuck = s.pace()
+			stuck = s.checkpointIfDue()
 		}
 		return nil
 	})
@@ -154,7 +154,7 @@ func (s *Store) replay(p *packFile, size int64) error {
 	return nil
 }
 
-// rebuild throws the index away and makes a new one. The caller holds the gate alone.
+// rebuild throws the index away and makes a new one. The caller holds the gate exclusively.
 func (s *Store) rebuild() error {
 	s.log.Warn("the store's index is damaged; rebuilding it from the packs")
 	s.background.Wait()

@@ -89,20 +89,20 @@ func (s *Store) loadRoots() error {
 		err = errors.Join(err, parseErr)
 		s.epoch.Store(max(s.epoch.Load(), uint32(epoch)))
 	}
-	return explain("read the catalog", err)
+	return wrapStep("read the catalog", err)
 }
 
-// record writes a key of the catalog, with Set or SetLazily.
-func (s *Store) record(set func(string, []byte) error, key string, value []byte) error {
-	return explain("write the catalog", s.spending(func() error { return set(key, value) }))
+// writeCatalog writes a key of the catalog, with Set or SetLazily.
+func (s *Store) writeCatalog(set func(string, []byte) error, key string, value []byte) error {
+	return wrapStep("write the catalog", s.withReserve(func() error { return set(key, value) }))
 }
 
-// recordAll durably writes keys of the catalog.
-func (s *Store) recordAll(values map[string][]byte) error {
+// writeCatalogAll durably writes keys of the catalog.
+func (s *Store) writeCatalogAll(values map[string][]byte) error {
 	if len(values) == 0 {
 		return nil
 	}
-	return explain("write the catalog", s.spending(func() error { return s.catalog.SetAll(values) }))
+	return wrapStep("write the catalog", s.withReserve(func() error { return s.catalog.SetAll(values) }))
 }
 
 // hold keeps trees until release, and makes them whole, counted and durable.
@@ -122,7 +122,7 @@ func (s *Store) hold(trees []object.ID) (release func(), err error) {
 			return release, err
 		}
 	}
-	s.unsyncedIntake.Store(0)
+	s.unsyncedBytes.Store(0)
 	return release, s.syncPacks()
 }
 
@@ -133,7 +133,7 @@ func (s *Store) unhold(tree object.ID) {
 	if s.roots.holds[tree] == 0 {
 		delete(s.roots.holds, tree)
 		delete(s.roots.lacking, tree)
-		s.nudge()
+		s.wakeMaintenance()
 	}
 }
 
@@ -163,16 +163,16 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 // Commit adds a version: it seals the tree, syncs it, and then records the root
 // durably. Versions may come in any order, and the same one again.
 func (s *Store) Commit(root trust.SignedRoot) error {
-	return explain(fmt.Sprint("commit version ", root.Version), s.CommitAll([]trust.SignedRoot{root}))
+	return wrapStep(fmt.Sprint("commit version ", root.Version), s.CommitAll([]trust.SignedRoot{root}))
 }
 
 // CommitAll is Commit for versions with distinct numbers, at the cost of one.
 // If it fails, none is added.
 func (s *Store) CommitAll(roots []trust.SignedRoot) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	var trees []object.ID
 	for _, root := range roots {
 		trees = append(trees, root.Tree)
@@ -205,7 +205,7 @@ func (s *Store) addVersions(roots []trust.SignedRoot) error {
 		added = append(added, root)
 		notes[versionKey(root.Version)] = root.Note
 	}
-	if err := s.recordAll(notes); err != nil {
+	if err := s.writeCatalogAll(notes); err != nil {
 		return err
 	}
 	r.Lock()
@@ -233,15 +233,15 @@ func versionKey(version uint64) string { return versionPrefix + strconv.FormatUi
 // readers are gone. From then on it counts as expired, and so does every lower
 // version that the store does not hold.
 func (s *Store) Expire(version uint64) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	r := &s.roots
 	if version > r.expired {
-		if err := s.record(s.catalog.Set, expiredKey, strconv.AppendUint(nil, version, 10)); err != nil {
+		if err := s.writeCatalog(s.catalog.Set, expiredKey, strconv.AppendUint(nil, version, 10)); err != nil {
 			return err
 		}
 		r.Lock()
@@ -252,7 +252,7 @@ func (s *Store) Expire(version uint64) error {
 	if !exists {
 		return nil
 	}
-	if err := s.record(s.catalog.Set, versionKey(version), nil); err != nil {
+	if err := s.writeCatalog(s.catalog.Set, versionKey(version), nil); err != nil {
 		return err
 	}
 	tree := r.versions[i].Tree
@@ -263,7 +263,7 @@ func (s *Store) Expire(version uint64) error {
 	r.Unlock()
 	s.unhold(tree)
 	s.expiries.add()
-	s.nudge()
+	s.wakeMaintenance()
 	signal(s.urgent)
 	return nil
 }

@@ -44,21 +44,21 @@ var errIncomplete = errors.New("incomplete")
 // [*MissingError], or with [fail.ErrCorrupt] if a node is malformed or misstates
 // a size. The node itself is kept only by a lease, a pin or a version.
 func (s *Store) Seal(ctx context.Context, node object.ID) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	return s.seal(ctx, node)
 }
 
-// SealReady seals each of the nodes whose children are all there and sealed by
-// its turn, and returns the others, for [Store.Seal] to deal with. It takes the
-// store's lock once for many nodes, where writers would queue for it at each.
+// SealReady goes through the nodes in order, and seals each whose children are all present and
+// sealed by then. It returns the others, for [Store.Seal]. It takes the store's lock once for
+// many nodes, so that it doesn't queue behind writers for each.
 func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object.ID, err error) {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
+	defer s.endChange()
 	type prepared struct {
 		node     index.Found
 		children []child
@@ -69,7 +69,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 			p := prepared{}
 			decoded, err := s.nodes.Load(ctx, id)
 			if err == nil {
-				p.node, err = s.shield(id)
+				p.node, err = s.protect(id)
 			}
 			if err == nil {
 				p.children, err = s.children(decoded)
@@ -88,7 +88,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 			}
 		}
 		s.mu.Unlock()
-		if err := cmp.Or(s.pace(), ctx.Err()); err != nil {
+		if err := cmp.Or(s.checkpointIfDue(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +99,7 @@ func (s *Store) seal(ctx context.Context, node object.ID) error {
 	if node.IsZero() {
 		return nil
 	}
-	found, err := s.shield(node)
+	found, err := s.protect(node)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 	if err != nil {
 		return err
 	}
-	return s.pace()
+	return s.checkpointIfDue()
 }
 
 // sealChildren hands subtrees to spare goroutines while there are any.
@@ -191,7 +191,7 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 }
 
 // attach checks a node's children and counts them, in one step as far as the
-// collector can see. That step alone decides whether a subtree is whole. It needs mu.
+// collector can see. That step alone decides whether a subtree is whole. The caller holds mu.
 func (w *sealer) attach(node index.Found, children []child) (err error) {
 	s := w.store
 	node, err = s.index.Refresh(node)
@@ -293,7 +293,7 @@ func distinct(children []child) []child {
 	return slices.CompactFunc(children, func(a, b child) bool { return a.ID == b.ID })
 }
 
-// addRef needs mu.
+// addRef raises an object's count. The caller holds mu.
 func (s *Store) addRef(item index.Item) {
 	e := item.Entry
 	e.Refs++

@@ -11,16 +11,16 @@ import (
 
 // admit decides whether that many bytes of new objects may be written.
 func (s *Store) admit(size int) error {
-	err := s.pace()
+	err := s.checkpointIfDue()
 	used := s.diskBytes() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
 	if limit := s.options.DiskLimit; err == nil && limit > 0 && used+int64(size) > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
 	if err == nil {
-		err = explain("reserve room for clean-up", s.fillReserve())
+		err = wrapStep("reserve room for clean-up", s.fillReserve())
 	}
-	if errors.Is(err, ErrFull) && !s.starved.Swap(true) {
-		s.nudge()
+	if errors.Is(err, ErrFull) && !s.full.Swap(true) {
+		s.wakeMaintenance()
 	}
 	return err
 }
@@ -33,7 +33,7 @@ func (s *Store) leanIndexSize() int64 { return s.packs.objects.Load() * index.En
 // shrinkIndex is for a full store, where ordinary merges find no room and each
 // object freed or moved would make the index larger.
 func (s *Store) shrinkIndex() error {
-	// After a crash the open leases shield all the garbage that follows the
+	// After a crash the open leases protect all the garbage that follows the
 	// checkpoint. A full store cannot afford that either.
 	if s.index.Pending() > 0 {
 		if err := s.checkpoint(); err != nil {
@@ -43,7 +43,7 @@ func (s *Store) shrinkIndex() error {
 	if s.index.Size() <= s.leanIndexSize()+s.options.minPack/16 {
 		return nil
 	}
-	return explain("shrink the index", s.spending(s.index.Squeeze))
+	return wrapStep("shrink the index", s.withReserve(s.index.Squeeze))
 }
 
 // reserveNeed is room to rewrite one pack or the index, and the catalog.
@@ -54,11 +54,12 @@ func (s *Store) reserveStep() int64 { return s.reserveNeed() * 5 / 4 }
 
 func (s *Store) fillReserve() error { return s.reserve.Fill(s.reserveNeed(), s.reserveStep()) }
 
-// spending runs a step that frees space or records a decision, on the reserve if need be.
-func (s *Store) spending(step func() error) error { return s.reserve.Spend(step) }
+// withReserve runs a step that frees space or records a decision. If the disk is full, it
+// releases the reserved space for the step to use.
+func (s *Store) withReserve(step func() error) error { return s.reserve.Spend(step) }
 
-// explain names the step that failed, and marks a full disk as [ErrFull].
-func explain(step string, err error) error {
+// wrapStep names the step that failed, and marks a full disk as [ErrFull].
+func wrapStep(step string, err error) error {
 	switch {
 	case err == nil:
 		return nil

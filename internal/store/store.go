@@ -1,18 +1,26 @@
 // Package store keeps a node's objects and versions on disk.
 //
-// Objects are appended to packs. Versions, pins, leases and the owner's notes
-// are in the catalog. Those two are the truth; the index, with its places,
-// reference counts and seals, is a checkpointed cache that [Open] brings up to
-// date from them, or rebuilds whole.
+// Objects are appended to packs. Versions, pins, leases and the owner's metadata are in the
+// catalog. Those two are the source of truth. The index, which has each object's place,
+// reference count and seal, is a checkpointed cache that [Open] brings up to date from them, or
+// rebuilds whole.
+//
+// Three terms recur:
+//
+//   - A manifest node is sealed once everything beneath it is known to be present.
+//   - A pin keeps a whole tree under a name, as a retained version does under a number.
+//   - A lease keeps the objects of a tree that is still being written.
 //
 // The invariants, from which the order of every write follows:
 //
-//   - A sealed node's children are all present, and each counts it once.
-//     An entry that has been taken down has no child.
+//   - A sealed node's children are all present, and it counts each of them once. An entry that
+//     has been taken down has no child.
 //   - A tree is sealed and its packs are synced before the catalog names it.
-//   - An object is freed only when nothing counts it and no open lease shields it.
-//   - A checkpoint is saved only after the packs and the catalog it relies on.
+//   - An object is freed only when nothing counts it and no open lease protects it.
+//   - A checkpoint is saved only after the packs and the catalog that it relies on.
 //   - A pack is deleted only when no checkpoint on disk points into it.
+//
+// collect.go explains how objects are freed.
 package store
 
 import (
@@ -87,42 +95,42 @@ type Store struct {
 	helpers    chan struct{} // a token for each goroutine that Seal may add
 	background sync.WaitGroup
 
-	// gate is shared by everything that changes the store, and held alone to
+	// gate is shared by everything that changes the store, and held exclusively to
 	// close it or rebuild its index. Reads do not take it.
 	gate       sync.RWMutex
 	closed     atomic.Bool
 	rebuilding atomic.Bool                 // a miss in the index proves nothing
-	withdrawn  atomic.Pointer[withdrawals] // changes only while the gate is held alone
+	withdrawn  atomic.Pointer[withdrawals] // changes only while the gate is held exclusively
 
-	collecting     sync.Mutex
-	checkpointing  sync.Mutex
-	flushing       atomic.Bool // a background checkpoint has been started
-	syncing        sync.Mutex
-	intake         [8]lane       // for new objects
-	unsyncedIntake atomic.Int64  // bytes put since a caller last asked for a sync
-	survivors      lane          // for objects moved by compaction, which tend to live long
-	reserve        *disk.Reserve // for clean-up on a full disk
-	starved        atomic.Bool   // the last new object found no room
-	editing        sync.Mutex    // orders changes to versions, pins and leases
-	expiring       sync.Mutex    // makes one step of dropping a version and calling for its collection
-	expiries       expiries
-	roots          roots
+	collecting       sync.Mutex
+	checkpointing    sync.Mutex
+	flushing         atomic.Bool // a background checkpoint has been started
+	syncing          sync.Mutex
+	writers          [8]packWriter // for new objects
+	unsyncedBytes    atomic.Int64  // bytes put since a caller last asked for a sync
+	compactionWriter packWriter    // for objects moved by compaction, which tend to live long
+	reserve          *disk.Reserve // for clean-up on a full disk
+	full             atomic.Bool   // the last new object found no room
+	editing          sync.Mutex    // orders changes to versions, pins and leases
+	expiring         sync.Mutex    // makes one step of dropping a version and calling for its collection
+	expiries         expiries
+	roots            roots
 
 	// mu orders changes to index entries and guards what is derived from them.
-	mu         sync.Mutex
-	packs      packTable
-	epoch      atomic.Uint32      // rises with each lease; may be read without mu
-	restarted  uint32             // the epoch in which the index was last recovered
-	leases     map[string]uint32  // the epoch in which each began
-	counted    map[object.ID]bool // the trees whose roots have a reference for being held
-	garbage    []object.ID        // objects that have lost their last reference
-	doubted    []object.ID        // held trees that may be uncounted, after a restart or a recount
-	deadEnd    *deadEnd
-	forgetting bool // see forgetCounts
-	recovering bool
-	damage     damage
-	arrivals   map[object.ID]*arrival
-	onArrival  func(object.ID) // nil until OnArrival
+	mu             sync.Mutex
+	packs          packTable
+	epoch          atomic.Uint32      // rises with each lease; may be read without mu
+	restarted      uint32             // the epoch in which the index was last recovered
+	leases         map[string]uint32  // the epoch in which each began
+	counted        map[object.ID]bool // the trees whose roots have a reference for being held
+	garbage        []object.ID        // objects that have lost their last reference
+	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
+	unreadableNode *unreadableNode
+	clearingCounts bool // see clearCounts
+	recovering     bool
+	damage         damage
+	arrivals       map[object.ID]*arrival
+	onArrival      func(object.ID) // nil until OnArrival
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
@@ -227,8 +235,8 @@ func (s *Store) release() error {
 	return err
 }
 
-// enter admits a change to the store. Unless it fails, leave must follow.
-func (s *Store) enter() error {
+// beginChange takes the gate for a change to the store. Unless it fails, endChange must follow.
+func (s *Store) beginChange() error {
 	s.gate.RLock()
 	if err := s.usable(); err != nil {
 		s.gate.RUnlock()
@@ -237,10 +245,10 @@ func (s *Store) enter() error {
 	return nil
 }
 
-func (s *Store) leave() {
+func (s *Store) endChange() {
 	s.gate.RUnlock()
 	if s.index.Damaged() {
-		s.nudge()
+		s.wakeMaintenance()
 	}
 }
 
@@ -254,7 +262,7 @@ func (s *Store) usable() error {
 	return nil
 }
 
-func (s *Store) nudge() { signal(s.wake) }
+func (s *Store) wakeMaintenance() { signal(s.wake) }
 
 func signal(c chan<- struct{}) {
 	select {
@@ -278,7 +286,7 @@ type Stats struct {
 
 // Stats is cheap.
 func (s *Store) Stats() Stats {
-	stats := Stats{Versions: s.roots.count(), Full: s.starved.Load()}
+	stats := Stats{Versions: s.roots.count(), Full: s.full.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats.Objects = s.packs.objects.Load()

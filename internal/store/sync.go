@@ -13,11 +13,11 @@ import (
 
 // Sync makes every object put so far durable, and every lease.
 func (s *Store) Sync() error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
-	s.unsyncedIntake.Store(0)
+	defer s.endChange()
+	s.unsyncedBytes.Store(0)
 	return s.syncAll()
 }
 
@@ -25,7 +25,7 @@ func (s *Store) syncAll() error {
 	if err := s.syncPacks(); err != nil {
 		return err
 	}
-	return explain("sync the catalog", s.spending(s.catalog.Sync))
+	return wrapStep("sync the catalog", s.withReserve(s.catalog.Sync))
 }
 
 func (s *Store) syncPacks() error {
@@ -37,7 +37,7 @@ func (s *Store) syncPacks() error {
 	s.mu.Lock()
 	sizes := map[*packFile]int64{}
 	for _, p := range s.packs.unsynced {
-		if !p.tainted {
+		if !p.syncFailed {
 			sizes[p] = p.Size
 		}
 	}
@@ -46,19 +46,19 @@ func (s *Store) syncPacks() error {
 	s.mu.Unlock()
 
 	var g errgroup.Group
-	g.SetLimit(2 * len(s.intake))
+	g.SetLimit(2 * len(s.writers))
 	for p, size := range sizes {
 		g.Go(func() error {
 			finished, err := s.syncPack(p, size)
 			if finished {
 				s.packs.finished.Add(p.file)
 			}
-			return explain("sync "+pack.Name(p.Number), err)
+			return wrapStep("sync "+pack.Name(p.Number), err)
 		})
 	}
 	var err error
 	if newNames {
-		err = explain("sync the packs' folder", s.packDir.Sync())
+		err = wrapStep("sync the packs' folder", s.packDir.Sync())
 	}
 	failed := errors.Join(err, g.Wait())
 	s.mu.Lock()
@@ -81,7 +81,7 @@ func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
 	for _, other := range s.packs.view() {
 		other.open = false
 	}
-	p.tainted = true
+	p.syncFailed = true
 	return false, err
 }
 
@@ -89,9 +89,9 @@ func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
 // have dropped their pages and would still report a second sync as a success.
 func (s *Store) rescue() error {
 	s.mu.Lock()
-	tainted := slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return !p.tainted || p.Objects == 0 })
+	syncFailed := slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return !p.syncFailed || p.Objects == 0 })
 	s.mu.Unlock()
-	for _, p := range tainted {
+	for _, p := range syncFailed {
 		left, err := s.evacuate(context.Background(), p)
 		if err == nil && left > 0 {
 			err = fmt.Errorf("%d objects in %s were lost, and must be put again", left, pack.Name(p.Number))

@@ -82,7 +82,7 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 	if err != nil {
 		return err
 	}
-	if err := s.record(s.catalog.Set, withdrawalsKey, encoded); err != nil {
+	if err := s.writeCatalog(s.catalog.Set, withdrawalsKey, encoded); err != nil {
 		return err
 	}
 	if err := s.applyWithdrawals(); err != nil {
@@ -112,7 +112,7 @@ func (s *Store) savedWithdrawals() (saved withdrawals, err error) {
 	if encoded := s.catalog.Get(withdrawalsKey); encoded != nil {
 		err = json.Unmarshal(encoded, &saved)
 	}
-	return saved, explain("read the catalog", err)
+	return saved, wrapStep("read the catalog", err)
 }
 
 // applyWithdrawals brings the counts into line with the catalog. It needs the
@@ -126,7 +126,7 @@ func (s *Store) applyWithdrawals() error {
 	if err != nil || !recount {
 		return err
 	}
-	return s.forgetCounts()
+	return s.clearCounts()
 }
 
 // uncountWithdrawn takes every count off each newly withdrawn object. If its order
@@ -143,7 +143,7 @@ func (s *Store) uncountWithdrawn(next withdrawals) (recount bool, err error) {
 		case found.Refs == 0 || w.Through == previous[id].Through:
 		case w.Lifted:
 			recount = true
-			s.forgetting = true // for a checkpoint that comes before the recount
+			s.clearingCounts = true // for a checkpoint that comes before the recount
 		default:
 			uncounted := found.Entry
 			uncounted.Refs = 0
@@ -276,10 +276,10 @@ func (s *Store) anyFlawed() bool {
 
 // asCollector runs work that frees objects, with no collection beside it.
 func (s *Store) asCollector(work func() error) error {
-	if err := s.enter(); err != nil {
+	if err := s.beginChange(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.endChange()
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
 	return work()
