@@ -78,7 +78,8 @@ func checkout(cmd *cobra.Command, flags *readFlags, o workcopy.Options, discard 
 	})
 }
 
-// settleInterrupted is the one case in which a checkout needs a credential.
+// settleInterrupted asks the origin whether an interrupted publish landed. It is the one case
+// in which a checkout needs a credential.
 func settleInterrupted(ctx context.Context, request string) (bool, error) {
 	p, closePublisher, err := openPublisher()
 	if err != nil {

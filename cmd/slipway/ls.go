@@ -28,7 +28,10 @@ A name that holds a control character is quoted; -0 and --json keep any name exa
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "add each entry's type, size and time")
 	cmd.Flags().BoolVarP(&nul, "null", "0", false, "end each entry with NUL, and quote nothing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		paths, err := cleanArgs("PATH", append(args, ".")[:1])
+		if len(args) == 0 {
+			args = []string{"."}
+		}
+		paths, err := cleanArgs("PATH", args)
 		if err != nil {
 			return err
 		}

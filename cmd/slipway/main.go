@@ -74,7 +74,8 @@ func run(args []string) int {
 	return exitCode(err)
 }
 
-// exitCode picks the most telling kind when an error has several.
+// exitCode maps an error to an exit code. If the error has several kinds, the first in this
+// list wins.
 func exitCode(err error) int {
 	for _, kind := range []struct {
 		err  error

@@ -21,7 +21,7 @@ import (
 
 func init() { register(newMirrorCommand) }
 
-// mirrorHeapLimit has the collector keep a mirror within 200 MiB.
+// mirrorHeapLimit is the Go runtime's soft memory limit, which keeps a mirror within 200 MiB.
 const mirrorHeapLimit = 165 << 20
 
 func newMirrorCommand() *cobra.Command {

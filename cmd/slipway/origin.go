@@ -12,7 +12,8 @@ import (
 
 func init() { register(newOriginCommand) }
 
-// originHeapLimit has the collector keep an origin node within 1 GiB.
+// originHeapLimit is the Go runtime's soft memory limit, which keeps an origin node within 1
+// GiB.
 const originHeapLimit = 700 << 20
 
 func newOriginCommand() *cobra.Command {

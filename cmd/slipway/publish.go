@@ -148,7 +148,8 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	})
 }
 
-// checkStateOutside comes before the state folder is made.
+// checkStateOutside refuses a state folder inside the tree. It must run before that folder is
+// created.
 func checkStateOutside(tree string) error {
 	state, err := session.StateDir(stateDir())
 	if err != nil {
@@ -169,8 +170,8 @@ func prefixFlag(cmd *cobra.Command, value string) (*string, error) {
 	return &clean[0], nil
 }
 
-// cleanArgs cleans a flag's or argument's paths. An empty one is an unset shell
-// variable more often than it is the root, which is ".".
+// cleanArgs cleans the paths given to a flag or as arguments. It refuses an empty one, which is
+// more likely an unset shell variable than a way to name the root.
 func cleanArgs(flag string, values []string) (paths []string, _ error) {
 	for _, value := range values {
 		path, err := pathlist.Clean(value)

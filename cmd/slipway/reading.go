@@ -120,8 +120,9 @@ func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *s
 	})
 }
 
-// dieOnSignal is for a command that has nothing to tidy up, and may be blocked
-// on its output, where no context reaches it.
+// restoreDefaultSignals lets SIGINT and SIGTERM end the process at once. It is for a command
+// that has nothing to clean up, and that may be blocked writing its output, which cancelling a
+// context would not interrupt.
 func dieOnSignal() { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 // lister prints a long result, a line for each row.

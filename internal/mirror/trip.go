@@ -157,13 +157,16 @@ func (f *follower) keepHeld(ctx context.Context, t *trip) {
 // reviews watches over a transfer until ctx ends or the plan should change.
 func (f *follower) reviews(ctx context.Context, t *trip) error {
 	begun := time.Now()
-	fetchedBefore, receivedBefore := t.fetched.Load(), f.sources.pool.Received()
-	last, lastMoved := begun, uint64(0)
+	fetchedBefore := t.fetched.Load()
+	receivedBefore := f.sources.pool.Received()
+	last := begun
+	lastMoved := uint64(0)
 	for {
 		if !delay.For(ctx, reviewEvery) {
 			return ctx.Err()
 		}
-		now, fetched := time.Now(), t.fetched.Load()-fetchedBefore
+		now := time.Now()
+		fetched := t.fetched.Load() - fetchedBefore
 		// Content outruns the wire where it is compressed, and lags it while the
 		// link is busy with manifests.
 		moved := max(fetched, f.sources.pool.Received()-receivedBefore)
@@ -174,7 +177,8 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		if fetched > 0 && now.Sub(begun) >= settlingTime {
 			f.health.reportSync(nil)
 		}
-		last, lastMoved = now, moved
+		last = now
+		lastMoved = moved
 
 		f.sources.reviewWatch()
 		f.noteReplaced(ctx, t, f.board.State().Newest.Tree)
@@ -182,7 +186,8 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		if now.Sub(begun) >= settlingTime {
 			err = f.review(ctx, t)
 		}
-		if f.health.setProgress(t.progress()); err != nil {
+		f.health.setProgress(t.progress())
+		if err != nil {
 			return err
 		}
 	}

@@ -150,7 +150,8 @@ func splitPath(path string) (parent, name string) {
 
 // open resolves a path, and reads the content too if it leads to a file.
 func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (c content, err error) {
-	if c.file, err = s.resolve(ctx, root, path); err != nil || c.file.Kind != manifest.File {
+	c.file, err = s.resolve(ctx, root, path)
+	if err != nil || c.file.Kind != manifest.File {
 		return c, err
 	}
 	key := keyOf(c.file.Sum, keptFile)

@@ -66,7 +66,8 @@ func (s *Server) acquireLookedUp(ctx context.Context, version uint64) (root trus
 	if version == 0 {
 		return s.acquireLatest(ctx, false)
 	}
-	if root, release, err = s.Store.AcquireWhole(version); err == nil {
+	root, release, err = s.Store.AcquireWhole(version)
+	if err == nil {
 		s.Node.Hold(version)
 	}
 	return root, release, err
@@ -87,7 +88,8 @@ func (p *proof) resolve(l wire.Lookup) {
 	var chunked []manifest.Entry
 	for _, path := range l.Paths {
 		_, entry, _ := manifest.Tree{Nodes: p, Root: l.Tree}.Resolve(p.ctx, path)
-		switch ref, ok := entry.Ref(); {
+		ref, ok := entry.Ref()
+		switch {
 		case !ok || l.Depth == wire.Entries:
 		case ref.Node && entry.Kind == manifest.File:
 			chunked = append(chunked, entry)
@@ -122,7 +124,8 @@ func (p *proof) chunkList(id object.ID) {
 }
 
 func (p *proof) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	if p.steps++; p.err == nil && p.steps > maxLookupSteps {
+	p.steps++
+	if p.err == nil && p.steps > maxLookupSteps {
 		p.err = errLookupFull
 	}
 	if p.err != nil {
@@ -161,7 +164,8 @@ func (p *proof) isNew(id object.ID) bool {
 // sendNode sends a node's record through the cache, since every lookup sends the
 // same upper nodes.
 func (p *proof) sendNode(id object.ID) error {
-	s, key := p.server, keyOf(id, keptRecord)
+	s := p.server
+	key := keyOf(id, keptRecord)
 	record, ok := s.cache.get(key)
 	if !ok {
 		err := s.miss(p.ctx, func(scratch []byte) error {

@@ -196,7 +196,8 @@ func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) err
 		} else if err != nil {
 			return err
 		}
-		if limit -= IDSize + len(rec.Data); limit < 0 {
+		limit -= IDSize + len(rec.Data)
+		if limit < 0 {
 			return errors.New("too many manifest nodes")
 		}
 		if err := each(rec); err != nil {
@@ -207,7 +208,8 @@ func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) err
 
 func (c *Client) document(ctx context.Context, path string) (doc []byte, err error) {
 	err = c.do(ctx, request{path: path}, func(body io.Reader) (err error) {
-		if doc, err = io.ReadAll(io.LimitReader(body, MaxDocument+1)); len(doc) > MaxDocument {
+		doc, err = io.ReadAll(io.LimitReader(body, MaxDocument+1))
+		if len(doc) > MaxDocument {
 			return errors.New("the document is too long")
 		}
 		return err

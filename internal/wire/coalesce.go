@@ -61,7 +61,8 @@ func doCoalesced(client *http.Client, r *http.Request, atOnce bool) (*http.Respo
 	resp, err := client.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			c, _ := info.Conn.(*coalescedConn)
-			if conn.Store(c); c != nil {
+			conn.Store(c)
+			if c != nil {
 				c.framed.Store(false)
 			}
 		},
@@ -79,7 +80,8 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 	waited := false
 	closed := c.raw.Read(func(fd uintptr) (done bool) {
 		for n < len(p) && err == nil {
-			switch got, readErr := syscall.Read(int(fd), p[n:]); {
+			got, readErr := syscall.Read(int(fd), p[n:])
+			switch {
 			case errors.Is(readErr, syscall.EAGAIN):
 				waited = true
 				wakeAt(fd, min(uint64(len(p)-n), coldWait+c.received/warmShare))
@@ -89,7 +91,8 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 			case got == 0:
 				err = io.EOF
 			default:
-				n, c.received = n+got, c.received+uint64(got)
+				n += got
+				c.received += uint64(got)
 			}
 		}
 		if waited {

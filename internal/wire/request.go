@@ -87,7 +87,8 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 			return parent.Err()
 		}
 		if cause := context.Cause(ctx); cause != nil {
-			kind, err = fail.ErrUnavailable, cause
+			kind = fail.ErrUnavailable
+			err = cause
 		}
 		if urlErr, ok := errors.AsType[*url.Error](err); ok {
 			err = urlErr.Err

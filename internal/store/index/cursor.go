@@ -12,7 +12,9 @@ import (
 type cursor func(*Item) (more bool, err error)
 
 func compareIDs(a, b *object.ID) int {
-	if pa, pb := prefix(a), prefix(b); pa != pb {
+	pa := prefix(a)
+	pb := prefix(b)
+	if pa != pb {
 		return cmp.Compare(pa, pb)
 	}
 	return bytes.Compare(a[:], b[:])
@@ -30,11 +32,13 @@ func (x *Index) tableCursor(items func(*shard, []Item) []Item) cursor {
 			}
 			sh := &x.shards[shardsRead]
 			sh.mu.Lock()
-			sorted, next = items(sh, sorted[:0]), 0
+			sorted = items(sh, sorted[:0])
+			next = 0
 			sh.mu.Unlock()
 			slices.SortFunc(sorted, func(a, b Item) int { return compareIDs(&a.ID, &b.ID) })
 		}
-		*item, next = sorted[next], next+1
+		*item = sorted[next]
+		next++
 		return true, nil
 	}
 }
@@ -63,7 +67,8 @@ func overlay(newer, older cursor) cursor {
 		default:
 			order = compareIDs(&a.ID, &b.ID)
 		}
-		if *item = a; order > 0 {
+		*item = a
+		if order > 0 {
 			*item = b
 		}
 		return moreA || moreB, nil

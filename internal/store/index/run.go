@@ -67,7 +67,8 @@ func openRun(dir disk.Dir, info runInfo) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.file.Close())
 	}
-	r.fences, r.filter = trailer[:4*info.blocks()], trailer[4*info.blocks():]
+	r.fences = trailer[:4*info.blocks()]
+	r.filter = trailer[4*info.blocks():]
 	return r, nil
 }
 
@@ -101,7 +102,8 @@ func (r *run) fill(next cursor) error {
 			} else if !more {
 				break
 			}
-			if block = item.append(block); len(r.filter) > 0 {
+			block = item.append(block)
+			if len(r.filter) > 0 {
 				word, bits := r.filterBits(&item.ID)
 				le.PutUint64(word, le.Uint64(word)|bits)
 			}
@@ -177,9 +179,11 @@ func (r *run) cursor() cursor {
 			if block, err = r.check(ahead[:n]); err != nil {
 				return false, err
 			}
-			ahead, b = ahead[n:], b+1
+			ahead = ahead[n:]
+			b++
 		}
-		*item, block = parseItem(block), block[itemSize:]
+		*item = parseItem(block)
+		block = block[itemSize:]
 		return true, nil
 	}
 }
