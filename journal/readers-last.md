@@ -14,7 +14,7 @@ connection, and readers have the most. `upload_limit` cured it, but few operator
 | **Pace readers by the queue that their own packets meet (kept)** | `TCP_INFO` gives it with no privilege. |
 
 Every 100 ms the server reads up to 64 sockets that it has just written to. If over three hosts in four show 30 ms above their least round trip for 1.5 s, the link is full.
-The readers' rate then falls by 15% a tick while the queue stands, and climbs while it doesn't. Mirrors' traffic is never paced by this, so it finds a short queue.
+The readers' rate then falls by 15% a tick while the queue stands, and climbs while it doesn't. A relay never paces other mirrors by this, so they find a short queue.
 
 ## Measured
 
@@ -46,6 +46,8 @@ Behind nginx the first 2 s go on draining its buffers, which the mirror can't re
 - **That a short queue is enough for replication.** Its few connections slowed at 30 ms, and the controller took that for room. Followers only receive, so they didn't yield at all.
   Now readers drop to an eighth whenever a full link carries replication in either direction.
 - **That the rate of writes is the link's rate.** A new crowd's sockets took 2,200 Mbit/s for a tick. The rate is now what has been acknowledged.
+- **That only readers need it.** Anyone can ask as a mirror, and 200 such connections to each origin node made publishes take 10 to over 28 s. An origin node now governs relaying in the same way.
+  They take 2.0 to 2.6 s, and 1.8 to 2.7 with 1,000 under Reno. A routine change is over before that begins. What it costs a large one was not measured.
 
 ## Guarding against false alarms
 
@@ -55,5 +57,4 @@ so on a mirror readers keep half of what they had unless the mirror itself is re
 
 ## What it costs
 
-Readers lose about a tenth of a full link. Anyone can ask as a mirror, and so take seven eighths of a link that is full. Readers aren't paced for CPU or disk, beyond having their own queue for the store.
-On an origin node, relaying yields to replication only while readers have shown the link to be full.
+Readers lose about a tenth of a full link. Anyone can ask as a mirror, and so take seven eighths of a full link from readers. Readers aren't paced for CPU or disk, beyond having their own queue for the store.

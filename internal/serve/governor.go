@@ -45,9 +45,9 @@ type governor struct {
 
 // observation is what happened on the link in one tick.
 type observation struct {
-	readers int          // responses under way
-	sampled bool         // some connection's wait was measured
-	queued  []netip.Addr // see [queueSamples.queuedHosts]
+	responses int          // under way, of the class that is governed
+	sampled   bool         // some connection's wait was measured
+	queued    []netip.Addr // see [queueSamples.queuedHosts]
 	// delivered is the public port's recent rate, as acknowledged, or 0 if unknown.
 	delivered units.Rate
 	// relayed is what was sent to mirrors, and replicated what went to or came
@@ -60,7 +60,7 @@ func (g *governor) watching() bool { return g.standing > 0 || g.link > 0 }
 
 // observe returns the rate for readers, or 0 for no limit.
 func (g *governor) observe(o observation) units.Rate {
-	if g.link > 0 && o.replicated > g.link/trickle && o.readers >= minCrowd {
+	if g.link > 0 && o.replicated > g.link/trickle && o.responses >= minCrowd {
 		// Replication has few connections and slows at the least queue, so it gets
 		// the link outright. The readers' rate is kept for afterwards.
 		return g.link / leastShare
@@ -74,7 +74,7 @@ func (g *governor) observe(o observation) units.Rate {
 		g.standing = max(g.standing-1, 0)
 		g.clear++
 	}
-	if o.readers < minCrowd || g.clear >= clearTicks {
+	if o.responses < minCrowd || g.clear >= clearTicks {
 		*g = governor{dedicated: g.dedicated}
 		return 0
 	}

@@ -32,7 +32,7 @@ func (m *modelLink) run(length time.Duration) (share, longest float64) {
 		load := float64(read+m.foreign+m.relayed+m.replicated) / float64(m.capacity)
 		m.queue = min(max(m.queue+(load-1)*tick.Seconds(), 0), deepest)
 		passed := 1 / max(load, 1)
-		o := observation{readers: 100, sampled: true, relayed: m.relayed, replicated: m.replicated}
+		o := observation{responses: 100, sampled: true, relayed: m.relayed, replicated: m.replicated}
 		o.delivered = units.Rate(float64(read+m.relayed) * passed)
 		if m.queue >= fullQueue.Seconds() {
 			for host := range m.hosts {
@@ -92,12 +92,12 @@ func TestReadersGiveWayByRank(t *testing.T) {
 
 func TestReadersAreLetGoWhenTheQueueOrTheCrowdHasGone(t *testing.T) {
 	m := fullLink(t)
-	if m.observe(observation{readers: minCrowd - 1}) != 0 || m.link != 0 {
+	if m.observe(observation{responses: minCrowd - 1}) != 0 || m.link != 0 {
 		t.Error("a few readers are still slowed")
 	}
 	m = fullLink(t)
 	for range clearTicks {
-		m.allowed = m.observe(observation{readers: 100, sampled: true})
+		m.allowed = m.observe(observation{responses: 100, sampled: true})
 	}
 	if m.allowed != 0 || m.link != 0 {
 		t.Error("readers are still slowed with no queue")
@@ -115,8 +115,8 @@ func TestAClientsOwnSlowLinkSlowsNobodyElse(t *testing.T) {
 	for hosts, wantAll := range map[int]bool{1: false, manyHosts: true} {
 		m := &modelLink{capacity: 125_000, hosts: hosts}
 		m.run(10 * time.Second)
-		u := new(uplink)
-		u.slowed.Store(&m.governor.hosts)
+		u := new(hostPacer)
+		u.set(m.allowed, m.governor.hosts)
 		if !u.slows(&host{address: hostNumber(0)}) || u.slows(&host{address: netip.IPv6Loopback()}) != wantAll {
 			t.Errorf("with %d hosts queued, the slowed are %v", hosts, m.governor.hosts)
 		}

@@ -12,9 +12,12 @@ const deliveryWindow = 5 * tick
 // reviewer is what one review of the uplink leaves for the next.
 type reviewer struct {
 	governor governor
-	courtesy courtesy
-	timer    *time.Timer
-	stopped  bool
+	// relayGovernor paces mirrors as governor does readers, on an origin node
+	// alone. Anyone may ask as a mirror, and must not starve replication by it.
+	relayGovernor governor
+	courtesy      courtesy
+	timer         *time.Timer
+	stopped       bool
 
 	at       time.Time
 	sent     [trafficClasses]uint64
@@ -74,22 +77,28 @@ func (u *uplink) review() {
 
 	readers := int(u.conns.busy[reading].Load())
 	u.proxiedPace.set(r.courtesy.observe(readers, rates[reading], r.relayed+r.replicated))
-	waits := u.sampleWaits()
-	u.readerPace.set(r.governor.observe(observation{
-		readers:    readers,
+	var relays int
+	if r.governor.dedicated {
+		relays = int(u.conns.busy[relaying].Load())
+	}
+	waits := u.sampleWaits(max(readers, relays) >= minCrowd)
+	seen := observation{
 		sampled:    len(waits) > 0,
 		queued:     waits.queuedHosts(),
 		delivered:  u.measureDelivery(now),
-		relayed:    r.relayed,
 		replicated: r.replicated,
-	}))
-	hosts := r.governor.hosts
-	link := r.governor.link
-	u.slowed.Store(&hosts)
+	}
+	seen.responses = relays
+	u.relayPace.set(r.relayGovernor.observe(seen), r.relayGovernor.hosts)
+	seen.responses = readers
+	seen.relayed = r.relayed
+	u.readerPace.set(r.governor.observe(seen), r.governor.hosts)
+
+	link := max(r.governor.link, r.relayGovernor.link)
 	u.fullAt.Store(uint64(link))
 	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing]))
 	u.readerShare.set(yield(u.limit, r.relayed))
-	u.relayPace.set(yield(link, r.replicated))
+	u.relayShare.set(yield(link, r.replicated))
 
 	if active || link > 0 || r.relayed > 0 {
 		u.scheduleReview()
@@ -106,14 +115,14 @@ func yield(link, ahead units.Rate) units.Rate {
 	return leftOver(link, ahead)
 }
 
-// sampleWaits measures the connections that were written to in the last tick.
-func (u *uplink) sampleWaits() queueSamples {
+// sampleWaits measures the connections that were written to in the last tick, if there
+// is a crowd.
+func (u *uplink) sampleWaits(crowd bool) queueSamples {
 	u.recentMu.Lock()
 	recent := u.recent
 	u.recent = nil
 	u.recentMu.Unlock()
 
-	crowd := u.conns.busy[reading].Load() >= minCrowd
 	waits := queueSamples{}
 	for _, s := range recent {
 		s.conn.noted.Store(false)
@@ -132,7 +141,7 @@ func (u *uplink) sampleWaits() queueSamples {
 // crowd's sockets take megabytes at once.
 func (u *uplink) measureDelivery(now time.Time) units.Rate {
 	r := &u.reviewer
-	if !r.governor.watching() {
+	if !r.governor.watching() && !r.relayGovernor.watching() {
 		r.deliveredAt = time.Time{}
 		r.delivered = 0
 		return 0

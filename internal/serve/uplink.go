@@ -43,12 +43,12 @@ type uplink struct {
 	queues     [trafficClasses]chan struct{} // each a first-come, first-served lock
 	shortQueue chan struct{}
 
-	all         pacer // the upload limit
-	readerShare pacer // what other classes leave of the upload limit
-	readerPace  pacer // the governor's rate, for the hosts in slowed
-	proxiedPace pacer // the same for readers behind a proxy
-	relayPace   pacer // what replication leaves of a full link
-	slowed      atomic.Pointer[map[netip.Addr]bool]
+	all         pacer     // the upload limit
+	readerShare pacer     // what other classes leave of the upload limit
+	readerPace  hostPacer // the governor's rate
+	proxiedPace pacer     // the same for readers behind a proxy
+	relayShare  pacer     // what replication leaves of a full link
+	relayPace   hostPacer
 	lastRate    atomic.Uint64 // of the public port, in the last tick
 	fullAt      atomic.Uint64 // the link's rate while it is full, or 0
 
@@ -76,6 +76,7 @@ func newUplink(conns *connTable, limit units.Rate, received func() uint64) *upli
 	}
 	u.all.set(limit)
 	u.reviewer.governor.dedicated = received != nil
+	u.reviewer.relayGovernor.dedicated = true
 	return u
 }
 
@@ -117,22 +118,36 @@ func (u *uplink) pacersFor(s sending, pacers []*pacer) []*pacer {
 	}
 	switch s.class {
 	case reading:
-		if u.slows(s.host) {
-			add(&u.readerPace)
+		if u.readerPace.slows(s.host) {
+			add(&u.readerPace.pacer)
 		}
 		if s.proxied {
 			add(&u.proxiedPace)
 		}
 		add(&u.readerShare)
 	case relaying:
-		add(&u.relayPace)
+		if u.relayPace.slows(s.host) {
+			add(&u.relayPace.pacer)
+		}
+		add(&u.relayShare)
 	}
 	add(&u.all)
 	return pacers
 }
 
-func (u *uplink) slows(h *host) bool {
-	slowed := u.slowed.Load()
+// hostPacer is a rate limit for the hosts that a [governor] names.
+type hostPacer struct {
+	pacer
+	hosts atomic.Pointer[map[netip.Addr]bool]
+}
+
+func (p *hostPacer) set(limit units.Rate, hosts map[netip.Addr]bool) {
+	p.pacer.set(limit)
+	p.hosts.Store(&hosts)
+}
+
+func (p *hostPacer) slows(h *host) bool {
+	slowed := p.hosts.Load()
 	if slowed == nil || h == nil {
 		return false
 	}

@@ -3,6 +3,7 @@ package serve
 import (
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -139,4 +140,17 @@ func TestAResponseKeepsItsClassToItsLastByte(t *testing.T) {
 	if sent := &s.server.uplink.sent; sent[reading].Load() != 0 || sent[announcing].Load() == 0 {
 		t.Errorf("%d bytes went as a reader's, and %d as an announcement", sent[reading].Load(), sent[announcing].Load())
 	}
+}
+
+// Anyone may ask as a mirror.
+func TestRelayingGivesAFullLinkToReplication(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		var replicated atomic.Uint64
+		l.uplink = newUplink(l.limits.conns, testLimit, func() uint64 { return replicated.Add(testLimit / 100) })
+		// A pipe has no queue to measure, so the link starts out known to be full.
+		l.uplink.reviewer.relayGovernor = governor{dedicated: true, link: testLimit, hosts: map[netip.Addr]bool{hostNumber(1): true}}
+		if got := shares(l.flood(1, 2*minCrowd, relaying)); got[0] < 0.11 || got[0] > 0.13 {
+			t.Errorf("relaying got %.3f of the link", got[0])
+		}
+	})
 }
