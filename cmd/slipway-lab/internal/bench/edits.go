@@ -104,6 +104,7 @@ func (s *slipway) countEdits(ctx context.Context, name string, host *network.Hos
 	address := host.Addr.String() + ":8080"
 	s.mirror.URL = "http://" + address
 	s.mirror.Command = s.reader(host.Do).Command("mirror", "--listen", address, "--data", s.mirror.Data)
+	s.web = clientAt(host) // which keeps the lab's own reads off the link
 	dir := filepath.Join(s.home, "folder")
 	var received []uint64
 	var acknowledged, served []time.Duration
@@ -148,12 +149,7 @@ func (s *slipway) countPublish(ctx context.Context, host *network.Host, dir stri
 	if err != nil {
 		return 0, times, err
 	}
-	// Asking from the mirror's own host keeps the questions off its link.
-	outside := s.web
-	s.web = clientAt(host)
 	updated, err := timed(func() error { return s.await(ctx, s.mirror) })
-	s.web.CloseIdleConnections()
-	s.web = outside
 	if err != nil {
 		return 0, times, err
 	}
