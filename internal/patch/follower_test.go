@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delta"
@@ -18,25 +19,28 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// The origin's own signature on a patch that is wrong costs only that patch.
-func TestAWrongPatchFallsBackToWholeObjects(t *testing.T) {
+// A patch that is wrong, though the origin signed it, costs only itself. One that
+// is slower than the link isn't applied, but is kept for others.
+func TestWholeObjectsStandInForAWrongOrSlowPatch(t *testing.T) {
 	older := testindex.Noise(1, 2<<20)
 	newer := testindex.Touch(older, 1000, 1<<20)
 	for name, c := range map[string]struct {
-		spoil func([]byte) []byte
-		whole bool
+		spoil       func([]byte) []byte
+		work        time.Duration // declared beyond what it takes
+		whole, kept bool
 	}{
-		"sound":   {func(patch []byte) []byte { return patch }, false},
-		"wrong":   {func(patch []byte) []byte { return testindex.Touch(patch, len(patch)-16) }, true},
-		"cut off": {func(patch []byte) []byte { return patch[:len(patch)-1] }, true},
-		"noise":   {func([]byte) []byte { return testindex.Noise(2, 1000) }, true},
+		"sound":   {func(patch []byte) []byte { return patch }, 0, false, true},
+		"slow":    {func(patch []byte) []byte { return patch }, time.Minute, true, true},
+		"wrong":   {func(patch []byte) []byte { return testindex.Touch(patch, len(patch)-16) }, 0, true, false},
+		"cut off": {func(patch []byte) []byte { return patch[:len(patch)-1] }, 0, true, false},
+		"noise":   {func([]byte) []byte { return testindex.Noise(2, 1000) }, 0, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 				ctx := t.Context()
 				first := repo.Publish(testrepo.Files{"image": string(older)})
 				second := repo.Publish(testrepo.Files{"image": string(newer)})
-				note, reply := spoiltPatch(t, repo, older, newer, c.spoil)
+				note, reply := spoiltPatch(t, repo, older, newer, c.spoil, c.work)
 				repo.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 					if r.URL.Path != wire.PathPatches {
 						honest.ServeHTTP(w, r)
@@ -64,13 +68,17 @@ func TestAWrongPatchFallsBackToWholeObjects(t *testing.T) {
 				if sent := repo.Origin.Sent.Load() - before; (sent > 64<<10) != c.whole {
 					t.Errorf("%d bytes were sent", sent)
 				}
+				f.running.Wait()
+				if kept := len(f.versions()) == 1; kept != c.kept {
+					t.Errorf("kept: %t", kept)
+				}
 			})
 		})
 	}
 }
 
 // spoiltPatch returns the note of a patch to version 2, and the reply that brings it.
-func spoiltPatch(t *testing.T, repo *testrepo.Repo, older, newer []byte, spoil func([]byte) []byte) (note, reply []byte) {
+func spoiltPatch(t *testing.T, repo *testrepo.Repo, older, newer []byte, spoil func([]byte) []byte, work time.Duration) (note, reply []byte) {
 	s := newStore(t)
 	from := edit(t, s, object.ID{}, 1, files{"image": older})
 	p := must(planPatch(t.Context(), s, from, edit(t, s, from, 2, files{"image": newer})))
@@ -82,7 +90,7 @@ func spoiltPatch(t *testing.T, repo *testrepo.Repo, older, newer []byte, spoil f
 		return nil
 	}))
 	note = must(repo.Signer.SignPatch(trust.Patch{
-		Repository: repo.Config.Name, Version: 2, Files: p.files, AllListed: true, Replaces: stats.Replaces, Tree: tree, Size: 1000, Work: stats.Work,
+		Repository: repo.Config.Name, Version: 2, Files: p.files, AllListed: true, Replaces: stats.Replaces, Tree: tree, Size: 1000, Work: stats.Work + uint64(work),
 	}))
 	return note, must(wire.Patches{Notes: []wire.Note{note}, Objects: records}.Encode())
 }
