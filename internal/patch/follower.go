@@ -1,7 +1,6 @@
 package patch
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -191,17 +190,21 @@ func (f *Follower) try(a, previous *attempt) error {
 	if previous != nil { // it is rebuilding this one's bases
 		<-previous.over
 	}
-	var failure error
 	for _, p := range chain {
-		if failure == nil && !a.isOver() {
-			failure = f.apply(p.Patch)
+		if a.isOver() {
+			break
+		}
+		if err := f.apply(p.Patch); err != nil {
+			return err
 		}
 	}
 	a.giveUp()
 	for _, p := range chain {
-		failure = cmp.Or(failure, f.keep(p))
+		if err := f.keep(p); err != nil {
+			return err
+		}
 	}
-	return failure
+	return nil
 }
 
 // replacedBy returns the least that a chain should spare its last version. Its
