@@ -1,0 +1,3 @@
+module acknowledge
+
+go 1.25
