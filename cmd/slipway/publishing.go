@@ -52,6 +52,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
 	defer runtime.KeepAlive(make([]byte, ballast))
+	useHugePages()
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err
