@@ -10,7 +10,8 @@ import (
 
 // A tar has one reader, which copies the files into blocks and moves on while
 // other goroutines hash them. The blocks are reused, and their number bounds
-// how far it may run ahead.
+// how far it may run ahead. A large file is not copied if its hasher can read it
+// in place, so the reader gets to the next one at once.
 const (
 	blockSize  = 1 << 20
 	maxBlocks  = 64   // over the number of hashers, each of which may hold one
@@ -20,7 +21,9 @@ const (
 // A job is a run of small members that share a block, or one large file.
 type job struct {
 	members []member
-	blocks  chan []byte // their content, end to end
+	// Their content, end to end, is in one of these.
+	blocks  chan []byte
+	inPlace *io.SectionReader
 }
 
 // A conveyor carries jobs from the reader to the hashers.
@@ -54,7 +57,12 @@ func (c *conveyor) add(m member, content io.Reader) (err error) {
 		c.block, err = c.fill(c.block, content, m.Size)
 		return err
 	}
-	large := job{[]member{m}, make(chan []byte, maxBlocks)}
+	if archive, verbatim := content.(*tarStream); verbatim {
+		if section := archive.detach(int64(m.Size)); section != nil {
+			return send(c.ctx, c.jobs, job{members: []member{m}, inPlace: section})
+		}
+	}
+	large := job{members: []member{m}, blocks: make(chan []byte, maxBlocks)}
 	err = send(c.ctx, c.jobs, large)
 	for left := m.Size; err == nil && left > 0; left -= min(left, blockSize) {
 		var block []byte
@@ -84,7 +92,7 @@ func (c *conveyor) flush() error {
 	if len(c.members) == 0 {
 		return nil
 	}
-	j := job{c.members, make(chan []byte, 1)}
+	j := job{members: c.members, blocks: make(chan []byte, 1)}
 	j.blocks <- c.block
 	c.members, c.block = nil, nil
 	return send(c.ctx, c.jobs, j)
@@ -97,26 +105,43 @@ func (c *conveyor) hash(sink manifest.Sink, into *members, tally *workcopy.Tally
 		if !more {
 			return err
 		}
-		content := &blockReader{conveyor: c, blocks: j.blocks, tally: tally}
-		if err := content.advance(); err != nil {
+		if err := c.do(j, sink, into, tally); err != nil {
 			return err
 		}
-		for _, m := range j.members {
-			if m.Kind == manifest.File {
-				file, err := buildPublic(m.path, io.LimitReader(content, int64(m.Size)), sink)
-				if err != nil {
-					return err
-				}
-				m.Sum = file.Sum
-				m.Tree = file.Tree
-			}
-			if err := into.add(m); err != nil {
-				return err
-			}
-		}
-		c.free <- content.block[:0]
 		tally.Paths.Add(uint64(len(j.members)))
 	}
+}
+
+func (c *conveyor) do(j job, sink manifest.Sink, into *members, tally *workcopy.Tally) error {
+	if j.inPlace != nil {
+		return hashMembers(j.members, &inPlaceReader{ctx: c.ctx, content: j.inPlace, tally: tally}, sink, into)
+	}
+	content := &blockReader{conveyor: c, blocks: j.blocks, tally: tally}
+	if err := content.advance(); err != nil {
+		return err
+	}
+	if err := hashMembers(j.members, content, sink, into); err != nil {
+		return err
+	}
+	c.free <- content.block[:0]
+	return nil
+}
+
+func hashMembers(run []member, content io.Reader, sink manifest.Sink, into *members) error {
+	for _, m := range run {
+		if m.Kind == manifest.File {
+			file, err := buildPublic(m.path, io.LimitReader(content, int64(m.Size)), sink)
+			if err != nil {
+				return err
+			}
+			m.Sum = file.Sum
+			m.Tree = file.Tree
+		}
+		if err := into.add(m); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A blockReader reads a job's content, and frees each block but the last.

@@ -38,15 +38,16 @@ var codecs = []codec{
 	}, zstd.ErrMagicMismatch},
 }
 
-// decompress returns the plain bytes of a tar that may be compressed.
-func decompress(archive io.Reader) (*bufio.Reader, error) {
+// openTar begins to read a tar that may be compressed.
+func openTar(archive io.Reader) (*tarStream, error) {
 	raw := bufio.NewReaderSize(archive, tarBuffer)
 	start, err := raw.Peek(tarBlock)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	if _, err := tar.NewReader(bytes.NewReader(start)).Next(); err == nil { // a first name may look like a magic number
-		return raw, nil
+		file, _ := archive.(*io.SectionReader)
+		return &tarStream{source: raw, file: file}, nil
 	}
 	for _, c := range codecs {
 		if !bytes.HasPrefix(start, []byte(c.magic)) {
@@ -59,9 +60,9 @@ func decompress(archive io.Reader) (*bufio.Reader, error) {
 		if err != nil {
 			return nil, c.damaged(err)
 		}
-		return bufio.NewReaderSize(&decoder{codec: c, plain: plain, rest: padded}, tarBuffer), nil
+		return &tarStream{source: bufio.NewReaderSize(&decoder{codec: c, plain: plain, rest: padded}, tarBuffer)}, nil
 	}
-	return raw, nil
+	return &tarStream{source: raw}, nil
 }
 
 func (c codec) damaged(err error) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -17,6 +18,7 @@ const tarBlock = 512
 // headers are read here, and all others, the end and every fault are left to it.
 type tarStream struct {
 	source *bufio.Reader
+	file   *io.SectionReader // what source reads, if that is an uncompressed file
 	offset int64
 	header tar.Header
 }
@@ -49,7 +51,20 @@ func (s *tarStream) next() (header *tar.Header, content io.Reader, _ error) {
 	s.skip(padding)
 	member := tar.NewReader(s)
 	header, err = member.Next()
+	if err == nil && isVerbatim(header) {
+		return header, s, nil
+	}
 	return header, member, err
+}
+
+// isVerbatim reports whether a member is a file whose bytes follow its header as they are.
+func isVerbatim(h *tar.Header) bool {
+	for key := range h.PAXRecords {
+		if strings.HasPrefix(key, "GNU.sparse.") {
+			return false
+		}
+	}
+	return h.Typeflag == tar.TypeReg
 }
 
 func (s *tarStream) skip(peeked int) {

@@ -72,9 +72,9 @@ func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSin
 	split := make(chan error, 1)
 	go func() {
 		defer close(belt.jobs)
-		plain, err := decompress(r)
+		archive, err := openTar(r)
 		if err == nil {
-			err = splitTar(plain, exclusions, belt)
+			err = splitTar(archive, exclusions, belt)
 		}
 		if err == nil {
 			err = belt.flush()
@@ -89,14 +89,13 @@ func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSin
 }
 
 // splitTar puts each member on the conveyor.
-func splitTar(r *bufio.Reader, exclusions *tarExclusions, belt *conveyor) error {
-	archive := &tarStream{source: r}
+func splitTar(archive *tarStream, exclusions *tarExclusions, belt *conveyor) error {
 	var previous string
 	for seq := uint64(0); ; seq++ {
 		header, content, err := archive.next()
 		switch {
 		case errors.Is(err, io.EOF):
-			return checkPadding(r)
+			return checkPadding(archive.source)
 		case err != nil && seq > 0:
 			return fmt.Errorf("%w after %.300q", err, previous)
 		case errors.Is(err, tar.ErrHeader), errors.Is(err, errCutOff):
