@@ -35,7 +35,11 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 		return manifest.StreamFile(bytes.NewReader(head), sink)
 	}
 	if l, uploading := sink.(*lane); uploading {
-		return l.streamFile(path, screen)
+		file, err := l.streamFile(path, screen)
+		if err == nil && file.Size > batchBytes { // its end shouldn't wait for other files to be read
+			err = l.dispatch()
+		}
+		return file, err
 	}
 	return manifest.StreamFile(screen, sink)
 }
