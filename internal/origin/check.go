@@ -43,12 +43,13 @@ func filesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
 type checker struct {
 	objects   reusable
 	midstates *lru.Cache[object.ID, []byte] // by [control.Leaf.Through]
-	foreseen  *semaphore.Weighted           // the files that every [foresight] is hashing
+	text      *textCache
+	foreseen  *semaphore.Weighted // the files that every [foresight] is hashing
 }
 
 func newChecker(s *store.Store) *checker {
 	midstates, _ := lru.New[object.ID, []byte](maxMidstates) // fails only for a size below 1
-	return &checker{reusable{s}, midstates, semaphore.NewWeighted(maxForeseen)}
+	return &checker{reusable{s}, midstates, newTextCache(textCacheBytes), semaphore.NewWeighted(maxForeseen)}
 }
 
 // knows reports whether hashing can go on from the named content.
@@ -182,13 +183,19 @@ func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, 
 		} else if !leaf.ChunkList || leaf.Height > 0 {
 			return fail.As(fail.ErrCorrupt, "node %s is not the leaf of a chunk list", id)
 		}
+		// A leaf that is sealed already and must be hashed again is in a file that
+		// gets edited. Other files would only crowd the cache.
+		read := from
+		if reused, _ := c.objects.Whole(id); reused {
+			read = c.text.before(from)
+		}
 		for links := leaf.Links; len(links) > 0; {
 			var run []manifest.Link
 			var ends object.ID
 			if run, links = cutRun(links); len(links) == 0 {
 				ends = before
 			}
-			queue(func() stretch { return readRun(ctx, from, run, ends) })
+			queue(func() stretch { return readRun(ctx, read, run, ends) })
 		}
 	}
 	return nil
