@@ -41,7 +41,8 @@ func (p parcel) reaches(bytes int) bool { return p.bytes >= bytes || len(p.ids) 
 type forwarder struct {
 	node    *node
 	upload  string
-	ctx     context.Context
+	term    context.Context
+	ctx     context.Context // of the parcels that have been begun
 	backlog context.Context // ends when the tree takes over from the parcels not yet begun
 	cutOff  context.CancelFunc
 	parcels *semaphore.Weighted
@@ -51,8 +52,8 @@ type forwarder struct {
 	lanes map[uint64]*semaphore.Weighted // the parcels that each member is fetching
 }
 
-func (n *node) newForwarder(ctx context.Context, upload string) *forwarder {
-	f := &forwarder{node: n, upload: upload, ctx: ctx, parcels: semaphore.NewWeighted(maxParcels), lanes: map[uint64]*semaphore.Weighted{}}
+func (n *node) newForwarder(term, ctx context.Context, upload string) *forwarder {
+	f := &forwarder{node: n, upload: upload, term: term, ctx: outlast(term, ctx), parcels: semaphore.NewWeighted(maxParcels), lanes: map[uint64]*semaphore.Weighted{}}
 	f.backlog, f.cutOff = context.WithCancel(ctx)
 	return f
 }

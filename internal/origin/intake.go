@@ -37,7 +37,7 @@ func (n *node) intake(t *term, upload string) *intake {
 	in, known := t.intakes.Get(upload)
 	if !known {
 		ctx, stop := context.WithCancel(t.ctx)
-		in = &intake{n.newForwarder(ctx, upload), newForesight(ctx, n.checker, n.background.Go), stop}
+		in = &intake{n.newForwarder(t.ctx, ctx, upload), newForesight(ctx, n.checker, n.background.Go), stop}
 		t.intakes.Add(upload, in)
 	}
 	return in

@@ -27,8 +27,8 @@ type fetchOrder struct {
 	// From are the members to ask, in order. The first may still be fetching too,
 	// and the last is the leader.
 	From []uint64 `json:"from"`
-// Takedowns is the serial of the orders that Tree was judged under.
-Takedowns uint64 `json:"takedowns,omitempty"`
+	// Takedowns is the serial of the orders that Tree was judged under.
+	Takedowns uint64 `json:"takedowns,omitempty"`
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -43,10 +43,11 @@ func (n *node) chain() (chain []consensus.Member) {
 
 // spread has the followers fetch the rest of a tree, each from the one before it,
 // so that the leader's link carries one copy. It returns true once enough of them
-// for a majority hold it, and the rest go on until ctx ends. No promise depends on it.
+// for a majority hold it, and the rest go on a little past ctx. No promise depends on it.
 func (f *forwarder) spread(ctx context.Context, tree object.ID, newNodes []object.ID) (enough bool) {
 	n := f.node
 	defer n.busy()()
+	ordering := outlast(f.term, ctx)
 	chain, objects := n.chain(), append(f.handOver(), newNodes...)
 	counts := make(chan bool, len(chain))
 	from := []uint64{n.config.ID}
@@ -54,11 +55,23 @@ func (f *forwarder) spread(ctx context.Context, tree object.ID, newNodes []objec
 		order := fetchOrder{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: n.takedowns().Serial}
 		from = []uint64{m.ID, n.config.ID}
 		go func() {
-			f.awaitParcels(ctx, m.ID)
-			counts <- n.order(ctx, m, order) == nil
+			f.awaitParcels(ordering, m.ID)
+			counts <- n.order(ordering, m, order) == nil
 		}()
 	}
 	return awaitCount(ctx, counts, len(chain), n.majority()-1)
+}
+
+// finishTime is how long the slower followers may go on fetching once a publish
+// is over. Stopping them would close their connections, and they would fetch the
+// same bytes again for the entry, just when mirrors ask them for the version.
+const finishTime = time.Second
+
+// outlast returns a context that ends with the term, or finishTime after work.
+func outlast(term, work context.Context) context.Context {
+	ctx, cancel := context.WithCancel(term)
+	context.AfterFunc(work, func() { time.AfterFunc(finishTime, cancel) })
+	return ctx
 }
 
 func (n *node) order(ctx context.Context, m consensus.Member, order fetchOrder) error {
@@ -111,9 +124,9 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 		defer func() { n.leases.receive(order.Upload, int(pool.Received())) }()
 	}
 	if err := n.needTakedowns(ctx, order.Takedowns); err != nil {
-return err
-}
-lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
+		return err
+	}
+	lacking := slices.DeleteFunc(order.Objects, func(id object.ID) bool {
 		held, _ := n.store.Has(id) // Put meets the same error
 		return held
 	})
