@@ -138,7 +138,7 @@ func (n *node) obey(ctx context.Context, order fetchOrder, pool *fetch.Pool) err
 		return err
 	}
 	n.patches.Prepare(n.head().Tree, order.Tree)
-	return n.store.Sync()
+	return n.pins.pinUntil(0, order.Tree) // so the entry finds nothing left to sync but itself
 }
 
 // until returns a context that also ends once the node's standing meets a condition.
