@@ -45,3 +45,24 @@ func TestAFollowerWaitsForAStuckPredecessorOnlyOnce(t *testing.T) {
 func (*oneAnswer) Parts(context.Context, object.ID, object.Span, func(object.Part) error) error {
 	return errors.ErrUnsupported // only objects of known size are asked for in parts
 }
+
+func TestFetchesOutlastTheirPublishButNotTheTerm(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		term, resign := context.WithCancel(t.Context())
+		publish, acknowledge := context.WithCancel(term)
+		fetching := outlast(term, publish)
+		time.Sleep(2 * finishTime)
+		acknowledge()
+		start := time.Now()
+		<-fetching.Done()
+		if took := time.Since(start); took != finishTime {
+			t.Errorf("the fetch went on for %v", took)
+		}
+
+		fetching = outlast(term, publish)
+		resign()
+		if fetching.Err() == nil {
+			t.Error("a fetch outlasted the term")
+		}
+	})
+}
