@@ -72,7 +72,7 @@ func TestASilentPeerDoesNotHoldUpTheCallForAnotherUpload(t *testing.T) {
 		c.Leader().Cut(silent) // it is still heard, so it is asked
 		began := time.Now()
 		_, err = client.Publish(t.Context(), request{ID: begin(t, client)}, testcluster.Sequence(changes))
-		if wantError(t, err, control.ErrIncomplete); time.Since(began) > 15*time.Second {
+		if wantError(t, err, control.ErrIncomplete); time.Since(began) > 2*time.Second {
 			t.Errorf("the answer took %v", time.Since(began))
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/transfer"
 )
 
 // salvage reports whether the peers could supply what this node lacks of the
@@ -28,7 +29,8 @@ func (p *publication) salvage(ctx context.Context) bool {
 	pool := fetch.NewPool(fetch.PoolOptions{IdleTimeout: salvagePatience(p.newBytes)})
 	pool.SetSources(append(heard, unheard...))
 	defer func() { n.peers.chained.Add(pool.Received()) }()
-	return n.fetchTree(ctx, verdict.Next.Tree, pool, 0) == nil
+	// Not fetchTree, which would wait again for a silent peer, to ask it for orders that a leader has.
+	return transfer.Sync(ctx, n.store, pool, verdict.Next.Tree, transfer.SyncOptions{}) == nil
 }
 
 // salvagePatience is how long to wait for a silent peer: no longer than the
