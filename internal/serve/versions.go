@@ -119,7 +119,10 @@ func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path
 		return err
 	}
 	if c.file.Kind == manifest.File {
-		return s.file(w, r, &c)
+		if err := s.file(w, r, &c); err != nil {
+			return s.checkTakedown(c.file, err) // its bytes may have been erased meanwhile
+		}
+		return nil
 	}
 	_, name := splitPath(r.URL.Path)
 	if name == "" {
