@@ -210,4 +210,5 @@ relays had been taken for the link's capacity, which stretches patience to 5 s; 
 restart. The first fix covers one of them, and the other is unexplained.
 
 The price of the first fix is that when a whole fleet restarts, mirrors whose relays are all still down turn to the origin up to 2 s sooner.
-[Testing](../docs/testing.md) has the run that followed both.
+Both fixes are in `0660921`, on which seeds 7086 and 6019 pass. Seeds 7301 to 7500 then ran once on it, and all 200 passed with no stall excused. Two stalls in 412 runs
+are too rare for that to prove them gone.

@@ -157,3 +157,17 @@ So `testnet.Bubble` keeps to one thread under the detector.
 - A tree of 40 kB a file, with changes of full size, lost 40% of its bytes during one first copy, so it has two floors. The
   disk peaked at 1.4 times the distinct bytes just after huge archives expired, and was at 1.1 four seconds later. A tree of 10 kB a file
   hides both, so [the audit](audit.md#tests-that-were-changed-later) put the first one back.
+
+## The slow scenarios on other seeds
+At acb7b87, seed 2001 gave the figures in [the manual](../docs/retention.md#with-real-processes-on-shaped-links). At 8e4ee7e, `lone` took 9.1 s at 10 Mbit/s and 91 s at 1, with at most 1.04 times the bytes.
+
+Every scenario also ran on seeds 1, 6, 8101 and 8102, and `first-copy` and `outlast` on 8103 to 8105. Two scenarios can still fail:
+
+- **`failover` fails on a busy machine**: 3 of 30 runs of seed 2001 at ff94aed, ten at a time on eight cores, and 2 of 30 for 0.2.0. The origin then sends up to 32 MB
+  where 5.5 would do. Every file is still right. The likely cause is that a mirror which is short of processor time looks slow, and is raced against the origin.
+- **`outlast` failed on seeds 1 and 8102**, at 1.15 and 1.16 times the tree plus what changes add. The mirror had already fetched 12 and 20 MB that changes
+  then replaced, and nothing tells those files from the rest beforehand. Its second figure was 1.06 to 1.07 on all eight seeds. At 8e4ee7e the two still fail, at 1.13 and 1.16. On earlier commits,
+  seeds 7101, 7108, 7110 and 7111 failed in the same way, at up to 1.44.
+- `first-copy` took 1.06 to 1.09 times its floor. By [a model](#bytes-that-are-about-to-be-replaced) it **exceeds 1.1 on about one seed in
+  twenty**: the mirror finishes sooner by jumping to a smaller version, and is measured against that one.
+- `lone` took at most 1.07 times the bytes at 10 Mbit/s and 1.04 at 1, in nine runs of seed 8102 at 8e4ee7e.

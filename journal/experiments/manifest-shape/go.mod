@@ -1,3 +1,4 @@
+// Builds in a checkout of commit 227ae38.
 // The module's name lets it import the lab's internal packages. Run: go run -mod=mod .
 module github.com/harborline/slipway/cmd/slipway-lab/manifest-shape
 

@@ -1,7 +1,6 @@
 # Other ways to get a publish to a majority
 
-[publish-path.md](../../publish-path.md) has the results. Both patches apply to the commit "Write the operator's page and the control
-API's reference".
+[publish-path.md](../../publish-path.md) has the results. Both patches apply to commit a74ae04.
 
 - `serial.patch` builds the tree at the serial point, and lets followers fetch it when its entry arrives.
 - `forward.patch` has followers fetch each uploaded megabyte at once.
