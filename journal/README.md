@@ -54,6 +54,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |
 | | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
 | | [client-mount](client-mount.md) | How can rsync read whole versions without a second copy? |
+| | [takedowns](takedowns.md) | How is a file erased from signed, whole versions, and where does a record live that never stops growing? |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |

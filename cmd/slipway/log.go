@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
 )
@@ -28,12 +30,21 @@ func newLogCommand() *cobra.Command {
 	var limit uint
 	cmd := &cobra.Command{
 		Use:   "log",
-		Short: "List the retained versions, newest first",
+		Short: "List the retained versions, or with --all the permanent record, newest first",
 		Args:  cobra.NoArgs,
 	}
 	flags := addReadFlags(cmd)
-	cmd.Flags().UintVarP(&limit, "limit", "n", 0, "show at most `N` versions")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.Flags().UintVarP(&limit, "limit", "n", 0, "show at most `N` lines")
+	record := addRecordFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("all", "version")
+	cmd.MarkFlagsMutuallyExclusive("all", "mirror")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if record.all {
+			return asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error { return record.show(cmd, a, limit) })(cmd, args)
+		}
+		if record.path != "" || record.publisher != "" {
+			return fail.As(fail.ErrUsage, "--path and --publisher search the permanent record: add --all")
+		}
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			return list(cmd, false, func(l *lister) error {
 				shown := uint(0)

@@ -72,6 +72,8 @@ type Request struct {
 	Folding *Folding `json:"folding,omitempty"`
 	// AllowOlderIndex lets an apt Release file's date go back.
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
+	// Undoes marks a revert that the publisher worked out, for the record: "of 7" or "to 7".
+	Undoes string `json:"undoes,omitempty"`
 	// Revert, unless 0, has the origin work out the changes that undo that version.
 	Revert          uint64 `json:"revert,omitempty"`
 	Overwrite       bool   `json:"overwrite,omitempty"`

@@ -16,7 +16,9 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -188,6 +190,39 @@ func TestAFileThatAnotherContainsWholeIsRefusedButKept(t *testing.T) {
 		in.awaitCompliance()
 		r.expect("/v/2/part", http.StatusUnavailableForLegalReasons, nil)
 		r.expect("/v/2/relative", http.StatusOK, relative)
+	})
+}
+
+func TestAClientRefusesAndErasesItsCachedCopy(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		state := in.t.TempDir()
+		ctx := in.t.Context()
+		reader := must(session.Open(session.Options{Repo: in.Repo, StateDir: state, HTTPClient: http.DefaultClient}))
+		defer reader.Close()
+		read := func(s *session.Session, path string) error {
+			_, entry, err := s.Tree().Resolve(ctx, path)
+			check(in.t, err)
+			file := s.Open(ctx, manifest.Item{Path: path, Entry: entry})
+			defer file.Close()
+			_, err = file.CopyTo(io.Discard, 0)
+			return err
+		}
+		earlier := must(reader.Pin(ctx))
+		defer earlier.Close()
+		check(in.t, read(earlier, "bad"))
+
+		in.takeDown("bad", "tiny")
+		in.awaitCompliance()
+		if err := read(earlier, "tiny"); !errors.Is(err, fail.ErrTakenDown) {
+			in.t.Errorf("an open session's read gave %v", err)
+		}
+		later := must(reader.At(ctx, 1))
+		defer later.Close()
+		if err := read(later, "bad"); !errors.Is(err, fail.ErrTakenDown) {
+			in.t.Errorf("reading a cached file gave %v", err)
+		}
+		check(in.t, read(later, "relative"))
+		in.wantOffDisk(state, malware[len(malware)-64:])
 	})
 }
 

@@ -120,9 +120,9 @@ func (f *fileSystem) status(err error) fuse.Status {
 	case errors.Is(err, fail.ErrExpired):
 		return fuse.Status(syscall.ESTALE)
 	case errors.Is(err, fail.ErrTakenDown):
-f.log.Warn("a read was refused", "error", err)
-return fuse.EACCES
-case f.ctx.Err() == nil:
+		f.log.Warn("a read was refused", "error", err)
+		return fuse.EACCES
+	case f.ctx.Err() == nil:
 		f.log.Warn("a read failed", "error", err)
 	}
 	return fuse.EIO

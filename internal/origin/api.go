@@ -38,6 +38,8 @@ func (n *node) routes() http.Handler {
 	control.TakeDown.Handle(mux, n.takeDown)
 	administer(n, mux, control.LiftTakedown, func(id uint64) state.Command { return state.Command{Lift: id} })
 	control.ReadTakedowns.Handle(mux, n.readTakedowns)
+	control.SearchRecord.Handle(mux, n.searchRecord)
+	control.ReadGrants.Handle(mux, n.readGrants)
 	control.ReadKeys.Handle(mux, n.readKeys)
 	control.ReadCluster.Handle(mux, n.readCluster)
 	control.AddMember.Handle(mux, n.addMember)
@@ -179,6 +181,7 @@ func (n *node) propose(command state.Command) state.Result {
 	if err := n.leftBehind(); err != nil {
 		return state.Result{Err: err}
 	}
+	command.Time = time.Now().UTC().Truncate(time.Second)
 	data, err := command.Encode()
 	if err != nil {
 		return state.Result{Err: err}

@@ -26,10 +26,13 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 		return err
 	}
 	r.peers.prefer(from)
-if err := r.needTakedowns(ctx, command.Publish.Takedowns); err != nil {
-return err
-}
-upload := uploadName(command.By, command.Publish.ID)
+	if command.Archive != nil {
+		return r.fetchRecord(ctx, tree, index)
+	}
+	if err := r.needTakedowns(ctx, command.Publish.Takedowns); err != nil {
+		return err
+	}
+	upload := uploadName(command.By, command.Publish.ID)
 	defer r.leases.use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
 	if r.disk.noteFetch(err); err != nil {
@@ -46,6 +49,9 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	}
 	r.peers.prefer(from)
 	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
+		return err
+	}
+	if err := r.fetchRecord(ctx, restored.Record.Tree, index); err != nil {
 		return err
 	}
 	return r.fetchVersions(ctx, restored.Roots(), index)

@@ -40,7 +40,7 @@ func (n *node) compactLog(ctx context.Context) {
 }
 
 // treesInTransit returns the trees of log entries and versions that are not yet
-// in the store. It looks in the order in which they move, so it misses none.
+// in the store, and the record's. It looks in the order in which they move, so it misses none.
 func (n *node) treesInTransit() (map[object.ID]bool, error) {
 	entries, err := n.raft.Unapplied()
 	if err != nil {
@@ -54,6 +54,7 @@ func (n *node) treesInTransit() (map[object.ID]bool, error) {
 		}
 		trees[command.Tree()] = true
 	}
+	trees[view(n.replica, (*state.State).RecordSoFar).Tree] = true
 	roots := view(n.replica, (*state.State).Roots)
 	lacking, _ := compareVersions(roots, n.store.VersionNumbers())
 	for _, root := range lacking {

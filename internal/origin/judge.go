@@ -48,7 +48,10 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 		p.onClose(release)
 	}
 	orders := n.takedowns().Takedowns
-	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version, Takedowns: orders.Serial}
+	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version, Takedowns: orders.Serial, Undoes: p.Undoes}
+	if p.Revert != 0 {
+		verdict.Undoes = fmt.Sprint("of ", p.Revert)
+	}
 	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
 	var renames control.HashRenames
 	options := manifest.ApplyOptions{

@@ -83,6 +83,7 @@ func (n *node) lead(ctx context.Context) {
 	defer ticking.Wait()
 	ticking.Go(func() { n.countTime(ctx) })
 	ticking.Go(func() { n.checkMirrors(t) })
+	ticking.Go(func() { n.awaitUpgrade(ctx) })
 	ticking.Go(func() { every(ctx, reviewEvery, func() { n.reviewLead(ctx) }) })
 	ticking.Go(func() { every(ctx, time.Minute, func() { n.pruneIntakes(t) }) })
 	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
@@ -98,7 +99,7 @@ func (n *node) takeOffice(ctx context.Context) bool {
 		if err == nil && !view(n.replica, (*state.State).Founded) {
 			err = errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")
 			if n.config.OnlineKey != "" {
-				err = n.propose(state.Command{Found: n.config.OnlineKey}).Err
+				err = n.found(ctx)
 			}
 		}
 		if complain(ctx, err); err == nil {

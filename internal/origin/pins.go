@@ -3,6 +3,7 @@ package origin
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
@@ -19,8 +20,9 @@ type pins struct {
 
 // A claim covers a tree while its entry is on the way into the log.
 type claim struct {
-	holders int
-	until   uint64 // a log index
+	holders   int
+	until     uint64 // a log index
+	notBefore time.Time
 }
 
 func newPins(s *store.Store) *pins { return &pins{store: s, claims: map[object.ID]*claim{}} }
@@ -46,11 +48,7 @@ func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err erro
 		if tree.IsZero() {
 			continue
 		}
-		c := p.claims[tree]
-		if c == nil {
-			c = new(claim)
-			p.claims[tree] = c
-		}
+		c := p.claimOf(tree)
 		c.holders++
 		c.until = max(c.until, until)
 		claims = append(claims, c)
@@ -70,6 +68,22 @@ func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err erro
 	return release, p.store.PinAll(byName)
 }
 
+// linger keeps a tree that is pinned now for a while longer.
+func (p *pins) linger(tree object.ID, d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.claimOf(tree)
+	c.notBefore = time.Now().Add(d)
+}
+
+// claimOf needs mu.
+func (p *pins) claimOf(tree object.ID) *claim {
+	if p.claims[tree] == nil {
+		p.claims[tree] = new(claim)
+	}
+	return p.claims[tree]
+}
+
 // sweep removes the pins of trees that are neither claimed nor needed.
 func (p *pins) sweep(applied uint64, needed func() (map[object.ID]bool, error)) error {
 	// Whoever gave up a claim before this point has already put its entry where
@@ -77,7 +91,7 @@ func (p *pins) sweep(applied uint64, needed func() (map[object.ID]bool, error)) 
 	var unclaimed []object.ID
 	p.mu.Lock()
 	for tree, c := range p.claims {
-		if c.holders == 0 && c.until <= applied {
+		if c.holders == 0 && c.until <= applied && !time.Now().Before(c.notBefore) {
 			delete(p.claims, tree)
 		}
 	}

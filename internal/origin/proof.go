@@ -27,6 +27,9 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
 		return err
 	}
+	if err := r.fetchRecord(ctx, view(r, (*state.State).RecordSoFar).Tree, 0); err != nil {
+		return err
+	}
 	// The trees are pinned, so a full disk loses nothing. It must not keep the node
 	// from counting, since only the log can expire versions and make room.
 	if err := r.reconcile(); err != nil && !errors.Is(err, store.ErrFull) {
@@ -78,13 +81,16 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	if tree.IsZero() || len(peers) == 0 {
 		return nil // a sole member commits the entry in any case, and FetchRetained then checks it
 	}
-	upload := uploadName(command.By, command.Publish.ID)
+	upload := archiving
+	if command.Publish != nil {
+		upload = uploadName(command.By, command.Publish.ID)
+	}
 	defer r.leases.drop(upload)
 	defer r.leases.use(upload)()
 	r.peers.prefer(peers...) // for their takedowns
-if command.Publish != nil {
-_ = r.needTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
-}
+	if command.Publish != nil {
+		_ = r.needTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
+	}
 	pool := r.poolOf(peers)
 	err = r.fetchTree(ctx, tree, pool, 0)
 	if err == nil && r.store.Stats().Damaged > 0 {

@@ -68,6 +68,9 @@ func (n *node) checkRequest(r control.Request) error {
 	if r.Scope != "" {
 		err = errors.Join(err, manifest.CheckPath(string(r.Scope)))
 	}
+	if len(r.Undoes) > control.MaxName {
+		err = errors.Join(err, errors.New("what it undoes is too long to record"))
+	}
 	if len(r.Name) > control.MaxName {
 		err = errors.Join(err, fmt.Errorf("the publish's id is %d bytes long; the limit is %d", len(r.Name), control.MaxName))
 	}

@@ -97,7 +97,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return state.Command{Recover: command}.Encode()
+		return state.Command{Recover: command, Time: time.Now().UTC().Truncate(time.Second)}.Encode()
 	})
 	done.Head = replay.state.Head().Version
 	return done, err
@@ -141,6 +141,14 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 		return nil, err
 	}
 
+	_, err = r.gather(ctx, objects, pool, trust.SignedRoot{Root: trust.Root{Tree: log.Record.Tree}}, nil)
+	recordLost := errors.Is(err, fail.ErrUnavailable)
+	if recordLost {
+		r.Logger.Warn("no server that answered has the permanent record, so it begins again from its latest acts")
+	} else if err != nil {
+		return nil, err
+	}
+
 	// The old key stays good for whatever other servers are offering.
 	last := done.Seen
 	if r.UpTo > 0 {
@@ -152,7 +160,7 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 	}
 	return &state.Recover{
 		Lists: state.Lists(chain), Secret: secret, Plan: done.Plan, Lost: done.Lost, Takedowns: board.State().Takedowns.Orders,
-		Stamp: time.Now().Unix(), Retention: time.Duration(r.Config.Retention),
+		Stamp: time.Now().Unix(), Retention: time.Duration(r.Config.Retention), RecordLost: recordLost,
 	}, nil
 }
 
@@ -248,7 +256,7 @@ func (o *offline) Apply(index uint64, data []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := o.state.Apply(command)
+	result := o.state.ApplyAt(index, command)
 	o.heads = append(o.heads, headAfter{index, o.state.Head().Version})
 	if command.Recover != nil {
 		return nil, result.Err

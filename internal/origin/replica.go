@@ -34,7 +34,9 @@ type replica struct {
 	state *state.State
 	// madeAt is, for each retained version, a log index at or after its entry.
 	madeAt map[uint64]uint64
-	// expiredThrough is the last index of an entry whose version has expired.
+	// recordAt is the same for the record's tree.
+	recordAt uint64
+	// expiredThrough is the last index of an entry whose tree is no longer kept.
 	expiredThrough atomic.Uint64
 	expiries       chan struct{} // says that it has risen
 
@@ -88,7 +90,7 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 		return nil, err
 	}
 	var result state.Result
-	r.change(index, func() { result = r.state.Apply(command) })
+	r.change(index, func() { result = r.state.ApplyAt(index, command) })
 	return result, nil
 }
 
@@ -113,7 +115,9 @@ func (r *replica) change(index uint64, edit func()) {
 	before := r.state.Roots()
 	keys := r.state.Chain()
 	orders := r.state.Takedowns().Serial
+	recordTree := r.state.Record.Tree
 	edit()
+	r.trackRecord(index, recordTree)
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
 	changed := keys != r.state.Chain() || orders != r.state.Takedowns().Serial || len(made) > 0 || len(expired) > 0
@@ -131,12 +135,17 @@ func (r *replica) trackEntries(index uint64, made []trust.SignedRoot, expired []
 		r.madeAt[root.Version] = index
 	}
 	for _, version := range expired {
-		r.expiredThrough.Store(max(r.madeAt[version], r.expiredThrough.Load()))
+		r.noteExpired(r.madeAt[version])
 		delete(r.madeAt, version)
-		select {
-		case r.expiries <- struct{}{}:
-		default:
-		}
+	}
+}
+
+// noteExpired says that the tree of the entry at a log index is no longer kept.
+func (r *replica) noteExpired(index uint64) {
+	r.expiredThrough.Store(max(index, r.expiredThrough.Load()))
+	select {
+	case r.expiries <- struct{}{}:
+	default:
 	}
 }
 

@@ -55,6 +55,7 @@ func (n *node) tickEvery() time.Duration {
 // holds, which is what expires versions. It counts only its own sleeps: not the
 // commits between them, nor what a pause of the process added.
 func (n *node) countTime(ctx context.Context) {
+	complain := complainer(n.log, "the permanent record can't be written")
 	for {
 		tick := state.Tick{Since: view(n.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: n.tickEvery()}
 		start := time.Now()
@@ -62,6 +63,7 @@ func (n *node) countTime(ctx context.Context) {
 			return
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
+		complain(ctx, n.archive(ctx, tick.Elapsed)) // on a full disk, only the tick can make room
 		if len(view(n.replica, (*state.State).Roots)) < 2 || n.halt() != "" {
 			continue
 		}

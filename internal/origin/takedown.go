@@ -117,13 +117,13 @@ func (r *replica) fetchTakedowns(ctx context.Context) bool {
 // needTakedowns gets the orders that a tree was judged under, before it is fetched.
 // One that came afterwards could erase a file which was published after its lift.
 func (r *replica) needTakedowns(ctx context.Context, serial uint64) error {
-if r.board.State().Takedowns.Serial < serial {
-r.fetchTakedowns(ctx)
-}
-if r.board.State().Takedowns.Serial < serial {
-return fail.As(fail.ErrUnavailable, "no other member gave the takedown orders")
-}
-return nil
+	if r.board.State().Takedowns.Serial < serial {
+		r.fetchTakedowns(ctx)
+	}
+	if r.board.State().Takedowns.Serial < serial {
+		return fail.As(fail.ErrUnavailable, "no other member gave the takedown orders")
+	}
+	return nil
 }
 
 func (n *node) enforceTakedowns(ctx context.Context) {

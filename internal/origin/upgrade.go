@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // progressCall asks a member how far it has got with the takedowns. Release
@@ -55,6 +58,30 @@ func (n *node) askMember(ctx context.Context, m consensus.Member) memberAnswer {
 	answer.tooOld = errors.Is(err, control.ErrNoSuchCall)
 	return answer
 }
+
+// awaitUpgrade notes in the log when every member can read its second format. The
+// permanent record is archived only from then on.
+func (n *node) awaitUpgrade(ctx context.Context) {
+	unheard := func(m memberAnswer) bool { return !m.heard }
+	for ctx.Err() == nil && !n.upgraded() {
+		if slices.ContainsFunc(n.askMembers(ctx), unheard) || n.propose(state.Command{Upgrade: true}).Err != nil {
+			delay.For(ctx, announceEvery)
+		}
+	}
+}
+
+// found gives a new cluster its online key. That is not in the middle of an upgrade,
+// so it needn't wait to hear from a member that is down.
+func (n *node) found(ctx context.Context) error {
+	if n.refuseOldMembers(ctx) == nil {
+		if err := n.propose(state.Command{Upgrade: true}).Err; err != nil {
+			return err
+		}
+	}
+	return n.propose(state.Command{Found: n.config.OnlineKey}).Err
+}
+
+func (n *node) upgraded() bool { return view(n.replica, (*state.State).NeedsSecondFormat) }
 
 // refuseOldMembers keeps a takedown out of the log while a member can't read it.
 // One that is down now stops at that entry, and says why, until it is upgraded.

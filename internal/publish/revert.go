@@ -28,6 +28,10 @@ type Reversal struct {
 func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	p.Request.AllowMassDelete = true // a revert names what it undoes, so it is no accident
 	p.intent = strconv.FormatUint(r.Version, 10)
+	p.Request.Undoes = "of " + p.intent
+	if r.Since {
+		p.Request.Undoes = "to " + p.intent
+	}
 	prefix := ""
 	if p.Prefix != nil {
 		prefix = *p.Prefix

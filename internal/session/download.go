@@ -36,6 +36,14 @@ type batch struct {
 	finished chan struct{}
 }
 
+func (b *batch) items() []manifest.Item {
+	items := make([]manifest.Item, len(b.parts))
+	for i, p := range b.parts {
+		items[i] = p.Item
+	}
+	return items
+}
+
 // part is the chunks of an output that start in [from, to).
 type part struct {
 	*output
@@ -68,7 +76,9 @@ func (s *Session) Download(ctx context.Context, dir string, items iter.Seq2[mani
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		group.Go(func() error { return d.write(ctx, b) })
+		group.Go(func() error {
+			return s.unlessTakenDown(ctx, b.items(), func() error { return d.write(ctx, b) })
+		})
 		return ctx.Err()
 	})
 	close(started)

@@ -93,7 +93,7 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 	if from >= to {
 		return nil
 	}
-	return read(from, to)
+	return f.session.unlessTakenDown(f.ctx, []manifest.Item{f.item}, func() error { return read(from, to) })
 }
 
 func (f *File) newStream(behind uint64) *stream {

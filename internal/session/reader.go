@@ -69,6 +69,7 @@ type Reader struct {
 	floor     floor
 	latencies *latencies
 	cache     *diskCache
+	takedowns *takedowns
 	pool      *fetch.Pool
 	shared    *memory // nil unless sessions share one
 
@@ -98,9 +99,15 @@ func Open(o Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	takedowns, err := loadTakedowns(state.path(takedownsFile), metered.Transport)
+	if err != nil {
+		return nil, err
+	}
+	metered.Transport = takedowns
 	r := &Reader{
 		opts:      o,
 		state:     state,
+		takedowns: takedowns,
 		floor:     state.floor(o.OwnFloor),
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),

@@ -39,6 +39,7 @@ func StateDir(chosen string) (string, error) {
 //	roots/N   the highest signed roots seen; see [floor]
 //	keys-N    key list N, from 2 on
 //	mirrors   the newest mirror list
+//	takedowns the newest takedown orders
 //	latency   how quickly mirrors answered; see [latencies]
 //	cache-1   pieces of large files; see [diskCache]
 //

@@ -25,6 +25,9 @@ type Command struct {
 	// By is who asked. Its authority is checked when the command is applied.
 	By credential.Identity `json:"by,omitzero"`
 
+	// Time is when, by the leader's clock. It is only for the record.
+	Time time.Time `json:"time,omitzero"`
+
 	Found   string            `json:"found,omitempty"` // the first online key's secret
 	Tick    *Tick             `json:"tick,omitempty"`
 	Publish *Publish          `json:"publish,omitempty"`
@@ -38,6 +41,8 @@ type Command struct {
 	// These need the second format.
 	Takedown *Takedown `json:"takedown,omitempty"`
 	Lift     uint64    `json:"lift,omitempty"` // an order's ID
+	Archive  *Archive  `json:"archive,omitempty"`
+	Upgrade  bool      `json:"upgrade,omitempty"` // every member reads that format
 }
 
 // A Publish is the leader's verdict on a request, given the head that it saw.
@@ -47,6 +52,8 @@ type Publish struct {
 	Head uint64 `json:"head"`
 	// Takedowns is the serial of the orders that it saw.
 	Takedowns uint64 `json:"takedowns,omitempty"`
+	// Undoes is as in [control.Request].
+	Undoes string `json:"undoes,omitempty"`
 	// Refusal, if set, is why the request does not land.
 	Refusal *control.Failure `json:"refusal,omitempty"`
 	// Next is the version to make, or nil if there is nothing to change.
@@ -84,7 +91,7 @@ type Tick struct {
 // Encode returns the command as the log stores it.
 func (c Command) Encode() ([]byte, error) {
 	c.Format = firstFormat
-	if c.Takedown != nil || c.Lift != 0 {
+	if c.Takedown != nil || c.Lift != 0 || c.Archive != nil || c.Upgrade {
 		c.Format = secondFormat
 	}
 	return json.Marshal(c)
@@ -102,6 +109,9 @@ func DecodeCommand(data []byte) (Command, error) {
 // Tree returns the tree that a node must hold before it counts for the command,
 // or zero if there is none.
 func (c Command) Tree() object.ID {
+	if c.Archive != nil {
+		return c.Archive.Tree
+	}
 	if c.Publish == nil || c.Publish.Next == nil {
 		return object.ID{}
 	}

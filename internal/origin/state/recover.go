@@ -19,6 +19,8 @@ type Recover struct {
 	Plan   Plan     `json:"plan"`
 	// Takedowns are the newest orders that the log or any server had.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
+	// RecordLost says that no server has the permanent record's tree.
+	RecordLost bool `json:"record_lost,omitempty"`
 	// Lost are the versions, of the log's or the plan's, that no server has whole.
 	Lost      []uint64      `json:"lost"`
 	Stamp     int64         `json:"stamp"`
@@ -136,11 +138,15 @@ func (s *State) recover(r Recover) error {
 	}
 	s.drop(doubtful)
 	for _, root := range r.Plan.Adopted {
+		s.Record.Pending = append(s.Record.Pending, VersionEntry(s.Head().Root, root.Root))
 		s.roots = append(s.roots, root)
 		s.Ledger.Add(root.Version, root.Retention)
 	}
 	s.drop(r.Lost)
 	s.Halt = ""
+	if r.RecordLost {
+		s.Record = Record{Pending: s.Record.Pending}
+	}
 
 	content := r.Plan.Content
 	draft := Draft{

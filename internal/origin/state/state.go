@@ -1,5 +1,5 @@
 // Package state is what the origin's nodes agree on: the retained versions, the
-// keys, the grants, and what became of recent requests.
+// keys, the grants, the takedowns, the latest acts, and what became of recent requests.
 //
 // It has no socket, disk or clock. Equal logs give equal states, signatures
 // included. Invariants:
@@ -39,6 +39,8 @@ type stored struct {
 	Grants   map[string]grant `json:"grants"` // by key
 	Requests requests         `json:"requests"`
 	Halt     string           `json:"halt,omitempty"` // why publishing has stopped
+	Record   Record           `json:"record,omitzero"`
+	Upgraded bool             `json:"upgraded,omitempty"` // every member has read the second format
 }
 
 type snapshot struct {
@@ -68,7 +70,7 @@ func (s *State) Snapshot() ([]byte, error) {
 }
 
 // NeedsSecondFormat reports whether the state holds what release 0.3.0 can't read.
-func (s *State) NeedsSecondFormat() bool { return s.takedowns.Serial > 0 }
+func (s *State) NeedsSecondFormat() bool { return s.Upgraded || s.takedowns.Serial > 0 }
 
 // Restore undoes Snapshot. The chain holds the first key list. Any roots that the
 // caller has at hand, oldest first, are shared and not parsed again.
@@ -151,6 +153,10 @@ func (s *State) Apply(c Command) Result {
 		err = s.takeDown(c.By, *c.Takedown)
 	case c.Lift != 0:
 		err = s.lift(c.By, c.Lift)
+	case c.Archive != nil:
+		err = s.archive(*c.Archive)
+	case c.Upgrade:
+		s.Upgraded = true
 	case c.Witness != nil:
 		s.witness(c.Witness)
 	}

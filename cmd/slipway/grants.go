@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+)
+
+func init() { register(newGrantsCommand) }
+
+func newGrantsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "grants",
+		Short: "List the publishers' and mirrors' keys that are in force",
+		Args:  cobra.NoArgs,
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
+			grants, err := a.Grants(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return list(cmd, false, func(l *lister) error {
+				for _, grant := range grants {
+					if err := l.row(func() any { return grant }, func() string { return describeGrant(l, grant) }); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}),
+	}
+}
+
+func describeGrant(l *lister, grant control.Grant) string {
+	text := fmt.Sprintf("%-9s  %s", grant.Role, grant.Name)
+	if grant.Role == credential.Publisher && len(grant.Prefixes) == 0 {
+		return text + "  (the whole tree)"
+	}
+	for _, prefix := range grant.Prefixes {
+		text += "  " + l.quote(string(prefix))
+	}
+	return text
+}

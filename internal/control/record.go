@@ -1,0 +1,59 @@
+package control
+
+import "time"
+
+// The admin's calls for the permanent record and the keys in force.
+const (
+	SearchRecord Call[RecordQuery, RecordPage] = "/v1/record"
+	ReadGrants   Call[None, []Grant]           = "/v1/grants/list"
+)
+
+// An Act is one entry of the permanent record.
+type Act struct {
+	Time   time.Time `json:"time,omitzero"`
+	By     string    `json:"by"`
+	Action Action    `json:"action"`
+	// Version is the one that the act made, if any.
+	Version uint64 `json:"version,omitempty"`
+	// Subject is the grant, version, order or key list that was acted on.
+	Subject string `json:"subject,omitempty"`
+	// Message is a publisher's message or a takedown's reason.
+	Message Path `json:"message,omitempty"`
+	// Paths are those that a version changed, a grant's prefixes, or a takedown's
+	// file. A search gives the first few that match, and counts them all.
+	Paths     []Path `json:"paths,omitempty"`
+	PathCount int    `json:"path_count,omitempty"`
+	// PathsUnknown says that the version's changes could not be recorded before it expired.
+	PathsUnknown bool `json:"paths_unknown,omitempty"`
+}
+
+// An Action is the kind of an act.
+type Action string
+
+// The actions.
+const (
+	Published Action = "publish"
+	Reverted  Action = "revert"
+	Granted   Action = "grant"
+	Revoked   Action = "revoke"
+	TookDown  Action = "takedown"
+	Lifted    Action = "lift"
+	Rotated   Action = "rotate"
+	Recovered Action = "recover"
+)
+
+// A RecordQuery asks for acts, newest first.
+type RecordQuery struct {
+	// Path, unless empty, keeps the acts on that file or beneath that folder.
+	Path Path `json:"path,omitempty"`
+	// Name, unless empty, keeps the acts by that key, and its grants and revocations.
+	Name string `json:"name,omitempty"`
+	// Next is from the page before, or 0 for the first.
+	Next uint64 `json:"next,omitempty"`
+}
+
+// A RecordPage is some acts, and what to ask for next. That is 0 at the end.
+type RecordPage struct {
+	Acts []Act  `json:"acts"`
+	Next uint64 `json:"next,omitempty"`
+}

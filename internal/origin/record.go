@@ -1,0 +1,161 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// archiving names the use of the store for a segment of the record.
+	archiving = "record"
+	// segmentActs is how many acts make a segment worth writing, and the most in one.
+	segmentActs, maxSegmentActs = 64, 2048
+)
+
+// record returns the state's record. Until its first segment, the retained
+// versions that release 0.3.0 made count as pending too.
+func (r *replica) record() state.Record {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	record := r.state.RecordSoFar()
+	if record.Segments > 0 {
+		return record
+	}
+	firstVersion := slices.IndexFunc(record.Pending, func(e state.Entry) bool { return e.Version > 0 })
+	var earlier []state.Entry
+	var parent trust.Root
+	for _, root := range r.state.Roots() {
+		if firstVersion >= 0 && root.Version >= record.Pending[firstVersion].Version {
+			break
+		}
+		entry := state.VersionEntry(parent, root.Root)
+		if !root.Parent.IsZero() && root.Parent != parent.ID() {
+			entry.To = entry.From
+			entry.PathsUnknown = true
+		}
+		earlier = append(earlier, entry)
+		parent = root.Root
+	}
+	record.Pending = append(earlier, record.Pending...)
+	return record
+}
+
+// archiveDue reports whether the pending acts are many, or one of them is a version
+// whose changes could soon no longer be worked out.
+func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool {
+	if len(pending) >= segmentActs {
+		return true
+	}
+	first := slices.IndexFunc(pending, func(e state.Entry) bool { return e.Version > 0 })
+	if first < 0 {
+		return false
+	}
+	// The version before it is the first of those needed to expire.
+	needed := s.Chain().Latest().Before(pending[first].Version)
+	ledger := retention.Ledger{Now: s.Ledger.Now, Terms: slices.Clone(s.Ledger.Terms)}
+	ledger.Advance(2 * tick)
+	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= needed })
+}
+
+// archive moves the pending acts to the record's tree, if that is due. The leader
+// calls it before each tick, since only a tick expires a version.
+func (n *node) archive(ctx context.Context, tick time.Duration) error {
+	for {
+		current := n.record()
+		due := view(n.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) })
+		if !due || !n.upgraded() {
+			return nil
+		}
+		if err := n.archiveSegment(ctx, current); err != nil || len(current.Pending) <= maxSegmentActs {
+			return err
+		}
+	}
+}
+
+func (n *node) archiveSegment(ctx context.Context, current state.Record) error {
+	// Those with no index can't be told apart, so they go together.
+	count := min(len(current.Pending), maxSegmentActs)
+	for count < len(current.Pending) && current.Pending[count].Index == 0 {
+		count++
+	}
+	defer n.leases.drop(archiving)
+	defer n.leases.use(archiving)()
+	tree, err := record.Append(ctx, n.store, current, current.Pending[:count])
+	if err != nil {
+		return err
+	}
+	release, err := n.pins.pin(tree, 0)
+	defer release()
+	if err != nil {
+		return err
+	}
+	archive := state.Archive{Tree: tree, Segment: current.Segments + 1, Through: current.Pending[count-1].Index}
+	return n.propose(state.Command{Archive: &archive}).Err
+}
+
+// trackRecord follows a change of the record's tree, as of a log index. The old
+// tree is then like an expired version's: it lingers, and laggards are no longer
+// sent the entry that names it. It needs mu.
+func (r *replica) trackRecord(index uint64, old object.ID) {
+	if old == r.state.Record.Tree {
+		return
+	}
+	if !old.IsZero() {
+		r.pins.linger(old, lingerFor)
+		r.noteExpired(r.recordAt)
+	}
+	r.recordAt = index
+}
+
+// fetchRecord makes the record's tree whole in the store, and pins it until a log index.
+func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64) error {
+	if tree.IsZero() {
+		return nil
+	}
+	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error
+		defer r.leases.drop(archiving)
+		defer r.leases.use(archiving)()
+		if err := r.fetchTree(ctx, tree, r.peers.pool, 0); err != nil {
+			return fmt.Errorf("fetch the permanent record: %w", err)
+		}
+	}
+	return r.pins.pinUntil(until, tree)
+}
+
+func (n *node) searchRecord(ctx context.Context, from control.Caller, q control.RecordQuery) (control.RecordPage, error) {
+	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.RecordPage{}, err
+	}
+	defer reportProgress(from, n.work)()
+	defer n.busy()()
+	current := n.record()
+	release, err := n.pins.pin(current.Tree, 0)
+	defer release()
+	if err != nil {
+		return control.RecordPage{}, err
+	}
+	page, err := record.Search(ctx, n.store, current, q)
+	if errors.Is(err, fail.ErrCorrupt) {
+		err = awaitRepair(err)
+	}
+	return page, err
+}
+
+func (n *node) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
+	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return nil, err
+	}
+	return view(n.replica, (*state.State).GrantsInForce), nil
+}

@@ -1,0 +1,95 @@
+package origin_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+// actsOf returns the record's matching acts, oldest first, as lines.
+func actsOf(t *testing.T, c *testcluster.Cluster, query control.RecordQuery) (lines []string) {
+	t.Helper()
+	for act, err := range c.Admin.Record(t.Context(), query) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines = append(lines, fmt.Sprintf("%s %s %d %.9q %v", act.By, act.Action, act.Version, act.Subject, act.Paths))
+	}
+	slices.Reverse(lines)
+	return lines
+}
+
+func wantActs(t *testing.T, c *testcluster.Cluster, query control.RecordQuery, want ...string) {
+	t.Helper()
+	if got := actsOf(t, c, query); !slices.Equal(got, want) {
+		t.Errorf("the record for %+v is\n%q, not\n%q", query, got, want)
+	}
+}
+
+func TestTheRecordOutlivesRetentionAndEveryDisk(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: 10 * time.Second}, func(t *testing.T, c *testcluster.Cluster) {
+		ctx := t.Context()
+		must := func(_ any, err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		builder := c.Client(c.Grant(credential.Publisher, "builder", "pool"))
+		c.Publish(map[string]string{"index": "1"})
+		must(testcluster.Change{Files: map[string]string{"pool/bad\n\xff": "malware"}}.Send(ctx, builder))
+		must(c.Admin.TakeDown(ctx, control.Takedown{Path: "pool/bad\n\xff", Reason: "malware"}))
+		must(testcluster.Change{Request: control.Request{Revert: 2}}.Send(ctx, c.Client(c.AdminKey)))
+		must(nil, c.Admin.Revoke(ctx, "builder"))
+		must(nil, c.Admin.Revoke(ctx, "builder"))
+		must(nil, c.Admin.Lift(ctx, 1))
+
+		// Each node in turn loses its disk, and the record grows while it is away.
+		var last uint64
+		for _, node := range c.Nodes {
+			node.Stop()
+			for i := range 30 {
+				last = c.Publish(map[string]string{"index": fmt.Sprint(node.Address, i)})
+				time.Sleep(time.Second)
+			}
+			node.Wipe()
+			node.Start()
+			node.AwaitVersion(last)
+		}
+		time.Sleep(time.Minute)
+
+		grant := `admin grant 0 "publisher" [pool]`
+		publish := "builder publish 2 \"\" [pool pool/bad\n\xff]"
+		wantActs(t, c, control.RecordQuery{Name: "builder"}, grant, publish, `admin revoke 0 "builder" []`)
+		wantActs(t, c, control.RecordQuery{Path: "pool"}, grant, publish,
+			"admin takedown 0 \"order 1 o\" [pool/bad\n\xff]", "admin revert 3 \"of 2\" [pool pool/bad\n\xff]")
+		if got := len(actsOf(t, c, control.RecordQuery{Path: "index"})); got != 91 {
+			t.Errorf("the record has %d changes of the index, not 91", got)
+		}
+		if grants, err := c.Admin.Grants(ctx); err != nil || len(grants) > 0 {
+			t.Errorf("the grants in force are %v (%v)", grants, err)
+		}
+	})
+}
+
+func TestALongRecordIsReadInPagesWithNothingRepeated(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+		var want []string
+		for i := range 700 {
+			name := fmt.Sprint(i)
+			c.Grant(credential.Mirror, name)
+			want = append(want, fmt.Sprintf("admin grant 0 %.9q []", "mirror "+name))
+			if i%70 == 0 {
+				time.Sleep(2 * time.Minute)
+			}
+		}
+		wantActs(t, c, control.RecordQuery{}, want...)
+	})
+}

@@ -1,0 +1,147 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A Record is the state's part of the permanent record: the latest acts, and the
+// tree in the store to which the leader moves them. So it doesn't grow.
+type Record struct {
+	// Tree holds segments numbered from 1 to Segments.
+	Tree     object.ID `json:"tree,omitzero"`
+	Segments uint64    `json:"segments,omitempty"`
+	Pending  []Entry   `json:"pending,omitempty"` // oldest first
+}
+
+// An Entry is an act that has yet to be archived.
+type Entry struct {
+	control.Act
+	// Index is its place in the log, or 0 if that was before a recovery.
+	Index uint64 `json:"index"`
+	// From and To are the trees before and after a version.
+	From object.ID `json:"from,omitzero"`
+	To   object.ID `json:"to,omitzero"`
+}
+
+// An Archive adds a segment to the record's tree, with the acts up to a log index.
+type Archive struct {
+	Tree    object.ID `json:"tree"`
+	Segment uint64    `json:"segment"`
+	Through uint64    `json:"through"`
+}
+
+// ApplyAt is [State.Apply] for the entry at a log index, and records any act.
+func (s *State) ApplyAt(index uint64, c Command) Result {
+	head := s.Head()
+	keys := s.chain.Seq()
+	orders := s.takedowns.Serial
+	grants := s.countGrants(c)
+	result := s.Apply(c)
+
+	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
+	switch {
+	case s.Head().Version != head.Version:
+		entry = VersionEntry(head.Root, s.Head().Root)
+		entry.Index = index
+		s.describeVersion(&entry, c)
+	case s.chain.Seq() != keys:
+		entry.Action = control.Rotated
+		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
+	case s.takedowns.Serial != orders:
+		s.describeOrder(&entry.Act, c)
+	case s.countGrants(c) > grants:
+		entry.Action = control.Granted
+		entry.Subject = fmt.Sprint(c.Grant.Role, " ", c.Grant.Name)
+		entry.Paths = c.Grant.Prefixes
+	case s.countGrants(c) < grants:
+		entry.Action = control.Revoked
+		entry.Subject = c.Revoke
+	default:
+		return result // it changed nothing, or is the origin's own housekeeping
+	}
+	s.Record.Pending = append(s.Record.Pending, entry)
+	return result
+}
+
+// VersionEntry is the entry for a version that was published on top of parent.
+func VersionEntry(parent, root trust.Root) Entry {
+	act := control.Act{
+		Time: time.Unix(root.Stamp, 0).UTC(), By: root.Publisher, Action: control.Published,
+		Version: root.Version, Message: control.Path(root.Message),
+	}
+	return Entry{Act: act, From: parent.Tree, To: root.Tree}
+}
+
+func (s *State) describeVersion(entry *Entry, c Command) {
+	entry.Time = cmp.Or(c.Time, entry.Time) // in a burst, stamps run ahead of the clock
+	switch {
+	case c.Recover != nil:
+		entry.Action = control.Recovered
+		entry.Index = 0
+		for i := range s.Record.Pending {
+			s.Record.Pending[i].Index = 0
+		}
+	case c.Publish.Undoes != "":
+		entry.Action = control.Reverted
+		entry.Subject = c.Publish.Undoes
+	}
+}
+
+func (s *State) describeOrder(act *control.Act, c Command) {
+	orders := s.takedowns.Orders
+	order := orders[cmp.Or(c.Lift, uint64(len(orders)))-1]
+	act.Subject = fmt.Sprintf("order %d of SHA-256 %s", order.ID, order.File)
+	act.Message = control.Path(order.Reason)
+	act.Action = control.Lifted
+	if c.Takedown != nil {
+		act.Action = control.TookDown
+		act.Paths = []control.Path{c.Takedown.Path}
+	}
+}
+
+// countGrants counts those in force, if the command is one that may change them.
+func (s *State) countGrants(c Command) int {
+	if c.Grant == nil && c.Revoke == "" {
+		return 0
+	}
+	return len(s.GrantsInForce())
+}
+
+// GrantsInForce returns those that have not been revoked, by name.
+func (s *State) GrantsInForce() []control.Grant {
+	grants := []control.Grant{}
+	for g := range maps.Values(s.Grants) {
+		if !g.Revoked {
+			grants = append(grants, g.Grant)
+		}
+	}
+	slices.SortFunc(grants, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
+	return grants
+}
+
+// RecordSoFar returns the record. Later commands leave it alone.
+func (s *State) RecordSoFar() Record {
+	record := s.Record
+	record.Pending = slices.Clone(record.Pending)
+	return record
+}
+
+// archive goes by log index, not by count: a node that ran release 0.3.0 for
+// longer than the leader has fewer acts pending.
+func (s *State) archive(a Archive) error {
+	if a.Segment != s.Record.Segments+1 {
+		return ErrStale
+	}
+	s.Record.Tree = a.Tree
+	s.Record.Segments = a.Segment
+	s.Record.Pending = slices.DeleteFunc(s.Record.Pending, func(e Entry) bool { return e.Index <= a.Through })
+	return nil
+}

@@ -1,0 +1,121 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// takedownsFile is the newest note of orders, in the state folder.
+const takedownsFile = "takedowns"
+
+// takedowns is what a reader knows of the orders. As a transport, it notes the
+// serial that servers put on their replies.
+type takedowns struct {
+	http.RoundTripper
+	known atomic.Pointer[trust.SignedTakedowns]
+	// heard is the last serial above the known one that a server has claimed.
+	heard atomic.Uint64
+
+	fetching sync.Mutex
+	refuted  uint64 // a claim that no server could back up
+}
+
+func loadTakedowns(path string, transport http.RoundTripper) (*takedowns, error) {
+	note, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	saved, _ := trust.ParseTakedowns(note) // a damaged one is fetched again
+	t := &takedowns{RoundTripper: transport}
+	t.known.Store(&saved)
+	return t, nil
+}
+
+func (t *takedowns) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	serial, _ := strconv.ParseUint(response.Header.Get(wire.HeaderTakedowns), 10, 64) // there is usually none
+	if serial > t.known.Load().Serial {
+		t.heard.Store(serial)
+	}
+	return response, nil
+}
+
+// takedowns returns the orders, first fetching any that a server has spoken of.
+func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
+	t := s.reader.takedowns
+	if t.heard.Load() <= t.known.Load().Serial {
+		return t.known.Load().Takedowns
+	}
+	t.fetching.Lock()
+	defer t.fetching.Unlock()
+	heard := t.heard.Load()
+	if heard > t.known.Load().Serial && heard != t.refuted {
+		if err := s.fetchTakedowns(ctx); err != nil && ctx.Err() == nil {
+			t.refuted = heard
+		}
+	}
+	return t.known.Load().Takedowns
+}
+
+// fetchTakedowns adopts the first newer orders that a server gives, and empties the
+// disk cache: it can't tell whose chunks it holds.
+func (s *Session) fetchTakedowns(ctx context.Context) error {
+	r := s.reader
+	orders, _, err := first(ctx, s.servers.waves(), func(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+		note, err := c.Takedowns(ctx)
+		if err != nil {
+			return trust.SignedTakedowns{}, err
+		}
+		orders, err := verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
+		if err == nil && orders.Serial <= r.takedowns.known.Load().Serial {
+			err = errors.New("it has no newer takedowns")
+		}
+		return orders, err
+	})
+	if err != nil {
+		return err
+	}
+	r.takedowns.known.Store(&orders)
+	if err := r.cache.open().Truncate(0); err != nil {
+		return err
+	}
+	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
+}
+
+// unlessTakenDown runs a read of some files. If an order is in force against one,
+// or is why the read failed, it returns that order.
+func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, read func() error) error {
+	orders := s.takedowns(ctx)
+	for _, file := range files {
+		if err := orders.Check(file.Sum); err != nil {
+			return fmt.Errorf("%q: %w", file.Path, err)
+		}
+	}
+	cause := read()
+	if !errors.Is(cause, fail.ErrUnavailable) {
+		return cause
+	}
+	orders = s.takedowns(ctx)
+	for _, file := range files {
+		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
+			return fmt.Errorf("%q: %w", file.Path, err)
+		}
+	}
+	return cause
+}
