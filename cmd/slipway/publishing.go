@@ -33,7 +33,8 @@ const (
 type requestOptions struct{ request control.Request }
 
 func (o *requestOptions) addFlags(cmd *cobra.Command) {
-	flags, r := cmd.Flags(), &o.request
+	flags := cmd.Flags()
+	r := &o.request
 	flags.StringVarP(&r.Message, "message", "m", "", "the `text` that the log shows for this version")
 	flags.StringVar(&r.Name, "id", "", "a unique `name` for this change: the same one returns the same version")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "list the changes and check for conflicts, but publish nothing")

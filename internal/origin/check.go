@@ -140,14 +140,16 @@ func (c *checker) hash(ctx context.Context, from chunkReader, before object.ID, 
 	whole := sha256.New()
 	for done := range ahead {
 		s := <-done
-		if err = cmp.Or(err, s.err); err == nil && s.midstate != nil {
+		err = cmp.Or(err, s.err)
+		if err == nil && s.midstate != nil {
 			err = whole.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.midstate)
 		}
 		if err != nil {
 			cancel()
 			continue
 		}
-		if whole.Write(s.plain); s.buffer != nil {
+		whole.Write(s.plain)
+		if s.buffer != nil {
 			s.buffer.Return()
 		}
 		if !s.ends.IsZero() {
@@ -174,7 +176,8 @@ func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, 
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if before = (control.Leaf{ID: id, Before: before}).Through(); resume(before) {
+		before = (control.Leaf{ID: id, Before: before}).Through()
+		if resume(before) {
 			continue
 		}
 		leaf, err := c.objects.Load(ctx, id)
@@ -192,7 +195,8 @@ func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, 
 		for links := leaf.Links; len(links) > 0; {
 			var run []manifest.Link
 			var ends object.ID
-			if run, links = cutRun(links); len(links) == 0 {
+			run, links = cutRun(links)
+			if len(links) == 0 {
 				ends = before
 			}
 			queue(func() stretch { return readRun(ctx, read, run, ends) })

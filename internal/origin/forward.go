@@ -62,7 +62,8 @@ func (n *node) newForwarder(term, ctx context.Context, upload string) *forwarder
 func (f *forwarder) forward(more parcel) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.open = f.open.with(more.bytes, more.ids...); !f.open.reaches(leastParcel) {
+	f.open = f.open.with(more.bytes, more.ids...)
+	if !f.open.reaches(leastParcel) {
 		return
 	}
 	ids := f.open.ids

@@ -48,7 +48,8 @@ func (f *forwarder) spread(ctx context.Context, tree object.ID, newNodes []objec
 	n := f.node
 	defer n.busy()()
 	ordering := outlast(f.term, ctx)
-	chain, objects := n.chain(), append(f.handOver(), newNodes...)
+	chain := n.chain()
+	objects := append(f.handOver(), newNodes...)
 	counts := make(chan bool, len(chain))
 	from := []uint64{n.config.ID}
 	for _, m := range chain {

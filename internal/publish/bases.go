@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// slowRate is the bytes a second below which making a patch is sooner than sending the file.
+	// slowRate is the upload rate, in bytes a second, below which making a patch is quicker
+	// than sending the file.
 	slowRate = 50e6 / 8
-	// minMeasured is the least upload that tells a link's rate.
+	// minMeasured is the fewest bytes uploaded from which the link's rate is judged.
 	minMeasured = 1 << 20
 	// remeasureAfter is when files are next sent whole, to see whether the link is still slow.
 	remeasureAfter = 24 * time.Hour
@@ -28,26 +29,26 @@ const (
 	slowFile = "slow-link" // in basesDir; it holds the rate, for people
 )
 
-// bases is a folder of copies of large files, as they were last published, to
+// baseCache is a folder of copies of large files, as they were last published, to
 // make patches against. It exists only while the link to the origin is slow.
 //
 // Nothing in it is trusted. A patch names its bases by hash, so a stale or
 // damaged copy only makes one that the origin can't use. No error is worth reporting.
-type bases struct {
+type baseCache struct {
 	dir     string
 	keeping bool // the link was slow when last measured
-	recent  bool // and that was lately
+	recent  bool // and that was within remeasureAfter
 	added   atomic.Int64
 
 	mu       sync.Mutex
 	uploads  int       // under way
-	since    time.Time // that some have been
+	since    time.Time // when uploads last rose from zero
 	busy     time.Duration
 	uploaded int
 }
 
-func openBases(stateDir string) *bases {
-	b := &bases{dir: filepath.Join(stateDir, basesDir)}
+func openBaseCache(stateDir string) *baseCache {
+	b := &baseCache{dir: filepath.Join(stateDir, basesDir)}
 	if marker, err := os.Stat(filepath.Join(b.dir, slowFile)); err == nil {
 		b.keeping = true
 		b.recent = time.Since(marker.ModTime()) < remeasureAfter
@@ -56,12 +57,12 @@ func openBases(stateDir string) *bases {
 }
 
 // fileFor names the copy of a path.
-func (b *bases) fileFor(path string) string {
+func (b *baseCache) fileFor(path string) string {
 	return filepath.Join(b.dir, object.Sum([]byte(path)).String())
 }
 
 // timeUpload measures the link. Call the result when the upload has ended.
-func (b *bases) timeUpload() (ended func(bytes int)) {
+func (b *baseCache) timeUpload() (ended func(bytes int)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.uploads == 0 {
@@ -80,7 +81,7 @@ func (b *bases) timeUpload() (ended func(bytes int)) {
 }
 
 // close records what the uploads showed of the link, and drops the oldest copies.
-func (b *bases) close() {
+func (b *baseCache) close() {
 	if b.uploaded >= minMeasured {
 		rate := float64(b.uploaded) / b.busy.Seconds()
 		if rate >= slowRate {

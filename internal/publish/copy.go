@@ -16,8 +16,9 @@ type copySource struct {
 	tree   string
 	only   *workcopy.Edits // the listed paths, or nil
 	added  uint64          // the files and symlinks that the last read found new
-	// guessed says that a read has relied on the origin's having what the record
-	// does. If that was so, there is no further read.
+	// guessed says that a read has skipped the objects of a copied directory, on the guess that
+	// the origin has them. A second read means that the guess may have been wrong, so that one
+	// offers every object.
 	guessed bool
 }
 

@@ -10,10 +10,10 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// Fenced returns an Origin that no cluster left behind by a recovery can deceive,
-// provided that chain, or a server that this machine reaches, knows of the
-// recovery. Each publish carries that proof, and a node that it fences off sends
-// the publisher on to the others.
+// Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, or
+// a server that this machine reaches, knows of the recovery, each publish carries the signed
+// key list that proves it. A node of the old cluster then stops, and the publisher tries the
+// other nodes.
 func Fenced(origin Origin, chain *trust.Chain) Origin {
 	f := &fenced{Origin: origin, chain: chain}
 	f.learn(chain.Note(chain.Seq()))

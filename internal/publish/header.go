@@ -13,9 +13,9 @@ import (
 
 const tarBlock = 512
 
-// A tarStream reads a tar's members in turn. Only one goroutine can, and package
-// tar spends most of that one's time on fields that a publish ignores. So plain
-// headers are read here, and all others, the end and every fault are left to it.
+// A tarStream reads a tar's members in turn. That can't be done in parallel, and package tar
+// spends most of its time on fields that a publish ignores. So simple headers are parsed here.
+// Other headers, the end marker and every error are left to package tar.
 type tarStream struct {
 	source *bufio.Reader
 	file   *io.SectionReader // what source reads, if that is an uncompressed file
@@ -23,11 +23,12 @@ type tarStream struct {
 	header tar.Header
 }
 
-// Read has no end of file. Package tar takes one between members for the end of
-// the archive; this way only the real end marker is.
+// Read returns errCutOff in place of io.EOF. Package tar would take an EOF between members for
+// the end of the archive, and so accept a truncated one.
 func (s *tarStream) Read(p []byte) (int, error) {
 	n, err := s.source.Read(p)
-	if s.offset += int64(n); n > 0 {
+	s.offset += int64(n)
+	if n > 0 {
 		return n, nil // the next call brings any error again
 	} else if errors.Is(err, io.EOF) {
 		err = errCutOff
@@ -79,17 +80,37 @@ func readPlainHeader(b *[tarBlock]byte, h *tar.Header) bool {
 		field, _, _ = bytes.Cut(field, []byte{0})
 		return string(field)
 	}
-	mode, size, sum, prefix := octal(b[100:108]), octal(b[124:136]), octal(b[148:155]), b[345:500]
+	mode := octal(b[100:108])
+	size := octal(b[124:136])
 	modified := octal(b[136:148])
-	posix, gnu := string(b[257:265]) == "ustar\x0000", string(b[257:265]) == "ustar  \x00"
-	switch kind := b[156]; {
-	case kind != tar.TypeReg && (size != 0 || kind != tar.TypeDir && kind != tar.TypeSymlink && kind != tar.TypeLink),
-		!posix && (!gnu || prefix[0] != 0 || prefix[12] != 0), // GNU has two times there
-		b[508] != 0, // star's mark
-		min(mode, size, modified) < 0, b[155] != ' ', sum != byteSum(b[:])-byteSum(b[148:156])+8*' ':
+	checksum := octal(b[148:155])
+	kind := b[156]
+	prefix := b[345:500]
+
+	posix := string(b[257:265]) == "ustar\x0000"
+	// GNU tar may keep two times where POSIX has the prefix.
+	plainGNU := string(b[257:265]) == "ustar  \x00" && prefix[0] == 0 && prefix[12] == 0
+	star := b[508] != 0
+	if (!posix && !plainGNU) || star {
 		return false
 	}
-	h.Typeflag, h.Name, h.Mode, h.Size, h.Linkname = b[156], text(b[:100]), mode, size, text(b[157:257])
+	contentless := kind == tar.TypeDir || kind == tar.TypeSymlink || kind == tar.TypeLink
+	if kind != tar.TypeReg && (!contentless || size != 0) {
+		return false
+	}
+	if min(mode, size, modified) < 0 {
+		return false
+	}
+	// The checksum is taken with its own field as eight spaces.
+	if b[155] != ' ' || checksum != byteSum(b[:])-byteSum(b[148:156])+8*' ' {
+		return false
+	}
+
+	h.Typeflag = kind
+	h.Name = text(b[:100])
+	h.Mode = mode
+	h.Size = size
+	h.Linkname = text(b[157:257])
 	h.ModTime = time.Unix(modified, 0)
 	if prefix[0] != 0 {
 		h.Name = text(prefix) + "/" + h.Name
@@ -99,7 +120,8 @@ func readPlainHeader(b *[tarBlock]byte, h *tar.Header) bool {
 
 // octal reads digits that fill a field up to its closing NUL, or returns -1.
 func octal(field []byte) (n int64) {
-	digits, end := field[:len(field)-1], field[len(field)-1]
+	digits := field[:len(field)-1]
+	end := field[len(field)-1]
 	for _, digit := range digits {
 		if digit < '0' || digit > '7' || end != 0 {
 			return -1
@@ -109,13 +131,14 @@ func octal(field []byte) (n int64) {
 	return n
 }
 
-// byteSum adds up a block, or whole words of one, in four lanes.
+// byteSum adds up the bytes of data, which is at most a block and a multiple of eight long. It
+// keeps four 16-bit sums in one word, and so adds eight bytes at a time.
 func byteSum(data []byte) int64 {
 	const evenBytes = 0x00ff00ff00ff00ff
-	var lanes uint64
+	var sums uint64
 	for ; len(data) > 0; data = data[8:] {
 		word := binary.LittleEndian.Uint64(data)
-		lanes += word&evenBytes + word>>8&evenBytes
+		sums += word&evenBytes + word>>8&evenBytes
 	}
-	return int64(lanes&0xffff + lanes>>16&0xffff + lanes>>32&0xffff + lanes>>48)
+	return int64(sums&0xffff + sums>>16&0xffff + sums>>32&0xffff + sums>>48)
 }

@@ -43,14 +43,14 @@ func (s *members) close() { s.sorter.Close() }
 func (s *members) add(m member) error {
 	if m.Kind == manifest.Absent {
 		s.hasLinks.Store(true)
-		if err := s.file(m.Target, m, m.path); err != nil {
+		if err := s.index(m.Target, m, m.path); err != nil {
 			return err
 		}
 	}
-	return s.file(m.path, m, "")
+	return s.index(m.path, m, "")
 }
 
-func (s *members) file(under string, m member, linkedFrom string) error {
+func (s *members) index(under string, m member, linkedFrom string) error {
 	var key, value [256]byte
 	return s.sorter.Add(
 		binary.BigEndian.AppendUint64(append(workcopy.AppendKey(key[:0], under), 0, 0), m.seq),

@@ -21,9 +21,9 @@ const (
 	maxPatched = delta.MaxGzip
 )
 
-// streamFile is [manifest.StreamFile] into the lane. On a slow link it first
-// sends a patch, so that the origin turns out to have most of the objects.
-func (l *lane) streamFile(name string, content io.Reader) (manifest.Entry, error) {
+// streamFile is [manifest.StreamFile] into the batcher. On a slow link it first sends a patch,
+// from which the origin rebuilds most of the file's objects. Those then need no upload.
+func (l *batcher) streamFile(name string, content io.Reader) (manifest.Entry, error) {
 	name = delta.WithoutHash(name)
 	if delta.Opaque(name) {
 		return manifest.StreamFile(content, l.opaque.watch(name, l))
@@ -39,7 +39,8 @@ func (l *lane) streamFile(name string, content io.Reader) (manifest.Entry, error
 	if len(start) < minPatched {
 		return manifest.StreamFile(content, l)
 	}
-	// The file waits on disk for its turn, since a tar stream can't.
+	// Patches are made one at a time. The file waits for its turn on disk, since a tar stream
+	// can't be read twice.
 	spooled, err := os.CreateTemp(l.bases.dir, "new-")
 	if err != nil {
 		return manifest.StreamFile(content, l)

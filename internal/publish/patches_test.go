@@ -66,7 +66,7 @@ func TestASlowLinkSendsPatches(t *testing.T) {
 			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
 				u := (&rig{origin.Repo, origin.Client(origin.AdminKey)}).user(t)
 				link := &uplink{Origin: u.origin, perByte: c.perByte, old: c.old}
-				copyFile := (&bases{dir: filepath.Join(u.state, basesDir)}).fileFor("Packages.gz")
+				copyFile := (&baseCache{dir: filepath.Join(u.state, basesDir)}).fileFor("Packages.gz")
 				for i, edition := range editions { // one to measure the link, and one to copy
 					if i == 2 && c.stale {
 						check(t, os.WriteFile(copyFile, testindex.Gzip(testindex.Text(1, 25_000, 1)), 0o600))

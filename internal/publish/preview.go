@@ -16,7 +16,10 @@ import (
 
 // Each node that a lookup lacks costs a round trip. Neighbours share theirs, so
 // a goroutine takes a run of them.
-const lookupsAtOnce, lookupWindow = 32, 4096
+const (
+	lookupsAtOnce = 32
+	lookupWindow  = 4096
+)
 
 // preview shows what "slipway diff" would show after a dry run's changes had
 // fallen on the head.

@@ -33,6 +33,15 @@ import (
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
+// A publish goes through these steps, in [Publisher.attempt]:
+//
+//  1. Begin: the origin issues a request id. This overlaps the next step.
+//  2. Read the source: a working copy (copy.go), a tar (tar.go) or a revert
+//     (revert.go). Its objects are uploaded as they are found (upload.go).
+//  3. Save the request on disk, with the working copy or as a receipt (receipt.go).
+//  4. Send the changes. If a new leader lacks the objects, start again at step 1.
+//  5. Raise the floor, report the version, and delete the saved request.
+
 // maxAttempts bounds how often the uploads are redone for a new leader.
 const maxAttempts = 10
 
@@ -80,7 +89,7 @@ type Publisher struct {
 	// known by their changes, but a revert's differ once it has landed.
 	intent string
 	// Of the attempt under way.
-	bases  *bases
+	bases  *baseCache
 	opaque *opaqueIndexes
 }
 
@@ -143,7 +152,7 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	defer cancel()
 	edits := workcopy.NewEdits(p.StateDir)
 	defer edits.Close()
-	p.bases = openBases(p.StateDir)
+	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()
 	ticket, outcome, err := p.prepare(ctx, read, m, edits)
@@ -195,7 +204,7 @@ func (p *Publisher) prepare(attempt context.Context, read source, m memory, edit
 			}
 		}
 		uploads := p.newUploader(ctx, attempt, work, begin)
-		if err := read(ctx, input{edits, uploads.newLane, begin}); err != nil {
+		if err := read(ctx, input{edits, uploads.newBatcher, begin}); err != nil {
 			return err
 		}
 		if err := uploads.flush(); err != nil || p.intent != "" {

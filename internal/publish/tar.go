@@ -63,21 +63,21 @@ func (p *Publisher) unpack(ctx context.Context, archive io.Reader, in input) (*p
 
 func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
 	hashers, ctx := errgroup.WithContext(ctx)
-	belt := newConveyor(ctx)
+	queue := newHashQueue(ctx)
 	for range workcopy.Workers() {
 		sink := newSink()
-		hashers.Go(func() error { return belt.hash(sink, into, tally) })
+		hashers.Go(func() error { return queue.hash(sink, into, tally) })
 	}
 	// Nobody waits for the reader after a failure: it may be blocked on a pipe.
 	split := make(chan error, 1)
 	go func() {
-		defer close(belt.jobs)
+		defer close(queue.jobs)
 		archive, err := openTar(r)
 		if err == nil {
-			err = splitTar(archive, exclusions, belt)
+			err = splitTar(archive, exclusions, queue)
 		}
 		if err == nil {
-			err = belt.flush()
+			err = queue.flush()
 		}
 		split <- err
 	}()
@@ -88,8 +88,8 @@ func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSin
 	return hashers.Wait()
 }
 
-// splitTar puts each member on the conveyor.
-func splitTar(archive *tarStream, exclusions *tarExclusions, belt *conveyor) error {
+// splitTar puts each member on the queue.
+func splitTar(archive *tarStream, exclusions *tarExclusions, queue *hashQueue) error {
 	var previous string
 	for seq := uint64(0); ; seq++ {
 		header, content, err := archive.next()
@@ -104,11 +104,11 @@ func splitTar(archive *tarStream, exclusions *tarExclusions, belt *conveyor) err
 			return err
 		}
 		previous = header.Name
-		err = takeMember(header, seq, content, exclusions, belt)
+		err = takeMember(header, seq, content, exclusions, queue)
 		if rest, ok := content.(*tar.Reader); ok && err == nil {
 			_, err = io.Copy(io.Discard, rest) // refuses a sparse file with data to spare
 		}
-		if cause := context.Cause(belt.ctx); cause != nil {
+		if cause := context.Cause(queue.ctx); cause != nil {
 			return cause
 		} else if err != nil {
 			return fmt.Errorf("tar member %.300q: %w", header.Name, err)
@@ -116,8 +116,8 @@ func splitTar(archive *tarStream, exclusions *tarExclusions, belt *conveyor) err
 	}
 }
 
-// takeMember reads one member's content, and puts it on the conveyor unless it is left out.
-func takeMember(header *tar.Header, seq uint64, content io.Reader, exclusions *tarExclusions, belt *conveyor) error {
+// takeMember reads one member's content, and puts it on the queue unless it is left out.
+func takeMember(header *tar.Header, seq uint64, content io.Reader, exclusions *tarExclusions, queue *hashQueue) error {
 	m, err := describe(header)
 	m.seq = seq
 	switch {
@@ -132,13 +132,14 @@ func takeMember(header *tar.Header, seq uint64, content io.Reader, exclusions *t
 	if content, err = exclusions.note(m, content); err != nil {
 		return err
 	}
-	return belt.add(m, content)
+	return queue.add(m, content)
 }
 
 // checkPadding refuses data after the end marker, which would go unpublished.
 func checkPadding(r *bufio.Reader) error {
 	for {
-		switch b, err := r.ReadByte(); {
+		b, err := r.ReadByte()
+		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -168,12 +169,15 @@ func describe(h *tar.Header) (m member, err error) {
 		m.Kind = manifest.Dir
 		return m, nil
 	case tar.TypeReg, tar.TypeCont, tar.TypeGNUSparse:
-		m.Kind, m.Exec, m.Size = manifest.File, h.Mode&0o100 != 0, uint64(h.Size)
+		m.Kind = manifest.File
+		m.Exec = h.Mode&0o100 != 0
+		m.Size = uint64(h.Size)
 		if m.Size > manifest.MaxFileSize {
 			return m, fmt.Errorf("holds %d bytes; the limit is 1 TiB", m.Size)
 		}
 	case tar.TypeSymlink:
-		m.Kind, m.Target = manifest.Symlink, h.Linkname
+		m.Kind = manifest.Symlink
+		m.Target = h.Linkname
 		if m.Target == "" || len(m.Target) > manifest.MaxPath {
 			return m, fmt.Errorf("a symlink's target must be 1 to %d bytes", manifest.MaxPath)
 		}

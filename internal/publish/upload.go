@@ -22,34 +22,34 @@ const (
 	batchesInFlight = 32
 )
 
-// An uploader sends the objects that the origin lacks, each once. It remembers
-// only those in flight: for the rest, the origin's answer is the memory.
+// An uploader sends the objects that the origin lacks, each once. It tracks only the objects in
+// flight. For all others it asks the origin, so its memory doesn't grow with the publish.
 type uploader struct {
-	ctx    context.Context
-	hints  context.Context // outlasts work, since nothing waits for a hint
-	work   *errgroup.Group
-	origin Origin
-	begin  func() (control.Ticket, error)
-	sent   *atomic.Uint64
-	slots  chan struct{} // one for each batch in flight
+	ctx     context.Context
+	hintCtx context.Context // for leaf hints, which nothing waits for and so may outlast work
+	work    *errgroup.Group
+	origin  Origin
+	begin   func() (control.Ticket, error)
+	sent    *atomic.Uint64
+	slots   chan struct{} // one for each batch in flight
 
-	bases    *bases
+	bases    *baseCache
 	opaque   *opaqueIndexes
 	patching sync.Mutex // one patch is made at a time, which bounds the memory
 
-	// Spares, with room for all that the lanes and slots can hold.
+	// Free lists, with room for all that the batchers and slots can hold.
 	batches     chan *batch
 	compressors chan *object.Compressor
 
 	mu       sync.Mutex
-	lanes    []*lane
+	batchers []*batcher
 	inFlight map[object.ID]struct{}
 }
 
 // newUploader returns an uploader whose work is done when work.Wait returns.
-func (p *Publisher) newUploader(ctx, hints context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) *uploader {
+func (p *Publisher) newUploader(ctx, hintCtx context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) *uploader {
 	return &uploader{
-		ctx: ctx, hints: hints, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, bases: p.bases, opaque: p.opaque,
+		ctx: ctx, hintCtx: hintCtx, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, bases: p.bases, opaque: p.opaque,
 		slots:       make(chan struct{}, batchesInFlight),
 		batches:     make(chan *batch, workcopy.Workers()+batchesInFlight),
 		compressors: make(chan *object.Compressor, batchesInFlight),
@@ -75,23 +75,23 @@ func reuse[T any](spares chan *T) *T {
 	}
 }
 
-// A lane is one goroutine's [manifest.Sink]. Keeping lanes apart keeps the files
-// of a directory together in the origin's packs.
-type lane struct {
+// A batcher is one goroutine's [manifest.Sink], which gathers objects into batches. With one
+// for each goroutine, the files of a directory stay together in the origin's packs.
+type batcher struct {
 	*uploader
 	open   *batch    // nil if it would be empty
 	before object.ID // of the next leaf
 }
 
-func (u *uploader) newLane() manifest.Sink {
+func (u *uploader) newBatcher() manifest.Sink {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	l := &lane{uploader: u}
-	u.lanes = append(u.lanes, l)
+	l := &batcher{uploader: u}
+	u.batchers = append(u.batchers, l)
 	return l
 }
 
-func (l *lane) Put(o object.Object) error {
+func (l *batcher) Put(o object.Object) error {
 	if l.open != nil && (len(l.open.memory)+o.Size > batchBytes || len(l.open.objects) == batchObjects) {
 		if err := l.dispatch(); err != nil {
 			return err
@@ -112,23 +112,25 @@ func (l *lane) Put(o object.Object) error {
 	return nil
 }
 
-func (l *lane) Leaf(id object.ID, firstOfFile bool) {
+func (l *batcher) Leaf(id object.ID, firstOfFile bool) {
 	leaf := control.Leaf{ID: id}
 	if !firstOfFile {
 		leaf.Before = l.before
 	}
-	l.open.leaves, l.before = append(l.open.leaves, leaf), leaf.Through()
+	l.open.leaves = append(l.open.leaves, leaf)
+	l.before = leaf.Through()
 }
 
-// flush starts what is left in the lanes, which must be idle, in few batches.
-// Their leaves are dropped, since the request itself is about to follow.
+// flush merges what is left in the batchers, which must be idle, and starts sending it. It
+// drops their leaf hints, since the request itself is about to follow.
 func (u *uploader) flush() error {
-	var last *lane
-	for _, l := range u.lanes {
+	var last *batcher
+	for _, l := range u.batchers {
 		switch {
 		case l.open == nil:
 		case last == nil:
-			last, l.open.leaves = l, nil
+			last = l
+			l.open.leaves = nil
 		default:
 			for _, o := range l.open.objects {
 				if err := last.Put(o); err != nil {
@@ -143,7 +145,7 @@ func (u *uploader) flush() error {
 	return last.dispatch()
 }
 
-func (l *lane) dispatch() error {
+func (l *batcher) dispatch() error {
 	if err := send(l.ctx, l.slots, struct{}{}); err != nil {
 		return err
 	}
@@ -159,7 +161,7 @@ func (l *lane) dispatch() error {
 			return err
 		}
 		if leaves := b.leaves; len(leaves) > 0 {
-			go func() { _ = l.origin.Foretell(l.hints, ticket.ID, leaves) }() // failing does no harm
+			go func() { _ = l.origin.Foretell(l.hintCtx, ticket.ID, leaves) }() // failing does no harm
 		}
 		l.batches <- b
 		return nil
@@ -217,7 +219,8 @@ func (u *uploader) claim(batch []object.Object) ([]object.Object, []object.ID) {
 	batch = slices.DeleteFunc(batch, func(o object.Object) bool {
 		_, taken := u.inFlight[o.ID]
 		if !taken {
-			u.inFlight[o.ID], ids = struct{}{}, append(ids, o.ID)
+			u.inFlight[o.ID] = struct{}{}
+			ids = append(ids, o.ID)
 		}
 		return taken
 	})

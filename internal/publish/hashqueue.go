@@ -8,28 +8,28 @@ import (
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// A tar has one reader, which copies the files into blocks and moves on while
-// other goroutines hash them. The blocks are reused, and their number bounds
-// how far it may run ahead. A large file is not copied if its hasher can read it
-// in place, so the reader gets to the next one at once.
+// One goroutine reads a tar. It copies the files into blocks and moves on, while other
+// goroutines hash them. The blocks are reused, and their number bounds how far ahead the reader
+// gets. A large file in an uncompressed tar on disk is not copied: its hasher reads it in
+// place.
 const (
 	blockSize  = 1 << 20
-	maxBlocks  = 64   // over the number of hashers, each of which may hold one
-	maxMembers = 1024 // to a job, since some take no room
+	maxBlocks  = 64   // more than the hashers, each of which may hold one
+	maxMembers = 1024 // in one job; a directory or a link takes no room in its block
 )
 
-// A job is a run of small members that share a block, or one large file.
-type job struct {
+// A hashJob is a run of small members that share a block, or one large file.
+type hashJob struct {
 	members []member
 	// Their content, end to end, is in one of these.
 	blocks  chan []byte
 	inPlace *io.SectionReader
 }
 
-// A conveyor carries jobs from the reader to the hashers.
-type conveyor struct {
+// A hashQueue carries jobs from the reader to the hashers.
+type hashQueue struct {
 	ctx  context.Context
-	jobs chan job
+	jobs chan hashJob
 	free chan []byte // blocks, nil if not yet made
 
 	// The job that the reader is filling.
@@ -37,8 +37,8 @@ type conveyor struct {
 	block   []byte
 }
 
-func newConveyor(ctx context.Context) *conveyor {
-	c := &conveyor{ctx: ctx, jobs: make(chan job, maxBlocks), free: make(chan []byte, maxBlocks)}
+func newHashQueue(ctx context.Context) *hashQueue {
+	c := &hashQueue{ctx: ctx, jobs: make(chan hashJob, maxBlocks), free: make(chan []byte, maxBlocks)}
 	for range maxBlocks {
 		c.free <- nil
 	}
@@ -46,7 +46,7 @@ func newConveyor(ctx context.Context) *conveyor {
 }
 
 // add takes a member and its content.
-func (c *conveyor) add(m member, content io.Reader) (err error) {
+func (c *hashQueue) add(m member, content io.Reader) (err error) {
 	if uint64(len(c.block))+m.Size > blockSize || len(c.members) == maxMembers {
 		if err := c.flush(); err != nil {
 			return err
@@ -59,14 +59,15 @@ func (c *conveyor) add(m member, content io.Reader) (err error) {
 	}
 	if archive, verbatim := content.(*tarStream); verbatim {
 		if section := archive.detach(int64(m.Size)); section != nil {
-			return send(c.ctx, c.jobs, job{members: []member{m}, inPlace: section})
+			return send(c.ctx, c.jobs, hashJob{members: []member{m}, inPlace: section})
 		}
 	}
-	large := job{members: []member{m}, blocks: make(chan []byte, maxBlocks)}
+	large := hashJob{members: []member{m}, blocks: make(chan []byte, maxBlocks)}
 	err = send(c.ctx, c.jobs, large)
 	for left := m.Size; err == nil && left > 0; left -= min(left, blockSize) {
 		var block []byte
-		if block, err = c.fill(nil, content, min(left, blockSize)); err == nil {
+		block, err = c.fill(nil, content, min(left, blockSize))
+		if err == nil {
 			large.blocks <- block
 		}
 	}
@@ -74,7 +75,7 @@ func (c *conveyor) add(m member, content io.Reader) (err error) {
 }
 
 // fill appends n bytes to a block, or to a free one.
-func (c *conveyor) fill(block []byte, content io.Reader, n uint64) (_ []byte, err error) {
+func (c *hashQueue) fill(block []byte, content io.Reader, n uint64) (_ []byte, err error) {
 	if block == nil {
 		if block, _, err = receive(c.ctx, c.free); err != nil {
 			return nil, err
@@ -88,18 +89,19 @@ func (c *conveyor) fill(block []byte, content io.Reader, n uint64) (_ []byte, er
 }
 
 // flush hands over the job being filled.
-func (c *conveyor) flush() error {
+func (c *hashQueue) flush() error {
 	if len(c.members) == 0 {
 		return nil
 	}
-	j := job{members: c.members, blocks: make(chan []byte, 1)}
+	j := hashJob{members: c.members, blocks: make(chan []byte, 1)}
 	j.blocks <- c.block
-	c.members, c.block = nil, nil
+	c.members = nil
+	c.block = nil
 	return send(c.ctx, c.jobs, j)
 }
 
 // hash does jobs until there are no more.
-func (c *conveyor) hash(sink manifest.Sink, into *members, tally *workcopy.Tally) error {
+func (c *hashQueue) hash(sink manifest.Sink, into *members, tally *workcopy.Tally) error {
 	for {
 		j, more, err := receive(c.ctx, c.jobs)
 		if !more {
@@ -112,11 +114,11 @@ func (c *conveyor) hash(sink manifest.Sink, into *members, tally *workcopy.Tally
 	}
 }
 
-func (c *conveyor) do(j job, sink manifest.Sink, into *members, tally *workcopy.Tally) error {
+func (c *hashQueue) do(j hashJob, sink manifest.Sink, into *members, tally *workcopy.Tally) error {
 	if j.inPlace != nil {
 		return hashMembers(j.members, &inPlaceReader{ctx: c.ctx, content: j.inPlace, tally: tally}, sink, into)
 	}
-	content := &blockReader{conveyor: c, blocks: j.blocks, tally: tally}
+	content := &blockReader{hashQueue: c, blocks: j.blocks, tally: tally}
 	if err := content.advance(); err != nil {
 		return err
 	}
@@ -146,7 +148,7 @@ func hashMembers(run []member, content io.Reader, sink manifest.Sink, into *memb
 
 // A blockReader reads a job's content, and frees each block but the last.
 type blockReader struct {
-	*conveyor
+	*hashQueue
 	blocks      chan []byte
 	tally       *workcopy.Tally
 	block, rest []byte
