@@ -88,6 +88,11 @@ func TestLongTransferKeepsOffTheOrigin(t *testing.T) {
 				f.PauseMirror(i, time.Duration(i)*8*time.Second/time.Duration(len(f.mirrors)))
 			}
 		},
+		"links freeze now and then": func(f *Fleet) {
+			for i := range f.mirrors {
+				f.After(f.upTo(floor), func() { f.PauseMirror(i, 4*time.Second) })
+			}
+		},
 		"the origin pauses": func(f *Fleet) {
 			f.After(2*time.Second, func() { f.PauseOrigin(7 * time.Second) })
 		},

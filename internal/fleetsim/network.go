@@ -134,13 +134,13 @@ func (c *connection) send(bytes int) {
 		c.dropped(bytes)
 		return
 	}
-	c.from.sent += bytes
 	c.after(leaving+c.roundTrip/2, func() {
 		entering, ok := c.to.down.carry(packets, c.elapsed)
 		if !ok {
 			c.dropped(bytes)
 			return
 		}
+		c.from.sent += bytes // as a server counts, without what TCP sends again
 		c.to.received += bytes
 		c.after(entering+c.repairTime(packets), func() { c.deliver(bytes) })
 	})

@@ -124,7 +124,10 @@ func (c *choice) completeFor(job *Job) sourceSet {
 func (c *choice) holders(w *Want) sourceSet {
 	usable := ^(w.refused | w.job.abandoned)
 	holders := (w.offered | c.completeFor(w.job)) & usable
-	if c.supply.covers(w.place) {
+	// Outside the share a ready peer comes first, or a near origin would take all the
+	// work, and the peers could never show that they have recovered.
+	ready := holders & c.free &^ (c.backedOff | c.stalled | w.sending)
+	if c.supply.share.covers(w.place) || (ready == 0 && c.supply.covers(w.place)) {
 		holders |= c.lastResorts & usable
 	}
 	working := holders &^ c.backedOff

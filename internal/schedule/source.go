@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 const (
@@ -304,6 +306,9 @@ func (s *Source) requestSize(w *window, now time.Time) int {
 	rounds := float64(s.flight()) / float64(s.assumedRoundTrip())
 	cold := min(partSize*(math.Exp2(rounds)-1), w.rate()*shortFlight.Seconds()/minRequests)
 	grown := min(s.grownRequest, w.size()/16, w.backlog/96, maxRequest)
+	if s.Cramped(now) { // it limits connections or requests, so each must carry more
+		grown = min(s.grownRequest, object.MaxSize)
+	}
 	return max(coldRequest, int(cold), grown)
 }
 
