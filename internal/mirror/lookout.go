@@ -15,7 +15,7 @@ import (
 const (
 	// A mirror asks a relay at random what it holds every lookAroundEvery, or
 	// every lookAroundCutOff while it has reason to think that it is missing news.
-	lookAroundEvery  = 10 * time.Second
+	lookAroundEvery  = time.Minute
 	lookAroundCutOff = time.Second
 	// announcingTime is ample for word of a version to cross the mesh.
 	announcingTime = 750 * time.Millisecond
