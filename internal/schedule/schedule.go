@@ -138,8 +138,7 @@ func (s *Scheduler) waiting() bool {
 // window is full.
 func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 	s.window.limited = false
-	// A guess that makes requests late is worse than any sample.
-	s.window.saturated = s.window.measured() == 0 && s.window.requests < len(s.requests)
+	s.window.saturated = false
 	for _, job := range s.jobs {
 		more := s.askFor(job, choice, now)
 		if len(more) > 0 {
