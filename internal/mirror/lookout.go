@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// A mirror asks a relay at random what it holds every lookAroundEvery, or
-	// every lookAroundCutOff while it has reason to think that it is missing news.
-	lookAroundEvery  = time.Minute
+	// A mirror asks a relay at random what it holds every lookAroundCutOff while it
+	// has reason to think that it is missing news. One with no key has no check-ins
+	// to tell it so, and otherwise asks every lookAroundEvery.
+	lookAroundEvery  = 10 * time.Second
 	lookAroundCutOff = time.Second
 	// announcingTime is ample for word of a version to cross the mesh.
 	announcingTime = 750 * time.Millisecond
@@ -25,7 +26,7 @@ const (
 // ends. Without the origin, nothing else may join the parts of the mesh.
 func (m *Mirror) lookAround(ctx context.Context) {
 	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(lookAroundCutOff)) {
-		if m.cutOff() || time.Since(last) > lookAroundEvery {
+		if m.cutOff() || (m.fleet == nil && time.Since(last) > lookAroundEvery) {
 			last = time.Now()
 			m.askAround(ctx)
 		}

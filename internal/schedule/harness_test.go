@@ -113,10 +113,10 @@ func (b *bench) pass(d time.Duration, each ...func()) (all Plan) {
 }
 
 // untilAsked returns how long it takes for another request to start, or a minute.
-func (b *bench) untilAsked(each ...func()) time.Duration {
+func (b *bench) untilAsked() time.Duration {
 	start := b.now
 	for b.now.Sub(start) < time.Minute {
-		if len(b.pass(5*ms, each...).Start) > 0 {
+		if len(b.pass(5*ms).Start) > 0 {
 			break
 		}
 	}

@@ -8,12 +8,9 @@ import (
 )
 
 // rivals returns a bench with two equal peers, and a request to the first.
-func rivals(t *testing.T, prepare ...func(*bench)) (*bench, *Request) {
+func rivals(t *testing.T) (*bench, *Request) {
 	b := onLink(t, gigabit)
 	b.peer("first", far)
-	for _, do := range prepare {
-		do(b)
-	}
 	b.want(1, coldRequest)
 	r := b.one()
 	b.peer("second", far)

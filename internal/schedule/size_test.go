@@ -46,17 +46,17 @@ func TestADistantSeedAsksForItsShareInOneRoundTrip(t *testing.T) {
 
 // grown returns a bench whose one far source has answered promptly for a while, and
 // the size of its last request.
-func grown(t *testing.T, rate float64, objects int) (*bench, int) {
+func grown(t *testing.T, rate float64) (*bench, int) {
 	b := onLink(t, rate)
 	b.peer("far", far)
-	b.want(objects, object.MaxSize)
+	b.want(1000, object.MaxSize)
 	return b, b.rounds(5, 10*ms)[0].bytes
 }
 
 func TestRequestsGrowToAShareOfTheWindowAndOfWhatIsLeft(t *testing.T) {
-	b, size := grown(t, gigabit, 1000)
+	b, size := grown(t, gigabit)
 	b.expect(size > 4*coldRequest, "they grew to %d", size)
-	_, size = grown(t, 8*megabit, 1000)
+	_, size = grown(t, 8*megabit)
 	b.expect(size <= coldRequest, "on a slow link they grew to %d", size)
 	b = onLink(t, gigabit)
 	b.peer("far", far)
@@ -66,13 +66,13 @@ func TestRequestsGrowToAShareOfTheWindowAndOfWhatIsLeft(t *testing.T) {
 }
 
 func TestRequestsShrinkAfterARest(t *testing.T) {
-	b, _ := grown(t, gigabit, 1000)
+	b, _ := grown(t, gigabit)
 	b.now = b.now.Add(time.Minute)
 	b.expect(b.next()[0].bytes <= coldRequest, "TCP is back in slow start, and the request is not")
 }
 
 func TestRequestsShrinkWhenLate(t *testing.T) {
-	b, _ := grown(t, gigabit, 1000)
+	b, _ := grown(t, gigabit)
 	first := b.next()
 	for range 10 {
 		b.pass(100 * ms)
