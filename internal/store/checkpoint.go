@@ -57,7 +57,7 @@ func (s *Store) checkpointLocked() error {
 	if err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.index.Thaw()
+		s.index.Unfreeze()
 		s.packs.unindexed.Add(unindexed)
 		return wrapStep("checkpoint", err)
 	}

@@ -127,7 +127,7 @@ func (s *Store) restore(state checkpointState) error {
 // replay indexes the frames that follow the checkpoint in a pack. Of two copies
 // of an object the later wins, since it was written to heal or move the other.
 func (s *Store) replay(p *packFile, size int64) error {
-	p.file.Distrust(p.Size)
+	p.file.DropCache(p.Size)
 	var stuck error
 	intact, err := pack.Scan(p.file, p.Number, p.Size, size, func(item pack.Item) error {
 		found, err := s.index.Get(item.ID)

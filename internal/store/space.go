@@ -43,7 +43,7 @@ func (s *Store) shrinkIndex() error {
 	if s.index.Size() <= s.leanIndexSize()+s.options.minPack/16 {
 		return nil
 	}
-	return wrapStep("shrink the index", s.withReserve(s.index.Squeeze))
+	return wrapStep("shrink the index", s.withReserve(s.index.MergeAll))
 }
 
 // reserveNeed is room to rewrite one pack or the index, and the catalog.

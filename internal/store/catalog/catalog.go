@@ -97,10 +97,10 @@ func (c *Catalog) Under(prefix string) map[string][]byte {
 }
 
 // Set durably gives a key a value; an empty one deletes it. After an error the
-// key keeps its old value, though a crash may yet bring out the new one.
+// key keeps its old value, though the new one may appear after a crash.
 func (c *Catalog) Set(key string, value []byte) error { return c.SetAll(map[string][]byte{key: value}) }
 
-// SetAll is Set for many keys, with one sync. A crash may bring out only some of them.
+// SetAll is Set for many keys, with one sync. After a crash, only some of them may have been set.
 func (c *Catalog) SetAll(values map[string][]byte) error { return c.set(values, true) }
 
 // SetLazily is Set, except that a power cut before the next Set or Sync may undo it.

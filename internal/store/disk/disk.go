@@ -80,7 +80,7 @@ func (d Dir) ReadFile(name string) ([]byte, error) {
 	if err != nil || size == 0 {
 		return nil, err
 	}
-	f.Distrust(0)
+	f.DropCache(0)
 	data := make([]byte, size)
 	_, err = f.ReadAt(data, 0)
 	return data, err
@@ -153,10 +153,10 @@ func (f *File) WriteAt(p []byte, offset int64) (int, error) {
 	return f.open.WriteAt(p, offset)
 }
 
-// Append writes at the end of a growing file, and starts each stretch that it
-// completes on its way to the disk. The next sync then has little to wait for,
-// and neither has another file's.
-func (f *File) Append(p []byte, end, stretch int64) error {
+// Append writes at the end of a growing file. Each time the file passes a multiple of writeback
+// bytes, it asks the kernel to start flushing them. The next sync, of this file or another,
+// then has little to wait for.
+func (f *File) Append(p []byte, end, writeback int64) error {
 	if err := f.acquire(); err != nil {
 		return err
 	}
@@ -164,10 +164,10 @@ func (f *File) Append(p []byte, end, stretch int64) error {
 	if _, err := f.open.WriteAt(p, end); err != nil {
 		return err
 	}
-	from := end / stretch * stretch
-	to := (end + int64(len(p))) / stretch * stretch
+	from := end / writeback * writeback
+	to := (end + int64(len(p))) / writeback * writeback
 	if from < to {
-		startWriting(f.open.Fd(), from, to-from)
+		startWriteback(f.open.Fd(), from, to-from)
 	}
 	return nil
 }
@@ -181,10 +181,10 @@ func (f *File) Sync() error {
 	return f.open.SyncData()
 }
 
-// Distrust makes reads from an offset on see what a sync would leave on the disk.
-// After a failed sync Linux keeps the unwritten pages as if they were written,
-// even for the next process.
-func (f *File) Distrust(from int64) {
+// DropCache evicts the file's pages from an offset on, so that reads see what is really on the
+// disk. After a failed sync, Linux keeps the unwritten pages cached as if they had been
+// written, even for the next process.
+func (f *File) DropCache(from int64) {
 	if f.acquire() == nil {
 		defer f.mu.RUnlock()
 		evict(f.open.Fd(), from-from%int64(os.Getpagesize()))

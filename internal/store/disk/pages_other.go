@@ -9,7 +9,7 @@ import (
 
 func evict(uintptr, int64) {}
 
-func startWriting(uintptr, int64, int64) {}
+func startWriteback(uintptr, int64, int64) {}
 
 func (h osHandle) SyncData() error { return h.Sync() }
 

@@ -138,8 +138,8 @@ func (x *Index) Freeze() {
 	x.pending.Store(0)
 }
 
-// Thaw undoes a Freeze that was not saved.
-func (x *Index) Thaw() {
+// Unfreeze undoes a Freeze that was not saved.
+func (x *Index) Unfreeze() {
 	x.eachShard(func(sh *shard) {
 		if sh.frozen != nil {
 			x.pending.Add(int64(-len(sh.table)))
@@ -173,13 +173,13 @@ func (x *Index) Save(state []byte) error {
 	}
 	x.saving.Lock()
 	defer x.saving.Unlock()
-	return x.publish(slices.Concat(added, *x.runs.Load()), added, state)
+	return x.writeCheckpoint(slices.Concat(added, *x.runs.Load()), added, state)
 }
 
-// publish writes a checkpoint and switches readers to its runs. On failure it
+// writeCheckpoint writes a checkpoint and switches readers to its runs. On failure it
 // deletes the added ones. If the checkpoint reached the disk all the same, a
 // restart finds it damaged and rebuilds: slow, but right.
-func (x *Index) publish(runs, added []*run, state []byte) error {
+func (x *Index) writeCheckpoint(runs, added []*run, state []byte) error {
 	saved := checkpoint{Format: format, State: state}
 	for _, r := range runs {
 		saved.Runs = append(saved.Runs, r.runInfo)

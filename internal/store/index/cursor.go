@@ -84,8 +84,8 @@ func overlayRuns(newest cursor, runs []*run) cursor {
 	return newest
 }
 
-// existing drops deletions, which only matter above older runs.
-func existing(next cursor) cursor {
+// withoutDeletions drops deletions, which only matter above older runs.
+func withoutDeletions(next cursor) cursor {
 	return func(item *Item) (bool, error) {
 		for {
 			if more, err := next(item); !more || item.Exists() {

@@ -49,12 +49,13 @@ type Index struct {
 type shard struct {
 	mu    sync.Mutex
 	table map[object.ID]Entry
-	// frozen is older than table, and on its way to a run. It stays until the next
-	// Freeze, since what was put just before a checkpoint is counted just after it.
+	// frozen is the previous table, which a checkpoint writes as a run. It is kept until the
+	// next Freeze, since objects that were put just before a checkpoint are looked up again
+	// when they are sealed.
 	frozen map[object.ID]Entry
-	// recent holds lookups that had to read a run. A writer asks after an object
-	// several times over, and readers have favourites. None is ever out of date,
-	// since each says only what the runs said up to some save.
+	// recent caches lookups that had to read a run, since a writer looks an object up several
+	// times and some objects are read often. It needs no invalidation: each slot records the
+	// save that it is current to, and later runs are still searched.
 	recent *[recentSlots]Found
 	_      [32]byte // a cache line each
 }
@@ -99,7 +100,7 @@ func (x *Index) Refresh(old Found) (Found, error) {
 	case errors.Is(err, fs.ErrClosed) && runs != x.runs.Load():
 		return x.Refresh(old) // merged meanwhile
 	case err != nil:
-		return Found{Item: Item{ID: id}}, x.note(err)
+		return Found{Item: Item{ID: id}}, x.noteDamage(err)
 	case read:
 		sh.remember(found)
 	}
@@ -164,10 +165,10 @@ func (x *Index) Each(f func(Item) error) error {
 	}
 	i := -1
 	table := x.tableCursor(func(*shard, []Item) []Item { i++; return copies[i] })
-	next := existing(overlayRuns(table, *x.runs.Load()))
+	next := withoutDeletions(overlayRuns(table, *x.runs.Load()))
 	for item := new(Item); ; {
 		if more, err := next(item); !more {
-			return x.note(err)
+			return x.noteDamage(err)
 		}
 		if err := f(*item); err != nil {
 			return err
@@ -204,7 +205,7 @@ func (x *Index) Size() (bytes int64) {
 	return bytes
 }
 
-func (x *Index) note(err error) error {
+func (x *Index) noteDamage(err error) error {
 	if err != nil && errors.Is(err, ErrDamaged) {
 		x.damaged.Store(true)
 	}
@@ -225,13 +226,14 @@ func (x *Index) Check(ctx context.Context) error {
 	defer x.merging.Unlock()
 	for _, r := range *x.runs.Load() {
 		if _, err := r.file.Size(); err != nil {
-			return x.note(fmt.Errorf("%w: %s is gone", ErrDamaged, r.name()))
+			return x.noteDamage(fmt.Errorf("%w: %s is gone", ErrDamaged, r.name()))
 		}
 		next := r.cursor()
-		for item, more := new(Item), true; more; {
+		item := new(Item)
+		for more := true; more; {
 			var err error
 			if more, err = next(item); err != nil {
-				return x.note(err)
+				return x.noteDamage(err)
 			}
 		}
 		if ctx.Err() != nil {

@@ -51,7 +51,7 @@ func TestAgainstAMap(t *testing.T) {
 			x.Freeze()
 			frozen := maps.Clone(want)
 			if set(t); rapid.IntRange(0, 4).Draw(t, "fails") == 4 {
-				x.Thaw()
+				x.Unfreeze()
 				return
 			}
 			check(x.Save([]byte("{}")))
@@ -60,7 +60,7 @@ func TestAgainstAMap(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"set": set, "save": save, "save too": save,
 			"merge":   func(*rapid.T) { check(x.Merge(1 << 20)) },
-			"squeeze": func(*rapid.T) { check(x.Squeeze()) },
+			"squeeze": func(*rapid.T) { check(x.MergeAll()) },
 			"restart": func(*rapid.T) {
 				check(x.Close())
 				x, _, err = Open(dir)

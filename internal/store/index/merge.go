@@ -26,8 +26,8 @@ func (x *Index) Merge(room int64) error {
 	}
 }
 
-// Squeeze combines all runs, which leaves no replaced or deleted entry on disk.
-func (x *Index) Squeeze() error {
+// MergeAll combines all runs, which leaves no replaced or deleted entry on disk.
+func (x *Index) MergeAll() error {
 	x.merging.Lock()
 	defer x.merging.Unlock()
 	runs := *x.runs.Load()
@@ -60,17 +60,17 @@ func (x *Index) merge(runs []*run, n int) (done bool, err error) {
 	}
 	next := overlayRuns(runs[0].cursor(), runs[1:n])
 	if n == len(runs) {
-		next = existing(next)
+		next = withoutDeletions(next)
 	}
 	merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next)
 	if err != nil {
-		return false, fmt.Errorf("merge index: %w", x.note(err))
+		return false, fmt.Errorf("merge index: %w", x.noteDamage(err))
 	}
 	merged.lastSave = runs[0].lastSave
-	return x.substitute(runs[:n], merged)
+	return x.replaceRuns(runs[:n], merged)
 }
 
-func (x *Index) substitute(old []*run, merged *run) (done bool, err error) {
+func (x *Index) replaceRuns(old []*run, merged *run) (done bool, err error) {
 	x.saving.Lock()
 	defer x.saving.Unlock()
 	if x.state == nil {
@@ -78,7 +78,7 @@ func (x *Index) substitute(old []*run, merged *run) (done bool, err error) {
 	}
 	runs := slices.Clone(*x.runs.Load())
 	at := slices.Index(runs, old[0])
-	err = x.publish(slices.Replace(runs, at, at+len(old), merged), []*run{merged}, x.state)
+	err = x.writeCheckpoint(slices.Replace(runs, at, at+len(old), merged), []*run{merged}, x.state)
 	if err != nil {
 		return false, err
 	}
