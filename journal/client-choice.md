@@ -14,7 +14,7 @@ Release 0.3.0 drew mirrors by uplink alone. On the Internet fleet an install's p
 The time measured is from having a connection to the first byte. So HTTPS isn't counted as distance, and an overloaded mirror is.
 
 ## What was measured
-`slipway-lab fleet --internet --index 32MB --change small --sessions 15000 --seed-unshaped`, with Reno, on a 32-core machine that others were loading. One run each, of 160 to 560 sessions.
+`slipway-lab fleet --internet --index 32MB --change small --sessions 15000 --seed-unshaped`, with Reno, at raised priority on a 32-core machine under a load of 20 to 45. One run each, of 160 to 560 sessions.
 A p99 of so few is nearly the maximum, so the new clients' median says more.
 
 | | Mirrors | p99 in `eu`, `us`, `asia` | New clients' median |
@@ -25,6 +25,11 @@ A p99 of so few is nearly the maximum, so the new clients' median says more.
 | Both, with the leader killed and a tenth of the relays frozen for half of the time | 40 | 1.1, 1.4, 2.2 s | 0.8, 1.2, 1.7 s |
 
 Neither is enough alone. In two runs the first session in `asia` took over 5 s. It began seconds after the cluster did, probably before its region's mirrors were listed.
+
+### During a routine change
+Later runs, with the bolder start and under a load of 120 to 205, were worse. The third row became 3.9, 5.8 and 2.5 s, and with frozen relays 1.6, 1.7 and 2.3 s. In both, every session over
+2.5 s began within 7 s of the warm-up, the only 10 MB publish. With such a publish every 6 s the p99 was 6.0, 11.7 and 7.6 s. Even sessions of 12 kB took 2.5 s, which points to the
+machine. But mirrors also put readers last while they relay, and a new client's many requests may look like a crowd. This is not settled: it needs machines with cores to spare.
 
 ## Round trips
 | Step | New client | Returning |
@@ -41,7 +46,7 @@ whether they held the version, and waited half a second for a frozen one. The lo
 
 `get` by a new client, medians of five, with text that compresses to about two fifths:
 
-| | 0.3.0 | Now | Starting with 24 requests a source, and six times the window |
+| | 0.3.0 | The scheduler, starting as a mirror does | With 24 requests a source, and six times the window |
 |---|---|---|---|
 | 32 MB in `asia`, own choice | 7.5 s | 1.46 | 1.24 |
 | 32 MB from one mirror at 90 ms | 2.6 | 2.26 | 1.86 |
@@ -49,6 +54,7 @@ whether they held the version, and waited half a second for a frozen one. The lo
 | The same on a 10 Mbit/s link in `eu`, own choice | 1.18 | 0.76 | 0.80 |
 
 The third row is the cost of the scheduler's careful start: 0.3.0 asked for everything at once. A simulated link with no slow start shows that as ten round trips against four.
+So clients start boldly (`PoolOptions.Eager`).
 
 ## Wrong guesses
 - **Counting a weak uplink as distance,** by the time of a 128 kB reply. But a listed uplink is only what the mirror has been seen to send, and in a quiet fleet that is 1 MiB/s for all. A near
