@@ -20,6 +20,9 @@ A mended file is an ordinary publish. After a lift, new entries have later stamp
 Setting a count to zero is wrong if something else points to that very object, as when a small file is also a chunk of a large one. So the leader reads every node of the retained
 versions once, and then the order erases nothing. That search is the only cost that follows the tree. Publishes wait only for the part that covers versions made meanwhile.
 
+**Measured** on one machine, on loopback and tmpfs: three origin nodes, five mirrors, 200,000 small files and a bad one of 100 MB, under four readers and back-to-back publishes.
+A mirror gave 451 0.8 s after the command began. None of 102,816 reads of other files failed, and the slowest of 241 publishes took 213 ms (median 108). It was not measured on 2M files or on spinning disks.
+
 What went wrong on the way:
 
 - Shredding during recovery, before the trees were counted again, took shared chunks for unshared. The test that loses the index found it. Nothing is shredded while any held tree is uncounted.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,10 @@ type Mirror struct {
 	fleet   *membership // nil without a key
 	server  *serve.Server
 
+	// listened is closed once the first source has answered or failed, or is late.
+	listened     chan struct{}
+	noteListened func()
+
 	newerMirrorList chan *wire.Client // a source that has one
 	awaitingNews    atomic.Int32      // peers that have spoken of a version which the mirror has yet to hear
 }
@@ -54,6 +59,8 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{config: c, log: log, health: &health{log: log}, newerMirrorList: make(chan *wire.Client, 1)}
+	m.listened = make(chan struct{})
+	m.noteListened = sync.OnceFunc(func() { close(m.listened) })
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	m.sources = newSources(repo.OriginURLs(), c.DownloadLimit, log)
 	if c.Key != "" && !c.Once {
@@ -178,8 +185,12 @@ func (m *Mirror) version() uint64 { return m.board.State().Whole }
 type node struct{ *Mirror }
 
 // Ready never objects: a whole version is right for those who name it, however
-// far behind the mirror is.
-func (node) Ready() error { return nil }
+// far behind the mirror is. It only waits a moment after a start, to hear of what
+// was taken down meanwhile.
+func (n node) Ready() error {
+	<-n.listened
+	return nil
+}
 
 func (n node) Hold(version uint64) { n.keeper.hold(version) }
 

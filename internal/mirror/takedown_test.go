@@ -178,6 +178,15 @@ func TestTakenDownBytesArePublishedAgainOnlyAfterALift(t *testing.T) {
 	})
 }
 
+func TestAMirrorThatWasDownHearsTheOrderBeforeItServes(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		settings := in.settings("m")
+		in.follow(settings, 1).stop()
+		in.takeDown("tiny")
+		run(in.t, must(Open(settings, logTo(in.t)))).expect("/v/1/tiny", http.StatusUnavailableForLegalReasons, nil)
+	})
+}
+
 func TestAFileThatAnotherContainsWholeIsRefusedButKept(t *testing.T) {
 	simulateIncident(t, func(in incident) {
 		var firstChunk []byte

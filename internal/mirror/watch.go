@@ -18,6 +18,8 @@ const mirrorListRate = 1000
 // watch long-polls the announcer, whichever source that is at the time, and
 // posts what it hears on the board, until ctx ends.
 func (m *Mirror) watch(ctx context.Context) {
+	defer m.noteListened()
+	defer time.AfterFunc(firstAdviceWait, m.noteListened).Stop()
 	retry := backoff{longest: 2 * time.Second}
 	wait := time.Millisecond // the first answer brings the heartbeat, news or not
 	for ctx.Err() == nil {
@@ -26,6 +28,9 @@ func (m *Mirror) watch(ctx context.Context) {
 		start := time.Now()
 		err := m.hear(watching, source, wait)
 		interrupted := watching.Err() != nil
+		if !interrupted {
+			m.noteListened()
+		}
 		done()
 
 		after := m.board.State()

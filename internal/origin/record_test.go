@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -91,5 +92,35 @@ func TestALongRecordIsReadInPagesWithNothingRepeated(t *testing.T) {
 			}
 		}
 		wantActs(t, c, control.RecordQuery{}, want...)
+	})
+}
+
+func TestRecoveryOnASurvivorThatIsBehindKeepsTakedownsAndTheRecord(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: 10 * time.Second}, func(t *testing.T, origin *testcluster.Cluster) {
+		leader := origin.Leader()
+		others := slices.DeleteFunc(slices.Clone(origin.Nodes), func(n *testcluster.Node) bool { return n == leader })
+		behind, ahead := others[0], others[1]
+		behind.AwaitVersion(origin.Publish(map[string]string{"bad": "malware"}))
+		behind.Stop()
+		origin.Publish(map[string]string{"worse": noise(1, 600_000)})
+		for _, path := range []control.Path{"bad", "worse"} {
+			_, err := origin.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "malware"})
+			check(t, err)
+		}
+		time.Sleep(time.Minute) // so that the record has a segment
+		leader.Wipe()
+
+		done, err := recoveryOf(origin, behind).Run(t.Context())
+		check(t, err)
+		ahead.Stop()
+		behind.Start()
+		behind.AwaitVersion(done.Version)
+		for _, path := range []string{"bad", "worse"} {
+			if status, body := get(fmt.Sprintf("%s/v/%d/%s", behind.URL, done.Version, path)); status != http.StatusUnavailableForLegalReasons {
+				t.Errorf("%s gave %d %.40q", path, status, body)
+			}
+		}
+		wantActs(t, origin, control.RecordQuery{Path: "worse"}, `admin publish 2 "" [worse]`, `admin takedown 0 "order 2 o" [worse]`)
 	})
 }

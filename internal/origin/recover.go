@@ -131,7 +131,11 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 		return nil, fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
 	}
 
-	if err := gatherTakedowns(ctx, board, log, found.Sources); err != nil {
+	witnesses := found.Sources
+	if r.UpTo > 0 {
+		witnesses = nil // a stolen key may have signed their orders
+	}
+	if err := gatherTakedowns(ctx, board, log, witnesses); err != nil {
 		return nil, err
 	}
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.Logger})

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
@@ -21,6 +22,8 @@ import (
 // takedownsFile is the newest note of orders, in the state folder.
 const takedownsFile = "takedowns"
 
+const askAgainAfter = 10 * time.Second
+
 // takedowns is what a reader knows of the orders. As a transport, it notes the
 // serial that servers put on their replies.
 type takedowns struct {
@@ -30,7 +33,9 @@ type takedowns struct {
 	heard atomic.Uint64
 
 	fetching sync.Mutex
-	refuted  uint64 // a claim that no server could back up
+	// failedAt is when no server could back a claim up. A false one then costs a
+	// round of requests only every askAgainAfter.
+	failedAt time.Time
 }
 
 func loadTakedowns(path string, transport http.RoundTripper) (*takedowns, error) {
@@ -64,10 +69,10 @@ func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 	}
 	t.fetching.Lock()
 	defer t.fetching.Unlock()
-	heard := t.heard.Load()
-	if heard > t.known.Load().Serial && heard != t.refuted {
+	if t.heard.Load() > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
 		if err := s.fetchTakedowns(ctx); err != nil && ctx.Err() == nil {
-			t.refuted = heard
+			t.failedAt = time.Now()
+			t.heard.Store(0)
 		}
 	}
 	return t.known.Load().Takedowns
