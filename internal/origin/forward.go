@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -49,12 +50,18 @@ type forwarder struct {
 
 	mu    sync.Mutex
 	open  parcel
-	lanes map[uint64]*semaphore.Weighted // the parcels that each member is fetching
+	lanes map[uint64]*lane // by member
+}
+
+// A lane counts one member's parcels.
+type lane struct {
+	fetching *semaphore.Weighted
+	owed     *semaphore.Weighted // those too that wait for a turn, or for the member before
 }
 
 func (n *node) newForwarder(term, ctx context.Context, upload string) *forwarder {
-	f := &forwarder{node: n, upload: upload, term: term, ctx: outlast(term, ctx), parcels: semaphore.NewWeighted(maxParcels), lanes: map[uint64]*semaphore.Weighted{}}
-	f.backlog, f.cutOff = context.WithCancel(ctx)
+	f := &forwarder{node: n, upload: upload, term: term, ctx: outlast(term, ctx), parcels: semaphore.NewWeighted(maxParcels), lanes: map[uint64]*lane{}}
+	f.backlog, f.cutOff = context.WithCancel(f.ctx)
 	return f
 }
 
@@ -68,41 +75,56 @@ func (f *forwarder) forward(more parcel) {
 	}
 	ids := f.open.ids
 	f.open = parcel{}
-	if chain := f.node.chain(); len(chain) > 0 && f.parcels.TryAcquire(1) {
-		f.node.background.Go(func() {
-			defer f.parcels.Release(1)
-			f.pass(ids, chain)
-		})
+	chain := f.node.chain()
+	if len(chain) == 0 || !f.parcels.TryAcquire(1) {
+		return
 	}
+	var stops []stop
+	for _, m := range chain {
+		// This fails only once the tree is about to take over.
+		if lane := f.lane(m.ID); lane.owed.TryAcquire(1) {
+			stops = append(stops, stop{m, lane})
+		}
+	}
+	f.node.background.Go(func() {
+		defer f.parcels.Release(1)
+		f.pass(ids, stops)
+	})
 }
 
-func (f *forwarder) pass(ids []object.ID, chain []consensus.Member) {
+// A stop is a member that is owed a parcel.
+type stop struct {
+	consensus.Member
+	*lane
+}
+
+func (f *forwarder) pass(ids []object.ID, stops []stop) {
 	leader := f.node.config.ID
 	from := []uint64{leader}
-	for _, m := range chain {
-		lane := f.lane(m.ID)
-		if lane.Acquire(f.backlog, 1) != nil {
-			return
+	for _, to := range stops {
+		if to.fetching.Acquire(f.backlog, 1) == nil {
+			if f.node.order(f.ctx, to.Member, fetchOrder{Upload: f.upload, Objects: ids, From: from}) == nil {
+				from = []uint64{to.ID, leader}
+			}
+			to.fetching.Release(1)
 		}
-		if f.node.order(f.ctx, m, fetchOrder{Upload: f.upload, Objects: ids, From: from}) == nil {
-			from = []uint64{m.ID, leader}
-		}
-		lane.Release(1)
+		to.owed.Release(1)
 	}
 }
 
-func (f *forwarder) lane(member uint64) *semaphore.Weighted {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// lane needs mu.
+func (f *forwarder) lane(member uint64) *lane {
 	if f.lanes[member] == nil {
-		f.lanes[member] = semaphore.NewWeighted(parcelsAtOnce)
+		f.lanes[member] = &lane{fetching: semaphore.NewWeighted(parcelsAtOnce), owed: semaphore.NewWeighted(maxParcels)}
 	}
 	return f.lanes[member]
 }
 
-// handOver begins no more parcels, and returns the open one.
+// handOver returns the open parcel. Those on their way get a moment to pass down
+// the chain, and the rest are then left to the tree's fetch, which can race past
+// a slow member.
 func (f *forwarder) handOver() []object.ID {
-	f.cutOff()
+	time.AfterFunc(chainWait/2, f.cutOff)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ids := f.open.ids
@@ -115,7 +137,10 @@ func (f *forwarder) handOver() []object.ID {
 func (f *forwarder) awaitParcels(ctx context.Context, member uint64) {
 	ctx, cancel := context.WithTimeout(ctx, chainWait)
 	defer cancel()
-	if lane := f.lane(member); lane.Acquire(ctx, parcelsAtOnce) == nil {
-		lane.Release(parcelsAtOnce)
+	f.mu.Lock()
+	lane := f.lane(member)
+	f.mu.Unlock()
+	if lane.owed.Acquire(ctx, maxParcels) == nil {
+		lane.owed.Release(maxParcels)
 	}
 }
