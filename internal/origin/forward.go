@@ -66,11 +66,17 @@ func (n *node) newForwarder(term, ctx context.Context, upload string) *forwarder
 }
 
 // forward sends objects that the store now holds, unless they are too few so far.
-func (f *forwarder) forward(more parcel) {
+// All of an upload's calls fill one parcel, so the first goes early even when they
+// share a link and end together.
+func (f *forwarder) forward(more parcel, lastOfCall bool) {
+	enough := parcelBytes
+	if lastOfCall {
+		enough = leastParcel
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.open = f.open.with(more.bytes, more.ids...)
-	if !f.open.reaches(leastParcel) {
+	if !f.open.reaches(enough) {
 		return
 	}
 	ids := f.open.ids

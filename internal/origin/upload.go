@@ -71,22 +71,22 @@ func (n *node) upload(ctx context.Context, from control.Caller, request string, 
 	return n.escalate(ctx, name, n.takeIn(name, records, n.intake(t, name).forward))
 }
 
-// takeIn verifies and stores records, and passes on their IDs a parcel at a time.
-func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pass func(parcel)) (err error) {
+// takeIn verifies and stores records, and passes on their IDs a few at a time.
+func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pass func(stored parcel, last bool)) (err error) {
 	plain := object.BorrowBuffer()
 	defer plain.Return()
 	w := n.store.NewWriter()
 	var taken parcel
-	flush := func() error {
+	flush := func(last bool) error {
 		n.leases.receive(upload, taken.bytes)
 		err := w.Flush()
 		if err == nil {
-			pass(taken)
+			pass(taken, last)
 		}
 		taken = parcel{}
 		return err
 	}
-	defer func() { err = cmp.Or(flush(), err) }()
+	defer func() { err = cmp.Or(flush(true), err) }()
 	for record, err := range records {
 		if err == nil && taken.bytes == 0 {
 			err = n.checkShare(upload)
@@ -102,8 +102,8 @@ func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pa
 			return err
 		}
 		taken = taken.with(len(record.Data), record.ID)
-		if taken.reaches(parcelBytes) {
-			if err := flush(); err != nil {
+		if taken.reaches(parcelBytes / 4) {
+			if err := flush(false); err != nil {
 				return err
 			}
 		}
