@@ -76,9 +76,11 @@ func (m *member) record(report Report, now time.Time) {
 // rerate works out how fast the mirror can send. What its followers have got from
 // it is the best evidence: while a change spreads, a fast link receives little faster
 // than a middling one, since the change is not yet there to be had. For a relay that
-// few follow, half of what it receives at stands in.
+// few follow, half of what it receives at stands in. Gigabit links read
+// anything from 25 to 120 MB/s, so that is capped, or the lucky ones would set the bar.
 func (m *member) rerate() {
-	m.rate = min(max(m.served, m.claimed/2), cmp.Or(m.Link.Up, ampleRate), ampleRate)
+	guess := min(m.claimed/2, ampleRate*3/5)
+	m.rate = min(max(m.served, guess), cmp.Or(m.Link.Up, ampleRate), ampleRate)
 	if m.rate > 0 && (m.rate > 2*m.weight || 2*m.rate < m.weight) {
 		m.weight = m.rate
 	}

@@ -123,7 +123,7 @@ func (w *world) checkIn(m *simulated) {
 		m.Link.Down = m.claim
 	case !m.Advised, m.cold:
 	case m.fast:
-		m.Link.Down = units.Rate(50e6 + w.random.Int64N(70e6))
+		m.Link.Down = units.Rate(25e6 + w.random.Int64N(95e6))
 	default:
 		m.Link.Down = units.Rate(10e6 + w.random.Int64N(2.5e6))
 	}
