@@ -33,7 +33,8 @@ take the room for the index's checkpoint, and a restart then reads every pack. O
 ## Status during a collection
 
 `slipway-lab slow disk` reads `oldest` from `/status`, and then measures the disk. On seed 1 an 84 MB file expires, and its space is back 40 to 85 ms later. A sample in between was over the limit.
-Nothing can free the bytes before the expiry. But `/status` was giving `oldest` from after the expiry beside `disk_bytes` from before the collection, and anyone who divides the two sees the same spike.
+Nothing can free the bytes before the expiry, so the scenario demanded a collection that takes no time, and passed when no sample met one.
 
-It now takes the list of versions, and answers once the collection for the expiries so far has run, or after a second. No byte is freed any sooner, and the scenario is unchanged.
-Calling the version retained until then would have needed no wait, but `/status` could then name a version that had already answered 410.
+The first remedy had `/status` wait up to a second for the collection. That freed no byte sooner, slowed `/status` and `/metrics`, and would have hidden the very fault
+that the scenario [once found](collector.md): collections up to a second late. It is gone. The scenario now measures every 25 ms, reports the peak, and fails if the disk
+is over its limit for more than 250 ms at a time.

@@ -48,7 +48,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
 		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
 	}
-	if versions := s.Store.SettledVersions(ctx); len(versions) > 0 {
+	if versions := s.Store.VersionNumbers(); len(versions) > 0 {
 		st.Oldest = versions[0]
 		st.Retained = len(versions)
 	}

@@ -48,7 +48,7 @@ func (s *Store) collectLoop(ctx context.Context) error {
 	var quietSince, lastTick uint32
 	complain := rate.Sometimes{Interval: 10 * time.Minute}
 	for {
-		err := s.expiries.cover(func() error { return s.collect(ctx, quietSince) })
+		err := s.collect(ctx, quietSince)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}

@@ -256,13 +256,10 @@ func (s *Store) Expire(version uint64) error {
 		return err
 	}
 	tree := r.versions[i].Tree
-	s.expiring.Lock()
-	defer s.expiring.Unlock()
 	r.Lock()
 	r.versions = slices.Delete(r.versions, i, i+1)
 	r.Unlock()
 	s.unhold(tree)
-	s.expiries.add()
 	s.wakeMaintenance()
 	signal(s.urgent)
 	return nil

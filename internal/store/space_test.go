@@ -160,7 +160,7 @@ func TestVersionsExpireOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 	wantReadable(t, s, kept)
 }
 
-func TestSettledVersionsLeavesOutOnlyThoseWhoseSpaceIsBack(t *testing.T) {
+func TestAnExpiryIsCollectedWithNoDelay(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		fs := plainFS()
 		s := open(t, roomy(fs))
@@ -170,7 +170,8 @@ func TestSettledVersionsLeavesOutOnlyThoseWhoseSpaceIsBack(t *testing.T) {
 		go s.Maintain(t.Context()) //nolint:errcheck // it returns nil
 		synctest.Wait()
 		check(t, s.Expire(1))
-		versions := s.SettledVersions(t.Context())
+		synctest.Wait() // which lets no time pass
+		versions := s.VersionNumbers()
 		if used := fs.used("/data/store/packs"); !slices.Equal(versions, []uint64{2}) || used > 50_000 {
 			t.Errorf("versions %v take %d bytes", versions, used)
 		}

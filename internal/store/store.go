@@ -112,8 +112,6 @@ type Store struct {
 	reserve          *disk.Reserve // for clean-up on a full disk
 	full             atomic.Bool   // the last new object found no room
 	editing          sync.Mutex    // orders changes to versions, pins and leases
-	expiring         sync.Mutex    // makes one step of dropping a version and calling for its collection
-	expiries         expiries
 	roots            roots
 
 	// mu orders changes to index entries and guards what is derived from them.

@@ -1,6 +1,7 @@
 package slow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -25,6 +26,19 @@ func (s *stage) distinctBytes() func(oldest, newest uint64) uint64 {
 	return func(oldest, newest uint64) uint64 { return s.treeBytes(oldest) + added[newest] - added[oldest] }
 }
 
+// When a large file expires, the disk is over its limit until that has been collected.
+// So it is measured often, and may be over for no longer than collectWithin.
+const (
+	sampleEvery   = 25 * time.Millisecond
+	collectWithin = 250 * time.Millisecond
+)
+
+type diskSample struct {
+	wire.Status
+	used  uint64
+	taken time.Time
+}
+
 func disk(s *stage) {
 	const retained, every, turns, limit = 576, 110 * time.Millisecond, 2.5, 1.3
 	s.found(1, (retained+20)*every, s.tree(100e6))
@@ -33,39 +47,40 @@ func disk(s *stage) {
 	m.await(1)
 	s.churn(standin.Small, every)
 
-	type sample struct {
-		wire.Status
-		used uint64
-	}
 	servers := append(s.originNodes(), m)
-	samples := map[*server][]sample{}
+	samples := map[*server][]diskSample{}
 	for s.head() < turns*retained {
-		s.sleep(time.Second)
+		s.sleep(sampleEvery)
 		for _, server := range servers {
 			if status := server.status(); status.Oldest > 1 {
-				samples[server] = append(samples[server], sample{status, server.diskUse(".")})
+				samples[server] = append(samples[server], diskSample{status, server.diskUse("."), time.Now()})
 			}
 		}
 	}
 	head := s.head()
 	distinct := s.distinctBytes()
 	for _, server := range servers {
-		var worst float64
+		var peak float64
 		var most uint64
+		var span, longestOver time.Duration
+		var overSince time.Time
 		fewest := retained * 2
-		over := 0
 		for _, at := range samples[server] {
 			ratio := float64(at.used) / float64(distinct(at.Oldest, at.Version))
-			worst = max(worst, ratio)
-			if ratio > limit {
-				over++
+			if ratio <= limit {
+				overSince = time.Time{}
+			} else {
+				overSince = cmp.Or(overSince, at.taken)
+				longestOver = max(longestOver, at.taken.Sub(overSince)+sampleEvery)
 			}
+			peak = max(peak, ratio)
 			most = max(most, at.used)
 			fewest = min(fewest, at.Retained)
+			span = at.taken.Sub(samples[server][0].taken)
 		}
-		s.expect(len(samples[server]) > 40 && fewest >= retained && worst <= limit,
-			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes, and over %v for %d of %d s; %v were published",
-			server.Name, fewest, units.Bytes(most), worst, limit, over, len(samples[server]), units.Bytes(distinct(1, head)))
+		s.expect(span > 40*time.Second && fewest >= retained && longestOver <= collectWithin,
+			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes, and over %v for at most %v at a time in %.0f s; %v were published",
+			server.Name, fewest, units.Bytes(most), peak, limit, longestOver.Round(time.Millisecond), span.Seconds(), units.Bytes(distinct(1, head)))
 		server.checkWhole(server.await(head).Version)
 	}
 }
