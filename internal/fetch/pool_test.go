@@ -40,6 +40,9 @@ func TestBadSourceCostsAMomentAndIsAvoided(t *testing.T) {
 					f.Errorf("the first fetch took %v", took)
 				}
 				first := bad.requests.Load()
+				if first > 5 {
+					f.Errorf("the bad source got %d requests, which is more than were sent before its first answer", first)
+				}
 				f.pool.SetSources([]Source{bad, good}, origin)
 				f.fetchAll()
 				if bad.requests.Load() != first || origin.requests.Load() != 0 {
