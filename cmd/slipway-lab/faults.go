@@ -54,6 +54,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.DurationVar(&o.Length, "for", 20*time.Second, "how long each run starts new faults")
 	flags.StringVar(&o.Out, "out", "", "the `folder` for histories and logs (default: a new temporary one)")
 	flags.StringSliceVar(&o.drills, "drill", nil, "run each seed on these `disasters`, not on random faults: all, "+strings.Join(chaos.Drills(), ", "))
+	flags.StringVar(&o.UpgradeFrom, "upgrade-from", "", "start on this earlier `program`, and upgrade under load before the random faults")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
 	flags.Lookup("child").Hidden = true
@@ -72,8 +73,16 @@ func newFaultsCommand() *cobra.Command {
 		if len(o.drills) == 0 {
 			o.drills = []string{""}
 		}
-		if o.Binary, err = exec.LookPath(o.Binary); err != nil {
+		if o.Binary, err = findProgram(o.Binary); err != nil {
 			return err
+		}
+		if o.UpgradeFrom != "" {
+			if o.drills[0] != "" {
+				return errors.New("--upgrade-from can't be used with --drill")
+			}
+			if o.UpgradeFrom, err = findProgram(o.UpgradeFrom); err != nil {
+				return err
+			}
 		}
 		if o.child {
 			return network.Isolate(cmd.Context(), 2<<30, func(hub *network.Hub, scratch string) error {
@@ -91,6 +100,15 @@ func newFaultsCommand() *cobra.Command {
 		return o.runAll(cmd)
 	}
 	return cmd
+}
+
+// findProgram returns an absolute path, which a symlink can lead to.
+func findProgram(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
 
 func (o faultsOptions) runAll(cmd *cobra.Command) error {
@@ -141,7 +159,8 @@ func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
 		return judge.Verdict{}, err
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
-		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill, "--out", o.Out}}
+		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
+			"--upgrade-from", o.UpgradeFrom, "--out", o.Out}}
 	if _, err := child.Output(ctx); err != nil {
 		return judge.Verdict{}, err
 	}

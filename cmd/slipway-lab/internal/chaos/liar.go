@@ -15,7 +15,7 @@ import (
 )
 
 // startLiar starts a relay that the judge doesn't see, behind a proxy that garbles
-// its announcements, its lookups, and the objects that other mirrors ask for. A
+// its announcements, its lookups, and the objects and patches that other mirrors ask for. A
 // client gets true objects, so it never has cause to say "corrupt".
 func (r *run) startLiar(ctx context.Context) (err error) {
 	liar := r.liar
@@ -24,6 +24,7 @@ func (r *run) startLiar(ctx context.Context) (err error) {
 	if liar.Server, err = r.cluster.AddMirror(ctx, "liar", public, nil, slices.Concat(limits, []string{"--listen", behind})...); err != nil {
 		return err
 	}
+	liar.Path = r.Binary
 	var listener net.Listener
 	if err := liar.host.Do(func() (err error) { listener, err = net.Listen("tcp", public); return err }); err != nil {
 		return err
@@ -35,7 +36,7 @@ func (r *run) startLiar(ctx context.Context) (err error) {
 		path := response.Request.URL.Path
 		asker := response.Request.RemoteAddr
 		byMirror := slices.ContainsFunc(r.mirrors, func(m *node) bool { return strings.HasPrefix(asker, fmt.Sprint(m.host.Addr, ":")) })
-		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/")
+		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/") || path == "/patches"
 		if slices.Contains([]string{"/watch", "/offers", "/lookup"}, path) || (content && byMirror) {
 			response.Body = garbled{response.Body}
 		}

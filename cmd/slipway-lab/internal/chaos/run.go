@@ -15,12 +15,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
 )
@@ -29,6 +31,7 @@ const (
 	// HistoryFile is the record's name in [Options.Out].
 	HistoryFile = "history.jsonl"
 
+	folder      = "lab"
 	port, ports = 7000, "7000-7001"
 	mirrors     = 5
 	retention   = 3 * time.Second
@@ -40,12 +43,14 @@ var limits = []string{"--download-limit", "200Mbit", "--upload-limit", "200Mbit"
 
 // Options describes one run.
 type Options struct {
-	Binary  string
-	Seed    uint64 // odd seeds get three origin nodes, and even ones five
-	Length  time.Duration
-	Drill   string // one of [Drills], in place of random faults
-	Scratch string // a private tmpfs
-	Out     string // for the history and the servers' logs
+	Binary string
+	Seed   uint64 // odd seeds get three origin nodes, and even ones five
+	Length time.Duration
+	Drill  string // one of [Drills], in place of random faults
+	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
+	UpgradeFrom string
+	Scratch     string // a private tmpfs
+	Out         string // for the history and the servers' logs
 }
 
 type run struct {
@@ -54,6 +59,7 @@ type run struct {
 	recorder *history.Recorder
 	load     *workload.Workload
 	clocks   bool // the binary lets its wall clock be set
+	unpinned bool // every mirror has that option
 
 	nodes   []*node // every honest server, the spare too
 	mirrors []*node
@@ -68,6 +74,7 @@ type run struct {
 // Run builds a cluster, breaks it for a time, heals it, and leaves the record.
 func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	r := &run{Options: o, clocks: rig.HasClock(o.Binary)}
+	r.unpinned = helpMentions(ctx, r.firstBinary(), "mirror", "--unpinned")
 	origins := 5 - 2*int(o.Seed%2)
 	kept := retention
 	var script func(*drill) error
@@ -85,7 +92,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	header := history.Header{Seed: o.Seed, Folder: "lab", Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors),
+	header := history.Header{Seed: o.Seed, Folder: folder, Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors),
 		Drill: o.Drill, FaultsKnown: o.Drill == ""}
 	if r.recorder, err = history.Create(filepath.Join(o.Out, HistoryFile), header); err != nil {
 		return err
@@ -93,7 +100,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
 	users := r.cluster.CLI
 	users.State = filepath.Join(o.Scratch, "users")
-	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle}
+	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned}
 	if script != nil {
 		return r.runDrill(ctx, load, script)
 	}
@@ -102,8 +109,22 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 
 // runFaults breaks every server at random.
 func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) {
+	if err := r.installForUsers(r.firstBinary()); err != nil {
+		return err
+	}
+	load.CLI.Binary = r.usersProgram()
+	load.Takedowns = helpMentions(ctx, r.firstBinary(), "takedown", "--lift")
+	load.ServerURLs = map[string]string{}
+	for _, n := range r.nodes {
+		load.ServerURLs[n.Name] = n.URL
+		load.ServerURLs[address(n)] = n.URL
+	}
 	if r.load, err = workload.Start(ctx, load); err != nil {
 		return err
+	}
+	if r.UpgradeFrom != "" {
+		r.lane(ctx, "upgrade").upgrade()
+		r.Length += r.recorder.Now()
 	}
 
 	var lanes sync.WaitGroup
@@ -120,6 +141,12 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	r.load.Finish(ctx, urls(servers))
 	r.inspect(ctx, servers)
 	return ctx.Err()
+}
+
+// helpMentions tells what a release can do, from a command's help.
+func helpMentions(ctx context.Context, binary, command, text string) bool {
+	help, _ := process.Command{Path: binary, Args: []string{command, "--help"}}.Output(ctx)
+	return strings.Contains(help, text)
 }
 
 func urls(nodes []*node) (all []string) {
@@ -144,7 +171,7 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 	r.spare = r.nodes[origins]
 	r.mirrors = r.nodes[origins+1:]
 	r.fragile = r.members[0]
-	o := cluster.Options{Binary: r.Binary, Dir: r.Scratch, Logs: r.Out, Origins: addrs[:origins], Retention: retention}
+	o := cluster.Options{Binary: r.firstBinary(), Dir: r.Scratch, Logs: r.Out, Origins: addrs[:origins], Retention: retention}
 	if r.cluster, err = cluster.Init(ctx, o); err != nil {
 		return err
 	}
@@ -158,6 +185,9 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 			flags := limits
 			if n == r.mirrors[mirrors-1] { // a leaf, and slow enough to be caught midway
 				flags = slices.Concat(limits, []string{"--no-relay", "--download-limit", "20Mbit"})
+			}
+			if r.unpinned {
+				flags = slices.Concat(flags, []string{"--unpinned", workload.UnpinnedPath + "=" + folder})
 			}
 			if n.Server, err = r.cluster.AddMirror(ctx, fmt.Sprint("mirror-", i-origins-1), addrs[i], nil, flags...); err != nil {
 				return err
@@ -183,6 +213,7 @@ func (r *run) inspect(ctx context.Context, servers []*node) {
 	var inspecting sync.WaitGroup
 	for _, n := range servers {
 		inspecting.Go(func() {
+			r.lane(ctx, "erasure").awaitErasure(n)
 			r.stop(n)
 			if _, err := r.cluster.Run(ctx, "verify", "--data", n.Data); err != nil && !n.damaged {
 				r.recorder.Incident("%s: %v", n.Name, err)

@@ -19,6 +19,7 @@ type line struct {
 	Publish  *Publish  `json:"publish,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
 	Root     *Root     `json:"root,omitempty"`
+	Takedown *Takedown `json:"takedown,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Hiccup   *Hiccup   `json:"hiccup,omitempty"`
 	Incident *Incident `json:"incident,omitempty"`
@@ -57,6 +58,9 @@ func (r *Recorder) Read(read Read) { r.write(line{Read: &read}) }
 
 // Root records a root that a server has just given.
 func (r *Recorder) Root(server, text string) { r.write(line{Root: &Root{r.Now(), server, text}}) }
+
+// Takedown records a takedown that has ended.
+func (r *Recorder) Takedown(t Takedown) { r.write(line{Takedown: &t}) }
 
 // Fault records a fault that has ended.
 func (r *Recorder) Fault(f Fault) { r.write(line{Fault: &f}) }
@@ -107,6 +111,7 @@ func Load(path string) (*History, error) {
 		keep(&h.Publishes, l.Publish)
 		keep(&h.Reads, l.Read)
 		keep(&h.Roots, l.Root)
+		keep(&h.Takedowns, l.Takedown)
 		keep(&h.Faults, l.Fault)
 		keep(&h.Hiccups, l.Hiccup)
 		keep(&h.Incidents, l.Incident)

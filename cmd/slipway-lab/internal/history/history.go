@@ -19,6 +19,7 @@ type History struct {
 	Publishes []Publish
 	Reads     []Read
 	Roots     []Root
+	Takedowns []Takedown
 	Faults    []Fault
 	Hiccups   []Hiccup
 	Incidents []Incident
@@ -53,10 +54,10 @@ func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.En
 type Files map[string]string
 
 // Digest stands for a file's bytes: it is the start of their SHA-256.
-func Digest(content []byte) string {
-	sum := sha256.Sum256(content)
-	return hex.EncodeToString(sum[:8])
-}
+func Digest(content []byte) string { return DigestOfSum(sha256.Sum256(content)) }
+
+// DigestOfSum is the [Digest] of the bytes with this SHA-256.
+func DigestOfSum(sum [sha256.Size]byte) string { return hex.EncodeToString(sum[:8]) }
 
 // Outcome is the kind of an answer.
 type Outcome string
@@ -71,6 +72,7 @@ const (
 	Unavailable Outcome = "unavailable" // 6, 503
 	Corrupt     Outcome = "corrupt"     // 7
 	Unknown     Outcome = "unknown"     // 8
+	TakenDown   Outcome = "taken down"  // 9, 451
 	Killed      Outcome = "killed"      // by the workload, before it answered
 	Silent      Outcome = "silent"      // no connection, or no response
 	CutOff      Outcome = "cut off"     // a response that ended early
@@ -128,6 +130,10 @@ type Read struct {
 	Restricted bool `json:"restricted,omitempty"`
 	// New marks a client that had nothing but repo.toml.
 	New bool `json:"new,omitempty"`
+	// Refused is the file that was asked for, if the outcome is TakenDown or CutOff.
+	Refused string `json:"refused,omitempty"`
+	// Owed marks an unpinned read that didn't get a file of this version, which its server still had.
+	Owed uint64 `json:"owed,omitempty"`
 	// Final marks the audit, made once all publishes and faults have ended.
 	Final bool `json:"final,omitempty"`
 
@@ -140,6 +146,14 @@ type Root struct {
 	At     time.Duration `json:"at"`
 	Server string        `json:"server"`
 	Text   string        `json:"text"`
+}
+
+// Takedown is the withdrawal of some bytes, from the command's first run to its success.
+type Takedown struct {
+	Span
+	Digest string `json:"digest"`
+	// Complied has the servers that the command named as having done so.
+	Complied []string `json:"complied,omitempty"`
 }
 
 // FaultKind is what was done to a server.

@@ -33,6 +33,8 @@ const (
 	Linearizable Promise = "linearizable"
 	ClearErrors  Promise = "clear errors"
 	NoStall      Promise = "no stall"
+	Takedowns    Promise = "takedowns"
+	Unpinned     Promise = "an unpinned index finds its packages"
 	// Sound covers the recorded incidents: crashes, failed checks and the like.
 	Sound Promise = "sound servers"
 )
@@ -90,6 +92,8 @@ func Judge(h *history.History) Verdict {
 		t.checkContent()
 		t.checkClients()
 		t.checkServers()
+		t.checkUnpinned()
+		t.checkTakedowns()
 		t.checkExpiry()
 		t.checkTime()
 	}

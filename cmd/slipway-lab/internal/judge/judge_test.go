@@ -74,6 +74,10 @@ func TestJudge(t *testing.T) {
 		s.publish(span, "lab/4.1", ok, 4, nil, files{"c": "c4"})
 		s.land("lab/4.1")
 	}
+	takeDown := func(s *story, complied ...string) {
+		s.Takedowns = append(s.Takedowns, history.Takedown{Span: at(3, 3.1), Digest: "a2", Complied: complied})
+	}
+	refuse := func(s *story, when float64) { s.read(when, "m", named, 3, history.TakenDown, nil).Refused = "a" }
 	undoneMeanwhile := func(s *story, killedAt float64) {
 		s.publish(at(killedAt, killedAt+0.1), "lab/4.1", history.Killed, 0, files{"b": "b1"}, files{"b": ""})
 		s.publish(at(3.1, 3.2), "lab/5.1", ok, 4, nil, nil).Revert = 3
@@ -139,6 +143,12 @@ func TestJudge(t *testing.T) {
 			s.publish(at(4, 4.1), "lab/5.1", ok, 5, nil, files{"a": "a5"}).Base = 1
 			s.land("lab/5.1")
 		}},
+		{"taken down", "", func(s *story) { takeDown(s); s.read(3.2, "m", named, 3, ok, files{"a": "a2"}); refuse(s, 3.3) }},
+		{"refused with no order", judge.Takedowns, func(s *story) { refuse(s, 3.3) }},
+		{"given after a refusal", judge.Takedowns, func(s *story) { takeDown(s); refuse(s, 3.3); s.read(4, "m", named, 2, ok, files{"a": "a2"}) }},
+		{"given after complying", judge.Takedowns, func(s *story) { takeDown(s, "m"); s.read(4, "m", named, 3, ok, files{"a": "a2"}) }},
+		{"given long after", judge.NoStall, func(s *story) { takeDown(s); s.read(14, "m", named, 3, ok, files{"a": "a2"}) }},
+		{"an unpinned package is lost", judge.Unpinned, func(s *story) { s.read(3, "m", named, 0, history.NotFound, nil).Owed = 2 }},
 		{"a misleading error", judge.ClearErrors, func(s *story) { s.read(3, "c", named, 2, history.NotFound, nil) }},
 		{"slow with a minority down", judge.NoStall, func(s *story) { s.fault(at(3, 20), history.Pause, "o1"); change(s, at(3, 8.1)) }},
 		{"refused again and again", judge.NoStall, func(s *story) {

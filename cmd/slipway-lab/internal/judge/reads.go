@@ -111,7 +111,7 @@ func (t *trial) checkClients() {
 			if r.Ask != history.Named && r.Version < floor.version {
 				t.fail(r.End, NeverBack, "%s pinned %d, having seen %d at %.3f s", r.Client, r.Version, floor.version, floor.End.Seconds())
 			}
-		case history.Expired, history.Unavailable, history.Killed: // see checkExpiry and checkTime
+		case history.Expired, history.Unavailable, history.TakenDown, history.Killed: // see checkExpiry, checkTime and checkTakedowns
 		default: // no client is given wrong objects, and every version asked for exists
 			t.fail(r.End, ClearErrors, "%s failed with %s: %s", r.Client, r.Outcome, r.Error)
 		}
@@ -127,7 +127,7 @@ func (t *trial) checkServers() {
 		}
 	}
 	for _, r := range t.Reads {
-		if r.Server == "" {
+		if r.Server == "" || r.Owed != 0 {
 			continue
 		}
 		past := offered.of(r.Server).before(r.Start)
@@ -147,7 +147,7 @@ func (t *trial) checkServers() {
 				t.fail(r.End, Whole, "%s doesn't hold %d, though it gave %d at %.3f s", r.Server, r.Version, served.version, served.End.Seconds())
 			}
 		case history.Unavailable, history.CutOff:
-			if owed && t.FaultsKnown && !t.hindered(r, past.highest) {
+			if owed && t.FaultsKnown && !t.hindered(r, past.highest) && !t.overtaken(r) {
 				t.fail(r.End, Whole, "%s, with no fault, failed a read of %d, which it had offered: %s", r.Server, r.Version, r.Error)
 			}
 		case history.Other, history.NotFound:

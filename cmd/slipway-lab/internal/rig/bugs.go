@@ -55,6 +55,12 @@ var bugs = map[string][]edit{
 		{"store/pack/pack.go", " || binary.LittleEndian.Uint32(rest) != disk.Checksum(b[:end])^p.mask()", ""},
 		{"object/object.go", " || Sum(plain) != r.ID", ""},
 	},
+	// A mirror rebuilds wrong bytes from a patch, under the right name.
+	"trust-the-patch": {{"patch/follower.go", "return w.Put(compressor.Compress(o))", "o.Plain[0] ^= 1\nreturn w.Put(compressor.Compress(o))"}},
+	// A server neither refuses nor erases what is taken down.
+	"ignore-takedowns": {{"bulletin/takedowns.go", "		s.Takedowns = orders\n", "		s.Takedowns.Serial = orders.Serial\n"}},
+	// An unpinned connection always reads the newest version.
+	"forget-the-visit": {{"serve/unpinned.go", "version := v.version", "version := newest.Version"}},
 	// The origin doesn't remember a publish's --id.
 	"forget-the-id": {{"origin/state/requests.go", "if name != \"\" {\n\t\tkey :=", "if false {\n\t\tkey :="}},
 	// The last writer wins.

@@ -14,6 +14,7 @@ import (
 
 var exitCodes = map[int]history.Outcome{
 	3: history.Conflict, 4: history.NotFound, 5: history.Expired, 6: history.Unavailable, 7: history.Corrupt, 8: history.Unknown,
+	9: history.TakenDown,
 }
 
 func commandOutcome(ctx context.Context, err error) (history.Outcome, string) {
@@ -65,6 +66,9 @@ func (a *actor) cat(ctx context.Context, version uint64, name string) (content [
 	if read.Outcome == history.OK {
 		content = []byte(output)
 		read.Files = history.Files{name: history.Digest(content)}
+	}
+	if read.Outcome == history.TakenDown {
+		read.Refused = name
 	}
 	a.Recorder.Read(read)
 	return content

@@ -39,6 +39,13 @@ func (w *Workload) found(ctx context.Context, first func(*actor) tree) error {
 
 func (a *actor) newChange() string { return fmt.Sprint(a.Recorder.Folder, "/", a.serial.Add(1)) }
 
+// lastingMark is in the names of changes that the reverter leaves alone.
+const lastingMark = "/lasting-"
+
+func (a *actor) newLastingChange() string {
+	return fmt.Sprint(a.Recorder.Folder, lastingMark, a.serial.Add(1))
+}
+
 // attempt runs one publish or revert. A number printed is an acknowledgement,
 // even from a process that is then killed.
 func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin []byte, args ...string) history.Publish {

@@ -115,7 +115,7 @@ func (v visit) files(ctx context.Context, s *client.Session, names ...string) (c
 	return content, ok
 }
 
-// everything lists the run's folder and reads each file in it, or returns nil.
+// everything lists the run's folder and reads the files in it, or returns nil.
 func (v visit) everything(ctx context.Context, s *client.Session) (files history.Files) {
 	v.call(ctx, history.Read{Ask: history.Named, Version: s.Version(), All: "."}, func(read *history.Read) error {
 		for info, err := range s.Walk(v.Recorder.Folder) {
@@ -124,11 +124,17 @@ func (v visit) everything(ctx context.Context, s *client.Session) (files history
 			} else if info.IsDir() {
 				continue
 			}
+			name := strings.TrimPrefix(info.Path(), v.Recorder.Folder+"/")
+			// The suites have too many files to read each time, and the others are refused.
+			if strings.HasPrefix(name, suitesDir+"/") || strings.HasPrefix(name, withdrawnDir+"/") {
+				read.Files[name] = history.DigestOfSum(info.SHA256())
+				continue
+			}
 			content, err := s.ReadFile(info.Path())
 			if err != nil {
 				return err
 			}
-			read.Files[strings.TrimPrefix(info.Path(), v.Recorder.Folder+"/")] = history.Digest(content)
+			read.Files[name] = history.Digest(content)
 		}
 		files = read.Files
 		return nil
@@ -209,6 +215,7 @@ func (w *Workload) audit(ctx context.Context, servers []string) {
 	var auditing sync.WaitGroup
 	for _, server := range servers {
 		auditing.Go(func() { w.actor("auditor "+server).auditServer(ctx, server, head, files) })
+		auditing.Go(func() { w.actor("takedowns "+server).auditTakedowns(ctx, server, head) })
 		auditing.Go(func() { w.actor("expiry "+server).auditExpiry(ctx, server, w.longAcked.Load()) })
 	}
 	auditing.Wait()

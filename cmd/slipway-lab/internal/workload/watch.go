@@ -18,6 +18,7 @@ import (
 var statuses = map[int]history.Outcome{
 	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotModified: history.OK,
 	http.StatusNotFound: history.NotFound, http.StatusConflict: history.NotHeld, http.StatusGone: history.Expired, http.StatusServiceUnavailable: history.Unavailable,
+	http.StatusUnavailableForLegalReasons: history.TakenDown,
 }
 
 // A watcher reads one server over plain HTTP, verifying nothing, as curl would.
@@ -63,6 +64,11 @@ func (a *actor) watch(ctx context.Context, server string) {
 		if a.IntN(16) == 0 {
 			w.file(ctx, latest.Version, a.bulkPath(), false)
 		}
+		if a.IntN(4) == 0 {
+			w.file(ctx, latest.Version, a.anyListPath(), false)
+			w.file(ctx, latest.Version, a.anySuitePath(), false)
+		}
+		w.readWithdrawn(ctx, latest.Version)
 		w.roots(ctx, latest.Version)
 		if retention := time.Duration(a.retention.Load()); offered.Version != latest.Version && offered.Version != 0 {
 			w.due = append(w.due, revisit{offered.Start + retention*9/10, offered.Version}, revisit{offered.Start + retention*5/2, offered.Version})
@@ -168,7 +174,8 @@ func (w *watcher) root(signed string) history.Note {
 	w.Recorder.Root(w.server, text)
 	note := history.ParseNote(text)
 	w.retention.Store(int64(note.Retention))
-	if strings.HasPrefix(note.Message, w.Recorder.Folder+"/") && note.Version > w.lastOwn.Load() {
+	revertible := strings.HasPrefix(note.Message, w.Recorder.Folder+"/") && !strings.Contains(note.Message, lastingMark)
+	if revertible && note.Version > w.lastOwn.Load() {
 		w.lastOwn.Store(note.Version)
 	}
 	return note
@@ -206,6 +213,8 @@ func (w *watcher) recordFile(read *history.Read, name, digest string, got *reply
 		read.Outcome = history.OK
 		read.Error = ""
 		read.Files = history.Files{name: ""}
+	case history.TakenDown, history.CutOff:
+		read.Refused = name
 	case history.OK:
 		read.Files = history.Files{name: digest}
 		tag := got.Get("ETag")
@@ -228,6 +237,9 @@ func (a *actor) auditServer(ctx context.Context, server string, head uint64, fil
 	w.rooted = head - 1
 	w.roots(ctx, head)
 	for name := range files {
+		if strings.HasPrefix(name, withdrawnDir+"/") {
+			continue
+		}
 		for w.file(ctx, head, name, true) == nil {
 			if !a.rest(ctx, 100*time.Millisecond) {
 				a.Recorder.Incident("%s didn't give %s of version %d within %v of the end", server, name, head, a.Settle)

@@ -27,6 +27,13 @@ type Options struct {
 	Recorder *history.Recorder
 	// Settle is how long publishers, and then servers, get to finish at the end.
 	Settle time.Duration
+	// OldBinary, if set, is an earlier release, which a builder, an editor and a shell user run.
+	OldBinary string
+	// Unpinned says that the mirrors serve the run's folder at [UnpinnedPath].
+	Unpinned bool
+	// Takedowns needs the admin's key. ServerURLs has each server's URL, by the name that the origin gives it.
+	Takedowns  bool
+	ServerURLs map[string]string
 }
 
 // Workload is a run's publishers and clients.
@@ -40,10 +47,11 @@ type Workload struct {
 
 	importBegan atomic.Int64 // on the recorder's clock
 
-	mu       sync.Mutex
-	acked    uint64
-	decided  time.Duration            // when the last attempt to get a decision began
-	underWay map[string]time.Duration // when each undecided change was first tried
+	mu        sync.Mutex
+	acked     uint64
+	decided   time.Duration            // when the last attempt to get a decision began
+	underWay  map[string]time.Duration // when each undecided change was first tried
+	withdrawn tree
 
 	ending                   atomic.Bool // start no new changes
 	publishers, readers      sync.WaitGroup
@@ -52,7 +60,7 @@ type Workload struct {
 
 // Start publishes the run's folder and sets everyone going.
 func Start(ctx context.Context, o Options) (*Workload, error) {
-	w := &Workload{Options: o, underWay: map[string]time.Duration{}}
+	w := &Workload{Options: o, underWay: map[string]time.Duration{}, withdrawn: tree{}}
 	if err := w.found(ctx, (*actor).firstTree); err != nil {
 		return nil, err
 	}
@@ -65,6 +73,19 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	}
 	w.publishers.Go(func() { w.actor("reverter").revert(publishing) })
 	w.publishers.Go(func() { w.actor("importer").importBulk(publishing) })
+	w.publishers.Go(func() { w.actor("indexer").reviseLists(publishing) })
+	w.publishers.Go(func() { w.actor("mover").moveSuites(publishing) })
+	if o.Takedowns {
+		w.publishers.Go(func() { w.actor("withdrawer").withdraw(publishing) })
+	}
+	if o.Unpinned {
+		for _, server := range w.Recorder.Mirrors {
+			w.readers.Go(func() { w.actor("unpinned "+server).readUnpinned(ctx, server) })
+		}
+	}
+	if o.OldBinary != "" {
+		w.readers.Go(func() { w.actor("old shell").script(ctx) })
+	}
 	for _, server := range w.servers() {
 		w.readers.Go(func() { w.actor(server).watch(ctx, server) })
 		w.readers.Go(func() { w.actor("cache of "+server).revalidate(ctx, server) })
@@ -159,6 +180,9 @@ type actor struct {
 func (w *Workload) actor(name string) *actor {
 	a := &actor{Workload: w, Rand: Choices(w.Recorder.Seed, name), name: name, cli: w.CLI}
 	a.cli.State = w.scratch("state")
+	if w.OldBinary != "" && slices.Contains([]string{"builder-1", "editor-1", "old shell"}, name) {
+		a.cli.Binary = w.OldBinary
+	}
 	return a
 }
 
