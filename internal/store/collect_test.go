@@ -171,7 +171,9 @@ func TestDiskLevelsOff(t *testing.T) {
 	s := open(t, Options{FS: testfs.Wrap(fs), minPack: 256 << 10})
 	defer kill(s)
 	// The catalog's size is fixed, and is large only beside so small a tree.
-	size := func() int64 { return fs.used("/") - fs.used("/data/store/catalog") - fs.used("/data/store/catalog.spare") }
+	size := func() int64 {
+		return fs.used("/") - fs.used("/data/store/catalog") - fs.used("/data/store/catalog.spare")
+	}
 	worst, _ := churn(t, s, size, 1000, 4000, 4, 1600)
 	if t.Logf("disk was at most %.2f times the distinct bytes", worst); worst > 1.3 {
 		t.Fail()
