@@ -26,7 +26,7 @@ func newCatCommand() *cobra.Command {
 			return err
 		}
 		flags.expected = paths
-		dieOnSignal()
+		restoreDefaultSignals()
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			if len(paths) > 1 {
 				if err := s.Prefetch(ctx, paths); err != nil {

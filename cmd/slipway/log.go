@@ -56,7 +56,8 @@ func newLogCommand() *cobra.Command {
 					err = l.row(func() any { return row }, func() string {
 						return strings.TrimSpace(fmt.Sprintf("%d  %s  %s  %s", row.Version, row.Published, l.quote(row.Publisher), l.quote(row.Message)))
 					})
-					if shown++; err != nil || shown == limit {
+					shown++
+					if err != nil || shown == limit {
 						return err
 					}
 				}

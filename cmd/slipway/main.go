@@ -40,7 +40,7 @@ func run(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	understood := false
+	argsValid := false
 	root := &cobra.Command{
 		Use:           "slipway",
 		Long:          overview,
@@ -49,7 +49,7 @@ func run(args []string) int {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-			understood = err == nil
+			argsValid = err == nil
 			if slices.Contains(servers, cmd.Name()) {
 				signal.Ignore(syscall.SIGHUP)
 			}
@@ -67,7 +67,7 @@ func run(args []string) int {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "slipway:", err)
-	if !understood {
+	if !argsValid {
 		fmt.Fprintf(os.Stderr, "Run \"%s --help\" for usage.\n", cmd.CommandPath())
 		err = fail.ErrUsage
 	}

@@ -74,7 +74,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 }
 
 func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
-	p := &publish.Publisher{Patience: timeout(), Logger: newWarner()}
+	p := &publish.Publisher{Patience: timeout(), Logger: newCommandLogger()}
 	if p.Repo, p.StateDir, err = repoAndState(); err != nil {
 		return nil, nil, err
 	}

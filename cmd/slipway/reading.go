@@ -73,11 +73,11 @@ func (f *readFlags) options() (session.Options, error) {
 		return session.Options{}, err
 	}
 	repo, err := config.LoadRepo(path)
-	return session.Options{Repo: repo, StateDir: stateDir(), Mirrors: f.mirrors, HTTPSOnly: f.httpsOnly, Timeout: timeout(), Logger: newWarner()}, err
+	return session.Options{Repo: repo, StateDir: stateDir(), Mirrors: f.mirrors, HTTPSOnly: f.httpsOnly, Timeout: timeout(), Logger: newCommandLogger()}, err
 }
 
-// newWarner returns the log of a command that a person runs: it leaves out the time.
-func newWarner() *slog.Logger {
+// newCommandLogger returns the log of a command that a person runs: it leaves out the time.
+func newCommandLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey {
 			return slog.Attr{}
@@ -123,7 +123,7 @@ func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *s
 // restoreDefaultSignals lets SIGINT and SIGTERM end the process at once. It is for a command
 // that has nothing to clean up, and that may be blocked writing its output, which cancelling a
 // context would not interrupt.
-func dieOnSignal() { signal.Reset(os.Interrupt, syscall.SIGTERM) }
+func restoreDefaultSignals() { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 // lister prints a long result, a line for each row.
 type lister struct {
@@ -135,7 +135,7 @@ type lister struct {
 
 // list runs produce with a lister on the command's output.
 func list(cmd *cobra.Command, nul bool, produce func(*lister) error) error {
-	dieOnSignal()
+	restoreDefaultSignals()
 	l := &lister{out: bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), terminal: isTerminal(cmd.OutOrStdout()), nul: nul}
 	if shared.json {
 		l.json = json.NewEncoder(l.out)

@@ -214,9 +214,9 @@ func FuzzBodies(f *testing.F) {
 	HandleMissing(mux, func(_ context.Context, _ Caller, _ string, ids []object.ID) ([]bool, error) {
 		return make([]bool, len(ids)), nil
 	})
-	HandleForetell(mux, func(context.Context, Caller, string, []Leaf) error { return nil })
+	HandleLeafHints(mux, func(context.Context, Caller, string, []Leaf) error { return nil })
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, path := range []string{publishPath, missingPath, foretellPath} {
+		for _, path := range []string{publishPath, missingPath, leafHintsPath} {
 			reply := httptest.NewRecorder()
 			mux.ServeHTTP(withDeadlines{reply}, httptest.NewRequest(http.MethodPost, "https://origin"+path, bytes.NewReader(body)))
 			if !json.Valid(reply.Body.Bytes()) {

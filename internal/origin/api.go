@@ -27,7 +27,7 @@ func (n *node) routes() http.Handler {
 	control.HandleMissing(mux, n.held)
 	control.HandleUpload(mux, n.upload)
 	control.Rebuild.Handle(mux, n.rebuild)
-	control.HandleForetell(mux, n.foretell)
+	control.HandleLeafHints(mux, n.foretell)
 	control.HandlePublish(mux, n.publish)
 	control.Settle.Handle(mux, n.settle)
 	control.CheckIn.Handle(mux, n.checkIn)

@@ -35,7 +35,8 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	upload := uploadName(command.By, command.Publish.ID)
 	defer r.leases.use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
-	if r.disk.noteFetch(err); err != nil {
+	r.disk.noteFetch(err)
+	if err != nil {
 		return err
 	}
 	r.leases.drop(upload)

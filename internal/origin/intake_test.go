@@ -78,7 +78,7 @@ func TestASilentPeerDoesNotHoldUpTheCallForAnotherUpload(t *testing.T) {
 	})
 }
 
-func TestFalseForetellingDoesNoHarm(t *testing.T) {
+func TestFalseLeafHintsDoNoHarm(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)
 		honest := change{Request: request{ID: begin(t, client)}, Files: files{"f": noise(1, 900_000)}}
@@ -89,7 +89,7 @@ func TestFalseForetellingDoesNoHarm(t *testing.T) {
 			first := control.Leaf{ID: r.ID}
 			leaves = append(leaves, first, control.Leaf{ID: r.ID, Before: first.Through()}, control.Leaf{ID: r.ID, Before: r.ID})
 		}
-		check(t, client.Foretell(t.Context(), honest.ID, leaves))
+		check(t, client.HintLeaves(t.Context(), honest.ID, leaves))
 		outcome, err := honest.Send(t.Context(), client)
 		check(t, err)
 		wantFiles(t, c.Nodes[0], outcome.Version, honest.Files)
@@ -122,7 +122,7 @@ func TestFollowersAreToldToKeepAnUploadUntilItIsDecided(t *testing.T) {
 			t.Errorf("during the upload, followers keep %q", kept)
 		}
 		_, err = client.Publish(t.Context(), paused.Request, testcluster.Sequence(changes))
-		check(t, errors.Join(err, client.Foretell(t.Context(), paused.ID, []control.Leaf{{}})))
+		check(t, errors.Join(err, client.HintLeaves(t.Context(), paused.ID, []control.Leaf{{}})))
 		if kept := uploadsKept(t, peer); len(kept) != 0 {
 			t.Errorf("after the publish, followers keep %q", kept)
 		}

@@ -75,7 +75,8 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 		options.KeepTimes = func(dir string) (bool, error) { return n.neverFilled(ctx, dir) }
 	}
 	storing := n.newShelver(ctx)
-	p.newNodes, p.newBytes = nil, 0
+	p.newNodes = nil
+	p.newBytes = 0
 	if !p.DryRun {
 		options.Put = func(node object.Object) error {
 			if len(p.newNodes) < fetch.MaxBatch {
@@ -85,7 +86,8 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 		}
 	}
 	result, err := tree.Apply(storing.ctx, p.permitted(storing.ctx), options)
-	if err = cmp.Or(storing.finish(), err); err == nil {
+	err = cmp.Or(storing.finish(), err)
+	if err == nil {
 		err = p.guardDeletes(ctx, head.Root, result.Deleted-renames.Count())
 	}
 	if slices.ContainsFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) }) {

@@ -59,7 +59,8 @@ func (n *node) followStanding(ctx context.Context) {
 		if status.Leading && led == 0 {
 			leading.Wait()
 			termCtx, cancel := context.WithCancel(ctx)
-			led, resign = status.Term, cancel
+			led = status.Term
+			resign = cancel
 			leading.Go(func() { n.lead(termCtx) })
 		}
 		select {
@@ -102,7 +103,8 @@ func (n *node) takeOffice(ctx context.Context) bool {
 				err = n.found(ctx)
 			}
 		}
-		if complain(ctx, err); err == nil {
+		complain(ctx, err)
+		if err == nil {
 			return true
 		}
 		delay.For(ctx, announceEvery)
@@ -127,7 +129,8 @@ func (n *node) announce(ctx context.Context, t *term) error {
 		return err
 	}
 	defer t.announcing.Release(1)
-	now, posted := time.Now(), n.board.State()
+	now := time.Now()
+	posted := n.board.State()
 	t.register.SetOrigins(n.originURLs())
 	t.register.Published(n.head().Version, now) // in case its publisher left before the commit
 	list, listDue := n.nextList(t, posted.Mirrors, now)
@@ -141,18 +144,21 @@ func (n *node) announce(ctx context.Context, t *term) error {
 		return err
 	}
 	n.mu.RLock()
-	signer, beat := n.state.Signer(), trust.Heartbeat{Repository: list.Repository, Version: n.state.Head().Version, KeySeq: n.state.Chain().Seq(), Time: now}
+	signer := n.state.Signer()
+	beat := trust.Heartbeat{Repository: list.Repository, Version: n.state.Head().Version, KeySeq: n.state.Chain().Seq(), Time: now}
 	n.mu.RUnlock()
 	var err error
 	if beatDue {
-		t.beatAt, err = now, signAndPost(beat, signer.SignHeartbeat, n.board.PostHeartbeat)
+		t.beatAt = now
+		err = signAndPost(beat, signer.SignHeartbeat, n.board.PostHeartbeat)
 	}
 	if listDue && err == nil {
 		// A list replaces only an earlier one, even if the last leader's clock ran a little ahead.
 		if ahead := posted.Mirrors.Time.Sub(now); ahead > -time.Second && ahead < time.Minute {
 			list.Time = posted.Mirrors.Time.Add(time.Second)
 		}
-		t.listsAt, err = now, signAndPost(list, signer.SignMirrors, n.board.PostMirrors)
+		t.listsAt = now
+		err = signAndPost(list, signer.SignMirrors, n.board.PostMirrors)
 	}
 	return err
 }

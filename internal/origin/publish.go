@@ -165,7 +165,8 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 			if result, known := p.decision(); known { // a retry overtook its original
 				return result
 			}
-			if verdict, err = p.judge(ctx, head); err == nil {
+			verdict, err = p.judge(ctx, head)
+			if err == nil {
 				err = p.pin(verdict)
 			}
 			if err != nil {
@@ -208,7 +209,8 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		})
 	}
 	group.Go(func() (err error) {
-		if verdict, err = p.judge(checking, n.head()); err != nil || verdict.Next == nil {
+		verdict, err = p.judge(checking, n.head())
+		if err != nil || verdict.Next == nil {
 			return err
 		}
 		n.patches.Prepare(n.head().Tree, verdict.Next.Tree)

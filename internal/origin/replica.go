@@ -156,7 +156,9 @@ func (r *replica) reconcile() (err error) {
 	defer r.reconciling.Unlock()
 	defer func() { r.trouble.Store(&err) }()
 	r.mu.RLock()
-	roots, head, chain := r.state.Roots(), r.state.Head(), r.state.Chain()
+	roots := r.state.Roots()
+	head := r.state.Head()
+	chain := r.state.Chain()
 	r.mu.RUnlock()
 
 	for seq := r.board.Chain().Seq() + 1; seq <= chain.Seq(); seq++ {

@@ -51,7 +51,7 @@ type Origin interface {
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
-	Foretell(ctx context.Context, request string, leaves []control.Leaf) error
+	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }

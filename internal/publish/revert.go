@@ -96,7 +96,8 @@ func (u *undoing) read(ctx context.Context, in input) error {
 	}
 	defer head.Close()
 
-	from, to := head.Root().Tree, named.Root().Tree
+	from := head.Root().Tree
+	to := named.Root().Tree
 	if !u.Since {
 		from = named.Root().Tree
 		if to, err = parentTree(ctx, named); err != nil {

@@ -161,7 +161,7 @@ func (l *batcher) dispatch() error {
 			return err
 		}
 		if leaves := b.leaves; len(leaves) > 0 {
-			go func() { _ = l.origin.Foretell(l.hintCtx, ticket.ID, leaves) }() // failing does no harm
+			go func() { _ = l.origin.HintLeaves(l.hintCtx, ticket.ID, leaves) }() // failing does no harm
 		}
 		l.batches <- b
 		return nil

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-const foretellPath = "/v1/foretell"
+const leafHintsPath = "/v1/foretell"
 
 // A Leaf is a node at the bottom of a file's chunk list, in its place in the file.
 type Leaf struct {
@@ -20,24 +20,25 @@ type Leaf struct {
 // Through names the file's content from its start to the end of this leaf.
 func (l Leaf) Through() object.ID { return object.Sum(slices.Concat(l.Before[:], l.ID[:])) }
 
-// Foretell lets the origin hash files while the rest of a request is uploaded.
-// The leaves may come in any order. It is only a hint, so a failure does no harm.
-func (c *Client) Foretell(ctx context.Context, request string, leaves []Leaf) error {
+// HintLeaves tells the origin the order of some uploaded chunks in their files, so that it can
+// check the files' hashes while the rest of a request is uploaded. The leaves may come in any
+// order. A failure does no harm.
+func (c *Client) HintLeaves(ctx context.Context, request string, leaves []Leaf) error {
 	for batch := range slices.Chunk(leaves, MaxIDs/2) {
 		var ids []object.ID
 		for _, leaf := range batch {
 			ids = append(ids, leaf.ID, leaf.Before)
 		}
-		if err := c.do(ctx, withRequest(foretellPath, request), fromIDs(ids), &None{}); err != nil {
+		if err := c.do(ctx, withRequest(leafHintsPath, request), fromIDs(ids), &None{}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// HandleForetell serves [Client.Foretell].
-func HandleForetell(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, leaves []Leaf) error) {
-	handle(mux, foretellPath, func(r *http.Request, from Caller) (any, error) {
+// HandleLeafHints serves [Client.HintLeaves].
+func HandleLeafHints(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, leaves []Leaf) error) {
+	handle(mux, leafHintsPath, func(r *http.Request, from Caller) (any, error) {
 		ids, err := readIDs(r.Body, 2)
 		if err != nil {
 			return nil, err
