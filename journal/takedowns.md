@@ -21,12 +21,13 @@ Setting a count to zero is wrong if something else points to that very object, a
 versions once, and then the order erases nothing. That search is the only cost that follows the tree. Publishes wait only for the part that covers versions made meanwhile.
 
 **Measured** on one machine, on loopback and tmpfs: three origin nodes, five mirrors, 200,000 small files and a bad one of 100 MB, under four readers and back-to-back publishes.
-A mirror gave 451 0.8 s after the command began. None of 102,816 reads of other files failed, and the slowest of 241 publishes took 213 ms (median 108). It was not measured on 2M files or on spinning disks.
+A mirror gave 451 0.8 s after the command began. None of 102,816 reads of other files failed, and the slowest of 241 publishes took 213 ms (median 108). With three mirrors and a tree of four files, all six servers had erased it within 0.8 s. It was not measured on 2M files or on spinning disks.
 
 What went wrong on the way:
 
 - Shredding during recovery, before the trees were counted again, took shared chunks for unshared. The test that loses the index found it. Nothing is shredded while any held tree is uncounted.
 - A follower that is behind meets the entry that adds the file before the one that takes it down, and no peer has the bytes. It asks its peers for their orders when a fetch is refused.
+- The check of an apt index's date read the old file, so an index that was taken down could never be replaced. Only a real run showed it.
 - The other way round, a follower could seal a file published after a lift, and then apply the order and erase it. So it gets the orders that a tree was judged under before the tree.
 
 A client with the file in its disk cache never asks for the bytes, and `--version N` never asks for `/head`. So every reply carries the orders' serial, in a header that is absent until the first order.

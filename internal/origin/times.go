@@ -47,6 +47,9 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 	if !isRelease || p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
 		return nil
 	}
+	if old, _ := c.Old.Ref(); p.node.store.Withdrawn(old) {
+		return nil // its date went with its bytes
+	}
 	current, err := p.node.releaseDate(ctx, c.Old)
 	if err != nil {
 		return awaitRepair(err)

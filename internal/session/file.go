@@ -93,7 +93,8 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 	if from >= to {
 		return nil
 	}
-	return f.session.unlessTakenDown(f.ctx, []manifest.Item{f.item}, func() error { return read(from, to) })
+	unnamed := []manifest.Item{{Entry: f.item.Entry}} // callers add the path to errors
+	return f.session.unlessTakenDown(f.ctx, unnamed, func() error { return read(from, to) })
 }
 
 func (f *File) newStream(behind uint64) *stream {

@@ -103,13 +103,21 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
 }
 
+// refusalOf names the file that an order is about, if it has a path.
+func refusalOf(file manifest.Item, order error) error {
+	if file.Path == "" {
+		return order
+	}
+	return fmt.Errorf("%q: %w", file.Path, order)
+}
+
 // unlessTakenDown runs a read of some files. If an order is in force against one,
 // or is why the read failed, it returns that order.
 func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, read func() error) error {
 	orders := s.takedowns(ctx)
 	for _, file := range files {
 		if err := orders.Check(file.Sum); err != nil {
-			return fmt.Errorf("%q: %w", file.Path, err)
+			return refusalOf(file, err)
 		}
 	}
 	cause := read()
@@ -119,7 +127,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	orders = s.takedowns(ctx)
 	for _, file := range files {
 		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
-			return fmt.Errorf("%q: %w", file.Path, err)
+			return refusalOf(file, err)
 		}
 	}
 	return cause
