@@ -67,7 +67,7 @@ func (r *Register) arrange(now time.Time) {
 		if r.listening(now) {
 			region.keepSeeds()
 		} else {
-			region.chooseSeeds(now)
+			region.chooseSeeds(r.groupSize, now)
 		}
 	}
 	r.mesh = next

@@ -43,6 +43,9 @@ type simulated struct {
 	next    time.Time
 }
 
+// groupSize lets a world of a few hundred relays have more strong ones than seeds, as a large fleet has.
+const groupSize = 12
+
 var regionRTTs = []time.Duration{10 * time.Millisecond, 90 * time.Millisecond, 150 * time.Millisecond}
 
 // newWorld has n relays, 45%, 35% and 20% of them in the three regions. Three in seven are fast.
@@ -72,6 +75,7 @@ func (w *world) elect() {
 		told = w.register.Told()
 	}
 	w.register = NewRegister([]string{"http://origin"}, trust.Root{Version: w.version, Stamp: w.now.Unix()}, told, w.now)
+	w.register.groupSize = groupSize
 }
 
 func (w *world) publish() {
@@ -392,4 +396,28 @@ func TestAFewOutliersMakeNoRegion(t *testing.T) {
 		t.Error("an outlier is a seed")
 	}
 	w.wantNoHole()
+}
+
+func TestEveryStrongRelayOfASmallRegionIsASeedAndADeathCostsLittle(t *testing.T) {
+	w := newWorld(t, 250)
+	w.register.groupSize = maxGroupSize
+	w.run(time.Minute)
+	for _, m := range w.mirrors {
+		if m.fast == m.Share.Empty() {
+			t.Errorf("%s is fast: %v, and has share %v", m.name, m.fast, m.Share)
+		}
+	}
+	w.seeds()[0].dead = true
+	w.run(time.Minute, func() {
+		var fetched float64
+		for _, m := range w.seeds() {
+			fetched += m.Share.Width
+		}
+		if fetched < seedGroups-0.2 || fetched > seedGroups+1 {
+			t.Fatalf("the seeds fetch %.1f copies", fetched)
+		}
+	})
+	if least, most := copies(w.seeds()); least != seedGroups || most != seedGroups {
+		t.Errorf("they end up fetching %d to %d copies", least, most)
+	}
 }

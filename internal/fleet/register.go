@@ -29,8 +29,9 @@ const (
 
 // Register is the leader's record of the fleet. It is safe for concurrent use.
 type Register struct {
-	started time.Time
-	head    trust.Root // the origin's newest version at that time
+	groupSize int // the most seeds in a group
+	started   time.Time
+	head      trust.Root // the origin's newest version at that time
 
 	mu      sync.Mutex
 	origins []string
@@ -52,7 +53,7 @@ type Register struct {
 // NewRegister starts a register. origins are the origin nodes' public URLs, head
 // is the newest version, and told is what the last leader's register had.
 func NewRegister(origins []string, head trust.Root, told Told, now time.Time) *Register {
-	return &Register{started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
+	return &Register{groupSize: maxGroupSize, started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
 }
 
 // SetOrigins follows a change in the origin's membership.

@@ -11,8 +11,9 @@ const (
 	// seedGroups is how many copies of each version the origin sends. Each group
 	// of seeds fetches one between them.
 	seedGroups = 3
-	// groupSize is the most seeds in a group.
-	groupSize = 12
+	// maxGroupSize is the most seeds in a group: about one for each object of a routine
+	// change. With fewer, the seeds' uplinks hold a large region up.
+	maxGroupSize = 64
 	// handoverTime is the longest that a seed keeps an arc for the sake of one
 	// that has yet to take it up.
 	handoverTime = 3 * checkInEvery / 2
@@ -40,7 +41,7 @@ func (g *region) keepSeeds() {
 
 // chooseSeeds shares out the arcs of the region's groups among its strong
 // relays, and moves as few as it can.
-func (g *region) chooseSeeds(now time.Time) {
+func (g *region) chooseSeeds(groupSize int, now time.Time) {
 	count := min(len(g.strong), groupSize*len(g.groups))
 	var arcs []Share
 	for i, group := range g.groups {

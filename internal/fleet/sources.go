@@ -10,7 +10,7 @@ import (
 
 const (
 	// sourceCount is how many relays a mirror is told of. It follows the first
-	// dozen or so, and has the rest to replace those that fail it.
+	// few, and has the rest to replace those that fail it.
 	sourceCount = 24
 	// treeSourceCount is how many a mirror outside the mesh can use.
 	treeSourceCount = 3

@@ -20,7 +20,7 @@ import (
 // drawnRelays is how many candidates a mirror picks for itself from the signed list.
 const drawnRelays = 12
 
-// sources are the servers that a mirror fetches from. Its peers are a dozen of
+// sources are the servers that a mirror fetches from. Its peers are some of
 // the candidates, and the origin's nodes are its last resort.
 type sources struct {
 	pool       *fetch.Pool

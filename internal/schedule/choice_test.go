@@ -146,7 +146,7 @@ func TestASlowLinkHasFewPeers(t *testing.T) {
 func TestPeersThatFailLieOrAreSlowLoseTheirPlacesForAWhile(t *testing.T) {
 	b := newBench(t)
 	for i, name := range candidates(manyPeers) {
-		b.peer(name, near+time.Duration(i/9)*time.Duration(i)*far) // the last three are slow
+		b.peer(name, near+time.Duration(i/(manyPeers-3))*time.Duration(i)*far) // the last three are slow
 	}
 	b.Source("0").Lied(b.now)
 	b.Source("1").Failed(b.now.Add(-time.Second))
@@ -156,7 +156,7 @@ func TestPeersThatFailLieOrAreSlowLoseTheirPlacesForAWhile(t *testing.T) {
 	for _, step := range []struct {
 		after  time.Duration
 		rested []string
-	}{{0, []string{"0", "1", "11"}}, {time.Minute, []string{"0", "11"}}, {10 * time.Minute, []string{"0"}}, {2 * time.Hour, nil}} {
+	}{{0, []string{"0", "1", "8"}}, {time.Minute, []string{"0", "8"}}, {10 * time.Minute, []string{"0"}}, {2 * time.Hour, nil}} {
 		p.Review(nil, b.now.Add(step.after))
 		chosen := p.Choose(candidates(24), gigabit)
 		rested := slices.DeleteFunc(candidates(manyPeers), func(name string) bool { return slices.Contains(chosen, name) })

@@ -13,7 +13,7 @@ const (
 	// A mirror has manyPeers, so that some always hold what it lacks and none
 	// matters much. A link under slowLink (25 Mbit/s) is filled by fewPeers, and
 	// would only spend more of itself on offers.
-	manyPeers = 12
+	manyPeers = 9
 	fewPeers  = 4
 	slowLink  = units.Rate(3e6)
 
