@@ -179,7 +179,7 @@ func (s *bench) timeGets() float64 {
 // 3,000. Run it with -benchtime 1x.
 func BenchmarkChurn(b *testing.B) {
 	fs := plainFS()
-	s := open(b, Options{FS: testfs.Wrap(fs)})
+	s := open(b, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 	defer kill(s)
 	worst, put := churn(b, s, func() int64 { return fs.used("/") }, 20_000, 10_000, 40, 3000)
 	b.ReportMetric(worst, "disk/distinct")

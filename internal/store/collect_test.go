@@ -107,7 +107,7 @@ func TestFreeingCostsWhatExpired(t *testing.T) {
 			content[fmt.Sprintf("%d/%d/%d", i/100, i/10%10, i%10)] = noise(i, 100)
 		}
 		fs := newFaultFS()
-		s := open(t, Options{FS: testfs.Wrap(fs)})
+		s := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 		defer kill(s)
 		publish(t, s, 1, build(t, content))
 		content["0/0/0"] = nil
@@ -168,7 +168,7 @@ func plainBytes(t fataler, s *Store) (bytes int64) {
 func TestDiskLevelsOff(t *testing.T) {
 	t.Parallel()
 	fs := plainFS()
-	s := open(t, Options{FS: testfs.Wrap(fs), minPack: 256 << 10})
+	s := open(t, setup{Options{FS: testfs.Wrap(fs)}, 256 << 10})
 	defer kill(s)
 	// The catalog's size is fixed, and is large only beside so small a tree.
 	size := func() int64 {
@@ -186,7 +186,7 @@ func TestRestartsLeaveFewPacks(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
 	for version := 1; version <= 2*maxSmallPacks; version++ {
-		s := open(t, Options{FS: testfs.Wrap(fs)})
+		s := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 		publish(t, s, uint64(version), build(t, files{"f": noise(version, 10)}))
 		check(t, errors.Join(s.Collect(ctx), s.Verify(ctx, func(Problem) {}), s.Close()))
 		if packs, runs := storeFiles(t, fs, "packs", ""), storeFiles(t, fs, "index", ".run"); len(packs) > maxSmallPacks || len(runs) > 10 {

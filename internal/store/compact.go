@@ -32,7 +32,7 @@ func (s *Store) compact(ctx context.Context) error {
 	}
 	s.mu.Unlock()
 	var moved int64
-	for _, victim := range chooseVictims(states, full, s.options.minPack/2) {
+	for _, victim := range chooseVictims(states, full, s.minPack/2) {
 		// Give space back before taking more: the reserve is one pack's worth.
 		if victim.Live > 0 && (full || moved+victim.Live > s.packSize()) {
 			if err := s.removeDead(); err != nil {

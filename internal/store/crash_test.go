@@ -65,11 +65,11 @@ func (p promises) clone() promises {
 }
 
 // run gives each step to do, which must return only once the step has succeeded.
-func (h *history) run(o Options, do func(step func() error)) {
+func (h *history) run(o setup, do func(step func() error)) {
 	h.promise(func() { h.promises = promises{kept: map[uint64]bool{}} })
 	var s *Store
 	reopen := func() (err error) {
-		s, err = Open("/data/store", o)
+		s, err = openSized("/data/store", o.Options, o.minPack)
 		return err
 	}
 	do(reopen)
@@ -147,7 +147,7 @@ func (a at) Fatalf(format string, args ...any) {
 
 func TestPowerCutBeforeEveryWrite(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]func(vfs.FS) Options{"few checkpoints": roomy, "many checkpoints": tiny} {
+	for name, options := range map[string]func(vfs.FS) setup{"few checkpoints": roomy, "many checkpoints": tiny} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			type crash struct {
@@ -220,7 +220,7 @@ func TestFailureOfEveryWrite(t *testing.T) {
 func TestFailedSyncThatLosesAnObject(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
-	s, tr := open(t, Options{FS: testfs.Wrap(fs)}), release(t, 1)
+	s, tr := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize}), release(t, 1)
 	defer kill(s)
 	check(t, putAll(s, tr))
 	fs.onWrites(func(op, _ string) error {
@@ -237,7 +237,7 @@ func TestFailedSyncThatLosesAnObject(t *testing.T) {
 		t.Fatal("acknowledged a version whose objects were dropped")
 	}
 	publish(t, s, 1, tr)
-	after := open(t, Options{FS: testfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}))})
+	after := open(t, setup{Options{FS: testfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}))}, minPackSize})
 	defer kill(after)
 	wantOnly(t, after, tr)
 }
@@ -245,7 +245,7 @@ func TestFailedSyncThatLosesAnObject(t *testing.T) {
 func TestSmallCommitSyncsTwice(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
-	s := open(t, Options{FS: testfs.Wrap(fs)})
+	s := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 	defer kill(s)
 	publish(t, s, 1, release(t, 1))
 	var synced []string

@@ -221,7 +221,7 @@ func TestReadErrorsDeleteNothing(t *testing.T) {
 func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
-	s, honest := open(t, Options{FS: testfs.Wrap(fs)}), object.New([]byte("honest"))
+	s, honest := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize}), object.New([]byte("honest"))
 	check(t, s.Put(honest))
 	forged := honest.Record
 	forged.Data = []byte("forged")
@@ -232,7 +232,7 @@ func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	check(t, errors.Join(s.Put(object.New(frame.Bytes)), s.Close(), fs.RemoveAll("/data/store/index")))
 	rewrite(t, fs, "/data/store/packs/00000001.pack", func(b []byte) []byte { b[outerStart] ^= 1; return b })
 
-	s = open(t, Options{FS: testfs.Wrap(fs)})
+	s = open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 	defer kill(s)
 	if r, err := s.Record(honest.ID, nil); err != nil || string(r.Data) != "honest" {
 		t.Fatalf("got %q, %v", r.Data, err)

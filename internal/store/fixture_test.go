@@ -42,18 +42,24 @@ func wantErr(t fataler, err, kind error) {
 	}
 }
 
+// A setup is how a test opens its store.
+type setup struct {
+	Options
+	minPack int64
+}
+
 // tiny makes packs roll and checkpoints fall due after a few objects.
-func tiny(fs vfs.FS) Options {
-	return Options{FS: testfs.Wrap(fs), MemoryBudget: 16 << 10, minPack: 8 << 10}
+func tiny(fs vfs.FS) setup {
+	return setup{Options{FS: testfs.Wrap(fs), MemoryBudget: 16 << 10}, 8 << 10}
 }
 
 // roomy starts no background checkpoint in a small test, so that the order of
 // writes is the same in every run.
-func roomy(fs vfs.FS) Options { return Options{FS: testfs.Wrap(fs), minPack: 8 << 10} }
+func roomy(fs vfs.FS) setup { return setup{Options{FS: testfs.Wrap(fs)}, 8 << 10} }
 
-func open(t fataler, o Options) *Store {
+func open(t fataler, o setup) *Store {
 	t.Helper()
-	s, err := Open("/data/store", o)
+	s, err := openSized("/data/store", o.Options, o.minPack)
 	check(t, err)
 	return s
 }

@@ -132,7 +132,7 @@ func (t *packTable) close() (err error) {
 }
 
 func (s *Store) packSize() int64 {
-	return min(max(s.packs.bytes.Load()/64, s.options.minPack), maxPackSize)
+	return min(max(s.packs.bytes.Load()/64, s.minPack), maxPackSize)
 }
 
 // A packWriter appends to one pack at a time. The store has several, so that bulk loads can

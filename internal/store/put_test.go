@@ -23,7 +23,7 @@ func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 	t.Parallel()
 	testnet.Bubble(t, func(t *testing.T) {
 		fs := newFaultFS()
-		s, tr := open(t, Options{FS: testfs.Wrap(fs)}), release(t, 1)
+		s, tr := open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize}), release(t, 1)
 		var writes, bytes int
 		fs.onWrites(func(op, name string) error {
 			if op == "write" && strings.HasSuffix(name, ".pack") {
@@ -42,7 +42,7 @@ func TestWriterSharesWritesAndTheyReplay(t *testing.T) {
 		}
 		wantOnly(t, s, tr)
 		kill(s)
-		s = open(t, Options{FS: testfs.Wrap(fs)})
+		s = open(t, setup{Options{FS: testfs.Wrap(fs)}, minPackSize})
 		defer kill(s)
 		wantOnly(t, s, tr)
 	})

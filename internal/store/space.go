@@ -40,7 +40,7 @@ func (s *Store) shrinkIndex() error {
 			return err
 		}
 	}
-	if s.index.Size() <= s.leanIndexSize()+s.options.minPack/16 {
+	if s.index.Size() <= s.leanIndexSize()+s.minPack/16 {
 		return nil
 	}
 	return wrapStep("shrink the index", s.withReserve(s.index.MergeAll))

@@ -37,15 +37,15 @@ func fill(t fataler, s *Store) (taken []*tree, refused *tree) {
 func TestFullStoreServesAndRecovers(t *testing.T) {
 	t.Parallel()
 	const room = 1 << 20
-	for name, limit := range map[string]func(*faultFS, *Options){
-		"disk":  func(fs *faultFS, _ *Options) { fs.capacity = room },
-		"limit": func(_ *faultFS, o *Options) { o.DiskLimit = room },
+	for name, limit := range map[string]func(*faultFS, *setup){
+		"disk":  func(fs *faultFS, _ *setup) { fs.capacity = room },
+		"limit": func(_ *faultFS, o *setup) { o.DiskLimit = room },
 	} {
 		for _, restart := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				fs := plainFS()
-				o := Options{FS: testfs.Wrap(fs), minPack: 64 << 10}
+				o := setup{Options{FS: testfs.Wrap(fs)}, 64 << 10}
 				limit(fs, &o)
 				s := open(t, o)
 				taken, refused := fill(t, s)
@@ -103,7 +103,7 @@ func TestDeadPacksGoWithNoRoomForACheckpoint(t *testing.T) {
 func TestFullDiskKeepsItsCapacity(t *testing.T) {
 	t.Parallel()
 	fs := &faultFS{MemFS: vfs.NewMem(), capacity: 400 << 10}
-	s := open(t, Options{FS: testfs.Wrap(fs), minPack: 32 << 10})
+	s := open(t, setup{Options{FS: testfs.Wrap(fs)}, 32 << 10})
 	defer kill(s)
 	var held []int64 // each time that it was full
 	for n := 1; len(held) < 10; n++ {
@@ -133,7 +133,7 @@ func TestFullDiskKeepsItsCapacity(t *testing.T) {
 func TestVersionsExpireOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 	t.Parallel()
 	fs := plainFS()
-	o := Options{FS: testfs.Wrap(fs), minPack: 64 << 10}
+	o := setup{Options{FS: testfs.Wrap(fs)}, 64 << 10}
 	s := open(t, o)
 	kept := release(t, 1)
 	publish(t, s, 1, build(t, files{"big": noise(1, 100_000), "bigger": noise(2, 200_000)}))

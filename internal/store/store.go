@@ -72,8 +72,6 @@ type Options struct {
 	MemoryBudget units.Bytes
 	// FS is the file system; by default [OS].
 	FS FS
-
-	minPack int64 // overrides minPackSize in tests
 }
 
 // Store is one process's hold on a store folder. All its methods are safe for
@@ -82,6 +80,7 @@ type Options struct {
 // Locks are taken in the order of the fields below.
 type Store struct {
 	options    Options
+	minPack    int64
 	log        *slog.Logger
 	dir        disk.Dir
 	packDir    disk.Dir
@@ -133,8 +132,11 @@ type Store struct {
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
 // the work since the last checkpoint; with a lost index it reads every pack.
-func Open(dir string, o Options) (*Store, error) {
-	s := newStore(dir, o)
+func Open(dir string, o Options) (*Store, error) { return openSized(dir, o, minPackSize) }
+
+// openSized is Open with the size below which no pack is closed.
+func openSized(dir string, o Options, minPack int64) (*Store, error) {
+	s := newStore(dir, o, minPack)
 	if err := s.open(); err != nil {
 		s.shut()
 		return nil, fmt.Errorf("open store %s: %w", dir, errors.Join(err, s.release()))
@@ -142,12 +144,12 @@ func Open(dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-func newStore(dir string, o Options) *Store {
+func newStore(dir string, o Options, minPack int64) *Store {
 	const tableEntryBytes = 128 // in a map, at its average load
-	o.minPack = cmp.Or(o.minPack, minPackSize)
 	budget := int(cmp.Or(o.MemoryBudget, 32<<20))
 	s := &Store{
 		options:    o,
+		minPack:    minPack,
 		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		dir:        disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir},
 		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
@@ -174,7 +176,7 @@ func (s *Store) open() (err error) {
 	s.lock = lock
 	s.reserve = disk.OpenReserve(s.dir)
 	var skipped int
-	if s.catalog, skipped, err = catalog.Open(s.dir, s.options.minPack/4); err != nil {
+	if s.catalog, skipped, err = catalog.Open(s.dir, s.minPack/4); err != nil {
 		return err
 	}
 	if skipped > 0 {

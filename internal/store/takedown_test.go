@@ -62,18 +62,18 @@ func (b banned) wantErased(t *testing.T, s *Store) {
 
 func TestWithdrawnBytesLeaveThePacksAndSharedOnesStay(t *testing.T) {
 	b := newBanned(t)
-	for name, between := range map[string]func(*Store, Options) *Store{
-		"at once": func(s *Store, _ Options) *Store { return s },
-		"after a crash": func(s *Store, o Options) *Store {
+	for name, between := range map[string]func(*Store, setup) *Store{
+		"at once": func(s *Store, _ setup) *Store { return s },
+		"after a crash": func(s *Store, o setup) *Store {
 			kill(s)
 			return open(t, o)
 		},
-		"after the index is lost": func(s *Store, o Options) *Store {
+		"after the index is lost": func(s *Store, o setup) *Store {
 			check(t, s.index.Forget())
 			kill(s)
 			return open(t, o)
 		},
-		"after they arrive again": func(s *Store, _ Options) *Store {
+		"after they arrive again": func(s *Store, _ setup) *Store {
 			check(t, s.Erase(ctx))
 			check(t, putAll(s, b.tree))
 			return s
