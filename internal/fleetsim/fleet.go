@@ -207,6 +207,9 @@ func (f *Fleet) SetFault(i int, fault Fault) {
 	}
 }
 
+// SlowDown cuts the link to mirror i to a rate.
+func (f *Fleet) SlowDown(i int, rate units.Rate) { f.mirrors[i].down.rate = float64(rate) }
+
 // PauseOrigin stops the origin's link for a while.
 func (f *Fleet) PauseOrigin(d time.Duration) { f.origins[0].up.free = f.elapsed + d }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
@@ -143,4 +145,21 @@ func TestAFleetThatStartsAtOnceSparesTheOrigin(t *testing.T) {
 	t.Parallel()
 	f := New(Options{Mirrors: evenFleet(), Loss: 1, Seed: 1})
 	expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+10*time.Second, 5)
+}
+
+func TestALinkThatHasSlowedIsNotFilledTwice(t *testing.T) {
+	for _, rate := range []units.Rate{10 * mbit, mbit} {
+		t.Run(rate.String(), func(t *testing.T) {
+			relay := Spec{Link: 10 * Fast, Relay: true}
+			f := settled(t, []Spec{relay, relay, relay, {Link: 10 * Fast}})
+			f.SlowDown(3, rate)
+			r := f.Spread(Routine, 5*time.Minute, 0)
+			floor := time.Duration(Routine / float64(rate) * float64(time.Second))
+			received := float64(f.mirrors[3].received) / Routine
+			t.Logf("took %v for a floor of %v, and %.2f times the bytes", r.Lag(1), floor, received)
+			if r.Lag(1) > floor*12/10+5*time.Second || received > 1.1 {
+				t.Fail()
+			}
+		})
+	}
 }

@@ -9,6 +9,9 @@ import (
 const (
 	// lateFactor is how many times its expected length a request may take.
 	lateFactor = 1.5
+	// A link that needs longer than overload for many requests has slowed down. Those
+	// that were released would crawl beside their replacements, so they are cancelled.
+	overload = 3 * time.Second
 	// stallTime is how long a source that has stopped answering is passed over.
 	stallTime = 2 * time.Second
 	// A server that says it is busy with nothing of ours in hand is left alone for
@@ -150,6 +153,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		outstanding += r.owed()
 	}
 	queue := timeFor(outstanding, s.window.rate())
+	overloaded := queue > overload && len(s.requests) > firstLimit
 
 	for _, r := range s.requests {
 		if r.cancelled || r.Complete() {
@@ -170,7 +174,8 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		}
 		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Job.Wait
 		givenUp := r.Job.abandoned&r.Source.bit != 0
-		if r.Idle || givenUp || (r.state != onTime && !r.needed()) {
+		crowding := overloaded && r.state == released && 2*r.received < r.bytes
+		if r.Idle || givenUp || crowding || (r.state != onTime && !r.needed()) {
 			r.cancelled = true
 			cancel = append(cancel, r)
 		}

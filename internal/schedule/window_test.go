@@ -97,7 +97,7 @@ func TestASampleLowersTheRateOnlyIfMoreWasToBeHad(t *testing.T) {
 	}
 }
 
-func TestLateRequestsCorrectTheFirstGuess(t *testing.T) {
+func TestASlowLinkCorrectsTheFirstGuess(t *testing.T) {
 	b := newBench(t)
 	b.peer("near", near)
 	b.want(1, coldRequest)
@@ -141,4 +141,15 @@ func TestAPauseStopsRequests(t *testing.T) {
 	b.expect(len(b.pass(time.Second).Start) == 0, "one started")
 	b.Pause(false)
 	b.one()
+}
+
+func TestALinkThatHasSlowedDropsTheRequestsThatWereReplaced(t *testing.T) {
+	b := onLink(t, gigabit)
+	for _, name := range candidates(3) {
+		b.peer(name, near)
+	}
+	b.want(40, object.MaxSize)
+	b.next()
+	cancelled := b.pass(10*longSample, b.trickle(megabit)).Cancel
+	b.expect(len(cancelled) >= firstLimit, "%d of %d were cancelled", len(cancelled), len(b.requests))
 }
