@@ -20,7 +20,7 @@ const fewestSimulated = 20
 
 func newSimulateCommand() *cobra.Command {
 	var sizes []int
-	var o fleetsim.Options
+	o := fleetsim.Options{Large: 1e9}
 	var publishes int
 	cmd := &cobra.Command{
 		Use:     "simulate [SCENARIO...]",
@@ -36,10 +36,11 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().IntSliceVar(&sizes, "mirrors", []int{60}, "the `sizes` of the fleets")
 	cmd.Flags().IntVar(&publishes, "publishes", 5, "how many routine changes to measure")
 	cmd.Flags().Float64Var(&o.Loss, "loss", 1, "a `factor` for the paths' random loss")
+	cmd.Flags().Var(&o.Large, "large", "the `size` of a large change")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 1, "the seed of everything random")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		if slices.Min(sizes) < fewestSimulated || publishes < 1 || o.Loss < 0 {
-			return errors.New("it takes at least 20 mirrors, one publish and a loss of 0")
+		if slices.Min(sizes) < fewestSimulated || publishes < 1 || o.Loss < 0 || o.Large == 0 {
+			return errors.New("it takes at least 20 mirrors, one publish, one byte and a loss of 0")
 		}
 		var rows []*string
 		var running sync.WaitGroup

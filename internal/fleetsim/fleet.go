@@ -75,6 +75,8 @@ type Options struct {
 	Mirrors []Spec
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
+	// Large is the size of the change in the scenarios "large" and "cold".
+	Large units.Bytes
 	// Trickle is what a Trickling relay sends to all its followers; by default 600 kB/s.
 	Trickle units.Rate
 	Seed    uint64

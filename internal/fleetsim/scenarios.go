@@ -9,7 +9,6 @@ import (
 const (
 	Routine = 10e6
 	small   = 1e6
-	large   = 1e9
 )
 
 // Scenario is something that happens to a new fleet.
@@ -33,12 +32,12 @@ var Scenarios = []Scenario{
 		f.Run(20 * time.Second)
 		return f.repeat(1, Routine)
 	}},
-	{"large", "a change of 1 GB", func(f *Fleet, _ int) Result {
+	{"large", "a large change", func(f *Fleet, _ int) Result {
 		f.Settle()
-		return f.Spread(large, 10*time.Minute, 0)
+		return f.Spread(int(f.options.Large), 10*time.Minute, 0)
 	}},
-	{"cold", "every mirror starts at once, and copies 1 GB", func(f *Fleet, _ int) Result {
-		return f.Spread(large, 10*time.Minute, 0)
+	{"cold", "every mirror starts at once, and copies as much", func(f *Fleet, _ int) Result {
+		return f.Spread(int(f.options.Large), 10*time.Minute, 0)
 	}},
 	{"frozen", "a tenth of the fast mirrors freeze as a routine change is published", func(f *Fleet, _ int) Result {
 		f.Settle()
