@@ -41,6 +41,7 @@ func (l *lane) upgrade() {
 func (l *lane) upgradeOrigin() {
 	leaderFirst := l.Seed/2%2 == 0
 	waiting := slices.Clone(l.members)
+	l.spare.Path = l.Binary // the earlier release can't join afterwards
 	for len(waiting) > 0 {
 		nodes := slices.DeleteFunc(l.shuffled(true), func(n *node) bool { return !slices.Contains(waiting, n) })
 		if !leaderFirst {
