@@ -122,6 +122,9 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	if r.load, err = workload.Start(ctx, load); err != nil {
 		return err
 	}
+	viewing, stopViewing := context.WithCancel(ctx)
+	defer stopViewing()
+	go r.keepViews(viewing)
 	if r.UpgradeFrom != "" {
 		r.lane(ctx, "upgrade").upgrade()
 		r.Length += r.recorder.Now()
