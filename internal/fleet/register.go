@@ -133,6 +133,9 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 		if !m.Advised {
 			advice.Sources = r.sourcesFor(m)
 		}
+		if m.Mesh && m.Relay && r.seedsHeard() < seedGroups {
+			advice.Next = checkInSoon // it may be needed
+		}
 		return advice
 	}
 	advice.Sources = r.sourcesFor(m)
@@ -154,7 +157,20 @@ func (r *Register) advise(m *member, now time.Time) Advice {
 
 // listening reports whether the register is new to a fleet that is running. It
 // has heard from few mirrors, and advice for those alone would break up a mesh that works.
-func (r *Register) listening(now time.Time) bool { return r.inherited && !r.Settled(now) }
+// There is no such mesh if too few are unheard to make up for the seeds that are missing.
+func (r *Register) listening(now time.Time) bool {
+	return r.inherited && !r.Settled(now) && r.seedsHeard()+len(r.unheard) >= seedGroups
+}
+
+// seedsHeard counts the mirrors that say they have a share.
+func (r *Register) seedsHeard() (count int) {
+	for _, m := range r.sorted {
+		if !m.Share.Empty() {
+			count++
+		}
+	}
+	return count
+}
 
 // Forget drops a mirror whose key has been revoked.
 func (r *Register) Forget(name string) {

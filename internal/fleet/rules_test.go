@@ -257,3 +257,16 @@ func TestWhatChangesDuringACheckIsCheckedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Only seeds listen to the origin, and elections may follow each other faster than a register settles.
+func TestANewLeaderDoesNotWaitToGiveSeedsToAFleetWithNone(t *testing.T) {
+	w := settledWorld(t, 5)
+	w.elect()
+	for _, m := range w.mirrors {
+		m.Share = Share{} // as after a new disk, or an upgrade
+		m.next = w.now
+	}
+	w.mirrors[0].dead = true
+	w.run(3 * time.Second)
+	w.run(20*time.Second, w.wantNoHole)
+}
