@@ -67,4 +67,5 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [steady-tests](steady-tests.md) | How are tests kept from failing on a busy machine? |
 | | [reading](reading.md) | What did a fresh reading of the fast code find? |
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
+| | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |

@@ -221,3 +221,30 @@ and a limit such as "5 s with a full disk and two cut links" counts waits but no
 | 5,612 reads and copies of cached files, with seeks, cancellations and 915 spoilt places in the disk cache, with the race detector | All right. |
 | 96 copies with every lane and reader, repeated content and files put off at random; half lost their lease midway | All whole. Those that kept their lease asked for nothing twice. |
 | 1,500 random mixes of one good source with others that hang, lie, trickle or break off, before and after the change to races | Every object came once. The mean time was the same, and so was the worst: 175 s for half a second's bytes. Both of the worst two have several sources of 3 to 21 kB/s, which probably pass for a slow link. |
+
+## Since 0.3.0
+
+By someone who wrote none of the changes. [The promises](promises.md) have their own page.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| `TestCrashWithMarkCostsNoAvailability` starts one node, and lets its goroutines run | Stricter: it must be proven with no peer, and no time passes. | Unchanged. |
+| `TestOldDiskWaitsForTheMissingNode` accepts a void mark for none | As strict: another test shows that a void mark matches no disk. It must also refuse a vouch. | Unchanged. |
+| Both `TestAnOriginThatLost…` reboot the node | As strict. With its mark it now refuses sooner, which has its own test; the reboot keeps them on the harder case. | Unchanged. |
+| The simulator's operator no longer wipes a stuck leader | Stricter. | Unchanged. |
+| Its `calm` ends a node that is in a planned stop | That could hide a stop which never ends, but the histories at a bare majority allow each 2 s. | Unchanged. |
+| `powerCut.head`; `TestAppendReportsAFullDiskAndAFailedSync` | The first now also compares the log with the store. The second meets the same two devices. | Unchanged. |
+| `TestDiskLevelsOff` leaves out the catalog's spare | Fair, as its size is fixed too. But it took that size from the product's own word. | It measures both files. |
+| The catalog's bound is tried with a slack of 16 kB and smaller values | As strict: it still writes several times the bound. | Unchanged. |
+| `testcluster.Cut` also cuts the public port | Stricter. | Unchanged. |
+| `slow disk` was untouched, but `/status` waited up to 1 s for a collection | **A way round the test.** No byte was freed sooner, and collections up to a second late, which it once found, would have passed. But the scenario was wrong too: it demanded a collection that takes no time. | The wait is gone, and [the scenario times each excess](full-disks.md#status-during-a-collection). On seed 1 the disk is at 1.40 times its distinct bytes for up to 80 ms. |
+| The fleet's fast relays claimed 50 to 120 MB/s, not 25 to 120 | **Weaker, and it hid a bug.** With the old range four tests failed: seeds came and went, and up to five copies were fetched. | The old range is back, and a claim counts for less. No test has followers' reports choose a seed. |
+| `TestTheMirrorListFollowsGrantsAndOutlastsTheLeader` has real stand-ins | The same demands, of mirrors that must now pass a check. | Unchanged. |
+| Stale mirrors, with half of the fleet silent and under a new leader | Stricter: both at once, at every step, and from 17 s. | Unchanged. |
+| A link is measured behind nginx's limit on bodies | The probes are gone, and with them the uplink's rate. The same bounds now hold the download rate, behind the same limit. | Unchanged. |
+| A bad source gets no request after the first fetch, where it got one in all | **Weaker**: the first fetch was unbounded. | At most the five that start together. |
+| One long request, or one to a second source, became a count of bytes | As strict: each allows at most one object twice. | Unchanged. |
+| A mirror whose relays stall may turn to the origin after 1.5 s, not 3 | Follows the product, with the same upper limit. | Unchanged. |
+| A relay's first copy no longer has to fetch replaced files early; a large change no longer waits 7 s for a late relay | **Gone with the rules**, which served a tree. A pause of 7 s at the origin is still held to its copies. | Unchanged. |
+| Lanes, stopping and retried steps in `transfer` | Gone with the lanes. What a paused or cancelled fetch keeps is tested in `fetch`. | Unchanged. |
+| Long transfers, starved mirrors, waste and bad relays, written again for the mesh | The same limits on time and copies, on a transfer of 10 s and not 60. **One case was missing**: links that freeze now and then. | It is back. |
