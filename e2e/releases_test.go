@@ -4,13 +4,19 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"math"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/delta"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // Each archive in testdata/releases is everything that one release wrote to
@@ -18,7 +24,7 @@ import (
 // must carry on from each of them. Add one for a release that changes a format,
 // and never rewrite one that has shipped:
 //
-//	go test ./e2e -run TestRecordThisRelease -release 0.3.0
+//	go test ./e2e -run TestRecordThisRelease -release 0.4.0
 var release = flag.String("release", "", "record what this code writes, as testdata/releases/`NAME`.tar.gz")
 
 // recordedOrigin is the address in an archive. Tests listen elsewhere.
@@ -65,6 +71,8 @@ func (a archive) wantVersions(addr string) {
 
 const publishNamed = "slipway publish --key builder.key --tar extra.tar --id once"
 
+const printRecord = "slipway log --all --json --key admin.key"
+
 func TestRecordThisRelease(t *testing.T) {
 	if *release == "" {
 		t.Skip("give -release NAME")
@@ -91,10 +99,71 @@ func TestRecordThisRelease(t *testing.T) {
 	a.awaitLatest(a.mirrorAddr, 2)
 	a.sh("cp -a v2 v3; echo extra >v3/extra; tar -C v3 --owner=0 --group=0 -cf extra.tar extra; %s; slipway cat index", publishNamed)
 	a.awaitLatest(a.mirrorAddr, 3)
+	a.recordTakedownAndPatch()
 	stopMirror()
 	stopOrigin()
+	a.sh("truncate -s 0 */*/reserve") // megabytes of noise, which only hold disk space
 	a.write("recorded-in", a.dir)
 	a.sh("rm -r here.toml marks; tar --owner=0 --group=0 --sort=name -czf %s .", must(filepath.Abs("testdata/releases/"+*release+".tar.gz")))
+}
+
+// largeSize is just enough for a file to be worth a patch.
+const largeSize = 200_000
+
+// recordTakedownAndPatch adds versions 4 to 6, the last of which has the files of version 3.
+// Version 4 has a file that is taken down, and version 5 comes with a patch.
+func (a archive) recordTakedownAndPatch() {
+	const publish = "slipway publish side --prefix side --key builder.key --state side-state"
+	large := []byte(testrepo.Binary(2, largeSize))
+	a.write("side/large", string(large))
+	a.write("side/bad", "a backdoor")
+	a.sh(publish)
+	a.awaitLatest(a.mirrorAddr, 4)
+	a.sh("slipway takedown side/bad --reason unsafe --key admin.key")
+
+	for i := 0; i < len(large); i += 4000 { // so that every chunk changes
+		large[i]++
+	}
+	a.write("side/large", string(large))
+	a.sh("rm side/bad; sha256sum <side/large >large.sha256; %s", publish)
+	a.awaitLatest(a.mirrorAddr, 5)
+	a.sh("rm -r side side-state; tar -cf none.tar -T /dev/null")
+	a.sh("slipway publish --tar none.tar --delete side --base 5 --key builder.key --state side-state; rm -rf none.tar side-state")
+	a.awaitLatest(a.mirrorAddr, 6)
+	a.wantTakedownAndPatch(a.originAddr)
+	a.wantTakedownAndPatch(a.mirrorAddr)
+	a.sh("%s >record.json", printRecord)
+}
+
+// wantTakedownAndPatch checks what a server makes of the versions from recordTakedownAndPatch.
+func (a archive) wantTakedownAndPatch(addr string) {
+	a.t.Helper()
+	a.want("451", "curl -s -o /dev/null -w '%%{http_code}' http://%s/v/4/side/bad", addr)
+	a.want(a.sh("cat large.sha256"), "curl -fs http://%s/v/5/side/large | sha256sum", addr)
+	server := wire.NewClient("http://"+addr, http.DefaultClient)
+	reply := must(server.Patches(a.t.Context(), wire.PatchQuery{After: 4, Through: 5, Objects: true, Wait: wire.MaxWait}))
+	if len(reply.Notes) != 1 || len(reply.Objects) == 0 {
+		a.t.Fatalf("%s has %d notes and %d objects of the patch", addr, len(reply.Notes), len(reply.Objects))
+	}
+}
+
+// wantPatchApplies rebuilds version 5's large file from the patch in a stopped node's store.
+func (a archive) wantPatchApplies(data string) {
+	a.t.Helper()
+	s := must(store.Open(filepath.Join(a.dir, data, store.DirName), store.Options{}))
+	defer s.Close()
+	patch := must(delta.OpenTree(a.t.Context(), s, s.Pins()["patch/5"]))
+	rebuilt := 0
+	put := func(o object.Object) error {
+		if must(s.Has(o.ID)) {
+			rebuilt += len(o.Plain)
+		}
+		return nil
+	}
+	err := delta.Apply(a.t.Context(), patch, delta.ApplyOptions{Bases: s, Put: put, MaxWork: math.MaxInt64, Workers: 1})
+	if err != nil || rebuilt < largeSize {
+		a.t.Fatalf("the patch in %s rebuilt %d bytes: %v", data, rebuilt, err)
+	}
 }
 
 func TestCarryOnFromEarlierReleases(t *testing.T) {
@@ -110,11 +179,21 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.pointAtOrigin()
 			a.moveRecord()
 			a.sh("slipway verify --data origin; slipway verify --data mirror")
+			head := 3
+			hasPatch := a.sh("find . -name large.sha256") != "" // since 0.4.0
+			if hasPatch {
+				head = 6
+				a.wantPatchApplies("origin")
+				a.wantPatchApplies("mirror")
+			}
 
 			// With no origin to mend them, the mirrors have only their own disks.
 			a.startMirror()
-			a.awaitLatest(a.mirrorAddr, 3)
+			a.awaitLatest(a.mirrorAddr, head)
 			a.wantVersions(a.mirrorAddr)
+			if hasPatch {
+				a.wantTakedownAndPatch(a.mirrorAddr)
+			}
 			stale := testport.Addr(t, "127.0.0.3")
 			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
 			a.awaitLatest(stale, 1)
@@ -122,12 +201,16 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			stopStale()
 
 			a.startOrigin()
-			a.awaitLatest(a.originAddr, 3)
+			a.awaitLatest(a.originAddr, head)
 			a.wantVersions(a.originAddr)
-			a.want("3", "slipway publish tree --key builder.key")
-			a.want("4", "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
+			if hasPatch {
+				a.wantTakedownAndPatch(a.originAddr)
+				a.want(a.sh("cat record.json"), printRecord)
+			}
+			a.want(fmt.Sprint(head), "slipway publish tree --key builder.key")
+			a.want(fmt.Sprint(head+1), "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
 			a.want("3", publishNamed)
-			a.awaitLatest(a.mirrorAddr, 4)
+			a.awaitLatest(a.mirrorAddr, head+1)
 			a.sh("slipway rotate --key admin.key --root-key root.key; slipway checkout tree; cmp tree/extra v3/extra")
 			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference tree last", a.mirrorAddr)
 		})
