@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// checkInTimeout is stretched up to mostStretch times on a full link, where a
+	// checkInTimeout is stretched up to maxTimeoutFactor times on a full link, where a
 	// check-in queues behind the mirror's own downloads.
-	checkInTimeout = 5 * time.Second
-	mostStretch    = 8
+	checkInTimeout   = 5 * time.Second
+	maxTimeoutFactor = 8
 	// firstAdviceWait is how long after starting a mirror holds back its current
 	// version, in case the origin says that its disk has gone back.
 	firstAdviceWait = 600 * time.Millisecond
@@ -30,13 +30,13 @@ const (
 	promptEvery = 5 * time.Second
 )
 
-// membership is a mirror's standing with the origin.
+// membership is the state of a mirror's check-ins with the origin.
 type membership struct {
-	origin  *control.Client
-	newest  atomic.Uint64 // the origin's version, as of the last advice
-	advised chan struct{} // closed once the first advice has come, or is late
-	settle  func()
-	news    chan struct{} // there is something to report
+	origin      *control.Client
+	newest      atomic.Uint64 // the origin's version, as of the last advice
+	advised     chan struct{} // closed once the first advice has come, or is late
+	markAdvised func()
+	news        chan struct{} // there is something to report
 
 	mu         sync.Mutex
 	switchedAt time.Time
@@ -49,7 +49,7 @@ type membership struct {
 
 func newMembership(origin *control.Client) *membership {
 	f := &membership{origin: origin, advised: make(chan struct{}), news: make(chan struct{}, 1), switchedAt: time.Now(), unreported: map[uint64]time.Time{}}
-	f.settle = sync.OnceFunc(func() { close(f.advised) })
+	f.markAdvised = sync.OnceFunc(func() { close(f.advised) })
 	return f
 }
 
@@ -72,11 +72,11 @@ func (f *membership) noteSwitch(version uint64) {
 	if now.After(f.promptAt) {
 		wait := max(0, f.promptAt.Add(promptEvery).Sub(now))
 		f.promptAt = now.Add(wait)
-		time.AfterFunc(wait, f.prompt)
+		time.AfterFunc(wait, f.checkInSoon)
 	}
 }
 
-func (f *membership) prompt() {
+func (f *membership) checkInSoon() {
 	select {
 	case f.news <- struct{}{}:
 	default:
@@ -86,18 +86,18 @@ func (f *membership) prompt() {
 // checkIns reports to the origin and follows its advice, until ctx ends.
 func (m *Mirror) checkIns(ctx context.Context) {
 	f := m.fleet
-	defer time.AfterFunc(firstAdviceWait, f.settle).Stop()
-	defer f.settle()
+	defer time.AfterFunc(firstAdviceWait, f.markAdvised).Stop()
+	defer f.markAdvised()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
-	for stretch := 1; ; {
+	for timeoutFactor := 1; ; {
 		began := time.Now()
 		received := m.sources.pool.Received()
 		advice, err := f.origin.CheckIn(f.timing(ctx), m.report())
 		if ctx.Err() != nil {
 			return
 		}
-		stretch = nextStretch(stretch, time.Since(began), m.sources.pool.Received() > received)
-		f.origin.Stretch(stretch)
+		timeoutFactor = nextTimeoutFactor(timeoutFactor, time.Since(began), m.sources.pool.Received() > received)
+		f.origin.Stretch(timeoutFactor)
 		m.health.report(checkingIn, err)
 		var next time.Duration
 		if err != nil {
@@ -105,12 +105,12 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
-			m.heed(advice)
+			m.applyAdvice(advice)
 			f.newest.Store(advice.Newest)
-			m.takePlace(advice)
+			m.applyPlacement(advice)
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
-		f.settle()
+		f.markAdvised()
 
 		select {
 		case <-time.After(next):
@@ -122,13 +122,13 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	}
 }
 
-// nextStretch allows the next check-in several times what the last one took,
+// nextTimeoutFactor allows the next check-in several times what the last one took,
 // whether or not that was answered, if the mirror was downloading meanwhile. It
 // falls by halves, since a link's queue fills and drains.
-func nextStretch(last int, took time.Duration, downloading bool) int {
+func nextTimeoutFactor(last int, took time.Duration, downloading bool) int {
 	next := max(1, last/2)
 	if downloading {
-		next = max(next, min(1+int(2*took.Seconds()), mostStretch))
+		next = max(next, min(1+int(2*took.Seconds()), maxTimeoutFactor))
 	}
 	return next
 }
@@ -161,8 +161,9 @@ func (m *Mirror) report() fleet.Report {
 	return report
 }
 
-// heed takes note of what the origin knows of this mirror.
-func (m *Mirror) heed(advice fleet.Advice) {
+// applyAdvice takes from a check-in's reply whether the mirror is listed, and the highest
+// version that it is known to have offered.
+func (m *Mirror) applyAdvice(advice fleet.Advice) {
 	var unlisted error
 	if advice.Unlisted != "" {
 		unlisted = errors.New(advice.Unlisted)

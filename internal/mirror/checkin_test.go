@@ -9,7 +9,7 @@ import (
 )
 
 func TestCheckInsGetMoreTimeOnlyWhileTheMirrorFillsItsLink(t *testing.T) {
-	stretch := 1
+	timeoutFactor := 1
 	for i, call := range []struct {
 		took        time.Duration
 		downloading bool
@@ -18,14 +18,14 @@ func TestCheckInsGetMoreTimeOnlyWhileTheMirrorFillsItsLink(t *testing.T) {
 		{100 * time.Millisecond, true, 1},
 		{checkInTimeout, false, 1}, // the origin is down, which must be noticed as soon as ever
 		{time.Second, true, 3},
-		{checkInTimeout, true, mostStretch},
-		{mostStretch * checkInTimeout, true, mostStretch},
-		{100 * time.Millisecond, true, mostStretch / 2},
-		{checkInTimeout, false, mostStretch / 4},
+		{checkInTimeout, true, maxTimeoutFactor},
+		{maxTimeoutFactor * checkInTimeout, true, maxTimeoutFactor},
+		{100 * time.Millisecond, true, maxTimeoutFactor / 2},
+		{checkInTimeout, false, maxTimeoutFactor / 4},
 		{100 * time.Millisecond, false, 1},
 	} {
-		if stretch = nextStretch(stretch, call.took, call.downloading); stretch != call.want {
-			t.Fatalf("after call %d the stretch is %d, want %d", i, stretch, call.want)
+		if timeoutFactor = nextTimeoutFactor(timeoutFactor, call.took, call.downloading); timeoutFactor != call.want {
+			t.Fatalf("after call %d the stretch is %d, want %d", i, timeoutFactor, call.want)
 		}
 	}
 }

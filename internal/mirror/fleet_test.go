@@ -145,7 +145,7 @@ func TestACheckInTellsOfAVersionThatNoSourceAnnounces(t *testing.T) {
 		}
 		f.publish()
 		published := time.Now()
-		f.leaves[0].fleet.prompt()
+		f.leaves[0].fleet.checkInSoon()
 		if f.await(); time.Since(published) > wire.MaxWait/2 {
 			t.Error("the leaf didn't hear of it until its watches had run out")
 		}

@@ -33,7 +33,7 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 		data, err = filepath.Abs(data)
 	}
 	if err != nil {
-		f.complain(err)
+		f.warn(err)
 		return f
 	}
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q", rootKey, data))
@@ -54,7 +54,7 @@ func (f *floor) raise(version uint64) uint64 {
 	version = max(version, f.version.Load())
 	if f.mark != "" {
 		if err := durable.WriteFile(f.mark, strconv.AppendUint(nil, version, 10), 0o600); err != nil {
-			f.complain(err)
+			f.warn(err)
 			f.mark = ""
 		}
 	}
@@ -62,6 +62,6 @@ func (f *floor) raise(version uint64) uint64 {
 	return version
 }
 
-func (f *floor) complain(err error) {
+func (f *floor) warn(err error) {
 	f.log.Warn("only the origin will notice if this mirror's disk is restored from a backup", "cause", err)
 }

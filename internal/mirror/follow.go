@@ -22,14 +22,22 @@ const (
 	outpacedAfter = 3
 )
 
-// follower moves a mirror from one whole version to the next.
+// A follower moves a mirror from one whole version to the next. It is in one of three states:
+//
+//   - Idle: job is nil. It waits for the board to show a newer version.
+//   - Syncing: it fetches the job's target, under a lease. Meanwhile monitor may find a better
+//     target or order, and the sync starts again. What was fetched is kept.
+//   - Backing off: the sync failed. It pauses, and then chooses what to try next.
+//
+// A sync that ends well is committed, which is the switch. The target is always above the
+// version being served, so the mirror never goes back.
 type follower struct {
 	*Mirror
-	trip          *trip // nil when there is nothing to fetch
+	job           *syncJob // nil when there is nothing to fetch
 	retry         backoff
 	outpaced      int
 	seedAnnounced bool
-	// expiries is the keeper's count when the lease was last fresh.
+	// expiries is the expirer's count of expired versions when the lease was last renewed.
 	expiries uint64
 }
 
@@ -43,12 +51,12 @@ func (m *Mirror) follow(ctx context.Context) {
 		m.findRelays(ctx)
 	}
 	for {
-		if f.trip == nil {
+		if f.job == nil {
 			state, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Newest.Version > s.Whole })
 			if err != nil {
 				return
 			}
-			f.aim(state.Newest)
+			f.setTarget(state.Newest)
 		}
 		err := f.advance(ctx)
 		if ctx.Err() != nil {
@@ -56,7 +64,7 @@ func (m *Mirror) follow(ctx context.Context) {
 		}
 		m.health.reportSync(err)
 		if err != nil {
-			f.recover(ctx, err)
+			f.afterFailure(ctx, err)
 		}
 	}
 }
@@ -67,21 +75,21 @@ func (m *Mirror) newFollower() *follower {
 	var saved savedTarget
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
-			f.aim(root)
-			f.trip.cutoffs = saved.Cutoffs
-			f.trip.superseded = saved.Superseded
-			f.trip.replaced.by = saved.ReplacedBy
+			f.setTarget(root)
+			f.job.cutoffs = saved.Cutoffs
+			f.job.superseded = saved.Superseded
+			f.job.replaced.by = saved.ReplacedBy
 		}
 	}
-	if f.trip == nil && m.board.State().Newest.Version <= m.version() {
+	if f.job == nil && m.board.State().Newest.Version <= m.version() {
 		m.health.report(cleanUp, m.lease.release()) // left by a crash just after a switch
 	}
 	return f
 }
 
-// advance works on the current trip until it ends in a switch, a change of plan or an error.
+// advance works on the current job until it ends in a switch, a change of plan or an error.
 func (f *follower) advance(ctx context.Context) error {
-	t := f.trip
+	t := f.job
 	f.health.setProgress(t.progress())
 	if err := f.lease.take(); err != nil {
 		return err
@@ -89,7 +97,7 @@ func (f *follower) advance(ctx context.Context) error {
 	if err := f.seed(ctx, t); err != nil {
 		return err
 	}
-	if err := f.travel(ctx, t); errors.Is(err, errNewPlan) {
+	if err := f.run(ctx, t); errors.Is(err, errNewPlan) {
 		return nil
 	} else if err != nil {
 		return err
@@ -101,21 +109,21 @@ func (f *follower) advance(ctx context.Context) error {
 	return nil
 }
 
-// switched follows the commit of a trip's target.
-func (f *follower) switched(t *trip) {
+// switched does the bookkeeping after a job's target has been committed.
+func (f *follower) switched(t *syncJob) {
 	f.health.setProgress(nil)
 	f.board.PostWhole(t.target)
-	f.keeper.switched(t.target)
+	f.expirer.switched(t.target)
 	if f.fleet != nil {
 		f.fleet.noteSwitch(t.target.Version)
 	}
 	f.reviewSources()
-	f.trip = nil
+	f.job = nil
 	f.retry.reset()
 
 	took := time.Since(t.started)
 	behind := f.board.State().Newest.Version > t.target.Version
-	if took < longTrip || f.config.Once {
+	if took < longSync || f.config.Once {
 		f.log.Debug("switched", "version", t.target.Version, "took", took)
 	} else {
 		f.log.Info("caught up", "version", t.target.Version, "took", took.Round(time.Second))
@@ -124,7 +132,7 @@ func (f *follower) switched(t *trip) {
 	case !behind:
 		f.outpaced = 0
 		f.health.report(keepingUp, nil)
-	case took >= settlingTime:
+	case took >= planningDelay:
 		f.outpaced++
 		if f.outpaced >= outpacedAfter {
 			f.health.report(keepingUp, fmt.Errorf("the last %d versions were each superseded before they had arrived", f.outpaced))
@@ -132,16 +140,16 @@ func (f *follower) switched(t *trip) {
 	}
 	// In a burst the lease also covers the nodes announced for the next version.
 	if !behind || time.Since(f.lease.since) > retention.TickEvery(t.target.Retention) {
-		f.expiries = f.keeper.expiries.Load()
+		f.expiries = f.expirer.expiries.Load()
 		if err := f.lease.release(); err != nil {
 			f.health.report(cleanUp, err)
 		}
 	}
 }
 
-// recover chooses what to try after a failure, and pauses first.
-func (f *follower) recover(ctx context.Context, cause error) {
-	t := f.trip
+// afterFailure chooses what to try after a failure, and pauses first.
+func (f *follower) afterFailure(ctx context.Context, cause error) {
+	t := f.job
 	full := errors.Is(cause, store.ErrFull)
 	stalled := t.progress()
 	stalled.BytesPerSecond = 0
@@ -174,20 +182,20 @@ func (f *follower) recover(ctx context.Context, cause error) {
 	if next.Version != t.target.Version {
 		f.jump(next, nil)
 	}
-	if full && (f.trip != t || f.lease.sparing()) {
+	if full && (f.job != t || f.lease.keepingAll()) {
 		f.health.report(cleanUp, f.makeRoom(ctx))
 	}
 }
 
 // makeRoom lets the collector have whatever the lease holds that the target doesn't need.
 func (f *follower) makeRoom(ctx context.Context) error {
-	if f.lease.sparing() {
-		if err := f.lease.spare(0); err != nil {
+	if f.lease.keepingAll() {
+		if err := f.lease.keepAllFor(0); err != nil {
 			return err
 		}
 	}
 	return f.lease.renew(func() error {
-		if _, err := f.survey(ctx, f.trip.target); !errors.Is(err, store.ErrFull) {
+		if _, err := f.survey(ctx, f.job.target); !errors.Is(err, store.ErrFull) {
 			return err
 		}
 		return nil // nothing was fetched beyond the first node that doesn't fit

@@ -27,9 +27,9 @@ const (
 	activities
 )
 
-// complaints says how each activity's failure is put to the operator, and how
-// long it must last first: elections and restarts are nobody's business.
-var complaints = [activities]struct {
+// problemTexts gives the log messages for each activity's failure and recovery. A failure is
+// logged only once it has lasted for grace, so that elections and restarts are not.
+var problemTexts = [activities]struct {
 	failing, recovered string
 	grace              time.Duration
 }{
@@ -64,7 +64,7 @@ func (h *health) report(a activity, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := &h.problems[a]
-	words := complaints[a]
+	words := problemTexts[a]
 	if err == nil {
 		if p.logged {
 			h.log.Info(words.recovered)
@@ -102,7 +102,7 @@ func (h *health) first(among ...activity) string {
 }
 
 func (h *health) describe(a activity) string {
-	return fmt.Sprintf("%s: %v", complaints[a].failing, h.problems[a].cause)
+	return fmt.Sprintf("%s: %v", problemTexts[a].failing, h.problems[a].cause)
 }
 
 // reportSync sorts the outcome of a sync into want of space and other trouble.

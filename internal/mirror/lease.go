@@ -18,9 +18,9 @@ type lease struct {
 	store *store.Store
 	names []string // more than one after an unfinished renewal
 	since time.Time
-	// spared is a time during which the lease stands as it is. It is only an
-	// economy, so the wall clock will do.
-	spared struct {
+	// keepAll is a period in which the lease lets go of nothing. That only saves fetching
+	// things again, so the wall clock is good enough.
+	keepAll struct {
 		From time.Time     `json:"from"`
 		For  time.Duration `json:"for"`
 	}
@@ -29,17 +29,17 @@ type lease struct {
 func openLease(s *store.Store) (*lease, error) {
 	others := func(name string) bool { return !strings.HasPrefix(name, leasePrefix) }
 	l := &lease{store: s, names: slices.DeleteFunc(s.Leases(), others)}
-	return l, loadMeta(s, sparedKey, &l.spared)
+	return l, loadMeta(s, keepAllKey, &l.keepAll)
 }
 
-// spare makes renew and release let go of nothing for the next d.
-func (l *lease) spare(d time.Duration) error {
-	l.spared.From = time.Now()
-	l.spared.For = d
-	return saveMeta(l.store, sparedKey, l.spared)
+// keepAllFor makes renew and release let go of nothing for the next d.
+func (l *lease) keepAllFor(d time.Duration) error {
+	l.keepAll.From = time.Now()
+	l.keepAll.For = d
+	return saveMeta(l.store, keepAllKey, l.keepAll)
 }
 
-func (l *lease) sparing() bool { return time.Since(l.spared.From).Abs() < l.spared.For }
+func (l *lease) keepingAll() bool { return time.Since(l.keepAll.From).Abs() < l.keepAll.For }
 
 // take opens the lease, unless it is open.
 func (l *lease) take() error {
@@ -61,7 +61,7 @@ func (l *lease) add() error {
 
 // renew replaces the lease by one that covers only what keep looks at.
 func (l *lease) renew(keep func() error) error {
-	if l.sparing() {
+	if l.keepingAll() {
 		return keep()
 	}
 	if err := l.add(); err != nil {
@@ -80,7 +80,7 @@ func (l *lease) renew(keep func() error) error {
 func (l *lease) release() error { return l.releaseAllBut(0) }
 
 func (l *lease) releaseAllBut(newest int) error {
-	for len(l.names) > newest && !l.sparing() {
+	for len(l.names) > newest && !l.keepingAll() {
 		if err := l.store.Release(l.names[0]); err != nil {
 			return err
 		}

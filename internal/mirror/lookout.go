@@ -13,30 +13,30 @@ import (
 )
 
 const (
-	// A mirror asks a relay at random what it holds every lookAroundCutOff while it
+	// A mirror asks a relay at random what it holds every probeEveryCutOff while it
 	// has reason to think that it is missing news. One with no key has no check-ins
-	// to tell it so, and otherwise asks every lookAroundEvery.
-	lookAroundEvery  = 10 * time.Second
-	lookAroundCutOff = time.Second
+	// to tell it so, and otherwise asks every probeEvery.
+	probeEvery       = 10 * time.Second
+	probeEveryCutOff = time.Second
 	// announcingTime is ample for word of a version to cross the mesh.
 	announcingTime = 750 * time.Millisecond
 )
 
-// lookAround finds versions that none of the mirror's sources has, until ctx
+// probeRelays finds versions that none of the mirror's sources has, until ctx
 // ends. Without the origin, nothing else may join the parts of the mesh.
-func (m *Mirror) lookAround(ctx context.Context) {
-	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(lookAroundCutOff)) {
-		if m.cutOff() || (m.fleet == nil && time.Since(last) > lookAroundEvery) {
+func (m *Mirror) probeRelays(ctx context.Context) {
+	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(probeEveryCutOff)) {
+		if m.cutOff() || (m.fleet == nil && time.Since(last) > probeEvery) {
 			last = time.Now()
-			m.askAround(ctx)
+			m.probeOneRelay(ctx)
 		}
 	}
 }
 
-// mendSilence asks the origin for a version that a check-in has told of and no
+// askOriginIfUnannounced asks the origin for a version that a check-in has told of and no
 // source has announced, until ctx ends. Sources that work can still be silent, as
 // when two leaders' advice has left some mirrors listening only to each other.
-func (m *Mirror) mendSilence(ctx context.Context) {
+func (m *Mirror) askOriginIfUnannounced(ctx context.Context) {
 	for told := uint64(0); delay.For(ctx, announcingTime); told = m.fleet.newest.Load() {
 		for _, origin := range m.sources.origins() {
 			if m.board.State().Newest.Version >= told {
@@ -55,8 +55,8 @@ func (m *Mirror) cutOff() bool {
 	return m.health.failing(listening, syncing, checkingIn) || slices.ContainsFunc(m.sources.pool.Stats(), originFails)
 }
 
-// askAround makes a source of one relay, if that holds something worth having.
-func (m *Mirror) askAround(ctx context.Context) {
+// probeOneRelay makes a source of one relay, if that holds something worth having.
+func (m *Mirror) probeOneRelay(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	known := m.board.State()

@@ -13,7 +13,7 @@ const (
 	ownerKey     = "mirror/repository/1"
 	placementKey = "mirror/placement/1"
 	retentionKey = "mirror/retention/1"
-	sparedKey    = "mirror/spared/1"
+	keepAllKey   = "mirror/spared/1"
 	targetKey    = "mirror/target/1"
 )
 

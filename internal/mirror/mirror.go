@@ -37,7 +37,7 @@ type Mirror struct {
 	board   *bulletin.Board
 	sources *sources
 	patches *patch.Follower
-	keeper  *keeper
+	expirer *expirer
 	lease   *lease
 	health  *health
 	floor   *floor
@@ -98,7 +98,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.lease, err = openLease(m.store); err != nil {
 		return err
 	}
-	if m.keeper, err = openKeeper(m.store); err != nil {
+	if m.expirer, err = openExpirer(m.store); err != nil {
 		return err
 	}
 	if m.fleet != nil {
@@ -144,7 +144,7 @@ func (m *Mirror) Close() error {
 
 // Serve answers readers on listener and follows the repository until ctx ends.
 func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
-	if err := m.keeper.beginServing(); err != nil {
+	if err := m.expirer.beginServing(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	m.server = serve.New(serve.Config{
@@ -162,15 +162,15 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.followMirrorList,
 		m.watch,
 		m.followOffers,
-		m.lookAround,
+		m.probeRelays,
 		m.patches.Run,
 		m.enforceTakedowns,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
-		func(ctx context.Context) { m.keeper.run(ctx, m.health) },
+		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
 	}
 	if m.fleet != nil {
-		tasks = append(tasks, m.checkIns, m.mendSilence)
+		tasks = append(tasks, m.checkIns, m.askOriginIfUnannounced)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })
@@ -192,7 +192,7 @@ func (n node) Ready() error {
 	return nil
 }
 
-func (n node) Hold(version uint64) { n.keeper.hold(version) }
+func (n node) Hold(version uint64) { n.expirer.hold(version) }
 
 func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 	if fresh {

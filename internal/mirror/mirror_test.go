@@ -144,13 +144,13 @@ func TestReadsHoldAVersionUpToTwiceItsRetention(t *testing.T) {
 		defer m.Close()
 		for i := range byte(2) {
 			u.publish(files{"file": {i}})
-			check(t, m.reach(t.Context(), must(m.Head(t.Context(), time.Minute)).Version, time.Minute))
+			check(t, m.syncTo(t.Context(), must(m.Head(t.Context(), time.Minute)).Version, time.Minute))
 		}
 		hours := 0
-		for check(t, m.keeper.advance(0)); len(m.store.Versions()) > 1; hours++ {
+		for check(t, m.expirer.advance(0)); len(m.store.Versions()) > 1; hours++ {
 			node{m}.Hold(1)
-			check(t, m.keeper.advance(time.Hour))
-			m.keeper = must(openKeeper(m.store))
+			check(t, m.expirer.advance(time.Hour))
+			m.expirer = must(openExpirer(m.store))
 		}
 		if hours != 96 {
 			t.Errorf("the version lasted %d hours", hours)
@@ -237,7 +237,7 @@ func TestDiskThatWentBackOffersNoCurrentVersion(t *testing.T) {
 		for version := range uint64(3) {
 			u.publish(files{"file": {byte(version)}})
 			must(m.SyncOnce(t.Context(), time.Minute))
-			m.heed(fleet.Advice{Told: 3})
+			m.applyAdvice(fleet.Advice{Told: 3})
 			if offered, err := m.offer(); (err == nil) != (m.version() == 3) || err == nil && offered != 3 {
 				t.Errorf("holding %d, it offered %d, %v", m.version(), offered, err)
 			}

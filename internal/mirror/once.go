@@ -26,32 +26,32 @@ type Synced struct {
 // after timeout without progress.
 func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, error) {
 	started := time.Now()
-	if err := m.keeper.beginUnserved(); err != nil {
+	if err := m.expirer.beginUnserved(); err != nil {
 		return Synced{}, err
 	}
 	head, err := m.Head(ctx, timeout)
 	if err == nil && head.Version > m.version() {
 		m.findRelays(ctx)
-		err = m.reach(ctx, head.Version, timeout)
+		err = m.syncTo(ctx, head.Version, timeout)
 	}
 	if err != nil {
 		return Synced{}, err
 	}
-	err = m.mend(ctx)
-	tidying := time.Now()
-	err = errors.Join(err, m.tidy(ctx, tidying.Sub(started)))
-	return Synced{m.version(), time.Since(tidying).Seconds()}, errors.Join(err, m.board.Save())
+	err = m.repair(ctx)
+	cleanUpBegan := time.Now()
+	err = errors.Join(err, m.cleanUpOnce(ctx, cleanUpBegan.Sub(started)))
+	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, m.board.Save())
 }
 
-// mend fetches whatever is damaged. A lost manifest hides what else was lost
+// repair fetches whatever is damaged. A lost manifest hides what else was lost
 // beneath it, so that may take a round for each level of the tree.
-func (m *Mirror) mend(ctx context.Context) error {
+func (m *Mirror) repair(ctx context.Context) error {
 	for {
 		damaged, _ := m.store.Damaged()
 		if len(damaged) == 0 {
 			return nil
 		}
-		err := transfer.Mend(ctx, m.store, m.sources.pool, damaged, m.log)
+		err := transfer.RepairOnce(ctx, m.store, m.sources.pool, damaged, m.log)
 		err = errors.Join(err, m.store.Collect(ctx))
 		if err != nil || len(m.store.Incomplete()) == 0 {
 			return err
@@ -70,9 +70,10 @@ func (m *Mirror) findRelays(ctx context.Context) {
 	}
 }
 
-// tidy counts the time that a run took, and frees what nobody is owed.
-func (m *Mirror) tidy(ctx context.Context, elapsed time.Duration) error {
-	if err := errors.Join(m.keeper.advance(elapsed), m.keeper.dropUnserved()); err != nil {
+// cleanUpOnce counts the time that a run took towards retention, and frees the versions that no
+// reader can need.
+func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
+	if err := errors.Join(m.expirer.advance(elapsed), m.expirer.dropUnserved()); err != nil {
 		return err
 	}
 	return errors.Join(m.patches.Sweep(), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
@@ -102,8 +103,8 @@ func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust
 	return root, fail.As(fail.ErrUnavailable, "the origin offered no version for %v: %v", timeout, cause)
 }
 
-// reach syncs until the mirror holds at least the given version.
-func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duration) error {
+// syncTo syncs until the mirror holds at least the given version.
+func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Duration) error {
 	ctx, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -111,7 +112,7 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	beside.Go(func() { m.followOffers(ctx) })
 	// A long run must hear of newer versions, in case its target expires.
 	beside.Go(func() {
-		if delay.For(ctx, settlingTime) {
+		if delay.For(ctx, planningDelay) {
 			m.watch(ctx)
 		}
 	})
@@ -121,10 +122,10 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 	fetched := uint64(0)
 	madeRoom := false
 	for m.version() < version {
-		if f.trip == nil {
-			f.aim(m.board.State().Newest)
+		if f.job == nil {
+			f.setTarget(m.board.State().Newest)
 		}
-		t := f.trip
+		t := f.job
 		err := f.advance(ctx)
 		if now := t.fetched.Load(); now != fetched {
 			moved = time.Now()
@@ -139,10 +140,10 @@ func (m *Mirror) reach(ctx context.Context, version uint64, timeout time.Duratio
 		case full && madeRoom, time.Since(moved) > timeout:
 			return fmt.Errorf("version %d: %w", t.target.Version, err)
 		}
-		f.recover(ctx, err)
+		f.afterFailure(ctx, err)
 		if full {
 			madeRoom = true
-			err = m.tidy(ctx, 0)
+			err = m.cleanUpOnce(ctx, 0)
 			if err != nil {
 				return err
 			}

@@ -22,8 +22,8 @@ type placement struct {
 	advised bool // since the mirror started
 }
 
-// takePlace follows the origin's advice.
-func (m *Mirror) takePlace(advice fleet.Advice) {
+// applyPlacement follows the origin's advice.
+func (m *Mirror) applyPlacement(advice fleet.Advice) {
 	f := m.fleet
 	next := placement{Sources: advice.Sources, Share: advice.Share, advised: true}
 	f.mu.Lock()
@@ -35,7 +35,7 @@ func (m *Mirror) takePlace(advice fleet.Advice) {
 	f.mu.Unlock()
 	if moved {
 		m.sources.advise(next.Sources, next.Share)
-		f.settle()
+		f.markAdvised()
 		_ = saveMeta(m.store, placementKey, next) // the origin repeats its advice
 	}
 }

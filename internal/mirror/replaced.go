@@ -9,12 +9,12 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// mostReplaced bounds the files that are put off, at about 60 bytes each.
-const mostReplaced = 1 << 16
+// maxReplaced bounds the files that are put off, at about 60 bytes each.
+const maxReplaced = 1 << 16
 
-// replaced is the files of a first copy's target that newer versions have dropped.
-// It leaves them until last. All else counts towards the newest version too, so it
-// can then finish whichever of the two is nearer, having spent nothing on the other.
+// replaced holds the files of a first copy's target that newer versions have dropped. The sync
+// leaves them until last. Everything else counts towards the newest version too, so the mirror
+// can then finish whichever of the two needs less, with nothing wasted.
 type replaced struct {
 	files atomic.Pointer[map[object.ID]bool]
 	by    object.ID // the newer tree, whose nodes are held
@@ -27,7 +27,7 @@ func (r *replaced) has(id object.ID) bool {
 }
 
 // noteReplaced compares a first copy's target with a newer tree.
-func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
+func (f *follower) noteReplaced(ctx context.Context, t *syncJob, newer object.ID) {
 	r := &t.replaced
 	start := time.Now()
 	if f.version() > 0 {
@@ -45,7 +45,7 @@ func (f *follower) noteReplaced(ctx context.Context, t *trip, newer object.ID) {
 		}
 		if old, _ := change.Old.Ref(); change.Old.Kind == manifest.File && change.Old.Sum != change.New.Sum {
 			files[old.ID] = true
-			if len(files) == mostReplaced {
+			if len(files) == maxReplaced {
 				break
 			}
 		}

@@ -13,15 +13,16 @@ import (
 )
 
 const (
-	// surveyShare bounds surveys to one part in this many of a transfer's time.
+	// A survey walks a tree to count the bytes that the store lacks. Surveys may take
+	// 1/surveyShare of a transfer's time.
 	surveyShare = 20
-	// surveyEntry is ample for surveying one entry. A survey that takes longer is
-	// waiting for manifests, which costs nothing.
+	// surveyEntry is ample time to survey one entry. Time beyond that was spent waiting for
+	// manifests, which the sync needs anyway, so it doesn't count.
 	surveyEntry = 10 * time.Microsecond
 )
 
 // review returns errNewPlan if the transfer should start over in another way.
-func (f *follower) review(ctx context.Context, t *trip) error {
+func (f *follower) review(ctx context.Context, t *syncJob) error {
 	period := t.target.Retention
 	if time.Since(t.savedAt) > retention.Extension(period) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by}) == nil {
 		t.savedAt = time.Now()
@@ -32,23 +33,24 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 		return nil
 	}
 
-	race := retention.Position{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
+	position := retention.Position{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
 	var other *retention.Backlog
-	// Sizes don't tell which is nearer: a mistake may replace bytes and add none.
-	if t.backlog != nil && (!race.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextSurvey))) {
-		if found, err := f.paced(ctx, t, newest); err == nil {
+	// The trees' sizes don't tell which needs fewer bytes: a mistake may replace bytes and add
+	// none.
+	if t.backlog != nil && (!position.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextSurvey))) {
+		if found, err := f.surveyAndPace(ctx, t, newest); err == nil {
 			t.compared = newest.Version
 			other = found
-			race.Left = t.left()
-			race.NewestLeft = found.Bytes
+			position.Left = t.left()
+			position.NewestLeft = found.Bytes
 		}
 	}
-	if !race.KeepTarget() {
+	if !position.KeepTarget() {
 		f.jump(newest, other)
-		if race.MostlyObsolete() {
-			return errMoot
+		if position.MostlyObsolete() {
+			return errTargetObsolete
 		}
-		if !race.InReach() {
+		if !position.InReach() {
 			f.health.report(keepingUp, outOfReach(t))
 		}
 		return errNewPlan
@@ -63,42 +65,45 @@ func (f *follower) review(ctx context.Context, t *trip) error {
 	return nil
 }
 
-func outOfReach(t *trip) error {
+func outOfReach(t *syncJob) error {
 	if t.expired.Load() {
 		return fmt.Errorf("version %d expired with %v still to fetch", t.target.Version, units.Bytes(t.left()))
 	}
 	return fmt.Errorf("at %v, the %v left of version %d won't arrive before it expires", units.Rate(t.pace.Rate()), units.Bytes(t.left()), t.target.Version)
 }
 
-// jump gives the trip up for one to target, whose backlog may be unknown.
+// jump gives up the current job for one to target. backlog is nil if it is unknown.
 func (f *follower) jump(target trust.SignedRoot, backlog *retention.Backlog) {
-	old := f.trip
-	f.aim(target)
-	t := f.trip
+	old := f.job
+	f.setTarget(target)
+	t := f.job
 	if backlog != nil {
-		t.total, t.cutoffs = backlog.Bytes, backlog.Cutoffs(t.pace, target.Retention)
+		t.total = backlog.Bytes
+		t.cutoffs = backlog.Cutoffs(t.pace, target.Retention)
 	}
-	// What a version that was served needs is retained anyway.
+	// Only a first copy needs this. Once a version has been served, its retention keeps its
+	// objects.
 	if f.version() == 0 && retention.WorthKeeping(old.held(), t.held(), old.target.Size) {
-		f.health.report(cleanUp, f.lease.spare(target.Retention))
+		f.health.report(cleanUp, f.lease.keepAllFor(target.Retention))
 	}
 }
 
 // measure surveys the target when there is reason to: to learn what is left, or
 // to renew the lease so that versions expired meanwhile can be freed.
-func (f *follower) measure(ctx context.Context, t *trip) {
-	expiries := f.keeper.expiries.Load()
+func (f *follower) measure(ctx context.Context, t *syncJob) {
+	expiries := f.expirer.expiries.Load()
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
-	unknown := t.backlog == nil && (f.version() > 0 || t.pace.TakesLongerThan(t.left(), min(longTrip, t.target.Retention/2)))
-	if (!unknown && expiries == f.expiries) || !t.scouted.Load() || time.Now().Before(t.nextSurvey) {
+	unknown := t.backlog == nil && (f.version() > 0 || t.pace.TakesLongerThan(t.left(), min(longSync, t.target.Retention/2)))
+	if (!unknown && expiries == f.expiries) || !t.prefetched.Load() || time.Now().Before(t.nextSurvey) {
 		return
 	}
 	// A failed survey is tried again, and the sync reports what it too runs into.
 	_ = f.lease.renew(func() error {
 		before := t.fetched.Load()
-		found, err := f.paced(ctx, t, t.target)
+		found, err := f.surveyAndPace(ctx, t, t.target)
 		if err == nil {
-			// The survey overtakes the sync at once, so it saw little of what came meanwhile.
+			// The survey soon runs ahead of the sync, so it counted as missing nearly all that
+			// arrived meanwhile.
 			t.backlog = found
 			t.total = before + found.Bytes
 			f.expiries = expiries
@@ -107,8 +112,9 @@ func (f *follower) measure(ctx context.Context, t *trip) {
 	})
 }
 
-// paced surveys root, and puts off the trip's next survey in proportion.
-func (f *follower) paced(ctx context.Context, t *trip, root trust.SignedRoot) (*retention.Backlog, error) {
+// surveyAndPace surveys root, and puts off the job's next survey in proportion to the time
+// taken.
+func (f *follower) surveyAndPace(ctx context.Context, t *syncJob, root trust.SignedRoot) (*retention.Backlog, error) {
 	start := time.Now()
 	defer func() {
 		t.nextSurvey = time.Now().Add(surveyShare * min(time.Since(start), time.Duration(root.Count)*surveyEntry))

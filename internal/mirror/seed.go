@@ -37,7 +37,7 @@ func (m *Mirror) checkSeed() error {
 }
 
 // seed takes what it can of the first target from the operator's existing copy.
-func (f *follower) seed(ctx context.Context, t *trip) error {
+func (f *follower) seed(ctx context.Context, t *syncJob) error {
 	if !f.seeding() || t.seeded {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (f *follower) seed(ctx context.Context, t *trip) error {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer stop()
-	beside.Go(func() { f.keepHeld(ctx, t) })
+	beside.Go(func() { f.renewHold(ctx, t) })
 
 	before, err := f.survey(ctx, t.target)
 	if err != nil {

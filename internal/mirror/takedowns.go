@@ -17,7 +17,7 @@ func (m *Mirror) enforceTakedowns(ctx context.Context) {
 		erased := m.board.State().Erased
 		if m.fleet != nil && erased > reported {
 			reported = erased
-			m.fleet.prompt()
+			m.fleet.checkInSoon()
 		}
 	})
 }

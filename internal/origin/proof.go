@@ -59,7 +59,7 @@ func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
 		return nil
 	}
 	damaged, _ := r.store.Damaged()
-	err := transfer.Mend(ctx, r.store, r.poolOf(peers), damaged, r.log)
+	err := transfer.RepairOnce(ctx, r.store, r.poolOf(peers), damaged, r.log)
 	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
 	if err != nil && refusals(err) <= len(peers)/2 {
 		return fmt.Errorf("replace damaged objects: %w", err)
@@ -129,7 +129,7 @@ func (r *replica) mendTree(ctx context.Context, tree object.ID, pool *fetch.Pool
 		if len(damaged) == 0 {
 			continue
 		}
-		if err := transfer.Mend(ctx, r.store, pool, damaged, r.log); err != nil {
+		if err := transfer.RepairOnce(ctx, r.store, pool, damaged, r.log); err != nil {
 			return err
 		}
 	}

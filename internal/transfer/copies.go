@@ -34,19 +34,19 @@ type changedNode struct {
 
 // A copyFinder compares the large directories of a tree with the newest held version.
 type copyFinder struct {
-	supply
+	fetcher
 	held    manifest.Tree
 	guesses int
 }
 
 // rebuildCopies stores the nodes of those large, new directories of a tree that
 // are copies, or nearly, of directories in the newest held version.
-func (s supply) rebuildCopies(ctx context.Context, tree object.ID) error {
+func (s fetcher) rebuildCopies(ctx context.Context, tree object.ID) error {
 	newest, _ := s.store.Newest()
 	if newest.Count < manifest.MinCopy {
 		return nil
 	}
-	f := &copyFinder{supply: s, held: manifest.Tree{Nodes: s.store.Nodes(), Root: newest.Tree}}
+	f := &copyFinder{fetcher: s, held: manifest.Tree{Nodes: s.store.Nodes(), Root: newest.Tree}}
 	level := []changedNode{{tree, manifest.Entry{Kind: manifest.Dir, Tree: newest.Tree}}}
 	var err error
 	for err == nil && len(level) > 0 && len(level) <= maxSearchWidth {

@@ -43,7 +43,7 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 			}
 			attempts++
 			go func() {
-				mendAndPause(ctx, s, p, ids, log, &failures)
+				repairAndPause(ctx, s, p, ids, log, &failures)
 				ended <- ids
 			}()
 		}
@@ -68,10 +68,10 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 	}
 }
 
-// mendAndPause returns when the objects may be tried again.
-func mendAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger, failures *atomic.Int32) {
+// repairAndPause returns when the objects may be tried again.
+func repairAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger, failures *atomic.Int32) {
 	pause := firstRepairRetry
-	if err := Mend(ctx, s, p, ids, log); err != nil && ctx.Err() == nil {
+	if err := RepairOnce(ctx, s, p, ids, log); err != nil && ctx.Err() == nil {
 		n := failures.Add(1)
 		if n == 1 {
 			log.Warn("damaged objects can't be fetched yet; reads of them fail until they are", "error", err)
@@ -81,21 +81,21 @@ func mendAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []obje
 	delay.For(ctx, pause)
 }
 
-// Mend makes one attempt to replace the given damaged objects, durably.
-func Mend(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) error {
-	mended := 0
+// RepairOnce makes one attempt to replace the given damaged objects, durably.
+func RepairOnce(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) error {
+	repaired := 0
 	err := p.Fetch(ctx, ids, func(o object.Object) error {
 		if err := s.Put(o); err != nil {
 			return err
 		}
-		mended++
+		repaired++
 		return nil
 	})
-	if mended > 0 {
+	if repaired > 0 {
 		if err := s.Sync(); err != nil {
 			return err
 		}
-		log.Warn("replaced damaged objects; check this disk", "objects", mended)
+		log.Warn("replaced damaged objects; check this disk", "objects", repaired)
 	}
 	return err
 }

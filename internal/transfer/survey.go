@@ -18,12 +18,12 @@ func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, root trust.Root,
 	if tree.IsZero() {
 		return nil
 	}
-	return supply{store: s, pool: p, version: root.Version}.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
+	return fetcher{store: s, pool: p, version: root.Version}.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
 		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, missing)
 	})
 }
 
-func survey(ctx context.Context, nodes *scouted, parent manifest.Ref, missing func(manifest.Ref)) error {
+func survey(ctx context.Context, nodes *nodeLoader, parent manifest.Ref, missing func(manifest.Ref)) error {
 	if held, err := holds(nodes.store, parent); held || err != nil {
 		return err
 	}

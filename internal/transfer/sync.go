@@ -1,18 +1,19 @@
-// Package transfer fills a store from a pool of sources. Mirrors and origin
-// nodes copy trees and mend damage through it alike.
+// Package transfer fills a store from a pool of sources. Mirrors and origin nodes use it alike,
+// to copy trees and to repair damage.
 //
-// [Sync] runs three stages at once. A scout fetches manifest nodes as far ahead
-// as it can. A walker follows in strict tree order and requests the blobs that
-// the store lacks, so every mirror wants the same bytes in the same order and
-// can be fed by one that is still receiving them. A sealer follows the walker
-// and seals each node once everything before it has arrived. Where cores are
-// idle, readers find out what the store lacks of the subtrees that the walker
-// is about to reach.
+// [Sync] is a pipeline of three stages:
 //
-// A subtree is skipped only if the store has sealed it: holding a node proves
-// nothing about its children. All progress is in the store, so a sync may be
-// stopped at any point and resumed towards the same tree or another. Memory
-// depends on the depth of the tree and not on its size.
+//  1. The prefetcher fetches manifest nodes, as far ahead as it can (prefetch.go).
+//  2. The walker follows in strict tree order, and requests the blobs that the store lacks
+//     (walker.go). Every mirror thus wants the same bytes in the same order, and can be fed by
+//     one that is still receiving them. On a fast link, idle cores look up the subtrees that it
+//     is about to reach (readahead.go).
+//  3. The sealer seals each node once everything before it has arrived.
+//
+// A subtree is skipped only if the store has sealed it: holding a node proves nothing about its
+// children. All progress is in the store, so a sync may be stopped at any point and resumed
+// towards the same tree or another. Memory depends on the depth of the tree and not on its
+// size.
 package transfer
 
 import (
@@ -48,9 +49,9 @@ type SyncOptions struct {
 	BeforeLast <-chan struct{}
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
-	// Scouted, unless nil, is called once Sync has stopped fetching nodes ahead.
+	// Prefetched, unless nil, is called once Sync has stopped fetching nodes ahead.
 	// A [Survey] begun sooner would ask for the same ones.
-	Scouted func()
+	Prefetched func()
 }
 
 // Sync fetches whatever the store lacks of a tree, and seals it. The caller
@@ -61,17 +62,17 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 		return err
 	}
 	o.Fetched = cmp.Or(o.Fetched, new(atomic.Uint64))
-	from := supply{store: s, pool: p, version: o.Version, wait: o.Wait}
-	return from.scouting(ctx, tree, func(ctx context.Context, nodes *scouted) error {
-		if o.Scouted != nil {
-			defer context.AfterFunc(nodes.running, o.Scouted)()
+	from := fetcher{store: s, pool: p, version: o.Version, wait: o.Wait}
+	return from.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
+		if o.Prefetched != nil {
+			defer context.AfterFunc(nodes.running, o.Prefetched)()
 		}
 		cutoffs := slices.Concat(o.Cutoffs, []int64{math.MaxInt64})
 		if o.Later != nil {
 			cutoffs = append(cutoffs, math.MaxInt64)
 		}
 		for i, cutoff := range cutoffs {
-			w := &walker{supply: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff}
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
 			} else if o.BeforeLast != nil {
@@ -89,20 +90,20 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	})
 }
 
-// supply is a store and the sources that fill it.
-type supply struct {
+// fetcher is a store and the sources that fill it.
+type fetcher struct {
 	store   *store.Store
 	pool    *fetch.Pool
 	version uint64
 	wait    time.Duration
 }
 
-func (s supply) fetch(ctx context.Context, ids ...object.ID) error {
+func (s fetcher) fetch(ctx context.Context, ids ...object.ID) error {
 	return s.fetchEach(ctx, fetch.Unsized(ids...), func(object.Object) error { return nil })
 }
 
 // fetchEach calls stored after each object. An error from that ends the fetch.
-func (s supply) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
+func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
 	w := s.store.NewWriter()
 	err := s.pool.Stream(ctx, fetch.Batch{Items: items, Version: s.version, Wait: s.wait}, func(o object.Object) error {
 		if err := w.Put(o); err != nil {
@@ -114,7 +115,7 @@ func (s supply) fetchEach(ctx context.Context, items []fetch.Item, stored func(o
 }
 
 // seal seals a node, first fetching again whatever the store turns out to lack.
-func (s supply) seal(ctx context.Context, node object.ID) error {
+func (s fetcher) seal(ctx context.Context, node object.ID) error {
 	var refetched []object.ID
 	for {
 		err := s.store.Seal(ctx, node)

@@ -177,9 +177,9 @@ func TestCopyThatReadsAheadAsksForEachObjectOnce(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		l, s := newLibrary(t), openStore(t, t.TempDir())
 		tree := l.publish(1, sample())
-		from := supply{store: s, pool: l.pool()}
-		check(t, from.scouting(t.Context(), tree, func(ctx context.Context, nodes *scouted) error {
-			w := &walker{supply: from, nodes: nodes, ahead: newLookahead(from.pool.Window), fetched: new(atomic.Uint64), cutoff: 1, parallel: true}
+		from := fetcher{store: s, pool: l.pool()}
+		check(t, from.withPrefetch(t.Context(), tree, func(ctx context.Context, nodes *nodeLoader) error {
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(from.pool.Window), fetched: new(atomic.Uint64), cutoff: 1, parallel: true}
 			return w.run(ctx, tree)
 		}))
 		if l.checkCopy(s); len(l.asked()) != len(l.objects) {
@@ -259,7 +259,7 @@ func TestPassesFetchTheOldestFilesFirst(t *testing.T) {
 func TestSealFetchesWhatHasGoneMissing(t *testing.T) {
 	l, s := newLibrary(t), openStore(t, t.TempDir())
 	tree := l.publish(1, map[string][]byte{"a/b/c": []byte("deep")})
-	check(t, supply{store: s, pool: l.pool()}.seal(t.Context(), tree))
+	check(t, fetcher{store: s, pool: l.pool()}.seal(t.Context(), tree))
 	l.checkCopy(s)
 }
 

@@ -19,8 +19,8 @@ import (
 // maxSealers bounds the steps that are sealed at once.
 const maxSealers = 4
 
-// step is a stretch of the walk: a batch of blobs, and the nodes that are
-// complete once it and every earlier step have arrived.
+// A step is one part of the walk: a batch of blobs, and the nodes that are complete once it and
+// every earlier step have arrived.
 type step struct {
 	blobs   []fetch.Item
 	bytes   uint64
@@ -30,8 +30,8 @@ type step struct {
 
 // walker makes one pass over a tree.
 type walker struct {
-	supply
-	nodes   *scouted
+	fetcher
+	nodes   *nodeLoader
 	ahead   *lookahead
 	fetched *atomic.Uint64
 	cutoff  int64
@@ -42,23 +42,23 @@ type walker struct {
 	arrived atomic.Int64 // steps that have arrived, with all before them
 
 	// The rest belongs to the goroutine that walks.
-	next     step
-	parallel bool // the link is so fast that spare cores should read ahead
-	promises promises
-	visited  int // references
-	readers  sync.WaitGroup
-	sketches int // that readers have been given, and the walk has yet to reach
+	next         step
+	parallel     bool // the link is so fast that spare cores should read ahead
+	requested    requestedSet
+	visited      int // references
+	readers      sync.WaitGroup
+	readingAhead int // that readers have been given, and the walk has yet to reach
 }
 
 func (w *walker) run(ctx context.Context, tree object.ID) error {
 	w.group, ctx = errgroup.WithContext(ctx)
 	defer w.readers.Wait()
 	w.steps = make(chan step, maxSteps)
-	w.promises.made = map[promise]bool{}
+	w.requested.keys = map[requestKey]bool{}
 	w.group.Go(func() error { return w.sealSteps(ctx) })
 	w.group.Go(func() error {
 		defer close(w.steps)
-		if _, err := w.visit(ctx, &sketch{Ref: manifest.Ref{ID: tree, Node: true}}, 0); err != nil {
+		if _, err := w.visit(ctx, &refInfo{Ref: manifest.Ref{ID: tree, Node: true}}, 0); err != nil {
 			return err
 		}
 		return w.flush(ctx)
@@ -66,21 +66,22 @@ func (w *walker) run(ctx context.Context, tree object.ID) error {
 	return w.group.Wait()
 }
 
-// visit plans the transfer of a reference. It reports whether the plan covers all
-// of it, which it doesn't if the cutoff leaves something out. What the sketch says
-// was so once asOf steps had arrived.
-func (w *walker) visit(ctx context.Context, s *sketch, asOf int64) (covered bool, err error) {
+// visit plans the transfer of a reference. It reports whether the plan covers all of it, which
+// it doesn't if the cutoff leaves something out. What s says of the store was true when asOf
+// steps had arrived.
+func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered bool, err error) {
 	w.visited++
 	ref := s.Ref
-	asOf = w.collect(s, asOf)
-	if w.promises.made[promise{ref.ID, ref.Node}] {
+	asOf = w.awaitReadAhead(s, asOf)
+	if w.requested.keys[requestKey{ref.ID, ref.Node}] {
 		return true, nil
 	}
 	if (!ref.Node && ref.Stamp > w.cutoff) || (w.later != nil && w.later(ref.ID)) {
 		return false, nil
 	}
-	// What the store lacked may since have come with a step that is forgotten.
-	if !s.asked || asOf < w.promises.forgotten {
+	// Ask the store again if the object may have arrived since, with a step that has left the
+	// requested set.
+	if !s.checked || asOf < w.requested.forgotten {
 		s.children = nil
 		s.held, err = holds(w.store, ref)
 	}
@@ -97,20 +98,20 @@ func (w *walker) visit(ctx context.Context, s *sketch, asOf int64) (covered bool
 		w.next.blobs = append(w.next.blobs, fetch.Item{ID: ref.ID, Size: int(ref.Size)})
 		w.next.bytes += ref.Size
 	}
-	w.promises.made[promise{ref.ID, ref.Node}] = true
+	w.requested.keys[requestKey{ref.ID, ref.Node}] = true
 	if w.next.bytes >= stepBytes || max(len(w.next.blobs), len(w.next.seals)) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
 	return true, nil
 }
 
-func (w *walker) visitChildren(ctx context.Context, parent *sketch, asOf int64) (covered bool, err error) {
+func (w *walker) visitChildren(ctx context.Context, parent *refInfo, asOf int64) (covered bool, err error) {
 	if parent.children == nil {
 		node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
 		if err != nil {
 			return false, err
 		}
-		parent.children = sketchChildren(node, parent.Ref)
+		parent.children = childInfos(node, parent.Ref)
 	}
 	covered = true
 	for i := range parent.children {
@@ -120,7 +121,7 @@ func (w *walker) visitChildren(ctx context.Context, parent *sketch, asOf int64) 
 			return false, err
 		}
 		covered = covered && ok
-		parent.children[i] = sketch{}
+		parent.children[i] = refInfo{}
 		w.readAhead(ctx, parent.children[i+1:], w.visited-before)
 	}
 	return covered, nil
@@ -163,7 +164,7 @@ func (w *walker) flush(ctx context.Context) error {
 	if runtime.GOMAXPROCS(0) > 2 && w.pool.Rate() > parallelFrom {
 		w.parallel = true
 	}
-	w.promises.advance(s, w.arrived.Load(), w.parallel)
+	w.requested.advance(s, w.arrived.Load(), w.parallel)
 	w.steps <- s // the lookahead leaves room for it
 	w.group.Go(func() error {
 		if err := w.fetchEach(ctx, s.blobs, w.count); err != nil {

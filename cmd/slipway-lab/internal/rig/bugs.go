@@ -40,7 +40,7 @@ var bugs = map[string][]edit{
 	// Reads hold a version for as long as they keep coming.
 	"hold-for-ever": {{"retention/ledger.go", "l.Now + 2*t.Period", "l.Now + 2000*t.Period"}},
 	// A mirror counts retention on the wall clock.
-	"trust-the-clock": {{"mirror/keeper.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
+	"trust-the-clock": {{"mirror/expirer.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches folders by their path alone.
 	"mix-versions": {{"serve/content.go", "tree.Root[:]...), path...)", "tree.Root[:0]...), path...)"}},
 	// A server finds every copy current.

@@ -20,32 +20,33 @@ import (
 const (
 	// reviewEvery is how often a transfer's progress is taken.
 	reviewEvery = 500 * time.Millisecond
-	// settlingTime is how long a transfer runs before anything is concluded
+	// planningDelay is how long a transfer runs before anything is concluded
 	// from it. Most are over sooner, and pay for none of the planning here.
-	settlingTime = 2 * time.Second
-	// lull is how long a transfer that is being wound up may bring nothing.
-	lull = 250 * time.Millisecond
-	// longTrip is the length from which a transfer is worth a line in the log.
-	longTrip = time.Minute
+	planningDelay = 2 * time.Second
+	// drainIdle is how long a transfer that is being stopped may go without a byte before its
+	// requests are cancelled.
+	drainIdle = 250 * time.Millisecond
+	// longSync is the length from which a transfer is worth a line in the log.
+	longSync = time.Minute
 )
 
 var (
 	errNewPlan = errors.New("the plan changed")
-	// errMoot is a change of plan that has no use for the blobs under way.
-	errMoot = fmt.Errorf("%w: a newer version is far nearer", errNewPlan)
+	// errTargetObsolete is a change of plan that has no use for the blobs under way.
+	errTargetObsolete = fmt.Errorf("%w: a newer version is far nearer", errNewPlan)
 )
 
-// trip is the way to one target. Its fields belong to the follower, or to its
-// reviewer while that runs, unless they are atomic.
-type trip struct {
+// A syncJob is the state of the sync to one target. Fields that aren't atomic belong to the
+// follower's goroutine, or to monitor while that runs.
+type syncJob struct {
 	target  trust.SignedRoot
 	started time.Time
 	cutoffs []int64   // of the passes under way; none for a single pass
 	savedAt time.Time // zero while the plan is unsaved
 	seeded  bool
 
-	fetched atomic.Uint64
-	scouted atomic.Bool // the target's nodes have arrived
+	fetched    atomic.Uint64
+	prefetched atomic.Bool // the target's nodes have arrived
 	// total is what fetched will be at the end. It is a guess until there is a survey.
 	total      uint64
 	backlog    *retention.Backlog // from the latest survey, if any
@@ -67,23 +68,27 @@ type savedTarget struct {
 	ReplacedBy object.ID     `json:"replaced_by,omitzero"`
 }
 
-// aim starts a trip to target, with what was learnt on the one that it replaces.
-func (f *follower) aim(target trust.SignedRoot) {
-	t := &trip{target: target, started: time.Now()}
+// setTarget starts a job for target. It carries over the rate and the progress of the job that
+// it replaces.
+func (f *follower) setTarget(target trust.SignedRoot) {
+	t := &syncJob{target: target, started: time.Now()}
 	held, _ := f.store.Newest()
 	have := held.Size
-	if old := f.trip; old != nil {
-		t.cutoffs, t.pace, t.seeded, have = old.cutoffs, old.pace, old.seeded, old.held()
+	if old := f.job; old != nil {
+		t.cutoffs = old.cutoffs
+		t.pace = old.pace
+		t.seeded = old.seeded
+		have = old.held()
 	}
 	t.total = target.Size - min(target.Size, have)
-	f.trip = t
+	f.job = t
 }
 
-func (t *trip) left() uint64 { return t.total - min(t.total, t.fetched.Load()) }
+func (t *syncJob) left() uint64 { return t.total - min(t.total, t.fetched.Load()) }
 
-func (t *trip) held() uint64 { return t.target.Size - min(t.target.Size, t.left()) }
+func (t *syncJob) held() uint64 { return t.target.Size - min(t.target.Size, t.left()) }
 
-func (t *trip) progress() *wire.Progress {
+func (t *syncJob) progress() *wire.Progress {
 	p := &wire.Progress{Target: t.target.Version, BytesDone: t.fetched.Load(), BytesLeft: t.left(), BytesPerSecond: t.pace.Rate()}
 	if p.BytesPerSecond >= 1 {
 		p.SecondsLeft = float64(p.BytesLeft) / p.BytesPerSecond
@@ -91,11 +96,11 @@ func (t *trip) progress() *wire.Progress {
 	return p
 }
 
-// travel syncs the trip's target. It returns errNewPlan, with f.trip set to
-// match, if a review finds a better target or order.
-func (f *follower) travel(ctx context.Context, t *trip) error {
+// run syncs the job's target. It returns errNewPlan, with f.job set to match, if monitor finds
+// a better target or order.
+func (f *follower) run(ctx context.Context, t *syncJob) error {
 	ctx, stop := context.WithCancel(ctx)
-	options := transfer.SyncOptions{Version: t.target.Version, Cutoffs: t.cutoffs, Fetched: &t.fetched, Scouted: func() { t.scouted.Store(true) }}
+	options := transfer.SyncOptions{Version: t.target.Version, Cutoffs: t.cutoffs, Fetched: &t.fetched, Prefetched: func() { t.prefetched.Store(true) }}
 	if f.version() == 0 {
 		f.noteReplaced(ctx, t, t.replaced.by) // or a restart would begin with what was put off
 		options.Later = t.replaced.has
@@ -104,17 +109,17 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 	var beside sync.WaitGroup
 	var cause error
 	resume := func() {}
-	beside.Go(func() { f.keepHeld(ctx, t) })
+	beside.Go(func() { f.renewHold(ctx, t) })
 	beside.Go(func() {
 		if f.awaitTakedown(ctx, orders) {
 			stop()
 		}
 	})
 	beside.Go(func() {
-		cause = f.reviews(ctx, t)
-		if ctx.Err() == nil && !errors.Is(cause, errMoot) {
+		cause = f.monitor(ctx, t)
+		if ctx.Err() == nil && !errors.Is(cause, errTargetObsolete) {
 			resume = f.sources.pool.Pause()
-			f.awaitLull(ctx)
+			f.drainRequests(ctx)
 		}
 		stop()
 	})
@@ -123,27 +128,27 @@ func (f *follower) travel(ctx context.Context, t *trip) error {
 	beside.Wait()
 	resume()
 	takenDown := f.board.State().Takedowns.Serial > orders
-	if err != nil && (f.trip != t || takenDown || errors.Is(cause, errNewPlan)) {
+	if err != nil && (f.job != t || takenDown || errors.Is(cause, errNewPlan)) {
 		return errNewPlan
 	}
 	return err
 }
 
-// awaitLull gives the requests under way up to settlingTime, while bytes keep coming.
-func (f *follower) awaitLull(ctx context.Context) {
-	for end := time.Now().Add(settlingTime); time.Now().Before(end); {
+// drainRequests gives the requests under way up to planningDelay, while bytes keep coming.
+func (f *follower) drainRequests(ctx context.Context) {
+	for end := time.Now().Add(planningDelay); time.Now().Before(end); {
 		before := f.sources.pool.Received()
-		if !delay.For(ctx, lull) || f.sources.pool.Received() == before {
+		if !delay.For(ctx, drainIdle) || f.sources.pool.Received() == before {
 			return
 		}
 	}
 }
 
-// keepHeld keeps a superseded target from expiring at the origin, until ctx ends.
-func (f *follower) keepHeld(ctx context.Context, t *trip) {
+// renewHold keeps a superseded target from expiring at the origin, until ctx ends.
+func (f *follower) renewHold(ctx context.Context, t *syncJob) {
 	every := retention.RenewEvery(t.target.Retention)
 	// After a restart the target may be about to expire, or gone.
-	for wait := min(every, settlingTime); ; wait = every {
+	for wait := min(every, planningDelay); ; wait = every {
 		if !delay.For(ctx, wait) {
 			return
 		}
@@ -154,8 +159,9 @@ func (f *follower) keepHeld(ctx context.Context, t *trip) {
 	}
 }
 
-// reviews watches over a transfer until ctx ends or the plan should change.
-func (f *follower) reviews(ctx context.Context, t *trip) error {
+// monitor measures a transfer's progress and reviews its plan, until ctx ends or the plan
+// should change.
+func (f *follower) monitor(ctx context.Context, t *syncJob) error {
 	begun := time.Now()
 	fetchedBefore := t.fetched.Load()
 	receivedBefore := f.sources.pool.Received()
@@ -167,14 +173,14 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		}
 		now := time.Now()
 		fetched := t.fetched.Load() - fetchedBefore
-		// Content outruns the wire where it is compressed, and lags it while the
-		// link is busy with manifests.
+		// Take the larger of the two counts. Content bytes exceed wire bytes where they are
+		// compressed, and fall behind while the link is busy with manifests.
 		moved := max(fetched, f.sources.pool.Received()-receivedBefore)
 		t.pace.Observe(moved-lastMoved, now.Sub(last), t.target.Retention)
 		if f.board.State().Newest.Version > t.target.Version {
 			t.superseded += now.Sub(last)
 		}
-		if fetched > 0 && now.Sub(begun) >= settlingTime {
+		if fetched > 0 && now.Sub(begun) >= planningDelay {
 			f.health.reportSync(nil)
 		}
 		last = now
@@ -183,7 +189,7 @@ func (f *follower) reviews(ctx context.Context, t *trip) error {
 		f.sources.reviewWatch()
 		f.noteReplaced(ctx, t, f.board.State().Newest.Tree)
 		var err error
-		if now.Sub(begun) >= settlingTime {
+		if now.Sub(begun) >= planningDelay {
 			err = f.review(ctx, t)
 		}
 		f.health.setProgress(t.progress())

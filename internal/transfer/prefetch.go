@@ -13,22 +13,22 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// The scout's requests are many and small, since a copy starts on connections
-// that can carry little in a round trip. They grow with what has been fetched.
+// The prefetcher's requests are many and small, since a copy starts on connections that can
+// carry little in a round trip. They grow with what has been fetched.
 const (
-	scoutBatches                = 16
-	firstScoutBatch, scoutBatch = 32, 256
+	maxPrefetchBatches                   = 16
+	firstPrefetchBatch, maxPrefetchBatch = 32, 256
 )
 
-// scouted loads the nodes of a tree while a scout fetches them. The scout only
-// saves round trips: whatever it doesn't bring is fetched on demand.
-type scouted struct {
-	supply
-	running context.Context // ends when the scout has
+// A nodeLoader loads the nodes of a tree while a prefetcher fetches them. That only saves round
+// trips: whatever the prefetcher doesn't bring is fetched on demand.
+type nodeLoader struct {
+	fetcher
+	running context.Context // ends when the prefetcher stops
 }
 
-// scouting runs walk beside a scout that fetches the tree's missing nodes.
-func (s supply) scouting(ctx context.Context, tree object.ID, walk func(context.Context, *scouted) error) error {
+// withPrefetch runs walk while a prefetcher fetches the tree's missing nodes.
+func (s fetcher) withPrefetch(ctx context.Context, tree object.ID, walk func(context.Context, *nodeLoader) error) error {
 	if err := s.rebuildCopies(ctx, tree); err != nil {
 		return err
 	}
@@ -37,11 +37,11 @@ func (s supply) scouting(ctx context.Context, tree object.ID, walk func(context.
 	go func() {
 		defer ended()
 		// A full disk need not stop the walk before it wants something stored.
-		if err := (&scout{supply: s}).run(ctx, tree); err != nil && !errors.Is(err, store.ErrFull) {
+		if err := (&prefetcher{fetcher: s}).run(ctx, tree); err != nil && !errors.Is(err, store.ErrFull) {
 			stop(err)
 		}
 	}()
-	err := walk(ctx, &scouted{s, running})
+	err := walk(ctx, &nodeLoader{s, running})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -51,11 +51,11 @@ func (s supply) scouting(ctx context.Context, tree object.ID, walk func(context.
 }
 
 // load returns a node. If it must wait for the node, it first calls idle.
-func (s *scouted) load(ctx context.Context, id object.ID, idle func() error) (*manifest.Node, error) {
+func (s *nodeLoader) load(ctx context.Context, id object.ID, idle func() error) (*manifest.Node, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	// Asking the store first also shields the node under the caller's lease.
+	// Asking the store first also protects the node under the caller's lease.
 	held, err := s.store.Has(id)
 	if err != nil {
 		return nil, err
@@ -90,9 +90,9 @@ func unreadable(err error) bool {
 	return errors.Is(err, fail.ErrNotFound) || errors.Is(err, fail.ErrCorrupt)
 }
 
-// place is a node's position in the tree: the index of each reference followed
-// to reach it, in four bytes. Places sort in tree order.
-type place struct {
+// A position says where a node is in the tree: the index of each reference followed to reach
+// it, in four bytes each. Positions sort in tree order.
+type position struct {
 	path string
 	id   object.ID
 }
@@ -100,12 +100,12 @@ type place struct {
 // frontier is a heap of nodes that are in the store and whose children haven't
 // been looked at. Taking the earliest first keeps it small: it holds no more
 // than the batches in flight for each level of the tree.
-type frontier []place
+type frontier []position
 
 func (f frontier) Len() int           { return len(f) }
 func (f frontier) Less(i, j int) bool { return f[i].path < f[j].path }
 func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
-func (f *frontier) Push(p any)        { *f = append(*f, p.(place)) }
+func (f *frontier) Push(p any)        { *f = append(*f, p.(position)) }
 
 func (f *frontier) Pop() any {
 	last := (*f)[len(*f)-1]
@@ -113,23 +113,24 @@ func (f *frontier) Pop() any {
 	return last
 }
 
-// scout fetches nodes a level at a time, in batches, and not one round trip each.
-type scout struct {
-	supply
+// A prefetcher fetches manifest nodes in batches. Found one at a time by the walker, each would
+// cost a round trip.
+type prefetcher struct {
+	fetcher
 	frontier  frontier
-	batch     []place
+	batch     []position
 	requested map[object.ID]bool // in the batch or in flight
 }
 
-type scoutResult struct {
-	batch  []place
+type prefetchResult struct {
+	batch  []position
 	leaves map[object.ID]bool
 	err    error
 }
 
-func (s *scout) run(ctx context.Context, tree object.ID) error {
+func (s *prefetcher) run(ctx context.Context, tree object.ID) error {
 	ctx, cancel := context.WithCancel(ctx)
-	results := make(chan scoutResult)
+	results := make(chan prefetchResult)
 	inFlight := 0
 	defer func() {
 		cancel()
@@ -139,21 +140,21 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 	}()
 
 	s.requested = map[object.ID]bool{}
-	if err := s.consider(place{id: tree}); err != nil {
+	if err := s.consider(position{id: tree}); err != nil {
 		return err
 	}
 	for fetched := 0; ; {
-		size := min(max(fetched/4, firstScoutBatch), scoutBatch)
+		size := min(max(fetched/4, firstPrefetchBatch), maxPrefetchBatch)
 		for len(s.frontier) > 0 && len(s.batch) < size {
-			if err := s.expand(ctx, heap.Pop(&s.frontier).(place)); err != nil {
+			if err := s.expand(ctx, heap.Pop(&s.frontier).(position)); err != nil {
 				return err
 			}
 		}
-		if len(s.batch) > 0 && inFlight < scoutBatches {
+		if len(s.batch) > 0 && inFlight < maxPrefetchBatches {
 			batch := s.batch[:min(len(s.batch), size)]
 			s.batch = s.batch[len(batch):]
 			inFlight++
-			go func() { results <- s.fetchPlaces(ctx, batch) }()
+			go func() { results <- s.fetchBatch(ctx, batch) }()
 			continue
 		}
 		if inFlight == 0 {
@@ -174,9 +175,9 @@ func (s *scout) run(ctx context.Context, tree object.ID) error {
 	}
 }
 
-// fetchPlaces looks at each node as it arrives. Most have no child nodes, and
+// fetchBatch looks at each node as it arrives. Most have no child nodes, and
 // needn't be read again by the one goroutine that expands the others.
-func (s *scout) fetchPlaces(ctx context.Context, batch []place) scoutResult {
+func (s *prefetcher) fetchBatch(ctx context.Context, batch []position) prefetchResult {
 	ids := make([]object.ID, len(batch))
 	leaves := map[object.ID]bool{}
 	for i, p := range batch {
@@ -186,7 +187,7 @@ func (s *scout) fetchPlaces(ctx context.Context, batch []place) scoutResult {
 		leaves[o.ID] = isLeaf(o.Plain)
 		return nil
 	})
-	return scoutResult{batch, leaves, err}
+	return prefetchResult{batch, leaves, err}
 }
 
 // isLeaf reports whether data is a sound node with no child nodes.
@@ -204,7 +205,7 @@ func isLeaf(data []byte) bool {
 }
 
 // expand considers a node's child nodes. One that can't be read is left to the walker.
-func (s *scout) expand(ctx context.Context, parent place) error {
+func (s *prefetcher) expand(ctx context.Context, parent position) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -224,7 +225,7 @@ func (s *scout) expand(ctx context.Context, parent place) error {
 		index++
 		if ref.Node && !s.store.Withdrawn(ref) {
 			path := binary.BigEndian.AppendUint32([]byte(parent.path), index)
-			if err := s.consider(place{string(path), ref.ID}); err != nil {
+			if err := s.consider(position{string(path), ref.ID}); err != nil {
 				return err
 			}
 		}
@@ -232,7 +233,7 @@ func (s *scout) expand(ctx context.Context, parent place) error {
 	return nil
 }
 
-func (s *scout) consider(p place) error {
+func (s *prefetcher) consider(p position) error {
 	if s.requested[p.id] {
 		return nil
 	}

@@ -12,10 +12,10 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// keeper keeps each version that the mirror has served for its retention,
+// expirer keeps each version that the mirror has served for its retention,
 // counted from when the mirror moved on, and then expires it. The store says
 // which versions exist; losing a save of the ledger only gives them longer.
-type keeper struct {
+type expirer struct {
 	store *store.Store
 	wake  chan struct{}
 	// expiries counts the versions expired since the process began.
@@ -32,8 +32,8 @@ type retentionState struct {
 	UnservedFrom uint64 `json:"unserved_from,omitempty"`
 }
 
-func openKeeper(s *store.Store) (*keeper, error) {
-	k := &keeper{store: s, wake: make(chan struct{}, 1)}
+func openExpirer(s *store.Store) (*expirer, error) {
+	k := &expirer{store: s, wake: make(chan struct{}, 1)}
 	if err := loadMeta(s, retentionKey, &k.retentionState); err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func openKeeper(s *store.Store) (*keeper, error) {
 	return k, nil
 }
 
-func (k *keeper) save() error {
+func (k *expirer) save() error {
 	k.mu.Lock()
 	state := k.retentionState
 	state.Ledger.Terms = slices.Clone(state.Ledger.Terms)
@@ -57,7 +57,7 @@ func (k *keeper) save() error {
 	return saveMeta(k.store, retentionKey, state)
 }
 
-func (k *keeper) rouse() {
+func (k *expirer) wakeUp() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
@@ -65,28 +65,28 @@ func (k *keeper) rouse() {
 }
 
 // switched starts the retention of the version before root.
-func (k *keeper) switched(root trust.SignedRoot) {
+func (k *expirer) switched(root trust.SignedRoot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.Ledger.Add(root.Version, root.Retention)
 	if len(k.Ledger.Terms) == 2 {
-		k.rouse() // with one version there was no time to count
+		k.wakeUp() // with one version there was no time to count
 	}
 }
 
-func (k *keeper) hold(version uint64) {
+func (k *expirer) hold(version uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.Ledger.Hold(version) {
-		k.rouse()
+		k.wakeUp()
 	}
 }
 
 // run counts time and expires what is due, until ctx ends.
-func (k *keeper) run(ctx context.Context, h *health) {
+func (k *expirer) run(ctx context.Context, h *health) {
 	for ctx.Err() == nil {
 		start := time.Now()
-		every, counting := k.pace()
+		every, counting := k.tickInterval()
 		var tick <-chan time.Time
 		if counting {
 			tick = time.After(every)
@@ -100,8 +100,8 @@ func (k *keeper) run(ctx context.Context, h *health) {
 	}
 }
 
-// pace returns how often to count time, and whether any version's is running.
-func (k *keeper) pace() (every time.Duration, counting bool) {
+// tickInterval returns how often to count time, and whether any version's is running.
+func (k *expirer) tickInterval() (every time.Duration, counting bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	period := retention.Forever
@@ -111,7 +111,7 @@ func (k *keeper) pace() (every time.Duration, counting bool) {
 	return retention.TickEvery(period), len(k.Ledger.Terms) > 1
 }
 
-func (k *keeper) advance(elapsed time.Duration) error {
+func (k *expirer) advance(elapsed time.Duration) error {
 	k.mu.Lock()
 	k.Ledger.Advance(elapsed)
 	due := k.Ledger.Due()
@@ -124,7 +124,7 @@ func (k *keeper) advance(elapsed time.Duration) error {
 	return k.save()
 }
 
-func (k *keeper) expire(version uint64) error {
+func (k *expirer) expire(version uint64) error {
 	if err := k.store.Expire(version); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (k *keeper) expire(version uint64) error {
 }
 
 // beginServing notes, before any reader is answered, that every version is owed its retention.
-func (k *keeper) beginServing() error {
+func (k *expirer) beginServing() error {
 	if k.UnservedFrom == 0 {
 		return nil
 	}
@@ -145,7 +145,7 @@ func (k *keeper) beginServing() error {
 }
 
 // beginUnserved notes that the versions to come will be served by nobody.
-func (k *keeper) beginUnserved() error {
+func (k *expirer) beginUnserved() error {
 	if k.UnservedFrom != 0 {
 		return nil
 	}
@@ -157,7 +157,7 @@ func (k *keeper) beginUnserved() error {
 // dropUnserved expires the superseded versions that no reader can have seen.
 // Otherwise a mirror that runs for a minute an hour would take months to count
 // their retention.
-func (k *keeper) dropUnserved() error {
+func (k *expirer) dropUnserved() error {
 	newest, _ := k.store.Newest()
 	for _, version := range k.Ledger.Versions() {
 		if k.UnservedFrom <= version && version < newest.Version {
