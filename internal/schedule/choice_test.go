@@ -45,6 +45,14 @@ func TestANewJobDoesNotWaitForAnothersRequests(t *testing.T) {
 	b.one()
 }
 
+func TestManifestNodesDoNotWaitBehindContent(t *testing.T) {
+	b := onLink(t, megabit)
+	b.peer("only", far)
+	b.want(100, coldRequest)
+	nodes := b.want(10, 0)
+	b.expect(b.next()[0].Job == nodes, "content went first")
+}
+
 func TestAnOfferIsRememberedUntilItsObjectIsWanted(t *testing.T) {
 	b := onLink(t, gigabit)
 	peer := b.peer("peer", near)

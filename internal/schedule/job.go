@@ -46,6 +46,7 @@ type Job struct {
 	Wait    time.Duration
 
 	added   time.Time
+	leads   bool // its objects' sizes are unknown, as those of manifest nodes are
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive
@@ -143,7 +144,7 @@ func (j *Job) hopeless(choice *choice) bool {
 	return !slices.ContainsFunc(j.open, func(w *Want) bool { return !w.done && choice.holders(w) != 0 })
 }
 
-// Add starts a job for a batch of distinct objects.
+// Add starts a job for a batch of one or more distinct objects.
 func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	s.supply.advance(now, s.waiting())
 	job := &Job{Version: b.Version, Wait: b.Wait, added: now, strikes: map[*Source]strikes{}}
@@ -165,8 +166,19 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		job.open = slices.Concat(job.open[turn:], job.open[:turn])
 	}
 	job.missing = len(job.wants)
-	s.jobs = append(s.jobs, job)
+	job.leads = b.Items[0].Size == 0
+	s.enqueue(job)
 	return job
+}
+
+// enqueue puts a job last, except that manifest nodes go before content. They say
+// what to fetch, and on a slow link each level of them would wait for minutes.
+func (s *Scheduler) enqueue(job *Job) {
+	place := len(s.jobs)
+	for job.leads && place > 0 && !s.jobs[place-1].leads {
+		place--
+	}
+	s.jobs = slices.Insert(s.jobs, place, job)
 }
 
 // Remove ends a job, finished or not. Its requests are still to be reported to
@@ -176,8 +188,8 @@ func (s *Scheduler) Remove(job *Job, now time.Time) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
 	if job.Done() && !job.rescued {
 		var waited time.Duration
-		if len(s.jobs) > 0 {
-			waited = now.Sub(s.jobs[0].added)
+		for _, other := range s.jobs {
+			waited = max(waited, now.Sub(other.added))
 		}
 		s.supply.satisfied(waited)
 	}

@@ -5,7 +5,7 @@
 // One TCP connection is slow on a long, lossy path, and any source may be busy,
 // frozen or lying. So a transfer is many small requests to several sources:
 //
-//  1. Objects are asked for in the order in which they were wanted.
+//  1. Objects are asked for in the order in which they were wanted, nodes first.
 //  2. A request is as large as one connection carries in two round trips. Small
 //     objects go together, and a large one is cut into parts (source.go).
 //  3. It goes to the holder that should answer soonest, judged only by what has
@@ -60,7 +60,7 @@ type Scheduler struct {
 
 	sources  []*Source               // in the caller's order
 	known    map[string]*Source      // those too that were sources once
-	jobs     []*Job                  // oldest first
+	jobs     []*Job                  // in the order in which they are served
 	requests []*Request              // oldest first
 	awaited  map[object.Hint][]*Want // what peers' offers are matched against
 	window   window
