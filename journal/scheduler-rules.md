@@ -17,7 +17,7 @@ each was switched off to prove it. A second run asked what the rule is worth to 
 | A link that had slowed kept requests of the old size, beside their replacements | `slow lone` took 1.12 times the bytes, and the simulator up to 1.41 | They are cancelled | 1.02 and 1.03 at 1 Mbit/s. At 10 Mbit/s it gains nothing: 1.04 and 1.09 |
 | Behind nginx's `limit_req` of 20 a second, requests stayed at 42 kB | 10 MB took a mirror 11 s, and a client up to 7.6 | A cramped source is asked for more at once | 1.1 s and 1.6 s |
 | Behind `limit_conn 2`, the offers and the watch took both connections | The first change came from the origin | The watch moves to another source | Next to nothing does |
-| Each level of a manifest waited behind the 32 MiB of content that was wanted before it | 20 s after a restart, `slow first-copy` still had no survey, and `/status` was 50 MB out | Nodes go first | |
+| Each level of a manifest waited behind the 32 MiB of content that was wanted before it | 20 s after a restart, `slow first-copy` still had no survey, and `/status` was 50 MB out | Nodes go first | `/status` is right. The copy ended in 102 s for 107, but on a smaller version, and so missed its ratio: 1.12 |
 | A peer could send offers as fast as the link carries | By reading | They are read at 1% of the link | |
 
 What failed:
