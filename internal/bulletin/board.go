@@ -34,6 +34,7 @@ type Store interface {
 	Record(id object.ID, buf []byte) (object.Record, error)
 	object.Getter
 	Put(o object.Object) error
+	Await(ctx context.Context, id object.ID) error
 	Withdraw(orders []trust.Order) error
 	Erase(ctx context.Context) error
 }

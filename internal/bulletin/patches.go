@@ -17,6 +17,10 @@ import (
 // is coming. That is known before the commit, unless thousands of files changed.
 const decisionWait = 2 * time.Second
 
+// objectsWait is the longest that a reply waits for a small patch whose note is known.
+// A mirror hears a note with the announcement, a round trip before it has the objects.
+const objectsWait = 500 * time.Millisecond
+
 // PatchNotes are those of recent versions, oldest first.
 type PatchNotes []trust.SignedPatch
 
@@ -108,6 +112,7 @@ func (b *Board) PatchNote(ctx context.Context, after uint64) []byte {
 }
 
 // AwaitPatches returns a query's notes, once the last one gives its patch's outcome or q.Wait has passed.
+// It also waits a little for any objects that belong in the reply.
 func (b *Board) AwaitPatches(ctx context.Context, q wire.PatchQuery) PatchNotes {
 	waiting, cancel := context.WithTimeout(ctx, q.Wait)
 	defer cancel()
@@ -115,7 +120,13 @@ func (b *Board) AwaitPatches(ctx context.Context, q wire.PatchQuery) PatchNotes 
 		heard := s.Newest.Version >= q.Through && s.undecided != q.Through
 		return heard && !s.Patches.Between(q.After, q.Through).Last().Pending
 	})
-	return s.Patches.Between(q.After, q.Through)
+	notes := s.Patches.Between(q.After, q.Through)
+	if last := notes.Last(); q.TakesObjectsOf(last.Patch) {
+		arriving, cancel := context.WithTimeout(waiting, objectsWait)
+		defer cancel()
+		_ = b.store.Await(arriving, last.Tree) // the asker can fetch them as any others
+	}
+	return notes
 }
 
 // PatchObjects returns the objects of a small patch's tree, parents first, as far as the store has them.

@@ -116,6 +116,23 @@ func TestAPatchIsPassedFromMirrorToMirror(t *testing.T) {
 	})
 }
 
+// The origin has often made a patch by the time that it announces the version.
+func TestAPatchIsPassedOnThoughItsNoteOutrunsIt(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		delays := map[string]time.Duration{wire.PathWatch: time.Second, wire.PathPatches: 100 * time.Millisecond}
+		first := a.follow(a.behind(a.Nodes[0].URL, func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Query().Get("after") == "1" {
+				time.Sleep(delays[r.URL.Path])
+			}
+			return false
+		}))
+		second := a.follow(a.behind(first.url, nil))
+		if got := a.receives(second, 1); got > patched {
+			a.t.Errorf("it took %d bytes", got)
+		}
+	})
+}
+
 func TestAMirrorThatWasDownTakesAChainFromOneThatRestarted(t *testing.T) {
 	simulateArchive(t, testcluster.Options{}, func(a *archive) {
 		settings := a.behind(a.Nodes[0].URL, nil)

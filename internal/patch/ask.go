@@ -127,8 +127,10 @@ func (f *Follower) ask(ctx context.Context, source *wire.Client, query wire.Patc
 }
 
 // putTree stores those records, given parents first, that a tree leads to.
+// It stores the root last, since that wakes the replies that wait for the patch.
 func (f *Follower) putTree(tree object.ID, records []object.Record) error {
 	wanted := map[object.ID]manifest.Ref{tree: {Node: true}}
+	var objects []object.Object
 	for _, record := range records {
 		ref, ok := wanted[record.ID]
 		if !ok {
@@ -138,9 +140,8 @@ func (f *Follower) putTree(tree object.ID, records []object.Record) error {
 		if err != nil {
 			return err
 		}
-		if err := f.store.Put(o); err != nil {
-			return err
-		}
+		objects = append(objects, o)
+		delete(wanted, record.ID)
 		if !ref.Node {
 			continue
 		}
@@ -150,6 +151,11 @@ func (f *Follower) putTree(tree object.ID, records []object.Record) error {
 		}
 		for child := range node.Refs() {
 			wanted[child.ID] = child
+		}
+	}
+	for _, o := range slices.Backward(objects) {
+		if err := f.store.Put(o); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ func (s *Server) patches(w *reply, r *http.Request, _ string) error {
 		size += int64(len(p.Note))
 	}
 	last := notes.Last()
-	withObjects := query.Objects && !last.Tree.IsZero() && last.Size <= wire.MaxPatchBytes
+	withObjects := query.TakesObjectsOf(last.Patch)
 	if withObjects {
 		size += int64(last.Size)
 	}

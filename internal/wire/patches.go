@@ -33,6 +33,11 @@ type PatchQuery struct {
 	Wait time.Duration
 }
 
+// TakesObjectsOf reports whether the reply has the objects of p, if that is its last patch.
+func (q PatchQuery) TakesObjectsOf(p trust.Patch) bool {
+	return q.Objects && !p.Tree.IsZero() && p.Size <= MaxPatchBytes
+}
+
 // ParsePatchQuery reads a PatchQuery from a request's query, and bounds its Wait.
 func ParsePatchQuery(q url.Values) (PatchQuery, error) {
 	after, errAfter := ParseNumber(q, "after")
