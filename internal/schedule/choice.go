@@ -144,6 +144,15 @@ func (c *choice) holders(w *Want) sourceSet {
 	return holders | lastResorts
 }
 
+// withRoom returns the sources that would take a request of a job. Its first
+// request doesn't wait for other jobs' requests, which may be stuck.
+func (c *choice) withRoom(job *Job) sourceSet {
+	if job.requests == 0 {
+		return c.accepting
+	}
+	return c.free
+}
+
 // candidates returns the sources that may be asked for an object now. If nobody
 // has offered it for a while, those are the peers that may be probed.
 func (c *choice) candidates(w *Want) (candidates sourceSet, probe bool) {
@@ -152,13 +161,8 @@ func (c *choice) candidates(w *Want) (candidates sourceSet, probe bool) {
 	if holders == 0 && w.job.Version > 0 && overdue {
 		return c.probeable & c.free &^ (c.backedOff | w.refused | w.job.abandoned), true
 	}
-	// A job's first request doesn't wait for other jobs' requests, which may be stuck.
-	free := c.free
-	if w.job.requests == 0 {
-		free = c.accepting
-	}
 	// One that is still sending the object wouldn't send it faster a second time.
-	for set := holders & free &^ w.sending; set != 0; set &= set - 1 {
+	for set := holders & c.withRoom(w.job) &^ w.sending; set != 0; set &= set - 1 {
 		i := bits.TrailingZeros64(set)
 		if holders&c.outclassed[i] == 0 {
 			candidates |= 1 << i

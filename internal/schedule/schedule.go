@@ -155,6 +155,10 @@ func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*Request) {
 	for i, want := range job.open {
 		for want.unasked() != 0 {
+			// In a copy, thousands of objects wait, and every event would look at them all.
+			if s.window.saturated && choice.withRoom(job) == 0 {
+				return started
+			}
 			source, probe := choice.pick(want)
 			if source == nil {
 				s.window.saturated = s.window.saturated || choice.holders(want) != 0
@@ -184,7 +188,7 @@ func (s *Scheduler) full() bool {
 func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, probe bool) *Request {
 	first := wants[0]
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
-	size := source.requestSize(&s.window, choice.now)
+	size := source.requestSize(&s.window, len(s.sources), choice.now)
 	if source.Role == LastResort && s.supply.share.covers(first.place) {
 		size = min(size, s.shareRequestSize(source, choice))
 	}

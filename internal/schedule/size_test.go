@@ -60,9 +60,19 @@ func TestRequestsGrowToAShareOfTheWindowAndOfWhatIsLeft(t *testing.T) {
 	b.expect(size <= coldRequest, "on a slow link they grew to %d", size)
 	b = onLink(t, gigabit)
 	b.peer("far", far)
+	b.origin(far)
+	b.source("standby", Standby, far)
 	b.want(8, object.MaxSize)
 	size = b.rounds(2, 10*ms)[0].bytes
 	b.expect(size <= coldRequest, "near the end they grew to %d", size)
+}
+
+func TestALoneSourceIsAskedForWhatIsLeftInOneFlight(t *testing.T) {
+	b := onLink(t, gigabit)
+	b.peer("far", far)
+	b.want(8, object.MaxSize)
+	size := b.rounds(2, 10*ms)[0].bytes
+	b.expect(size > coldRequest, "they grew to only %d", size)
 }
 
 func TestRequestsShrinkAfterARest(t *testing.T) {

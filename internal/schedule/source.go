@@ -299,13 +299,15 @@ func (s *Source) Latency(now time.Time) time.Duration {
 // slow start carries in one flight, or more if its connections have shown that they
 // can. Growth stops at a small share of the window and of what is left to fetch, so
 // that no one connection holds up much.
-func (s *Source) requestSize(w *window, now time.Time) int {
+func (s *Source) requestSize(w *window, sources int, now time.Time) int {
 	if now.Sub(s.lastAnswered) > coolAfter+s.nominal() && s.running == 0 {
 		s.grownRequest = 0
 	}
 	rounds := float64(s.flight()) / float64(s.assumedRoundTrip())
 	cold := min(partSize*(math.Exp2(rounds)-1), w.rate()*shortFlight.Seconds()/minRequests)
-	grown := min(s.grownRequest, w.size()/16, w.backlog/96, maxRequest)
+	// More shares than connections would make the end of a copy take many flights.
+	shares := min(sources, 3) * maxLimit
+	grown := min(s.grownRequest, w.size()/16, w.backlog/shares, maxRequest)
 	if s.Cramped(now) { // it limits connections or requests, so each must carry more
 		grown = min(s.grownRequest, object.MaxSize)
 	}
