@@ -53,7 +53,6 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
 	defer runtime.KeepAlive(make([]byte, ballast))
-	useHugePages()
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err
