@@ -17,8 +17,12 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// drawnRelays is how many candidates a mirror picks for itself from the signed list.
-const drawnRelays = 12
+const (
+	// drawnRelays is how many candidates a mirror picks for itself from the signed list.
+	drawnRelays = 12
+	// A fleet of under fewRelays is small enough for all of it to listen to the origin.
+	fewRelays = 8
+)
 
 // sources are the servers that a mirror fetches from. Its peers are some of
 // the candidates, and the origin's nodes are its last resort.
@@ -169,12 +173,13 @@ func (s *sources) ranked() []*wire.Client {
 	return clients
 }
 
-// followed returns the sources whose offers the mirror listens to. It hears the
-// origin's too if it depends on the origin, so that no one node can keep a version from it.
+// followed returns the sources whose offers the mirror listens to. A seed hears
+// each origin node too, so that no one node can keep a version from it. So does a
+// mirror that knows few relays, since they may all be out of touch at once.
 func (s *sources) followed() []*wire.Client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.share.Empty() || len(s.peers) < 2 {
+	if !s.share.Empty() || len(s.candidates()) < fewRelays {
 		return slices.Concat(s.peers, s.originNodes)
 	}
 	return s.peers

@@ -161,7 +161,11 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		}
 		r.due = s.deadline(r, now)
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {
-			s.markLate(r, now)
+			s.markLate(r)
+		}
+		// If the source has answered others meanwhile, only this connection lost a packet.
+		if r.state != onTime && r.Source.lastAnswered.Before(r.created) {
+			r.Source.stalledUntil = now.Add(stallTime)
 		}
 		if r.state == released {
 			s.noteSending(r, now)
@@ -203,7 +207,7 @@ func (s *Scheduler) finishing(r *Request, now time.Time) bool {
 	return now.Sub(r.sent).Seconds()*(1-done) < r.Source.nominal().Seconds()*done
 }
 
-func (s *Scheduler) markLate(r *Request, now time.Time) {
+func (s *Scheduler) markLate(r *Request) {
 	s.leaveWindow(r)
 	r.state = late
 	source := r.Source
@@ -211,10 +215,6 @@ func (s *Scheduler) markLate(r *Request, now time.Time) {
 		source.limit = max(source.limit-max(source.limit/4, 1), min(minLimit, source.limit))
 	}
 	source.grownRequest = min(source.grownRequest, r.bytes/2)
-	// If the source has answered others meanwhile, only this connection lost a packet.
-	if source.lastAnswered.Before(r.created) {
-		source.stalledUntil = now.Add(stallTime)
-	}
 }
 
 func (s *Scheduler) leaveWindow(r *Request) {
@@ -268,10 +268,13 @@ func (s *Scheduler) releaseOldest(now time.Time) bool {
 // come to offer, and can bring first.
 func (s *Scheduler) releaseOutclassed(choice *choice) (found bool) {
 	for _, r := range s.requests {
-		if r.state == released || r.cancelled || r.Complete() || r.Source.bit == 0 || s.window.full() {
+		if r.state == released || r.cancelled || r.Complete() || s.window.full() {
 			continue
 		}
-		quicker := choice.outclassed[bits.TrailingZeros64(r.Source.bit)]
+		quicker := choice.ordinary // than one that is no longer a source, most likely for being slow
+		if r.Source.bit != 0 {
+			quicker = choice.outclassed[bits.TrailingZeros64(r.Source.bit)]
+		}
 		last := r.Wants[len(r.Wants)-1]
 		if !last.done && choice.holders(last)&choice.free&quicker != 0 && !s.nearlyDue(r, choice.now) {
 			s.leaveWindow(r)

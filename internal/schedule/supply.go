@@ -17,6 +17,9 @@ const (
 	// link carries. That rate is kept within these bounds, in bytes a second.
 	leastFedRate = 8e3
 	mostFedRate  = 500e3
+	// A burst makes up for no more than mostFood of waiting. Otherwise starved mirrors
+	// that trade a few objects would each take that for a supply, and start waiting again.
+	mostFood = 600 * time.Millisecond
 )
 
 // Arc is a stretch of the ring [0, 1), on which every object has a place by its
@@ -41,6 +44,7 @@ type supply struct {
 	// deliver. It outlasts a job that is abandoned, so that a receiver that keeps
 	// changing its target doesn't start the wait afresh each time.
 	hunger    time.Duration
+	food      time.Duration // the waiting that bytes have yet to make up for
 	updatedAt time.Time
 }
 
@@ -58,8 +62,11 @@ func (s *supply) patience() time.Duration {
 func (s *supply) advance(now time.Time, waiting bool) {
 	elapsed := now.Sub(s.updatedAt)
 	s.updatedAt = now
+	// Food lessens hunger up to twice as fast as waiting adds to it.
+	eaten := min(s.food, 2*min(elapsed, mostFood))
+	s.food -= eaten
 	if waiting {
-		s.hunger = min(s.hunger+elapsed, s.patience()+widening)
+		s.hunger = min(max(s.hunger+elapsed-eaten, 0), s.patience()+widening)
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
 	}
@@ -68,7 +75,7 @@ func (s *supply) advance(now time.Time, waiting bool) {
 // fed counts bytes from an ordinary source, on a link that carries rate.
 func (s *supply) fed(bytes int, rate float64) {
 	fedRate := min(max(rate/16, leastFedRate), mostFedRate)
-	s.hunger = max(s.hunger-timeFor(bytes, fedRate), 0)
+	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
 }
 
 // satisfied follows a job that needed no help, while the oldest other has waited

@@ -71,6 +71,21 @@ func TestAPeerThatDeliversPutsTheOriginOff(t *testing.T) {
 	}
 }
 
+func TestTradingAFewObjectsDoesNotStartTheWaitAgain(t *testing.T) {
+	b, peer, origin := mirror(t)
+	b.await(1000, 100)
+	b.pass(patience - 100*ms)
+	b.Offer(peer, 0, hints(b.await(40, coldRequest)))
+	for started := b.next(); len(started) > 0; started = b.next() {
+		b.answer(started...)
+	}
+	var asked []*Request
+	for range 20 {
+		asked = append(asked, to(origin, b.pass(50*ms).Start)...)
+	}
+	b.expect(len(asked) > 0, "the origin wasn't asked within a second of the burst")
+}
+
 func TestSmallJobsFromFarStarveNobody(t *testing.T) {
 	b, peer, _ := mirror(t)
 	b.Offer(peer, 1, nil)

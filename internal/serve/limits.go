@@ -33,7 +33,8 @@ const (
 )
 
 // A mirror keeps within mirrorFiles open files, or the host's limit if that is
-// lower. What its connections leave is for its store and its own requests. An
+// lower. What its connections leave is for its store's 96 packs, and for its own
+// 128 requests, 192 idle connections and streams of offers. An
 // origin node leaves half, for its control port too.
 const (
 	mirrorFiles       = 1024
@@ -46,7 +47,7 @@ func defaultConnections(origin bool) int {
 	if origin {
 		return int(min(files.Cur/2, originConnections))
 	}
-	return int(min(files.Cur, mirrorFiles) * 11 / 16)
+	return int(min(files.Cur, mirrorFiles) * 9 / 16)
 }
 
 // maxPages is how many status pages may be built or sent at a time.
