@@ -43,7 +43,7 @@ The same command restarts a node, whether its disk is current, old or empty.`,
 			}
 			log := newLogger()
 			log.Info("origin node starting", "listen", listeners.Public.Addr().String())
-			return origin.Run(cmd.Context(), settings, origin.Options{Dir: dir, Listeners: listeners, Logger: log})
+			return origin.Run(cmd.Context(), settings, origin.LocalHost(dir, listeners, log))
 		},
 	}
 	addNodeFlags(cmd, &configFile, &dir)

@@ -17,8 +17,8 @@ import (
 
 type changeSeq = iter.Seq2[manifest.Change, error]
 
-// open finds the request's changes and its base.
-func (p *publication) open(ctx context.Context, body io.Reader) error {
+// openChanges finds the request's changes and its base.
+func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if p.Revert != 0 {
 		return p.openRevert(ctx)
 	}
@@ -29,9 +29,9 @@ func (p *publication) open(ctx context.Context, body io.Reader) error {
 		}
 		p.base = &base.Tree
 	}
-	spool, err := openSpool(p.node.dir, body, func(bytes int) error {
-		p.node.leases.receive(p.intake.upload, bytes)
-		return p.node.checkShare(p.intake.upload)
+	spool, err := openSpool(p.spoolDir, body, func(bytes int) error {
+		p.replica.leases.Charge(p.upload.name, bytes)
+		return p.replica.leases.CheckQuota(p.upload.name)
 	})
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
@@ -46,6 +46,7 @@ func (p *publication) open(ctx context.Context, body io.Reader) error {
 	return nil
 }
 
+// openRevert takes as its changes the difference from the reverted version to the one before.
 func (p *publication) openRevert(ctx context.Context) error {
 	undone, err := p.acquire(ctx, p.Revert)
 	if err != nil {
@@ -53,37 +54,37 @@ func (p *publication) openRevert(ctx context.Context) error {
 	}
 	var before trust.SignedRoot
 	if !undone.Parent.IsZero() {
-		roots := view(p.node.replica, (*state.State).Roots)
+		roots := view(p.replica, (*state.State).Roots)
 		i := slices.IndexFunc(roots, func(r trust.SignedRoot) bool { return r.Version == undone.Version }) - 1
 		if i < 0 || roots[i].ID() != undone.Parent {
 			return fail.As(fail.ErrExpired, "version %d can't be reverted: the one before it has expired", undone.Version)
 		}
-		if before, err = p.acquire(ctx, roots[i].Version); err != nil {
+		before, err = p.acquire(ctx, roots[i].Version)
+		if err != nil {
 			return err
 		}
 	}
 	p.changes = func(ctx context.Context) changeSeq {
-		return manifest.Diff(ctx, mending{p.node.store.Nodes()}, undone.Tree, before.Tree)
+		return manifest.Diff(ctx, retainedLoader{p.replica.store.Nodes()}, undone.Tree, before.Tree)
 	}
 	return nil
 }
 
 // acquire keeps a version until the publish ends.
 func (p *publication) acquire(ctx context.Context, version uint64) (trust.SignedRoot, error) {
-	n := p.node
-	if version > n.head().Version {
-		if err := n.confirm(ctx); err != nil {
+	if version > p.replica.head().Version {
+		if err := p.gateway.confirm(ctx); err != nil {
 			return trust.SignedRoot{}, err
 		}
 	}
-	_ = n.reconcile() // Acquire says what it lacks
-	root, release, err := n.store.Acquire(version)
+	_ = p.replica.reconcile() // Acquire says what it lacks
+	root, release, err := p.replica.store.Acquire(version)
 	switch {
 	case err == nil:
 		p.onClose(release)
-	case version > n.head().Version:
+	case version > p.replica.head().Version:
 		err = fail.As(fail.ErrNotFound, "there is no version %d", version)
-	case n.behind() == nil:
+	case p.replica.behind() == nil:
 		err = fail.As(fail.ErrExpired, "version %d has expired", version)
 	}
 	return root, err

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
@@ -105,18 +103,3 @@ func (c Config) Address() string {
 
 // NodeName is the name on the credential of the member with this id.
 func NodeName(id uint64) string { return strconv.FormatUint(id, 10) }
-
-// The log knows a member by its TLS port, and everybody else by the one before.
-
-func toPeer(m control.Member) consensus.Member {
-	return consensus.Member{ID: m.ID, Addr: config.ControlAddr(m.Address)}
-}
-
-func fromPeer(m consensus.Member) control.Member {
-	host, port, err := net.SplitHostPort(m.Addr)
-	if err != nil { // no leader is known
-		return control.Member{}
-	}
-	n, _ := strconv.Atoi(port)
-	return control.Member{ID: m.ID, Address: net.JoinHostPort(host, strconv.Itoa(n-1))}
-}

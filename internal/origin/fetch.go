@@ -4,51 +4,62 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// catchUp names the use of the store by the fetch of many versions.
+// catchUp names the job, in the lease table, that fetches many versions.
 const catchUp = "catch-up"
 
+// keepPrefetched pins a tree that the leader is about to propose, so that its
+// entry finds nothing left to sync but itself.
+func (r *replica) keepPrefetched(tree object.ID) error {
+	r.patches.Prepare(r.head().Tree, tree)
+	return r.pins.pinUntil(0, tree)
+}
+
+// FetchEntry makes the tree that an entry names whole and durable. The log calls it on a
+// follower before it stores the entry, so no node acknowledges a version that it lacks.
 func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index uint64, data []byte) error {
 	command, err := state.DecodeCommand(data)
-	tree := command.Tree()
-	if err != nil || tree.IsZero() {
-		return err
-	}
-	r.peers.prefer(from)
-	if command.Archive != nil {
-		return r.fetchRecord(ctx, tree, index)
-	}
-	if err := r.needTakedowns(ctx, command.Publish.Takedowns); err != nil {
-		return err
-	}
-	upload := uploadName(command.By, command.Publish.ID)
-	defer r.leases.use(upload)()
-	err = r.fetchAndPin(ctx, tree, index)
-	r.disk.noteFetch(err)
 	if err != nil {
 		return err
 	}
-	r.leases.drop(upload)
+	tree := command.Tree()
+	if tree.IsZero() {
+		return nil
+	}
+	r.peers.Prefer(from)
+	if command.Archive != nil {
+		return r.fetchRecord(ctx, tree, index)
+	}
+	if err := r.fetcher.RequireTakedowns(ctx, command.Publish.Takedowns); err != nil {
+		return err
+	}
+	upload := lease.UploadName(command.By, command.Publish.ID)
+	defer r.leases.Use(upload)()
+	err = r.fetchAndPin(ctx, tree, index)
+	r.disk.NoteFetch(err)
+	if err != nil {
+		return err
+	}
+	r.leases.Drop(upload)
 	return nil
 }
 
+// FetchSnapshot is FetchEntry for every version in a snapshot, and the record.
 func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, index uint64, snapshot []byte) error {
 	restored, err := state.Restore(r.first, snapshot)
 	if err != nil {
 		return err
 	}
-	r.peers.prefer(from)
+	r.peers.Prefer(from)
 	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
 		return err
 	}
@@ -67,7 +78,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	if len(lacking) == 0 {
 		return nil
 	}
-	defer r.leases.use(catchUp)()
+	defer r.leases.Use(catchUp)()
 	if err := r.fetchHistory(ctx, lacking); err != nil {
 		return err
 	}
@@ -78,7 +89,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	if err := r.pins.pinUntil(until, trees...); err != nil {
 		return err
 	}
-	r.leases.drop(catchUp)
+	r.leases.Drop(catchUp)
 	return nil
 }
 
@@ -92,7 +103,7 @@ const historyRuns = 16
 func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) error {
 	fetchEach := func(ctx context.Context, roots []trust.SignedRoot) error {
 		for _, root := range roots {
-			if err := r.fetchTree(ctx, root.Tree, r.peers.pool, 0); err != nil {
+			if err := r.fetcher.Tree(ctx, root.Tree, r.peers.Pool); err != nil {
 				return fmt.Errorf("fetch version %d: %w", root.Version, err)
 			}
 		}
@@ -114,31 +125,8 @@ func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) er
 }
 
 func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64) error {
-	if err := r.fetchTree(ctx, tree, r.peers.pool, 0); err != nil {
+	if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
 		return err
 	}
 	return r.pins.pinUntil(until, tree)
-}
-
-// fetchTree makes a tree whole in the store. The caller is using a lease.
-func (r *replica) fetchTree(ctx context.Context, tree object.ID, pool *fetch.Pool, wait time.Duration) error {
-	done := make(chan struct{})
-	for { // an entry often arrives while the fetch ahead of it still runs
-		other, busy := r.syncing.LoadOrStore(tree, done)
-		if !busy {
-			break
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	defer close(done)
-	defer r.syncing.Delete(tree)
-	err := transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
-	if refusals(err) > 0 && r.fetchTakedowns(ctx) {
-		return transfer.Sync(ctx, r.store, pool, tree, transfer.SyncOptions{Wait: wait})
-	}
-	return err
 }

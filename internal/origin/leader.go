@@ -1,172 +1,206 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/trust"
 )
 
-const (
-	heartbeatEvery = 30 * time.Second
-	// announceEvery is how often the leader looks for news for the mirror list.
-	announceEvery = 500 * time.Millisecond
-)
-
-// A term is this node's time as leader.
-type term struct {
-	ctx      context.Context // ends with it
-	register *fleet.Register
-	intakes  *intakes
-
-	announcing      *semaphore.Weighted // held while a quorum is asked
-	beatAt, listsAt time.Time           // when a heartbeat and a mirror list were last signed
+// leaderState is what a node keeps only while it leads. Each Raft term gets a new one.
+type leaderState struct {
+	ctx       context.Context // ends when the node stops leading
+	register  *fleet.Register
+	announcer *announcer
+	uploads   *activeUploads
 }
 
-// observe takes note of the node's standing in the cluster.
-func (n *node) observe() consensus.Status {
-	status := n.raft.Status()
-	n.standing.Store(&status)
-	n.peers.follow(status)
-	return status
+// bind returns a context that ends with ctx, or when the node stops leading.
+func (l *leaderState) bind(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	unbind := context.AfterFunc(l.ctx, cancel)
+	return ctx, func() {
+		unbind()
+		cancel()
+	}
 }
 
-// followStanding starts and ends the node's terms as leader.
-func (n *node) followStanding(ctx context.Context) {
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	keeping.Go(func() { n.keepTold(ctx) })
+// leadership runs the leader's duties while this node leads, and keeps in step with the leader while it doesn't.
+type leadership struct {
+	config     Config
+	raft       *consensus.Node
+	members    *peer.Membership
+	replica    *replica
+	gateway    *gateway
+	probe      *memberProbe
+	succession *succession
+	registrar  *registrar
+	expirer    *expirer
+	checker    *filecheck.Checker
+	replicator *replication.Leader
+}
 
+// run follows the log's status until ctx ends, and calls lead for each term in which this node is the leader.
+func (l *leadership) run(ctx context.Context) {
 	var leading sync.WaitGroup
-	var led uint64 // the Raft term, while leading
-	resign := func() {}
+	var ledTerm uint64 // 0 unless leading
+	stopLeading := func() {}
 	for ctx.Err() == nil {
-		changed := n.raft.Changed()
-		status := n.observe()
-		if !status.Leading || status.Term != led {
-			resign()
-			n.term.Store(nil)
-			led = 0
+		changed := l.raft.Changed()
+		status := l.members.Refresh()
+		if !status.Leading || status.Term != ledTerm {
+			stopLeading()
+			l.gateway.leader.Store(nil)
+			ledTerm = 0
 		}
-		if status.Leading && led == 0 {
+		if status.Leading && ledTerm == 0 {
 			leading.Wait()
 			termCtx, cancel := context.WithCancel(ctx)
-			led = status.Term
-			resign = cancel
-			leading.Go(func() { n.lead(termCtx) })
+			ledTerm = status.Term
+			stopLeading = cancel
+			leading.Go(func() { l.lead(termCtx) })
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
-	resign()
+	stopLeading()
 	leading.Wait()
 }
 
 // lead does the leader's duties until ctx ends.
-func (n *node) lead(ctx context.Context) {
-	if !n.takeOffice(ctx) {
+func (l *leadership) lead(ctx context.Context) {
+	if !l.initialize(ctx) {
 		return
 	}
-	t := &term{ctx: ctx, register: n.newRegister(), intakes: newIntakes(), announcing: semaphore.NewWeighted(1)}
-	n.term.Store(t)
-	defer n.term.CompareAndSwap(t, nil)
-	var ticking sync.WaitGroup
-	defer ticking.Wait()
-	ticking.Go(func() { n.countTime(ctx) })
-	ticking.Go(func() { n.checkMirrors(t) })
-	ticking.Go(func() { n.awaitUpgrade(ctx) })
-	ticking.Go(func() { every(ctx, reviewEvery, func() { n.reviewLead(ctx) }) })
-	ticking.Go(func() { every(ctx, time.Minute, func() { n.pruneIntakes(t) }) })
-	complain := complainer(n.log, "can't sign the heartbeat or the mirror list")
-	every(ctx, announceEvery, func() { complain(ctx, n.announce(ctx, t)) })
+	register := l.registrar.newRegister()
+	leader := &leaderState{
+		ctx:       ctx,
+		register:  register,
+		announcer: newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
+		uploads:   newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
+	}
+	l.gateway.leader.Store(leader) // callers are admitted from here on
+	defer l.gateway.leader.CompareAndSwap(leader, nil)
+
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	duties.Go(func() { l.expirer.run(ctx) })
+	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
+	duties.Go(func() { l.awaitUpgrade(ctx) })
+	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
+	duties.Go(func() { every(ctx, time.Minute, func() { leader.uploads.prune() }) })
+	warn := warnOnce(l.replica.log, "can't sign the heartbeat or the mirror list")
+	every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })
 }
 
-// takeOffice gives a new cluster its online key. It first shows the log the newest
-// root on this disk, in case the log was lost and the store was not.
-func (n *node) takeOffice(ctx context.Context) bool {
-	complain := complainer(n.log, "can't take up the lead")
+// initialize repeats tryInitialize until it succeeds, and reports false if ctx ends first.
+func (l *leadership) initialize(ctx context.Context) bool {
+	warn := warnOnce(l.replica.log, "can't take up the lead")
 	for ctx.Err() == nil {
-		err := n.witness(n.board.State().Newest.Note)
-		if err == nil && !view(n.replica, (*state.State).Founded) {
-			err = errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")
-			if n.config.OnlineKey != "" {
-				err = n.found(ctx)
-			}
-		}
-		complain(ctx, err)
+		err := l.tryInitialize(ctx)
 		if err == nil {
 			return true
 		}
+		warn(ctx, err)
 		delay.For(ctx, announceEvery)
 	}
 	return false
 }
 
-// originURLs lists the voters with this node first, as it has each version soonest.
-func (n *node) originURLs() []string {
-	urls := []string{"http://" + n.config.Address()}
-	for _, m := range n.standing.Load().Members {
-		if m.Voter && m.ID != n.config.ID {
-			urls = append(urls, "http://"+fromPeer(m.Member).Address)
-		}
-	}
-	return urls
-}
-
-// announce signs a new heartbeat and a new mirror list, if they are due.
-func (n *node) announce(ctx context.Context, t *term) error {
-	if err := t.announcing.Acquire(ctx, 1); err != nil {
+// tryInitialize gives a new cluster its online key. It first shows the log the
+// newest root on this disk, in case the log was lost and the store was not.
+func (l *leadership) tryInitialize(ctx context.Context) error {
+	if err := l.gateway.haltIfUnknown(l.replica.board.State().Newest.Note); err != nil {
 		return err
 	}
-	defer t.announcing.Release(1)
-	now := time.Now()
-	posted := n.board.State()
-	t.register.SetOrigins(n.originURLs())
-	t.register.Published(n.head().Version, now) // in case its publisher left before the commit
-	list, listDue := n.nextList(t, posted.Mirrors, now)
-	beatDue := (posted.HeartbeatNote == nil || now.Sub(t.beatAt) > heartbeatEvery) && n.halt() == ""
-	if !listDue && !beatDue {
+	if view(l.replica, (*state.State).Founded) {
 		return nil
 	}
-
-	// A deposed leader signs nothing, and a heartbeat's time is from before the quorum's word.
-	if err := n.confirm(ctx); err != nil {
-		return err
+	if l.config.OnlineKey == "" {
+		return errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")
 	}
-	n.mu.RLock()
-	signer := n.state.Signer()
-	beat := trust.Heartbeat{Repository: list.Repository, Version: n.state.Head().Version, KeySeq: n.state.Chain().Seq(), Time: now}
-	n.mu.RUnlock()
-	var err error
-	if beatDue {
-		t.beatAt = now
-		err = signAndPost(beat, signer.SignHeartbeat, n.board.PostHeartbeat)
-	}
-	if listDue && err == nil {
-		// A list replaces only an earlier one, even if the last leader's clock ran a little ahead.
-		if ahead := posted.Mirrors.Time.Sub(now); ahead > -time.Second && ahead < time.Minute {
-			list.Time = posted.Mirrors.Time.Add(time.Second)
+	// A new cluster is not in the middle of an upgrade, so it needn't wait to hear from a member that is down.
+	if l.probe.refuseOldMembers(ctx) == nil {
+		if err := l.gateway.propose(state.Command{Upgrade: true}).Err; err != nil {
+			return err
 		}
-		t.listsAt = now
-		err = signAndPost(list, signer.SignMirrors, n.board.PostMirrors)
 	}
-	return err
+	return l.gateway.propose(state.Command{Found: l.config.OnlineKey}).Err
 }
 
-func signAndPost[T any](document T, sign func(T) ([]byte, error), post func([]byte) error) error {
-	note, err := sign(document)
-	if err != nil {
-		return err
+// awaitUpgrade notes in the log when every member can read its second format. The
+// permanent record is archived only from then on.
+func (l *leadership) awaitUpgrade(ctx context.Context) {
+	silent := func(m memberAnswer) bool { return !m.answered }
+	for ctx.Err() == nil && !l.replica.upgraded() {
+		if !slices.ContainsFunc(l.probe.askAll(ctx), silent) {
+			if err := l.gateway.propose(state.Command{Upgrade: true}).Err; err == nil {
+				continue
+			}
+		}
+		delay.For(ctx, announceEvery)
 	}
-	return post(note)
+}
+
+// syncCall exchanges what is not worth a log entry. It gives the leader a follower's holds.
+const syncCall control.Call[[]uint64, leaderNews] = "/v1/peer/relay"
+
+// leaderNews is the reply to a syncCall.
+type leaderNews struct {
+	Heartbeat []byte `json:"heartbeat,omitempty"`
+	Mirrors   []byte `json:"mirrors,omitempty"`
+	// Uploads are those under way, whose forwarded objects are still wanted.
+	Uploads []string `json:"uploads,omitempty"`
+}
+
+// serveSync answers a follower's syncCall.
+func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint64) (leaderNews, error) {
+	leader := l.gateway.leader.Load()
+	if leader == nil {
+		return leaderNews{}, errNotLeader
+	}
+	for _, version := range holds {
+		l.expirer.hold(version)
+	}
+	posted := l.replica.board.State()
+	return leaderNews{Heartbeat: posted.HeartbeatNote, Mirrors: posted.MirrorsNote, Uploads: leader.uploads.prune()}, nil
+}
+
+// syncWithLeader makes a syncCall now and then while another node leads, until ctx ends.
+func (l *leadership) syncWithLeader(ctx context.Context) {
+	board := l.replica.board
+	for delay.For(ctx, min(l.expirer.tickEvery()/2, announceEvery)) {
+		leader, remote := l.members.RemoteLeader()
+		if !remote {
+			continue
+		}
+		holds := l.expirer.holds.take()
+		news, err := syncCall.Do(ctx, l.replica.peers.Control(leader), holds)
+		if err != nil { // /status shows a leader that can't be reached
+			l.expirer.holds.add(holds...)
+			continue
+		}
+		l.replica.leases.Renew(news.Uploads)
+		// Either note is refused if this node has yet to apply a rotation, and comes again.
+		posted := board.State()
+		if !bytes.Equal(news.Heartbeat, posted.HeartbeatNote) {
+			_ = board.PostHeartbeat(news.Heartbeat)
+		}
+		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
+			_ = board.PostMirrors(news.Mirrors)
+		}
+	}
 }

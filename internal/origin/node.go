@@ -8,30 +8,51 @@
 //   - Publishes are checked and copied to a majority side by side, and while they
 //     are uploaded. Only the last step, against the head, is taken one at a time.
 //   - A node that is not proven offers no version, and takes no publish.
+//
+// A node is made of parts that each have one job. [newNode] connects them, and
+// routes.go says which of them answers each call. From the bottom up:
+//
+//	replica         applies the log to the state, and has the store follow
+//	fence           stops a node that a recovery has left behind
+//	gateway         admits callers on the leader, and proposes their commands
+//	succession      gives up the lead when another node would do better
+//	uploadService   stores a publisher's objects
+//	publishService  turns a publisher's changes into a version
+//	adminService    keys, grants, members, takedowns and searches of the record
+//	registrar       takes mirrors' check-ins
+//	announcer       signs heartbeats and the mirror list
+//	expirer         counts the time that expires versions
+//	archiver        writes the permanent record
+//	leadership      starts and stops the leader's duties
+//	housekeeper     releases what is no longer needed
+//
+// The subpackages lease, disk, peer, replication and filecheck know nothing of these.
+//
+// To follow a publish, read upload.go, publish.go, and then [replica.Apply].
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -39,70 +60,37 @@ import (
 
 const logDirName = "log"
 
-// Options says where a node keeps its data and takes its connections.
-type Options struct {
-	Dir string
-	// MarkDir is for tests: see [consensus.Config].
-	MarkDir string
-	// FS is for tests: see [store.Options].
-	FS store.FS
-	// Dial is for tests. It connects to the other nodes.
-	Dial Dial
-	Listeners
-	Logger *slog.Logger
-}
-
-// Dial is like [net.Dialer.DialContext].
-type Dial func(ctx context.Context, network, address string) (net.Conn, error)
-
-// Listeners are a node's two ports.
-type Listeners struct{ Public, Control net.Listener }
-
-// Listen opens the public port at address, and the TLS port after it.
-func Listen(address string) (l Listeners, err error) {
-	if l.Public, err = net.Listen("tcp", address); err != nil {
-		return l, err
-	}
-	if l.Control, err = net.Listen("tcp", config.ControlAddr(l.Public.Addr().String())); err != nil {
-		return l, errors.Join(err, l.Public.Close())
-	}
-	return l, nil
-}
-
-// Close closes both ports.
-func (l Listeners) Close() {
-	l.Public.Close()
-	l.Control.Close()
-}
-
+// A node holds the parts, routes calls to them, and is the [serve.Node] of the public port.
 type node struct {
-	*replica
 	config  Config
-	dir     string
+	log     *slog.Logger
 	raft    *consensus.Node
-	running context.Context // ends when the node stops
+	members *peer.Membership
+	peers   *peer.Clients
 
-	toPeers               *serve.Server          // the other nodes' own reader, which the public can't crowd
-	peerReads             atomic.Uint64          // counts its answers
-	serial                chan struct{}          // held while a publish is judged against the head and committed
-	resume                atomic.Pointer[func()] // frees serial, if it is held for a rotation
-	uploading, publishing slots
-	holds                 holds
-	fence                 fence
-	checker               *checker
-	compressors           sync.Pool
+	replica     *replica
+	fence       *fence
+	gateway     *gateway
+	activity    *activity
+	succession  *succession
+	follower    *replication.Follower
+	uploads     *uploadService
+	publishes   *publishService
+	admin       *adminService
+	registrar   *registrar
+	expirer     *expirer
+	leadership  *leadership
+	housekeeper *housekeeper
+
+	public  *serve.Server
+	toPeers *serve.Server // the other nodes' own reader, which the public can't crowd
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
-	// preparing counts the steps of publishes that are under way on this node.
-	preparing atomic.Int64
-
-	standing atomic.Pointer[consensus.Status]
-	term     atomic.Pointer[term] // set while this node leads
 }
 
-// Run runs a node until ctx ends or it fails, and closes its listeners.
-func Run(ctx context.Context, c Config, o Options) (err error) {
-	defer o.Close()
+// Run runs a node until ctx ends or it fails, and closes the host's listeners.
+func Run(ctx context.Context, c Config, host Host) (err error) {
+	defer host.Close()
 	key, err := credential.Parse(c.Credential)
 	if err != nil {
 		return fail.As(fail.ErrUsage, "the node's credential: %w", err)
@@ -115,57 +103,55 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	if err := errors.Join(serverErr, clientErr); err != nil {
 		return err
 	}
-	objects, err := openStore(o.Dir, o.FS, o.Logger)
+
+	objects, err := openStore(host.Dir, host.FS, host.Logger)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, objects.Close()) }()
-	peers := newPeers(c.ID, asClient, o.Dial, o.Logger)
-	defer peers.close()
-	r, err := newReplica(c, objects, peers, o.Logger)
+	peers := peer.NewClients(c.ID, asClient, host.Dial, host.Logger)
+	defer peers.Close()
+	r, err := newReplica(c, objects, disk.New(host.FS, host.Dir), peers, host.Logger)
+	if err != nil {
+		return err
+	}
+	defer r.patches.Close()
+	raft, err := startLog(c, host, r)
 	if err != nil {
 		return err
 	}
 
-	defer r.patches.Close()
-	r.disk.fs = cmp.Or(o.FS, store.OS)
-
-	logConfig := c.logConfig(o.Dir, o.Logger)
-	logConfig.MarkDir = o.MarkDir
-	logConfig.Client = peers.http
-	logConfig.Identify = nodeID
-	raft, err := consensus.Start(logConfig, r)
-	if errors.Is(err, consensus.ErrOtherCluster) {
-		return fmt.Errorf("%s: %w; after a recovery, every node but the survivor starts with an empty folder", o.Dir, err)
-	} else if err != nil {
-		return err
-	}
 	ctx, stop := afterLeaving(ctx, raft)
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
-	n := &node{replica: r, config: c, dir: o.Dir, raft: raft, running: ctx, serial: make(chan struct{}, 1), holds: holds{versions: map[uint64]bool{}}}
-	n.checker = newChecker(objects)
-	n.compressors.New = func() any { return new(object.Compressor) }
-	n.uploading.each = uploadsAtOnce
-	n.publishing.each = publishesAtOnce
+	n := newNode(ctx, c, host.Dir, r, raft)
 	defer n.background.Wait()
-	n.observe()
-	n.loadFence()
-	public := serve.New(serve.Config{
-		Store: objects, Board: r.board, Node: n, Logger: o.Logger, Registry: prometheus.NewRegistry(),
-		PublicURL: "http://" + c.Address(), Fleet: n.fleetView, UploadLimit: c.UploadLimit, Settings: c.Settings,
-	})
-	n.toPeers = public.ForPeers()
 
-	group.Go(func() error { return serve.Run(ctx, o.Public, public) })
-	group.Go(func() error { return n.serveControl(ctx, o.Control, asServer) })
-	group.Go(func() error { <-ctx.Done(); return raft.Close() })
+	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
+	group.Go(func() error { return n.serveControl(ctx, host.Control, asServer) })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
-	for _, loop := range []func(context.Context){n.followStanding, n.followLeader, n.keepHouse, n.compactLog, n.watchDisk, r.patches.Run, n.enforceTakedowns, n.watchForRecovery, func(ctx context.Context) {
-		transfer.Repair(ctx, objects, peers.pool, o.Logger)
-	}} {
-		group.Go(func() error { loop(ctx); return nil })
+	group.Go(func() error {
+		<-ctx.Done()
+		return raft.Close()
+	})
+	loops := []func(context.Context){
+		n.leadership.run,
+		n.leadership.syncWithLeader,
+		n.registrar.saveReported,
+		n.housekeeper.run,
+		n.housekeeper.compactLog,
+		n.succession.watchDisk,
+		n.fence.watch,
+		r.patches.Run,
+		r.enforceTakedowns,
+		func(ctx context.Context) { transfer.Repair(ctx, objects, peers.Pool, host.Logger) },
+	}
+	for _, loop := range loops {
+		group.Go(func() error {
+			loop(ctx)
+			return nil
+		})
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
@@ -173,24 +159,113 @@ func Run(ctx context.Context, c Config, o Options) (err error) {
 	return nil
 }
 
+// newNode connects a node's parts. running ends when the node stops.
+func newNode(running context.Context, c Config, dir string, r *replica, raft *consensus.Node) *node {
+	members := peer.NewMembership(raft, r.peers)
+	n := &node{config: c, log: r.log, raft: raft, members: members, peers: r.peers, replica: r}
+	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
+	checker := filecheck.New(r.store)
+	probe := &memberProbe{board: r.board, members: members, peers: r.peers}
+
+	n.fence = newFence(r, members)
+	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, headLock: make(chan struct{}, 1)}
+	n.activity = &activity{disk: r.disk, head: r.head}
+	n.expirer = &expirer{
+		retention: time.Duration(c.Retention), replica: r, gateway: n.gateway,
+		archiver: &archiver{replica: r, gateway: n.gateway},
+	}
+	n.succession = &succession{
+		raft: raft, members: members, peers: r.peers, gateway: n.gateway, running: running, log: r.log,
+		store: r.store, disk: r.disk, leases: r.leases, tickEvery: n.expirer.tickEvery,
+	}
+	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Leases: r.leases, Keep: r.keepPrefetched}
+	n.uploads = &uploadService{
+		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
+		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce},
+	}
+	n.publishes = &publishService{
+		config: c, spoolDir: dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
+		replica: r, members: members, checker: checker, compressors: compressors, calls: perPublisher{limit: publishesAtOnce},
+	}
+	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe}
+	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
+	n.leadership = &leadership{
+		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
+		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
+		replicator: &replication.Leader{Members: members, Clients: r.peers, Go: n.background.Go},
+	}
+	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
+
+	n.public = serve.New(serve.Config{
+		Store: r.store, Board: r.board, Node: n, Logger: r.log, Registry: prometheus.NewRegistry(),
+		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
+	})
+	n.toPeers = n.public.ForPeers()
+	return n
+}
+
 func openStore(dir string, fs store.FS, log *slog.Logger) (*store.Store, error) {
-	if err := errors.Join(durable.MkdirAll(dir, 0o700), durable.MkdirAll(filepath.Join(dir, logDirName), 0o700)); err != nil {
-		return nil, err // the log holds the online key
+	const ownerOnly = 0o700 // the log holds the online key
+	if err := errors.Join(durable.MkdirAll(dir, ownerOnly), durable.MkdirAll(filepath.Join(dir, logDirName), ownerOnly)); err != nil {
+		return nil, err
 	}
 	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 96 << 20, FS: fs})
+}
+
+// startLog starts Raft, with the replica as its state machine.
+func startLog(c Config, host Host, r *replica) (*consensus.Node, error) {
+	cfg := c.logConfig(host.Dir, host.Logger)
+	cfg.MarkDir = host.MarkDir
+	cfg.Client = r.peers.HTTP
+	cfg.Identify = nodeID
+	raft, err := consensus.Start(cfg, r)
+	if errors.Is(err, consensus.ErrOtherCluster) {
+		return nil, fmt.Errorf("%s: %w; after a recovery, every node but the survivor starts with an empty folder", host.Dir, err)
+	}
+	return raft, err
 }
 
 func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
 	cfg := consensus.Config{ID: c.ID, Cluster: c.Cluster, Dir: filepath.Join(dir, logDirName), Logger: log}
 	for _, m := range c.Members {
-		cfg.Members = append(cfg.Members, toPeer(m))
+		cfg.Members = append(cfg.Members, peer.ToLog(m))
 	}
 	return cfg
 }
 
+// afterLeaving returns a context that ends when ctx does, but in a planned stop
+// not until the node has told its peers. A stop is planned if ctx was simply
+// cancelled, as by a signal, and not ended by a failure.
+func afterLeaving(ctx context.Context, raft *consensus.Node) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), context.Canceled) {
+			raft.Leave()
+		}
+		cancel()
+	})
+	return later, cancel
+}
+
 // every calls work now and then at intervals, until ctx ends.
 func every(ctx context.Context, interval time.Duration, work func()) {
-	for ok := true; ok; ok = delay.For(ctx, interval) {
+	for {
 		work()
+		if !delay.For(ctx, interval) {
+			return
+		}
+	}
+}
+
+// warnOnce returns a function that logs a repeated task's error, unless it is the same as last time.
+func warnOnce(log *slog.Logger, what string) func(context.Context, error) {
+	var last string
+	return func(ctx context.Context, err error) {
+		if err == nil {
+			last = ""
+		} else if ctx.Err() == nil && err.Error() != last {
+			last = err.Error()
+			log.Warn(what, "error", err)
+		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/control/gate"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/peer"
 )
 
 // serveControl serves the TLS port, and returns once no call is using the store.
@@ -60,7 +61,7 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 // classify says whose share of the port a call may use, by what this node knows now.
 func (n *node) classify(r *http.Request) gate.Class {
 	// A node that is not among the members may have joined while this one was down.
-	if id, isNode := peerID(r); isNode && !slices.Contains(n.standing.Load().Former, id) {
+	if id, isNode := peerID(r); isNode && !slices.Contains(n.members.Status().Former, id) {
 		switch {
 		case r.URL.Path == consensus.Path:
 			return gate.Stream
@@ -73,7 +74,7 @@ func (n *node) classify(r *http.Request) gate.Class {
 	if caller.Role == credential.Admin {
 		return gate.Admin
 	}
-	if _, err := n.authorize(control.Caller{Identity: caller}, caller.Role); err != nil {
+	if _, err := n.replica.authorize(caller, caller.Role); err != nil {
 		return gate.Stranger
 	}
 	if caller.Role == credential.Mirror {
@@ -91,15 +92,15 @@ func (n *node) orProxy(calls http.Handler) http.Handler {
 			return
 		}
 		caller := credential.Peer(*r.TLS)
-		if _, err := n.authorize(control.Caller{Identity: caller}, caller.Role); err != nil {
+		if _, err := n.replica.authorize(caller, caller.Role); err != nil {
 			// This node's grants may be out of date, so it has no final word.
 			control.Reply(w, nil, &control.RetryError{Reason: err.Error()})
 			return
 		}
-		if target != fromPeer(n.standing.Load().Leader).Address {
-			control.Reply(w, nil, n.elsewhere(errNotLeader))
+		if target != peer.ToPublic(n.members.Status().Leader).Address {
+			control.Reply(w, nil, n.gateway.redirect(errNotLeader))
 			return
 		}
-		control.Proxy(w, r, target, n.peers.transport, n.log)
+		control.Proxy(w, r, target, n.peers.Transport, n.log)
 	})
 }

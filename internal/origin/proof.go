@@ -10,17 +10,20 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 )
 
 // At every start the log has the store checked, by FetchLogged and FetchRetained,
-// before the node may count or answer. With a sound store neither touches the
+// before the node is proven, and so may vote or answer. With a sound store neither touches the
 // network or writes to the disk, so they pass with the peers down or the disk full.
 
+// FetchRetained makes every retained version whole in the store.
 func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
-	r.peers.prefer(peers...)
+	r.peers.Prefer(peers...)
 	if err := r.board.AdoptTakedowns(r.takedowns()); err != nil && !errors.Is(err, store.ErrFull) {
 		return err
 	}
@@ -38,13 +41,13 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if len(peers) == 0 {
 		return nil
 	}
-	return r.refill(ctx, peers)
+	return r.repairVersions(ctx, peers)
 }
 
-// refill fetches what the store has lost of the versions that it lists.
-func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
-	defer r.leases.drop(catchUp)
-	defer r.leases.use(catchUp)()
+// repairVersions fetches what the store has lost of the versions that it lists.
+func (r *replica) repairVersions(ctx context.Context, peers []consensus.Member) error {
+	defer r.leases.Drop(catchUp)
+	defer r.leases.Use(catchUp)()
 	for _, version := range slices.Backward(r.store.Incomplete()) {
 		root, retained := r.root(version)
 		if !retained {
@@ -61,7 +64,7 @@ func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
 	damaged, _ := r.store.Damaged()
 	err := transfer.RepairOnce(ctx, r.store, r.poolOf(peers), damaged, r.log)
 	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
-	if err != nil && refusals(err) <= len(peers)/2 {
+	if err != nil && replication.Refusals(err) <= len(peers)/2 {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
 	// A damaged object may be garbage, so those that the peers lack hold nothing up.
@@ -72,6 +75,7 @@ func (r *replica) refill(ctx context.Context, peers []consensus.Member) error {
 	return nil
 }
 
+// FetchLogged makes the tree of an entry whole, which is in the log but may not be committed.
 func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, data []byte) error {
 	command, err := state.DecodeCommand(data)
 	if err != nil {
@@ -83,20 +87,20 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	}
 	upload := archiving
 	if command.Publish != nil {
-		upload = uploadName(command.By, command.Publish.ID)
+		upload = lease.UploadName(command.By, command.Publish.ID)
 	}
-	defer r.leases.drop(upload)
-	defer r.leases.use(upload)()
-	r.peers.prefer(peers...) // for their takedowns
+	defer r.leases.Drop(upload)
+	defer r.leases.Use(upload)()
+	r.peers.Prefer(peers...) // for their takedowns
 	if command.Publish != nil {
-		_ = r.needTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
+		_ = r.fetcher.RequireTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
 	}
 	pool := r.poolOf(peers)
-	err = r.fetchTree(ctx, tree, pool, 0)
+	err = r.fetcher.Tree(ctx, tree, pool)
 	if err == nil && r.store.Stats().Damaged > 0 {
-		err = r.mendTree(ctx, tree, pool)
+		err = r.repairTree(ctx, tree, pool)
 	}
-	if refusals(err) == len(peers) {
+	if replication.Refusals(err) == len(peers) {
 		return fmt.Errorf("%w: %w", consensus.ErrLost, err)
 	}
 	if err != nil {
@@ -105,9 +109,9 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	return r.pins.pinUntil(0, tree)
 }
 
-// mendTree replaces the damaged objects of a sealed tree. Only a walk through all
+// repairTree replaces the damaged objects of a sealed tree. Only a walk through all
 // of its nodes can tell those from damaged garbage.
-func (r *replica) mendTree(ctx context.Context, tree object.ID, pool *fetch.Pool) error {
+func (r *replica) repairTree(ctx context.Context, tree object.ID, pool *fetch.Pool) error {
 	for id, err := range manifest.NewNodes(ctx, r.store.NodesLessWithdrawn(), object.ID{}, tree) {
 		if err != nil {
 			return err
@@ -141,18 +145,9 @@ func (r *replica) mendTree(ctx context.Context, tree object.ID, pool *fetch.Pool
 func (r *replica) poolOf(voters []consensus.Member) *fetch.Pool {
 	var sources []fetch.Source
 	for _, m := range voters {
-		sources = append(sources, r.peers.source(m))
+		sources = append(sources, r.peers.Reader(m))
 	}
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.log})
 	pool.SetSources(sources)
 	return pool
-}
-
-// refusals returns how many sources answered that they lack what a fetch failed to get.
-func refusals(err error) int {
-	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
-	if !ok {
-		return 0
-	}
-	return incomplete.Refusals
 }

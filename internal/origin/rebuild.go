@@ -13,37 +13,41 @@ import (
 // maxRebuildWork is about twice what a publisher's largest patch takes.
 const maxRebuildWork = uint64(4 * time.Second)
 
-// rebuild takes in what a publisher's patch makes, under the same limits as an upload.
-func (n *node) rebuild(ctx context.Context, from control.Caller, order control.RebuildOrder) (control.None, error) {
-	return control.None{}, n.upload(ctx, from, order.Request, n.rebuilt(ctx, from, order.Patch))
+// rebuild serves [control.Rebuild]. It applies a patch that the publisher has uploaded
+// in place of some objects, and stores the result as if that had been uploaded.
+func (s *uploadService) rebuild(ctx context.Context, from control.Caller, order control.RebuildOrder) (control.None, error) {
+	return control.None{}, s.upload(ctx, from, order.Request, s.applyPatch(ctx, from, order.Patch))
 }
 
-func (n *node) rebuilt(ctx context.Context, from control.Caller, tree object.ID) iter.Seq2[object.Record, error] {
+// applyPatch yields the objects that a patch makes.
+func (s *uploadService) applyPatch(ctx context.Context, from control.Caller, tree object.ID) iter.Seq2[object.Record, error] {
 	return func(yield func(object.Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		patch, err := delta.OpenTree(ctx, n.store, tree)
+		patch, err := delta.OpenTree(ctx, s.store, tree)
 		if err != nil {
 			yield(object.Record{}, err)
 			return
 		}
 		records := make(chan object.Record)
 		put := func(o object.Object) error {
-			compressor := n.compressors.Get().(*object.Compressor)
-			defer n.compressors.Put(compressor)
+			compressor := s.compressors.Get().(*object.Compressor)
+			defer s.compressors.Put(compressor)
 			records <- compressor.Compress(o).Clone().Record
 			return ctx.Err()
 		}
 		go func() {
 			defer close(records)
-			err = delta.Apply(ctx, patch, delta.ApplyOptions{Bases: n.store, Put: put, MaxWork: maxRebuildWork, Workers: delta.ApplyWorkers()})
+			err = delta.Apply(ctx, patch, delta.ApplyOptions{Bases: s.store, Put: put, MaxWork: maxRebuildWork, Workers: delta.ApplyWorkers()})
 		}()
 		wanted := true
 		for record := range records {
 			from.Progress.Add(1)
-			wanted = wanted && yield(record, nil)
+			if wanted {
+				wanted = yield(record, nil)
+			}
 			if !wanted {
-				cancel()
+				cancel() // and drain the channel, so that the workers end
 			}
 		}
 		if wanted && err != nil {

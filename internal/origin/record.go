@@ -2,14 +2,10 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -18,10 +14,11 @@ import (
 )
 
 const (
-	// archiving names the use of the store for a segment of the record.
+	// archiving names the job, in the lease table, that stores a segment of the record.
 	archiving = "record"
-	// segmentActs is how many acts make a segment worth writing, and the most in one.
-	segmentActs, maxSegmentActs = 64, 2048
+	// segmentActs is how many acts make a segment worth writing.
+	segmentActs    = 64
+	maxSegmentActs = 2048
 )
 
 // record returns the state's record. Until its first segment, the retained
@@ -69,44 +66,53 @@ func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool 
 	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= needed })
 }
 
+// The archiver moves acts from the state, which every snapshot copies, to the permanent record's tree.
+type archiver struct {
+	replica *replica
+	gateway *gateway
+}
+
 // archive moves the pending acts to the record's tree, if that is due. The leader
 // calls it before each tick, since only a tick expires a version.
-func (n *node) archive(ctx context.Context, tick time.Duration) error {
+func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
 	for {
-		current := n.record()
-		due := view(n.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) })
-		if !due || !n.upgraded() {
+		current := a.replica.record()
+		due := view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) })
+		if !due || !a.replica.upgraded() {
 			return nil
 		}
-		if err := n.archiveSegment(ctx, current); err != nil || len(current.Pending) <= maxSegmentActs {
+		if err := a.archiveSegment(ctx, current); err != nil {
 			return err
+		}
+		if len(current.Pending) <= maxSegmentActs {
+			return nil
 		}
 	}
 }
 
-func (n *node) archiveSegment(ctx context.Context, current state.Record) error {
+func (a *archiver) archiveSegment(ctx context.Context, current state.Record) error {
 	// Those with no index can't be told apart, so they go together.
 	count := min(len(current.Pending), maxSegmentActs)
 	for count < len(current.Pending) && current.Pending[count].Index == 0 {
 		count++
 	}
-	defer n.leases.drop(archiving)
-	defer n.leases.use(archiving)()
-	tree, err := record.Append(ctx, n.store, current, current.Pending[:count])
+	defer a.replica.leases.Drop(archiving)
+	defer a.replica.leases.Use(archiving)()
+	tree, err := record.Append(ctx, a.replica.store, current, current.Pending[:count])
 	if err != nil {
 		return err
 	}
-	release, err := n.pins.pin(tree, 0)
+	release, err := a.replica.pins.pin(tree, 0)
 	defer release()
 	if err != nil {
 		return err
 	}
 	archive := state.Archive{Tree: tree, Segment: current.Segments + 1, Through: current.Pending[count-1].Index}
-	return n.propose(state.Command{Archive: &archive}).Err
+	return a.gateway.propose(state.Command{Archive: &archive}).Err
 }
 
 // trackRecord follows a change of the record's tree, as of a log index. The old
-// tree is then like an expired version's: it lingers, and laggards are no longer
+// tree is then like an expired version's: it lingers, and lagging followers are no longer
 // sent the entry that names it. It needs mu.
 func (r *replica) trackRecord(index uint64, old object.ID) {
 	if old == r.state.Record.Tree {
@@ -125,37 +131,11 @@ func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64)
 		return nil
 	}
 	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error
-		defer r.leases.drop(archiving)
-		defer r.leases.use(archiving)()
-		if err := r.fetchTree(ctx, tree, r.peers.pool, 0); err != nil {
+		defer r.leases.Drop(archiving)
+		defer r.leases.Use(archiving)()
+		if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
 			return fmt.Errorf("fetch the permanent record: %w", err)
 		}
 	}
 	return r.pins.pinUntil(until, tree)
-}
-
-func (n *node) searchRecord(ctx context.Context, from control.Caller, q control.RecordQuery) (control.RecordPage, error) {
-	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
-		return control.RecordPage{}, err
-	}
-	defer reportProgress(from, n.work)()
-	defer n.busy()()
-	current := n.record()
-	release, err := n.pins.pin(current.Tree, 0)
-	defer release()
-	if err != nil {
-		return control.RecordPage{}, err
-	}
-	page, err := record.Search(ctx, n.store, current, q)
-	if errors.Is(err, fail.ErrCorrupt) {
-		err = awaitRepair(err)
-	}
-	return page, err
-}
-
-func (n *node) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
-	if _, err := n.admitConfirmed(ctx, from, credential.Admin); err != nil {
-		return nil, err
-	}
-	return view(n.replica, (*state.State).GrantsInForce), nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -75,7 +76,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	if _, err := os.Stat(filepath.Join(r.Dir, logDirName)); err != nil {
 		return done, fail.As(fail.ErrUsage, "%s is not an origin node's data folder: %w", r.Dir, err)
 	}
-	objects, err := openStore(r.Dir, nil, r.Logger)
+	objects, err := openStore(r.Dir, store.OS, r.Logger)
 	if err != nil {
 		return done, err
 	}
@@ -173,7 +174,7 @@ func gatherTakedowns(ctx context.Context, board *bulletin.Board, log *state.Stat
 	if err := board.AdoptTakedowns(log.Takedowns()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, source := range sources {

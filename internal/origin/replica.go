@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,23 +11,34 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// A replica is the log's state machine: the agreed state, and the store and the
-// bulletin board that follow it.
+// A replica is the log's [consensus.StateMachine]. It holds the agreed state, and
+// keeps two things in line with it: the store, which has each version's objects, and
+// the bulletin board, through which mirrors and clients hear of a version.
+//
+// Applying an entry changes only the state, and can't fail for lack of disk. The
+// store follows in [replica.reconcile], which is repeated until it succeeds.
 type replica struct {
 	store   *store.Store
 	board   *bulletin.Board
-	peers   *peers
-	leases  *leases
+	peers   *peer.Clients
+	fetcher *replication.Fetcher
+	leases  *lease.Table
 	pins    *pins
 	patches *patch.Maker
-	disk    diskHealth
+	disk    *disk.Health
 	log     *slog.Logger
 	first   *trust.Chain // as far as key list 1
 
@@ -38,14 +50,13 @@ type replica struct {
 	recordAt uint64
 	// expiredThrough is the last index of an entry whose tree is no longer kept.
 	expiredThrough atomic.Uint64
-	expiries       chan struct{} // says that it has risen
+	expiries       chan struct{} // signalled when expiredThrough rises
 
-	reconciling sync.Mutex
-	trouble     atomic.Pointer[error] // why the store is behind the state
-	syncing     sync.Map              // tree ID -> channel closed when its fetch ends
+	reconciling  sync.Mutex
+	reconcileErr atomic.Pointer[error] // why the store is behind the state
 }
 
-func newReplica(c Config, objects *store.Store, peers *peers, log *slog.Logger) (*replica, error) {
+func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer.Clients, log *slog.Logger) (*replica, error) {
 	first, err := c.Repo.Chain()
 	if err != nil {
 		return nil, err
@@ -54,17 +65,18 @@ func newReplica(c Config, objects *store.Store, peers *peers, log *slog.Logger) 
 	if err != nil {
 		return nil, err
 	}
-	leases, err := openLeases(objects, time.Duration(c.Retention))
+	leases, err := lease.Open(objects, time.Duration(c.Retention), health.Free)
 	if err != nil {
 		return nil, err
 	}
-	patches, err := patch.NewMaker(objects, board, leases.forPatch, log)
+	patches, err := patch.NewMaker(objects, board, leases.UseOnce, log)
 	if err != nil {
 		return nil, err
 	}
 	return &replica{
-		store: objects, board: board, peers: peers, log: log, first: first,
-		leases: leases, pins: newPins(objects), patches: patches,
+		store: objects, board: board, peers: peers, disk: health, log: log, first: first,
+		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
+		leases:  leases, pins: newPins(objects), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}, nil
 }
@@ -78,12 +90,34 @@ func view[T any](r *replica, read func(*state.State) T) T {
 
 func (r *replica) head() trust.SignedRoot { return view(r, (*state.State).Head) }
 
+func (r *replica) keys() *trust.Chain { return view(r, (*state.State).Chain) }
+
+func (r *replica) takedowns() trust.SignedTakedowns { return view(r, (*state.State).Takedowns) }
+
+// upgraded reports whether the log may hold entries that release 0.3.0 can't read.
+func (r *replica) upgraded() bool { return view(r, (*state.State).NeedsSecondFormat) }
+
+// haltReason is empty unless publishing has halted because the origin has lost data.
+func (r *replica) haltReason() string { return view(r, func(s *state.State) string { return s.Halt }) }
+
+func (r *replica) grantedMirrors() map[string]bool {
+	return view(r, func(s *state.State) map[string]bool { return s.Granted(credential.Mirror) })
+}
+
+func (r *replica) authorize(caller credential.Identity, role credential.Role) (control.Grant, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.state.Authorize(caller, role)
+}
+
 func (r *replica) root(version uint64) (root trust.SignedRoot, retained bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.state.Root(version)
 }
 
+// Apply carries out a committed entry, on every node. For a publish, the state signs
+// the new root, and reconcile then announces it and commits it to the store.
 func (r *replica) Apply(index uint64, data []byte) (any, error) {
 	command, err := state.DecodeCommand(data)
 	if err != nil {
@@ -125,11 +159,13 @@ func (r *replica) change(index uint64, edit func()) {
 	r.mu.Unlock()
 	// A store that is ahead of the state shows that the log is being replayed. The
 	// entry that catches up with it, or the node's proof, reconciles them all at once.
-	if stored, _ := r.store.Newest(); changed && stored.Version <= head {
-		_ = r.reconcile() // it is kept in r.trouble
+	stored, _ := r.store.Newest()
+	if changed && stored.Version <= head {
+		_ = r.reconcile() // it is kept in r.reconcileErr
 	}
 }
 
+// trackEntries keeps madeAt up to date. It needs mu.
 func (r *replica) trackEntries(index uint64, made []trust.SignedRoot, expired []uint64) {
 	for _, root := range made {
 		r.madeAt[root.Version] = index
@@ -154,7 +190,7 @@ func (r *replica) noteExpired(index uint64) {
 func (r *replica) reconcile() (err error) {
 	r.reconciling.Lock()
 	defer r.reconciling.Unlock()
-	defer func() { r.trouble.Store(&err) }()
+	defer func() { r.reconcileErr.Store(&err) }()
 	r.mu.RLock()
 	roots := r.state.Roots()
 	head := r.state.Head()
@@ -194,13 +230,30 @@ func (r *replica) reconcile() (err error) {
 	return err
 }
 
+// beginPatch has a patch made to a version that is about to be announced.
+func (r *replica) beginPatch(head trust.SignedRoot) {
+	r.mu.RLock()
+	previous, retained := r.state.Root(head.Version - 1)
+	signer := r.state.Signer()
+	r.mu.RUnlock()
+	if retained {
+		r.patches.Committed(previous.Tree, head.Root, signer)
+	}
+}
+
+// enforceTakedowns erases what has been taken down, until ctx ends.
+func (r *replica) enforceTakedowns(ctx context.Context) {
+	warn := warnOnce(r.log, "a takedown is not complete")
+	r.board.Enforce(ctx, r.patches.Sweep, func(err error) { warn(ctx, err) })
+}
+
 // lingerFor is longer than a snapshot takes to be replaced, and the new one to be sent.
 const lingerFor = 5 * time.Second
 
 // expire ends a version. Its objects linger while a peer catches up: snapshots
 // are up to a second old, so under steady expiry each could name one that is gone.
 func (r *replica) expire(version uint64) error {
-	if r.peers.catchingUp.Load() {
+	if r.peers.AnyCatchingUp() {
 		if _, release, err := r.store.Acquire(version); err == nil {
 			time.AfterFunc(lingerFor, release)
 		}
@@ -231,7 +284,7 @@ func (r *replica) expiredHere(version uint64) bool {
 
 // behind returns why the store does not match the state, if it doesn't.
 func (r *replica) behind() error {
-	if err := r.trouble.Load(); err != nil {
+	if err := r.reconcileErr.Load(); err != nil {
 		return *err
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 	members "github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -17,7 +19,8 @@ import (
 func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 	t.Parallel()
 	testnet.Bubble(t, func(t *testing.T) {
-		s := newHashRig(t).objects.Store
+		s := testrepo.Must(store.Open(t.TempDir(), store.Options{}))
+		defer s.Close()
 		signer := testrepo.NewSigner()
 		root := trust.Root{Repository: "harborline", Retention: time.Hour, Publisher: "ci", Count: 1}
 		for _, content := range []string{"one", "two", "three"} {
@@ -32,12 +35,12 @@ func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 			_, err := s.Get(t.Context(), object.Sum([]byte(content)))
 			return err == nil
 		}
-		r := &replica{store: s, peers: new(peers)}
+		r := &replica{store: s, peers: new(peer.Clients)}
 
 		if check(t, r.expire(1)); held("one") {
 			t.Error("a version lingers though no peer is catching up")
 		}
-		r.peers.follow(consensus.Status{Members: []members.MemberStatus{{CatchingUp: true}}})
+		r.peers.Update(consensus.Status{Members: []members.MemberStatus{{CatchingUp: true}}})
 		expired := time.Now()
 		if check(t, r.expire(2)); !r.expiredHere(2) {
 			t.Error("a lingering version is still offered")

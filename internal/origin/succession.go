@@ -2,127 +2,158 @@ package origin
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/store"
 )
 
-// The log is content with any leader that a majority hears, but publishing needs
-// a majority with room. A leader that lacks one gives way, and only on the word
-// of others that they would do better, so the lead doesn't go round.
-
-// fitCall asks a member whether it has room, and is in touch with a majority that has.
-const fitCall control.Call[control.None, bool] = "/v1/peer/fit"
-
 const (
+	// roomCall asks a member how many bytes its disk can take.
+	roomCall control.Call[control.None, uint64] = "/v1/peer/room"
+	// fitCall asks a member whether it has room, and is in touch with a majority that has.
+	fitCall control.Call[control.None, bool] = "/v1/peer/fit"
+
 	reviewEvery = 250 * time.Millisecond
 	// reviewTimeout is how long a review waits for any one round of answers.
 	reviewTimeout = time.Second
+	// spareRoom is what a successor needs beyond the upload that failed.
+	spareRoom = 4 << 20
 )
 
-// reviewLead resigns if the members that this node is in touch with can't take
-// publishes, and those of another node can.
-func (n *node) reviewLead(ctx context.Context) {
-	// The second look is for a disk or a link that came back while the others were asked.
-	if n.reachesRoom(ctx) || !n.hasFitPeer(ctx) || n.reachesRoom(ctx) || ctx.Err() != nil {
-		return
+// succession moves the lead away from a node that can't take publishes.
+//
+// Raft is content with any leader that a majority hears, but publishing needs a
+// majority with room on working disks. A leader steps down if its own disk fails
+// or hangs, or if it is in touch with no such majority. It does so only when others
+// say that they would do better, so the lead doesn't go round and round.
+type succession struct {
+	raft    *consensus.Node
+	members *peer.Membership
+	peers   *peer.Clients
+	gateway *gateway
+	running context.Context // ends when the node stops
+	log     *slog.Logger
+
+	store     *store.Store
+	disk      *disk.Health
+	leases    *lease.Table
+	tickEvery func() time.Duration // see [expirer.tickEvery]
+}
+
+// watchDisk steps down while the disk is hung, until ctx ends.
+func (s *succession) watchDisk(ctx context.Context) {
+	s.disk.Watch(ctx, s.store, s.leases.InUse, func(ctx context.Context) { s.stepDown(ctx, disk.ErrHung, 0) })
+}
+
+// onUploadError returns what to tell the caller after a call for the named upload ended with
+// err. If that is the disk's fault and other members could do the work, it sends the caller to them.
+func (s *succession) onUploadError(ctx context.Context, upload string, err error) error {
+	if !disk.IsFault(err) {
+		return err
 	}
-	n.log.Warn("giving up the lead, as another node is in touch with a majority that has room and this one is not")
-	n.raft.Yield()
-}
-
-func (n *node) fitToLead(ctx context.Context, _ control.Caller, _ control.None) (bool, error) {
-	return n.hasRoom(ctx) && n.reachesRoom(ctx), nil
-}
-
-func (n *node) hasRoom(ctx context.Context) bool {
-	room, err := n.room(ctx, control.Caller{}, control.None{})
-	return err == nil && room > spareRoom
-}
-
-// reachesRoom reports whether this node and those that it both hears and can
-// call include a majority with room.
-func (n *node) reachesRoom(ctx context.Context) bool {
-	needed := n.majority()
-	if n.hasRoom(ctx) {
-		needed--
+	s.disk.NoteUploadFailure()
+	_, received := s.leases.Charged(upload)
+	s.leases.Evict(upload)
+	if s.stepDown(ctx, err, received) {
+		return s.gateway.redirect(err)
 	}
-	return n.poll(ctx, reviewTimeout, needed, roomFor(0))
+	return err
 }
 
-func (n *node) hasFitPeer(ctx context.Context) bool {
-	return n.poll(ctx, reviewTimeout, 1, func(ctx context.Context, peer *control.Client) bool {
-		fit, err := fitCall.Do(ctx, peer, control.None{})
-		return err == nil && fit
-	})
-}
-
-// giveWay resigns the lead if the other members are a majority with room for
+// stepDown gives up the lead if the other members are a majority with room for
 // more than this node received, and reports whether it no longer leads. So an
 // upload that fits nowhere is refused, and deposes nobody.
-func (n *node) giveWay(ctx context.Context, why error, received uint64) bool {
-	if !n.raft.Status().Leading {
+func (s *succession) stepDown(ctx context.Context, why error, received uint64) bool {
+	if !s.raft.Status().Leading {
 		return true
 	}
-	if !n.poll(ctx, peerTimeout, n.majority(), roomFor(received)) {
+	if !s.poll(ctx, peer.Timeout, s.members.Majority(), roomFor(received)) {
 		return false
 	}
-	n.log.Warn("giving up the lead, as this disk can't take publishes and the others' can", "error", why)
-	n.raft.Yield()
+	s.log.Warn("giving up the lead, as this disk can't take publishes and the others' can", "error", why)
+	s.raft.Yield()
 	return true
 }
 
-// A question has the answer no if the peer gives none.
-type question func(ctx context.Context, peer *control.Client) bool
+// review gives up the lead if the members that this node is in touch with can't
+// take publishes, and those of another node can.
+func (s *succession) review(ctx context.Context) {
+	if s.majorityHasRoom(ctx) || !s.poll(ctx, reviewTimeout, 1, isFit) {
+		return
+	}
+	// A disk or a link may have come back while the others were asked.
+	if s.majorityHasRoom(ctx) || ctx.Err() != nil {
+		return
+	}
+	s.log.Warn("giving up the lead, as another node is in touch with a majority that has room and this one is not")
+	s.raft.Yield()
+}
+
+// serveRoom answers a roomCall.
+func (s *succession) serveRoom(context.Context, control.Caller, control.None) (uint64, error) {
+	return s.room()
+}
+
+// serveFit answers a fitCall.
+func (s *succession) serveFit(ctx context.Context, _ control.Caller, _ control.None) (bool, error) {
+	return s.hasRoom() && s.majorityHasRoom(ctx), nil
+}
+
+// room is 0 for two ticks after a failed upload. So if every disk is bad, the lead
+// stays put for long enough that time is counted and versions expire.
+func (s *succession) room() (uint64, error) { return s.disk.Room(2*s.tickEvery() + peer.Timeout) }
+
+func (s *succession) hasRoom() bool {
+	room, err := s.room()
+	return err == nil && room > spareRoom
+}
+
+// majorityHasRoom reports whether this node and those that it both hears and can
+// call include a majority with room.
+func (s *succession) majorityHasRoom(ctx context.Context) bool {
+	needed := s.members.Majority()
+	if s.hasRoom() {
+		needed--
+	}
+	return s.poll(ctx, reviewTimeout, needed, roomFor(0))
+}
+
+// A question has the answer no if the member gives none.
+type question func(ctx context.Context, member *control.Client) bool
 
 func roomFor(bytes uint64) question {
-	return func(ctx context.Context, peer *control.Client) bool {
-		room, err := roomCall.Do(ctx, peer, control.None{})
+	return func(ctx context.Context, member *control.Client) bool {
+		room, err := roomCall.Do(ctx, member, control.None{})
 		return err == nil && room > bytes+bytes/8+spareRoom
 	}
 }
 
-// poll asks the other voters that are heard and proven, and reports whether enough
-// say yes. The slower calls run on, since cancelling one closes its connection.
-func (n *node) poll(ctx context.Context, timeout time.Duration, needed int, ask question) bool {
-	members := n.raft.Status().Members
+func isFit(ctx context.Context, member *control.Client) bool {
+	fit, err := fitCall.Do(ctx, member, control.None{})
+	return err == nil && fit
+}
+
+// poll asks the other proven voters, and reports whether the needed number say
+// yes. The slower calls run on, since cancelling one closes its connection.
+func (s *succession) poll(ctx context.Context, timeout time.Duration, needed int, ask question) bool {
+	members := s.raft.Status().Members
 	answers := make(chan bool, len(members))
 	asked := 0
 	for _, m := range members {
-		if m.Voter && m.Proven && m.ID != n.config.ID {
+		if m.Voter && m.Proven && m.ID != s.members.Self {
 			asked++
 			go func() {
-				ctx, cancel := context.WithTimeout(n.running, timeout)
+				ctx, cancel := context.WithTimeout(s.running, timeout)
 				defer cancel()
-				answers <- ask(ctx, n.peers.client(m.Member))
+				answers <- ask(ctx, s.peers.Control(m.Member))
 			}()
 		}
 	}
-	return awaitCount(ctx, answers, asked, needed)
-}
-
-// majority is how many voters make one.
-func (n *node) majority() int {
-	voters := 0
-	for _, m := range n.standing.Load().Members {
-		if m.Voter {
-			voters++
-		}
-	}
-	return voters/2 + 1
-}
-
-// awaitCount reports whether enough of some answers are yes, as soon as they are.
-func awaitCount(ctx context.Context, answers <-chan bool, asked, needed int) bool {
-	for ; needed > 0 && asked > 0; asked-- {
-		select {
-		case yes := <-answers:
-			if yes {
-				needed--
-			}
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return needed == 0
+	return peer.AwaitQuorum(ctx, answers, asked, needed)
 }

@@ -52,7 +52,7 @@ func CopyLog(ctx context.Context, transport http.RoundTripper, address string) (
 // whether it is committed, and otherwise 0. It may have been acknowledged, so the
 // survivors of a lost majority must not look alike without it.
 func (n *node) newestInLog() (version uint64) {
-	if n.standing.Load().Leader.ID != 0 {
+	if n.members.Status().Leader.ID != 0 {
 		return 0
 	}
 	entries, _ := n.raft.Unapplied() // a node that is stopping has none
@@ -62,5 +62,5 @@ func (n *node) newestInLog() (version uint64) {
 			version = command.Publish.Head + 1
 		}
 	}
-	return max(version, n.head().Version)
+	return max(version, n.replica.head().Version)
 }

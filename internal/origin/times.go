@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -19,9 +20,9 @@ import (
 // neverFilled reports whether no retained version has anything in a folder. Only
 // then can its files keep their source's times, which may be older than those of
 // whatever a client last fetched from the same paths.
-func (n *node) neverFilled(ctx context.Context, dir string) (bool, error) {
-	for _, root := range view(n.replica, (*state.State).Roots) {
-		tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: root.Tree}
+func (p *publication) neverFilled(ctx context.Context, dir string) (bool, error) {
+	for _, root := range view(p.replica, (*state.State).Roots) {
+		tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: root.Tree}
 		_, entry, err := tree.Resolve(ctx, dir)
 		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
 			continue
@@ -47,19 +48,19 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 	if !isRelease || p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
 		return nil
 	}
-	if old, _ := c.Old.Ref(); p.node.store.Withdrawn(old) {
+	if old, _ := c.Old.Ref(); p.replica.store.Withdrawn(old) {
 		return nil // its date went with its bytes
 	}
-	current, err := p.node.releaseDate(ctx, c.Old)
+	current, err := p.releaseDate(ctx, c.Old)
 	if err != nil {
 		return awaitRepair(err)
 	}
-	next, err := p.node.releaseDate(ctx, c.New)
+	next, err := p.releaseDate(ctx, c.New)
 	switch {
 	case err != nil && p.DryRun: // which uploads nothing
 		return nil
 	case errors.Is(err, fail.ErrNotFound):
-		return incomplete(err)
+		return filecheck.Incomplete(err)
 	case err != nil:
 		return err
 	case next.IsZero() || !next.Before(current):
@@ -73,8 +74,8 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
 
 // releaseDate returns the Date in a file's first chunk, or the zero time.
-func (n *node) releaseDate(ctx context.Context, file manifest.Entry) (time.Time, error) {
-	objects := reusable{n.store}
+func (p *publication) releaseDate(ctx context.Context, file manifest.Entry) (time.Time, error) {
+	objects := filecheck.Uploaded{Store: p.replica.store}
 	for chunk, err := range manifest.Chunks(ctx, objects, file, 0) {
 		if err != nil {
 			return time.Time{}, err

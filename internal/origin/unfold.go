@@ -8,18 +8,19 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 )
 
-// unfold completes the request's changes from the present head. They stay the
-// same if the head then moves, and are judged like any others.
+// unfold lists the changes beneath the directories that the request renames or copies,
+// which a publisher leaves out as "folds". It reads them from the present head. They
+// stay the same if the head then moves, and are checked like any others.
 func (p *publication) unfold(ctx context.Context) error {
 	if len(p.Folding.Folds) > control.MaxFolds {
 		return fail.As(fail.ErrUsage, "the request has %d folds; the limit is %d", len(p.Folding.Folds), control.MaxFolds)
 	}
-	defer p.node.busy()()
-	root, err := p.acquire(ctx, p.node.head().Version)
+	defer p.activity.begin()()
+	root, err := p.acquire(ctx, p.replica.head().Version)
 	if err != nil {
 		return err
 	}
-	head := manifest.Tree{Nodes: mending{p.node.store.Nodes()}, Root: root.Tree}
+	head := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: root.Tree}
 	listed := p.changes
 	p.changes = func(ctx context.Context) changeSeq { return p.Folding.Unfold(ctx, head, listed(ctx)) }
 

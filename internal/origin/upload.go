@@ -5,55 +5,74 @@ import (
 	"context"
 	"iter"
 	"sync"
-	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 )
 
-func (n *node) begin(ctx context.Context, from control.Caller, _ control.None) (control.Ticket, error) {
-	grant, err := n.admitConfirmed(ctx, from, credential.Publisher)
-	if err != nil {
-		return control.Ticket{}, err
-	}
-	doubt := n.doubt()
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	head := n.state.Head()
-	return control.Ticket{
-		ID: n.state.NewRequestID(), Version: head.Version, Root: head.Note, Publisher: grant.Name, Prefixes: grant.Prefixes,
-		Doubt: doubt, Unfolds: true,
-	}, n.state.MayPublish(from.Identity)
+// An upload's call holds about 2 MiB, and a publish up to 100. A publisher's further calls wait.
+const (
+	uploadsAtOnce   = 64
+	publishesAtOnce = 8
+)
+
+// flushBytes is how much one call stores before it passes that on. It is less than
+// a batch, since an upload's calls run side by side and fill each batch together.
+const flushBytes = replication.BatchBytes / 4
+
+// The uploadService stores a publisher's objects on the leader.
+//
+// A publisher gets a request ID from [publishService.begin]. Under that ID it asks
+// which objects the leader has, and uploads the rest in many calls at once. All those
+// calls are one upload, whose objects a lease keeps until [publishService.publish]
+// has made them part of a version.
+type uploadService struct {
+	gateway     *gateway
+	succession  *succession
+	store       *store.Store
+	leases      *lease.Table
+	compressors *sync.Pool // of *object.Compressor
+	calls       perPublisher
 }
 
-// receive admits one call of an upload, and shields the objects that it touches.
-func (n *node) receive(ctx context.Context, from control.Caller, request string) (t *term, end func(), err error) {
-	t, _, err = n.admit(ctx, from, credential.Publisher)
-	if err == nil {
-		err = state.CheckRequestID(request)
-	}
+// admit lets one call of an upload in, and keeps the objects that it stores or finds until end is called.
+func (s *uploadService) admit(ctx context.Context, from control.Caller, request string) (leader *leaderState, end func(), err error) {
+	leader, _, err = s.gateway.admit(ctx, from, credential.Publisher)
 	if err != nil {
 		return nil, nil, err
 	}
-	free, err := n.uploading.take(ctx, from.Identity)
+	if err := state.CheckRequestID(request); err != nil {
+		return nil, nil, err
+	}
+	release, err := s.calls.acquire(ctx, from.Identity)
 	if err != nil {
 		return nil, nil, err
 	}
-	pause := n.leases.use(uploadName(from.Identity, request))
-	return t, func() { pause(); free() }, nil
+	pause := s.leases.Use(lease.UploadName(from.Identity, request))
+	return leader, func() {
+		pause()
+		release()
+	}, nil
 }
 
-func (n *node) held(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
-	_, end, err := n.receive(ctx, from, request)
+// has serves [control.Client.Missing]. The lease keeps what it finds, so the answer stays true.
+func (s *uploadService) has(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
+	_, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
 	held := make([]bool, len(ids))
 	for i, id := range ids {
-		if held[i], err = n.store.Has(id); err != nil {
+		held[i], err = s.store.Has(id)
+		if err != nil {
 			return nil, err
 		}
 		from.Progress.Add(1)
@@ -61,48 +80,54 @@ func (n *node) held(ctx context.Context, from control.Caller, request string, id
 	return held, nil
 }
 
-func (n *node) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
-	t, end, err := n.receive(ctx, from, request)
+// upload serves [control.Client.Upload].
+func (s *uploadService) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
+	leader, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return err
 	}
 	defer end()
-	name := uploadName(from.Identity, request)
-	return n.escalate(ctx, name, n.takeIn(name, records, n.intake(t, name).forward))
+	name := lease.UploadName(from.Identity, request)
+	err = s.storeRecords(name, records, leader.uploads.get(name).forwarder)
+	return s.succession.onUploadError(ctx, name, err)
 }
 
-// takeIn verifies and stores records, and passes on their IDs a few at a time.
-func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pass func(stored parcel, last bool)) (err error) {
+// storeRecords verifies and stores records, and has them forwarded to the followers a few at a time.
+func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
 	plain := object.BorrowBuffer()
 	defer plain.Return()
-	w := n.store.NewWriter()
-	var taken parcel
+	w := s.store.NewWriter()
+	var unflushed replication.Batch
 	flush := func(last bool) error {
-		n.leases.receive(upload, taken.bytes)
-		err := w.Flush()
-		if err == nil {
-			pass(taken, last)
+		batch := unflushed
+		unflushed = replication.Batch{}
+		s.leases.Charge(upload, batch.Bytes)
+		if err := w.Flush(); err != nil {
+			return err
 		}
-		taken = parcel{}
-		return err
+		forwarder.Forward(batch, last)
+		return nil
 	}
-	defer func() { err = cmp.Or(flush(true), err) }()
+	defer func() { err = cmp.Or(flush(true), err) }() // what came before a failure needn't be sent again
+
 	for record, err := range records {
-		if err == nil && taken.bytes == 0 {
-			err = n.checkShare(upload)
-		}
-		var o object.Object
-		if err == nil {
-			o, err = record.VerifyInto(plain[:])
-		}
-		if err == nil {
-			err = w.Put(o)
-		}
 		if err != nil {
 			return err
 		}
-		taken = taken.with(len(record.Data), record.ID)
-		if taken.reaches(parcelBytes / 4) {
+		if unflushed.Bytes == 0 {
+			if err := s.leases.CheckQuota(upload); err != nil {
+				return err
+			}
+		}
+		verified, err := record.VerifyInto(plain[:])
+		if err != nil {
+			return err
+		}
+		if err := w.Put(verified); err != nil {
+			return err
+		}
+		unflushed.Add(len(record.Data), record.ID)
+		if unflushed.Full(flushBytes) {
 			if err := flush(false); err != nil {
 				return err
 			}
@@ -111,40 +136,46 @@ func (n *node) takeIn(upload string, records iter.Seq2[object.Record, error], pa
 	return nil
 }
 
-func (n *node) foretell(ctx context.Context, from control.Caller, request string, leaves []control.Leaf) error {
-	t, _, err := n.admit(ctx, from, credential.Publisher)
-	// A hint may come after its publish is decided, so it opens no lease.
-	if name := uploadName(from.Identity, request); err == nil && n.leases.unfinished(name) {
-		n.intake(t, name).foretell(leaves)
+// hintLeaves serves [control.Client.HintLeaves].
+func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, request string, leaves []control.Leaf) error {
+	leader, _, err := s.gateway.admit(ctx, from, credential.Publisher)
+	if err != nil {
+		return err
 	}
-	return err
+	// A hint may come after its publish is decided, so it opens no lease.
+	name := lease.UploadName(from.Identity, request)
+	if s.leases.Unfinished(name) {
+		leader.uploads.get(name).prehasher.Hint(leaves)
+	}
+	return nil
 }
 
-func (n *node) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
-	_, end, err := n.receive(ctx, from, request)
+// settle serves [control.Settle].
+func (s *uploadService) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
+	_, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return control.Settlement{}, err
 	}
 	defer end()
-	result := n.propose(state.Command{By: from.Identity, Settle: request})
+	result := s.gateway.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
-		n.leases.drop(uploadName(from.Identity, request))
+		s.leases.Drop(lease.UploadName(from.Identity, request))
 	}
 	return result.Settlement, result.Err
 }
 
-// reportProgress tells a caller whenever work has changed, until stop is called.
-func reportProgress(to control.Caller, work func() uint64) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var watching sync.WaitGroup
-	last := work()
-	watching.Go(func() {
-		every(ctx, 200*time.Millisecond, func() {
-			if now := work(); now != last {
-				last = now
-				to.Progress.Add(1)
-			}
-		})
-	})
-	return func() { cancel(); watching.Wait() }
+// perPublisher limits how many calls of one kind each publisher has under way,
+// so that one that runs wild holds up only itself.
+type perPublisher struct {
+	limit  int64
+	byName sync.Map // of *semaphore.Weighted
+}
+
+func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
+	found, _ := p.byName.LoadOrStore(by.Name, semaphore.NewWeighted(p.limit))
+	own := found.(*semaphore.Weighted)
+	if err := own.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { own.Release(1) }, nil
 }

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/wire"
@@ -58,13 +60,13 @@ func (n *Node) Start() {
 	c.t.Helper()
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
-	options := origin.Options{Dir: n.Dir, MarkDir: n.MarkDir, FS: testfs.Wrap(n.FS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
-	options.Listeners, err = n.listen()
+	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	host.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := origin.Run(ctx, settings, options); err != nil {
+		if err := origin.Run(ctx, settings, host); err != nil {
 			c.t.Errorf("origin node %s: %v", n.Address, err)
 		}
 	})

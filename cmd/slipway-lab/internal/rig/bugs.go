@@ -10,25 +10,25 @@ import (
 // bugs are mistakes that the fault runner must catch.
 var bugs = map[string][]edit{
 	// A leader answers a publish at once, and replicates it 200 ms later.
-	"acknowledge-early": {{"origin/api.go", "func (n *node) propose(command state.Command) state.Result {", `
+	"acknowledge-early": {{"origin/gateway.go", "func (g *gateway) propose(command state.Command) state.Result {", `
 		var replicating = make(chan struct{}, 1)
 
-		func (n *node) propose(command state.Command) state.Result {
+		func (g *gateway) propose(command state.Command) state.Result {
 			if command.Publish == nil {
-				return n.reallyPropose(command)
+				return g.reallyPropose(command)
 			}
 			replicating <- struct{}{}
-			snapshot, _ := n.replica.Snapshot()
-			guess, _ := state.Restore(n.first, snapshot)
+			snapshot, _ := g.replica.Snapshot()
+			guess, _ := state.Restore(g.replica.first, snapshot)
 			result, lag := guess.Apply(command), time.Duration(0)
 			if result.Outcome.Made {
 				lag = 200 * time.Millisecond
 			}
-			time.AfterFunc(lag, func() { n.reallyPropose(command); <-replicating })
+			time.AfterFunc(lag, func() { g.reallyPropose(command); <-replicating })
 			return result
 		}
 
-		func (n *node) reallyPropose(command state.Command) state.Result {`}},
+		func (g *gateway) reallyPropose(command state.Command) state.Result {`}},
 	// Every node believes its disk, as in stock Raft.
 	"vote-while-unproven": {{"consensus/replica/replica.go", "if cfg.Marked {", "if true {"}},
 	// A server offers a version as soon as it hears of it.
@@ -66,7 +66,7 @@ var bugs = map[string][]edit{
 	// The last writer wins.
 	"ignore-conflicts": {{"manifest/apply.go", "return held.Same(expected) &&", "return true || held.Same(expected) &&"}},
 	// A node gives its own head as the origin's.
-	"read-stale": {{"origin/api.go", "n.raft.ReadBarrier(ctx); err != nil", "ctx.Err(); err != nil"}},
+	"read-stale": {{"origin/gateway.go", "g.raft.ReadBarrier(ctx); err != nil", "ctx.Err(); err != nil"}},
 	// Followers that have lost their leader wait 6 s before they stand.
 	"elect-slowly": {{"consensus/replica/election.go", "r.drain()\n\t\tr.election.due = r.soon()", "r.drain()\n\t\tr.election.due = r.soon() + 60"}},
 }

@@ -1,4 +1,13 @@
-package origin
+// Package filecheck proves that an upload's files have the SHA-256 that their
+// publisher claims. Stock tools trust that hash as the ETag, and nothing else
+// checks it: the store verifies each chunk, but not their sum.
+//
+// A large file is a tree whose leaves each list a run of chunks. Hashing it whole
+// is the slowest step of a small publish, so the work is cut in three ways:
+//   - [Checker] resumes from the last leaf that it has hashed before.
+//   - A cache keeps the decoded chunks of texts that get edited.
+//   - [Prehasher] starts while the upload is still arriving.
+package filecheck
 
 import (
 	"cmp"
@@ -22,6 +31,7 @@ import (
 )
 
 const (
+	// runsAhead is how many runs of one file are read and decoded ahead of its hash.
 	runsAhead = 8
 	// runBytes is how much of a file one goroutine reads: a text file's chunks
 	// are too small to be worth handing over one by one.
@@ -34,34 +44,42 @@ const (
 // filesAtOnce, with runsAhead, holds about 100 MiB at most for one publish.
 func filesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
 
-// A checker proves that chunked files have the SHA-256 that their entries claim.
+// A Checker proves that chunked files have the SHA-256 that their entries claim.
 // A file of one object is named by that hash, and sealing checks its size.
 //
 // It remembers the hash's state after each leaf of a chunk list, so it hashes a
 // file only from the first leaf that it has not seen in that place. Each state
 // is its own work on verified chunks, and none is taken on a publisher's word.
-type checker struct {
-	objects   reusable
-	midstates *lru.Cache[object.ID, []byte] // by [control.Leaf.Through]
-	text      *textCache
-	foreseen  *semaphore.Weighted // the files that every [foresight] is hashing
+type Checker struct {
+	objects    Uploaded
+	midstates  *lru.Cache[object.ID, []byte] // by [control.Leaf.Through]
+	text       *textCache
+	prehashing *semaphore.Weighted // the files that every [Prehasher] is hashing
 }
 
-func newChecker(s *store.Store) *checker {
+// New returns a checker of the files in a store.
+func New(s *store.Store) *Checker {
 	midstates, _ := lru.New[object.ID, []byte](maxMidstates) // fails only for a size below 1
-	return &checker{reusable{s}, midstates, newTextCache(textCacheBytes), semaphore.NewWeighted(maxForeseen)}
+	return &Checker{
+		objects:    Uploaded{s},
+		midstates:  midstates,
+		text:       newTextCache(textCacheBytes),
+		prehashing: semaphore.NewWeighted(maxPrehashed),
+	}
 }
 
 // knows reports whether hashing can go on from the named content.
-func (c *checker) knows(through object.ID) bool {
+func (c *Checker) knows(through object.ID) bool {
 	return through.IsZero() || c.midstates.Contains(through)
 }
 
-func (c *checker) checkFiles(ctx context.Context, changes changeSeq) error {
+// CheckFiles checks each file that the changes add. It fails with
+// [control.ErrIncomplete] if the store lacks part of one.
+func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Change, error]) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce())
 	for change, err := range changes {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		if change.New.Kind == manifest.File && !change.New.Tree.IsZero() {
@@ -76,11 +94,11 @@ func (c *checker) checkFiles(ctx context.Context, changes changeSeq) error {
 	return group.Wait()
 }
 
-func (c *checker) checkFile(ctx context.Context, file manifest.Entry) error {
+func (c *Checker) checkFile(ctx context.Context, file manifest.Entry) error {
 	sum, err := c.hash(ctx, c.objects.appendChunk, object.ID{}, leaves(ctx, c.objects, file))
 	switch {
 	case errors.Is(err, fail.ErrNotFound):
-		return incomplete(err)
+		return Incomplete(err)
 	case err == nil && sum != file.Sum:
 		return fail.As(fail.ErrCorrupt, "the content does not have the SHA-256 that the publisher gave")
 	}
@@ -92,7 +110,11 @@ func leaves(ctx context.Context, nodes manifest.Loader, file manifest.Entry) ite
 	return func(yield func(object.ID, error) bool) {
 		walk := &lastLoaded{Loader: nodes}
 		for _, err := range manifest.Chunks(ctx, walk, file, 0) {
-			if (err != nil || !walk.id.IsZero()) && !yield(walk.id, err) {
+			// A node is loaded only for a leaf's first chunk, and the last one loaded is that leaf.
+			if err == nil && walk.id.IsZero() {
+				continue
+			}
+			if !yield(walk.id, err) {
 				return
 			}
 			walk.id = object.ID{}
@@ -100,6 +122,7 @@ func leaves(ctx context.Context, nodes manifest.Loader, file manifest.Entry) ite
 	}
 }
 
+// lastLoaded remembers which node was loaded last.
 type lastLoaded struct {
 	manifest.Loader
 	id object.ID
@@ -110,8 +133,8 @@ func (l *lastLoaded) Load(ctx context.Context, id object.ID) (*manifest.Node, er
 	return l.Loader.Load(ctx, id)
 }
 
-// A stretch is part of a file on its way to the hash: a known state, or else bytes.
-type stretch struct {
+// A segment is part of a file on its way to the hash: a known state, or else bytes.
+type segment struct {
 	midstate []byte
 	plain    []byte
 	buffer   *object.Buffer // holds plain
@@ -121,19 +144,19 @@ type stretch struct {
 
 // hash returns the SHA-256 of the named content followed by some leaves. It
 // hashes in order, while the chunks ahead are read and decoded side by side.
-func (c *checker) hash(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error]) (_ object.ID, err error) {
+func (c *Checker) hash(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error]) (_ object.ID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ahead := make(chan chan stretch, runsAhead)
-	queue := func(prepare func() stretch) {
-		done := make(chan stretch, 1)
+	ahead := make(chan chan segment, runsAhead)
+	queue := func(prepare func() segment) {
+		done := make(chan segment, 1)
 		ahead <- done
 		go func() { done <- prepare() }()
 	}
 	go func() {
 		defer close(ahead)
 		if err := c.plan(ctx, from, before, leaves, queue); err != nil {
-			queue(func() stretch { return stretch{err: err} })
+			queue(func() segment { return segment{err: err} })
 		}
 	}()
 
@@ -160,12 +183,12 @@ func (c *checker) hash(ctx context.Context, from chunkReader, before object.ID, 
 	return object.ID(whole.Sum(nil)), err
 }
 
-// plan queues the stretches of [checker.hash].
-func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error], queue func(func() stretch)) error {
+// plan queues the segments of [Checker.hash].
+func (c *Checker) plan(ctx context.Context, from chunkReader, before object.ID, leaves iter.Seq2[object.ID, error], queue func(func() segment)) error {
 	resume := func(through object.ID) bool {
 		midstate, known := c.midstates.Get(through)
 		if known {
-			queue(func() stretch { return stretch{midstate: midstate} })
+			queue(func() segment { return segment{midstate: midstate} })
 		}
 		return known
 	}
@@ -173,7 +196,7 @@ func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, 
 		return errors.New("the content before this leaf has been forgotten")
 	}
 	for id, err := range leaves {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		before = (control.Leaf{ID: id, Before: before}).Through()
@@ -183,52 +206,54 @@ func (c *checker) plan(ctx context.Context, from chunkReader, before object.ID, 
 		leaf, err := c.objects.Load(ctx, id)
 		if err != nil {
 			return err
-		} else if !leaf.ChunkList || leaf.Height > 0 {
+		}
+		if !leaf.ChunkList || leaf.Height > 0 {
 			return fail.As(fail.ErrCorrupt, "node %s is not the leaf of a chunk list", id)
 		}
 		// A leaf that is sealed already and must be hashed again is in a file that
 		// gets edited. Other files would only crowd the cache.
 		read := from
 		if reused, _ := c.objects.Whole(id); reused {
-			read = c.text.before(from)
+			read = c.text.wrap(from)
 		}
 		for links := leaf.Links; len(links) > 0; {
-			var run []manifest.Link
+			run := firstRun(links)
+			links = links[len(run):]
 			var ends object.ID
-			run, links = cutRun(links)
 			if len(links) == 0 {
 				ends = before
 			}
-			queue(func() stretch { return readRun(ctx, read, run, ends) })
+			queue(func() segment { return readRun(ctx, read, run, ends) })
 		}
 	}
 	return nil
 }
 
-func cutRun(links []manifest.Link) (run, rest []manifest.Link) {
+// firstRun returns the first chunks, up to runBytes but at least one.
+func firstRun(links []manifest.Link) []manifest.Link {
 	n := 1
 	for size := links[0].Size; n < len(links) && size+links[n].Size <= runBytes; n++ {
 		size += links[n].Size
 	}
-	return links[:n], links[n:]
+	return links[:n]
 }
 
 // A chunkReader appends a chunk's verified bytes to dst.
 type chunkReader func(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error)
 
-func readRun(ctx context.Context, from chunkReader, run []manifest.Link, ends object.ID) stretch {
+func readRun(ctx context.Context, from chunkReader, run []manifest.Link, ends object.ID) segment {
 	buffer := object.BorrowBuffer()
-	s := stretch{plain: buffer[:0], buffer: buffer, ends: ends, err: ctx.Err()}
+	s := segment{plain: buffer[:0], buffer: buffer, ends: ends, err: ctx.Err()}
 	for i := 0; i < len(run) && s.err == nil; i++ {
 		s.plain, s.err = from(ctx, s.plain, run[i])
 	}
 	return s
 }
 
-// reusable reads a store in which a damaged object is merely one to upload again.
-type reusable struct{ *store.Store }
+// Uploaded reads a store in which a damaged object is merely one to upload again.
+type Uploaded struct{ *store.Store }
 
-func (r reusable) appendChunk(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
+func (r Uploaded) appendChunk(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
 	frame := object.BorrowBuffer()
 	defer frame.Return()
 	if record, err := r.Record(chunk.ID, frame[:]); err == nil {
@@ -241,24 +266,27 @@ func (r reusable) appendChunk(ctx context.Context, dst []byte, chunk manifest.Li
 	return append(dst, plain...), err
 }
 
-func (r reusable) Get(ctx context.Context, id object.ID) (object.Object, error) {
+// Get returns a verified object.
+func (r Uploaded) Get(ctx context.Context, id object.ID) (object.Object, error) {
 	o, err := r.Store.Get(ctx, id)
 	if errors.Is(err, fail.ErrCorrupt) {
-		err = incomplete(err)
+		err = Incomplete(err)
 	}
 	return o, err
 }
 
-func (r reusable) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+// Load returns a manifest node. One that is intact but malformed stays an error of its own.
+func (r Uploaded) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	node, err := r.Nodes().Load(ctx, id)
 	if errors.Is(err, fail.ErrCorrupt) {
 		if malformed, _ := r.Has(id); !malformed {
-			err = incomplete(err)
+			err = Incomplete(err)
 		}
 	}
 	return node, err
 }
 
-func incomplete(cause error) error {
+// Incomplete returns the error that has a publisher upload its objects again.
+func Incomplete(cause error) error {
 	return fail.As(control.ErrIncomplete, "the leader lacks objects that the changes name: %v", cause)
 }

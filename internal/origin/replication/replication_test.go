@@ -1,4 +1,4 @@
-package origin
+package replication
 
 import (
 	"context"
@@ -29,7 +29,7 @@ func TestAFollowerWaitsForAStuckPredecessorOnlyOnce(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		o := object.New([]byte("a node"))
 		stuck, leader := &oneAnswer{name: "stuck", record: object.Record{ID: o.ID, Codec: object.Missing}}, &oneAnswer{name: "leader", record: o.Record}
-		pool := newChain([]fetch.Source{stuck, leader})
+		pool := newChainPool([]fetch.Source{stuck, leader})
 		const levels = 5
 		for range levels {
 			if _, err := pool.Get(t.Context(), o.ID); err != nil {
@@ -50,16 +50,16 @@ func TestFetchesOutlastTheirPublishButNotTheTerm(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		term, resign := context.WithCancel(t.Context())
 		publish, acknowledge := context.WithCancel(term)
-		fetching := outlast(term, publish)
-		time.Sleep(2 * finishTime)
+		fetching := withGrace(term, publish)
+		time.Sleep(2 * gracePeriod)
 		acknowledge()
 		start := time.Now()
 		<-fetching.Done()
-		if took := time.Since(start); took != finishTime {
+		if took := time.Since(start); took != gracePeriod {
 			t.Errorf("the fetch went on for %v", took)
 		}
 
-		fetching = outlast(term, publish)
+		fetching = withGrace(term, publish)
 		resign()
 		if fetching.Err() == nil {
 			t.Error("a fetch outlasted the term")

@@ -12,12 +12,12 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// shelfNodes is how many nodes one goroutine takes at a time. They come children
+// nodesPerRun is how many nodes one goroutine takes at a time. They come children
 // first, so in a long run most nodes find theirs already sealed.
-const shelfNodes = 128
+const nodesPerRun = 128
 
-// A shelver stores and seals new manifest nodes while the next are built.
-type shelver struct {
+// A nodeWriter stores and seals new manifest nodes while the next are built.
+type nodeWriter struct {
 	store       *store.Store
 	ctx         context.Context // ends at the first failure
 	workers     *errgroup.Group
@@ -25,21 +25,21 @@ type shelver struct {
 	compressors *sync.Pool
 }
 
-func (n *node) newShelver(ctx context.Context) *shelver {
+func newNodeWriter(ctx context.Context, s *store.Store, compressors *sync.Pool) *nodeWriter {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), 16))
-	return &shelver{store: n.store, compressors: &n.compressors, ctx: ctx, workers: workers}
+	return &nodeWriter{store: s, compressors: compressors, ctx: ctx, workers: workers}
 }
 
-func (s *shelver) put(node object.Object) error {
+func (s *nodeWriter) put(node object.Object) error {
 	s.run = append(s.run, node)
-	if len(s.run) == shelfNodes {
+	if len(s.run) == nodesPerRun {
 		s.dispatch()
 	}
 	return nil
 }
 
-func (s *shelver) dispatch() {
+func (s *nodeWriter) dispatch() {
 	run := s.run
 	s.run = nil
 	s.workers.Go(func() (err error) {
@@ -60,7 +60,7 @@ func (s *shelver) dispatch() {
 }
 
 // finish returns once every node is stored.
-func (s *shelver) finish() error {
+func (s *nodeWriter) finish() error {
 	s.dispatch()
 	return s.workers.Wait()
 }

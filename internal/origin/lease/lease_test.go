@@ -1,4 +1,4 @@
-package origin
+package lease
 
 import (
 	"testing"
@@ -11,22 +11,22 @@ import (
 func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	dir := t.TempDir()
 	var s *store.Store
-	var l *leases
+	var l *Table
 	open := func() {
 		var err error
 		s, err = store.Open(dir, store.Options{})
 		check(t, err)
-		l, err = openLeases(s, 48*time.Hour)
+		l, err = Open(s, 48*time.Hour, func() (uint64, error) { return store.OS.Free(dir) })
 		check(t, err)
 	}
 	upload := func(name string) (pause func()) {
-		pause = l.use(name)
+		pause = l.Use(name)
 		check(t, s.Put(object.New([]byte(name))))
 		return pause
 	}
 	wantAfter := func(wait time.Duration, name string, kept bool) {
 		t.Helper()
-		check(t, l.rotate(time.Now().Add(wait)))
+		check(t, l.Rotate(time.Now().Add(wait)))
 		check(t, s.Collect(t.Context()))
 		if _, err := s.Get(t.Context(), object.Sum([]byte(name))); (err == nil) != kept {
 			t.Fatalf("%s after %v: %v", name, wait, err)
@@ -42,30 +42,37 @@ func TestUploadsAreKeptUntilAbandoned(t *testing.T) {
 	wantAfter(61*time.Minute, "slow", false)
 
 	upload("refused")()
-	l.drop("refused")
+	l.Drop("refused")
 	wantAfter(0, "refused", false)
 
-	l.borrow("forwarded")()
+	l.UseForLeader("forwarded")()
 	check(t, s.Put(object.New([]byte("forwarded"))))
-	wantAfter(borrowedFor/2, "forwarded", true)
-	l.uses["forwarded"].last = time.Time{}
-	l.renew([]string{"forwarded"})
-	wantAfter(borrowedFor/2, "forwarded", true)
-	wantAfter(2*borrowedFor, "forwarded", false)
+	wantAfter(followerTimeout/2, "forwarded", true)
+	l.jobs["forwarded"].lastUsed = time.Time{}
+	l.Renew([]string{"forwarded"})
+	wantAfter(followerTimeout/2, "forwarded", true)
+	wantAfter(2*followerTimeout, "forwarded", false)
 
 	trickling, busy := upload("trickler/1"), upload("busy/1")
 	upload("hog/1")()
-	l.makeRoom("hog/1")
+	l.Evict("hog/1")
 	wantAfter(time.Minute, "busy/1", true)
 	busy()
-	l.makeRoom("hog/2")
+	l.Evict("hog/2")
 	wantAfter(2*time.Hour, "hog/1", false) // though older work is still under way
 	trickling()
-	l.drop("trickler/1")
+	l.Drop("trickler/1")
 
 	upload("cut off")
 	check(t, s.Close())
 	open()
 	wantAfter(59*time.Minute, "cut off", true)
 	wantAfter(61*time.Minute, "cut off", false)
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

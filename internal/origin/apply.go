@@ -13,27 +13,28 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// judge applies the changes to head, and returns the verdict for the log. Unless
+// decide applies the changes to head, and returns the verdict for the log. Unless
 // this is a dry run, the tree that it names is whole in the store.
-func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
-	n := p.node
-	defer n.busy()()
-	verdict, err := p.draft(ctx, head)
+func (p *publication) decide(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
+	defer p.activity.begin()()
+	verdict, err := p.buildTree(ctx, head)
 	if err != nil || verdict.Next == nil || p.DryRun {
 		return verdict, err
 	}
-	err = n.store.Seal(ctx, verdict.Next.Tree)
+	// Sealing proves that every object beneath the tree is in the store.
+	err = p.replica.store.Seal(ctx, verdict.Next.Tree)
 	if missing, ok := errors.AsType[*store.MissingError](err); ok {
-		damaged, _ := n.store.Damaged()
-		if len(n.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
+		damaged, _ := p.replica.store.Damaged()
+		if len(p.replica.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
 			return verdict, awaitRepair(err)
 		}
-		err = incomplete(err)
+		err = filecheck.Incomplete(err)
 	}
 	return verdict, err
 }
@@ -41,18 +42,18 @@ func (p *publication) judge(ctx context.Context, head trust.SignedRoot) (state.P
 // refusalKinds are the failures of a publish that the log records as its outcome.
 var refusalKinds = []error{fail.ErrConflict, fail.ErrTakenDown, control.ErrDenied, control.ErrMassDelete, errOlderIndex}
 
-// draft is judge without the proof that the store has the tree's content.
-func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
-	n := p.node
-	if _, release, err := n.store.Acquire(head.Version); err == nil { // a long publish may outlast its retention
+// buildTree is decide without the proof that the store has the tree's content. It
+// stores the new manifest nodes, unless this is a dry run.
+func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (state.Publish, error) {
+	if _, release, err := p.replica.store.Acquire(head.Version); err == nil { // a long publish may outlast its retention
 		p.onClose(release)
 	}
-	orders := n.takedowns().Takedowns
+	orders := p.replica.takedowns().Takedowns
 	verdict := state.Publish{ID: p.ID, Name: p.Name, Head: head.Version, Takedowns: orders.Serial, Undoes: p.Undoes}
 	if p.Revert != 0 {
 		verdict.Undoes = fmt.Sprint("of ", p.Revert)
 	}
-	tree := manifest.Tree{Nodes: mending{n.store.Nodes()}, Root: head.Tree}
+	tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: head.Tree}
 	var renames control.HashRenames
 	options := manifest.ApplyOptions{
 		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
@@ -72,9 +73,9 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 		options.Replace = new(string(p.Scope))
 	}
 	if p.KeepTimes {
-		options.KeepTimes = func(dir string) (bool, error) { return n.neverFilled(ctx, dir) }
+		options.KeepTimes = func(dir string) (bool, error) { return p.neverFilled(ctx, dir) }
 	}
-	storing := n.newShelver(ctx)
+	writer := newNodeWriter(ctx, p.replica.store, p.compressors)
 	p.newNodes = nil
 	p.newBytes = 0
 	if !p.DryRun {
@@ -82,13 +83,13 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 			if len(p.newNodes) < fetch.MaxBatch {
 				p.newNodes = append(p.newNodes, node.ID)
 			}
-			return storing.put(node)
+			return writer.put(node)
 		}
 	}
-	result, err := tree.Apply(storing.ctx, p.permitted(storing.ctx), options)
-	err = cmp.Or(storing.finish(), err)
+	result, err := tree.Apply(writer.ctx, p.permitted(writer.ctx), options)
+	err = cmp.Or(writer.finish(), err)
 	if err == nil {
-		err = p.guardDeletes(ctx, head.Root, result.Deleted-renames.Count())
+		err = p.checkMassDelete(ctx, head.Root, result.Deleted-renames.Count())
 	}
 	if slices.ContainsFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) }) {
 		refusal, _ := control.Describe(err)
@@ -101,16 +102,16 @@ func (p *publication) draft(ctx context.Context, head trust.SignedRoot) (state.P
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
 	verdict.Next = &state.Draft{
 		Tree: result.Root.Tree, Size: result.Root.Size, Count: result.Root.Count,
-		Stamp: options.Stamp, Retention: time.Duration(n.config.Retention), Message: p.Message,
+		Stamp: options.Stamp, Retention: time.Duration(p.config.Retention), Message: p.Message,
 	}
 	return verdict, nil
 }
 
-// mending loads the nodes of retained versions. One that can't be read is this
+// A retainedLoader loads the nodes of retained versions. One that can't be read is this
 // node's damage, and no fault of the publisher's.
-type mending struct{ manifest.Loader }
+type retainedLoader struct{ manifest.Loader }
 
-func (m mending) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+func (m retainedLoader) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	node, err := m.Loader.Load(ctx, id)
 	if errors.Is(err, fail.ErrNotFound) || errors.Is(err, fail.ErrCorrupt) {
 		err = awaitRepair(err)
@@ -118,6 +119,7 @@ func (m mending) Load(ctx context.Context, id object.ID) (*manifest.Node, error)
 	return node, err
 }
 
+// awaitRepair asks the caller to try again, by when the damage may have been repaired.
 func awaitRepair(damage error) error {
 	return &control.RetryError{Reason: fmt.Sprint("the leader is repairing its store: ", damage)}
 }
@@ -147,13 +149,13 @@ func (p *publication) aboveGrant(c manifest.Change) bool {
 		state.Permit(p.grant, c) != nil && state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.Old}) == nil
 }
 
-// guardDeletes refuses a publish that deletes over half of what it covers. A
+// checkMassDelete refuses a publish that deletes over half of what it covers. A
 // revert names what it undoes, so it is no accident.
-func (p *publication) guardDeletes(ctx context.Context, head trust.Root, deleted uint64) error {
+func (p *publication) checkMassDelete(ctx context.Context, head trust.Root, deleted uint64) error {
 	if deleted == 0 || p.AllowMassDelete || p.Revert != 0 {
 		return nil
 	}
-	tree := manifest.Tree{Nodes: mending{p.node.store.Nodes()}, Root: head.Tree}
+	tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: head.Tree}
 	var covered uint64
 	for _, dir := range state.Covers(p.grant, p.Scope) {
 		entry, err := tree.Lookup(ctx, string(dir))
@@ -167,6 +169,20 @@ func (p *publication) guardDeletes(ctx context.Context, head trust.Root, deleted
 	}
 	if deleted > covered/2 {
 		return fail.As(control.ErrMassDelete, "this would delete %d of the %d entries that it covers; if that is meant, add --allow-mass-delete", deleted, covered)
+	}
+	return nil
+}
+
+// refuseTakenDown refuses a change that would bring withdrawn bytes back.
+func (p *publication) refuseTakenDown(orders trust.Takedowns, c manifest.Change) error {
+	if c.New.Kind != manifest.File {
+		return nil
+	}
+	if err := orders.Check(c.New.Sum); err != nil {
+		return fmt.Errorf("%q can't be published: its bytes were %w", c.Path, err)
+	}
+	if ref, _ := c.New.Ref(); p.KeepTimes && p.replica.store.Withdrawn(ref) {
+		return fail.As(fail.ErrTakenDown, "%q was once taken down, and can't be published with a time from before that", c.Path)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package origin
+package filecheck
 
 import (
 	"bytes"
@@ -29,8 +29,8 @@ func newTextCache(room int) *textCache {
 	return &textCache{chunks: chunks, room: room}
 }
 
-// before returns a reader that turns to from only for chunks that the cache lacks.
-func (c *textCache) before(from chunkReader) chunkReader {
+// wrap returns a reader that calls from only for chunks that the cache lacks.
+func (c *textCache) wrap(from chunkReader) chunkReader {
 	return func(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
 		if chunk.Size > object.MaxTextChunk { // archives are replaced, not edited
 			return from(ctx, dst, chunk)

@@ -1,4 +1,4 @@
-package origin
+package filecheck
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ import (
 // A hashRig has a checker, and counts the bytes that it reads.
 type hashRig struct {
 	*testing.T
-	*checker
+	*Checker
 	read atomic.Int64
 }
 
@@ -31,7 +31,7 @@ func newHashRig(t *testing.T) *hashRig {
 	s, err := store.Open(t.TempDir(), store.Options{})
 	check(t, err)
 	t.Cleanup(func() { s.Close() })
-	return &hashRig{T: t, checker: newChecker(s)}
+	return &hashRig{T: t, Checker: New(s)}
 }
 
 func (r *hashRig) appendChunk(ctx context.Context, dst []byte, chunk manifest.Link) ([]byte, error) {
@@ -76,7 +76,7 @@ func TestHashingResumesAtTheFirstNewLeaf(t *testing.T) {
 	}
 }
 
-func TestAChunkThatIsNotThereYetIsAwaitedOnlyByForesight(t *testing.T) {
+func TestAChunkThatIsNotThereYetIsAwaitedOnlyByAPrehasher(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		r, late := newHashRig(t), object.New([]byte("late"))
 		chunk := manifest.Link{ID: late.ID, Size: uint64(late.Size)}
@@ -90,33 +90,33 @@ func TestAChunkThatIsNotThereYetIsAwaitedOnlyByForesight(t *testing.T) {
 	})
 }
 
-func TestForetoldLeavesAreHashedInAnyOrder(t *testing.T) {
+func TestHintedLeavesAreHashedInAnyOrder(t *testing.T) {
 	for _, backwards := range []bool{false, true} {
 		r := newHashRig(t)
 		file := r.store(-1)
-		var told []control.Leaf
+		var hints []control.Leaf
 		var before object.ID
 		for id, err := range leaves(t.Context(), r.objects, file) {
 			check(t, err)
-			told = append(told, control.Leaf{ID: id, Before: before})
-			before = told[len(told)-1].Through()
+			hints = append(hints, control.Leaf{ID: id, Before: before})
+			before = hints[len(hints)-1].Through()
 		}
 		if backwards {
-			slices.Reverse(told)
+			slices.Reverse(hints)
 		}
 		var working sync.WaitGroup
-		f := newForesight(t.Context(), r.checker, working.Go)
-		for leaf := range slices.Chunk(told, 1) {
-			f.foretell(leaf)
+		f := r.NewPrehasher(t.Context(), working.Go)
+		for leaf := range slices.Chunk(hints, 1) {
+			f.Hint(leaf)
 		}
 		working.Wait()
-		if left := r.cost(file); len(told) < 3 || left != 0 || f.count != 0 {
-			t.Errorf("of %d leaves, %d still wait, and %v of the file was left to hash", len(told), f.count, left)
+		if left := r.cost(file); len(hints) < 3 || left != 0 || f.count != 0 {
+			t.Errorf("of %d leaves, %d still wait, and %v of the file was left to hash", len(hints), f.count, left)
 		}
 	}
 }
 
-// Whatever order is foretold, and whatever the list repeats, only a file's true SHA-256 passes.
+// Whatever order is hinted, and whatever the list repeats, only a file's true SHA-256 passes.
 func TestRearrangedLeavesAreHashedAsTheyStand(t *testing.T) {
 	r := newHashRig(t)
 	content, ids := map[rune][]byte{}, map[rune]object.ID{}
@@ -126,7 +126,7 @@ func TestRearrangedLeavesAreHashedAsTheyStand(t *testing.T) {
 	}
 	var files []manifest.Entry
 	var working sync.WaitGroup
-	f := newForesight(t.Context(), r.checker, working.Go)
+	f := r.NewPrehasher(t.Context(), working.Go)
 	for _, order := range []string{"ab", "ba", "aa", "aba", "abb", "bab"} {
 		var whole []byte
 		var listed []object.ID
@@ -134,7 +134,7 @@ func TestRearrangedLeavesAreHashedAsTheyStand(t *testing.T) {
 		for _, name := range order {
 			whole, listed = append(whole, content[name]...), append(listed, ids[name])
 			leaf := control.Leaf{ID: ids[name], Before: before}
-			f.foretell([]control.Leaf{leaf, leaf, {ID: ids[name], Before: ids[name]}})
+			f.Hint([]control.Leaf{leaf, leaf, {ID: ids[name], Before: ids[name]}})
 			before = leaf.Through()
 		}
 		files = append(files, manifest.Entry{Kind: manifest.File, Size: uint64(len(whole)), Sum: object.Sum(whole), Tree: r.chunkList(1, listed...)})
@@ -168,14 +168,22 @@ func (r *hashRig) chunkList(height byte, links ...object.ID) object.ID {
 func TestAllUploadsTogetherHashOnlySoManyFilesAhead(t *testing.T) {
 	r := newHashRig(t)
 	var workers []func()
-	foretell := func() {
-		newForesight(t.Context(), r.checker, func(work func()) { workers = append(workers, work) }).foretell([]control.Leaf{{ID: object.ID{1}}})
+	hint := func() {
+		r.NewPrehasher(t.Context(), func(work func()) { workers = append(workers, work) }).Hint([]control.Leaf{{ID: object.ID{1}}})
 	}
-	for range 2 * maxForeseen {
-		foretell()
+	for range 2 * maxPrehashed {
+		hint()
 	}
 	workers[0]()
-	if foretell(); len(workers) != maxForeseen+1 {
+	hint()
+	if len(workers) != maxPrehashed+1 {
 		t.Errorf("%d files were begun, and one has ended", len(workers))
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

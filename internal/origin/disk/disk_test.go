@@ -1,8 +1,7 @@
-package origin
+package disk
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,22 +27,20 @@ func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
 			return nil
 		})))})
 		check(t, err)
-		l, err := openLeases(s, time.Hour)
-		check(t, errors.Join(err, s.Collect(t.Context())))
+		check(t, s.Collect(t.Context()))
 		defer s.Close()
-		defer l.use("upload")()
 
-		n := &node{replica: &replica{store: s, leases: l}}
+		health := New(store.OS, t.TempDir())
 		ctx, stop := context.WithCancel(t.Context())
 		var watching sync.WaitGroup
 		defer watching.Wait()
 		defer perWrite.Store(0)
 		defer stop()
-		watching.Go(func() { n.watchDisk(ctx) })
+		watching.Go(func() { health.Watch(ctx, s, func() bool { return true }, func(context.Context) {}) })
 		stallsAt := func(write time.Duration) bool {
 			perWrite.Store(int64(write))
 			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-				if n.disk.stalled() {
+				if health.Stalled() {
 					return true
 				}
 			}
@@ -53,4 +50,11 @@ func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
 			t.Error("want a disk to count as stalled at 3 s a write, and not at 100 ms")
 		}
 	})
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,0 +1,152 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// The adminService answers the calls that need the admin's credential.
+type adminService struct {
+	config   Config
+	raft     *consensus.Node
+	gateway  *gateway
+	replica  *replica
+	activity *activity
+	probe    *memberProbe
+
+	// unlockHead is set while readKeys holds the head still for a rotation.
+	unlockHead atomic.Pointer[func()]
+}
+
+// handleCommand serves a call that is one command for the log.
+func handleCommand[In any](s *adminService, mux *http.ServeMux, call control.Call[In, control.None], build func(In) state.Command) {
+	call.Handle(mux, func(ctx context.Context, from control.Caller, in In) (control.None, error) {
+		leader, _, err := s.gateway.admit(ctx, from, credential.Admin)
+		if err != nil {
+			return control.None{}, err
+		}
+		command := build(in)
+		command.By = from.Identity
+		err = s.gateway.propose(command).Err
+		unlock := s.unlockHead.Swap(nil)
+		if unlock != nil {
+			(*unlock)()
+		}
+		if err != nil {
+			return control.None{}, err
+		}
+		leader.register.Forget(command.Revoke)
+		// The command stands whether or not this works. The leader's loop tries again, and reports.
+		_ = leader.announcer.announce(ctx)
+		return control.None{}, nil
+	})
+}
+
+// rotationPause is the longest that publishes wait for the admin to sign a key list.
+const rotationPause = time.Second
+
+// readKeys holds the head still for the rotation that follows, which a stream
+// of publishes would otherwise overtake every time.
+func (s *adminService) readKeys(ctx context.Context, from control.Caller, _ control.None) (control.Keys, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.Keys{}, err
+	}
+	unlock, err := s.gateway.lockHead(ctx)
+	if err != nil {
+		return control.Keys{}, err
+	}
+	s.unlockHead.Store(&unlock)
+	time.AfterFunc(rotationPause, unlock)
+	return view(s.replica, (*state.State).Keys), nil
+}
+
+func (s *adminService) members() (members []control.Member) {
+	for _, m := range s.raft.Status().Members {
+		members = append(members, peer.ToPublic(m.Member))
+	}
+	return members
+}
+
+func (s *adminService) readCluster(ctx context.Context, from control.Caller, _ control.None) (control.Cluster, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.Cluster{}, err
+	}
+	return control.Cluster{Name: s.config.Cluster, Members: s.members(), Removed: s.raft.Status().Former, Retention: time.Duration(s.config.Retention)}, nil
+}
+
+func (s *adminService) addMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
+	return s.changeMembers(ctx, from, func(members []control.Member) error {
+		if slices.Contains(members, m) {
+			return nil
+		}
+		if err := checkMember(m, members); err != nil {
+			return err
+		}
+		return s.raft.AddMember(ctx, peer.ToLog(m))
+	})
+}
+
+func (s *adminService) removeMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
+	return s.changeMembers(ctx, from, func([]control.Member) error { return s.raft.RemoveMember(ctx, m.ID) })
+}
+
+func (s *adminService) changeMembers(ctx context.Context, from control.Caller, change func([]control.Member) error) (control.None, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.None{}, err
+	}
+	err := change(s.members())
+	if errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
+		err = s.gateway.redirect(err)
+	}
+	return control.None{}, err
+}
+
+func (s *adminService) searchRecord(ctx context.Context, from control.Caller, q control.RecordQuery) (control.RecordPage, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.RecordPage{}, err
+	}
+	defer s.activity.reportTo(from)()
+	defer s.activity.begin()()
+	current := s.replica.record()
+	release, err := s.replica.pins.pin(current.Tree, 0)
+	defer release()
+	if err != nil {
+		return control.RecordPage{}, err
+	}
+	page, err := record.Search(ctx, s.replica.store, current, q)
+	if errors.Is(err, fail.ErrCorrupt) {
+		err = awaitRepair(err)
+	}
+	return page, err
+}
+
+func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return nil, err
+	}
+	return view(s.replica, (*state.State).GrantsInForce), nil
+}
+
+// vouch is the one admin call that is for this node, and not for the leader.
+func (s *adminService) vouch(_ context.Context, from control.Caller, _ control.None) (control.None, error) {
+	if _, err := s.replica.authorize(from.Identity, credential.Admin); err != nil {
+		return control.None{}, err
+	}
+	if err := s.raft.Vouch(); err != nil {
+		return control.None{}, err
+	}
+	s.replica.log.Info("the admin has vouched for this node's disk")
+	return control.None{}, nil
+}

@@ -1,0 +1,123 @@
+package origin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	heartbeatEvery = 30 * time.Second
+	// announceEvery is how often the leader looks for news for the mirror list.
+	announceEvery = 500 * time.Millisecond
+	// Every client fetches each new mirror list. So one in which only freshness has
+	// changed is signed at most every freshnessEvery, and one with only new weights
+	// every weightsEvery.
+	freshnessEvery = 5 * time.Second
+	weightsEvery   = time.Minute
+)
+
+// An announcer signs the notes that don't go through the log: the heartbeat and
+// the mirror list. It lasts for one term as leader.
+type announcer struct {
+	repository string
+	gateway    *gateway
+	replica    *replica
+	register   *fleet.Register
+	originURLs func() []string
+
+	lock          *semaphore.Weighted // a mutex that can be given up on, as it is held while a quorum is asked
+	lastHeartbeat time.Time
+	lastList      time.Time
+}
+
+func newAnnouncer(repository string, g *gateway, register *fleet.Register, originURLs func() []string) *announcer {
+	return &announcer{
+		repository: repository, gateway: g, replica: g.replica, register: register, originURLs: originURLs,
+		lock: semaphore.NewWeighted(1),
+	}
+}
+
+// announce signs a new heartbeat and a new mirror list, if they are due.
+func (a *announcer) announce(ctx context.Context) error {
+	if err := a.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.lock.Release(1)
+	now := time.Now()
+	board := a.replica.board
+	posted := board.State()
+	a.register.SetOrigins(a.originURLs())
+	a.register.Published(a.replica.head().Version, now) // in case its publisher left before the commit
+	list, listDue := a.nextList(posted.Mirrors, now)
+	heartbeatOld := posted.HeartbeatNote == nil || now.Sub(a.lastHeartbeat) > heartbeatEvery
+	heartbeatDue := heartbeatOld && a.replica.haltReason() == ""
+	if !listDue && !heartbeatDue {
+		return nil
+	}
+
+	// A deposed leader signs nothing. The heartbeat's time is from before this
+	// confirmation, so its version really was the newest at that time.
+	if err := a.gateway.confirm(ctx); err != nil {
+		return err
+	}
+	a.replica.mu.RLock()
+	current := a.replica.state
+	signer := current.Signer()
+	heartbeat := trust.Heartbeat{Repository: a.repository, Version: current.Head().Version, KeySeq: current.Chain().Seq(), Time: now}
+	a.replica.mu.RUnlock()
+
+	if heartbeatDue {
+		a.lastHeartbeat = now
+		if err := signAndPost(heartbeat, signer.SignHeartbeat, board.PostHeartbeat); err != nil {
+			return err
+		}
+	}
+	if !listDue {
+		return nil
+	}
+	// A list replaces only an earlier one, even if the last leader's clock ran a little ahead.
+	if ahead := posted.Mirrors.Time.Sub(now); ahead > -time.Second && ahead < time.Minute {
+		list.Time = posted.Mirrors.Time.Add(time.Second)
+	}
+	a.lastList = now
+	return signAndPost(list, signer.SignMirrors, board.PostMirrors)
+}
+
+// nextList returns the mirror list as it should be, and whether to sign it in place of posted.
+func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust.MirrorList, due bool) {
+	a.register.SetTakedownInForce(a.replica.takedowns().InForce())
+	granted := a.replica.grantedMirrors()
+	revoked := func(m trust.Mirror) bool { return !granted[m.Name] }
+	list = trust.MirrorList{Repository: a.repository, Time: now, Origins: a.originURLs()}
+	list.Mirrors = slices.DeleteFunc(a.register.Mirrors(posted.Mirrors, now), revoked)
+
+	if posted.Time.IsZero() {
+		// This node has lost the last list, but clients may have it. An empty one would replace theirs.
+		return list, len(list.Mirrors) > 0 || len(granted) == 0 || a.register.Settled(now)
+	}
+	keyRetired := a.replica.board.State().MirrorsNote == nil
+	switch {
+	case keyRetired, !slices.Equal(list.Origins, posted.Origins), !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameAddress):
+		return list, true
+	case !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameFreshness):
+		return list, now.Sub(a.lastList) > freshnessEvery
+	}
+	return list, !slices.Equal(list.Mirrors, posted.Mirrors) && now.Sub(a.lastList) > weightsEvery
+}
+
+func sameAddress(a, b trust.Mirror) bool   { return a.Name == b.Name && a.URL == b.URL }
+func sameFreshness(a, b trust.Mirror) bool { return a.Fresh == b.Fresh && a.Relay == b.Relay }
+
+func signAndPost[T any](document T, sign func(T) ([]byte, error), post func([]byte) error) error {
+	note, err := sign(document)
+	if err != nil {
+		return err
+	}
+	return post(note)
+}

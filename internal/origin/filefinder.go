@@ -1,0 +1,101 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A fileFinder finds where the retained versions have a file. It reads each of their
+// nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
+type fileFinder struct {
+	store *store.Store
+	file  manifest.Entry
+
+	visited  map[object.ID]struct{}
+	objects  []object.ID // that its entries point to
+	stamps   []int64     // of those entries
+	versions []uint64    // in which each stamp was first met
+	// embedded says that something else needs the whole file's object, as one of
+	// its chunks or nodes. Then all of the file is shared, and nothing can be erased.
+	embedded bool
+}
+
+func newFileFinder(s *store.Store, file manifest.Entry) *fileFinder {
+	ref, _ := file.Ref()
+	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: []object.ID{ref.ID}}
+}
+
+// search looks through what it has not yet seen of the versions, and returns the last one's number.
+func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last uint64, err error) {
+	for _, root := range roots {
+		last = root.Version
+		_, release, err := f.store.Acquire(root.Version)
+		if errors.Is(err, fail.ErrExpired) {
+			continue
+		}
+		if err != nil {
+			return 0, awaitRepair(err)
+		}
+		err = f.follow(ctx, manifest.Ref{ID: root.Tree, Node: !root.Tree.IsZero()}, root.Version)
+		release()
+		if err != nil {
+			return 0, err
+		}
+	}
+	return last, nil
+}
+
+// follow looks at a reference that is not one of the file's entries, and beneath it.
+func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, version uint64) error {
+	if slices.Contains(f.objects, ref.ID) {
+		f.embedded = true
+	}
+	if _, seen := f.visited[ref.ID]; seen || !ref.Node {
+		return ctx.Err()
+	}
+	f.visited[ref.ID] = struct{}{}
+	node, err := retainedLoader{f.store.NodesLessWithdrawn()}.Load(ctx, ref.ID)
+	if err != nil {
+		return err
+	}
+	for _, link := range node.Links {
+		if err := f.follow(ctx, manifest.Ref{ID: link.ID, Node: node.Height > 0}, version); err != nil {
+			return err
+		}
+	}
+	for _, entry := range node.Entries {
+		child, _ := entry.Ref()
+		if entry.Kind == manifest.File && entry.Sum == f.file.Sum {
+			f.note(child, version)
+		} else if err := f.follow(ctx, child, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fileFinder) note(entry manifest.Ref, version uint64) {
+	if !slices.Contains(f.objects, entry.ID) {
+		f.objects = append(f.objects, entry.ID)
+	}
+	if !slices.Contains(f.stamps, entry.Stamp) {
+		f.stamps = append(f.stamps, entry.Stamp)
+		f.versions = slices.Compact(append(f.versions, version))
+	}
+}
+
+func (f *fileFinder) order(reason string) trust.Order {
+	order := trust.Order{File: f.file.Sum, Reason: reason}
+	if !f.embedded {
+		order.Objects = f.objects
+		order.Versions = f.versions
+	}
+	return order
+}

@@ -1,0 +1,160 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// confirmTimeout bounds the wait for a quorum to confirm a read.
+const confirmTimeout = 3 * time.Second
+
+var errNotLeader = errors.New("this node does not lead")
+
+// The gateway is the one way to the log. It admits callers if this node leads, and
+// redirects them if it doesn't. It confirms reads and proposes commands.
+type gateway struct {
+	raft    *consensus.Node
+	replica *replica
+	fence   *fence
+	running context.Context // ends when the node stops
+
+	leader   atomic.Pointer[leaderState] // nil unless this node leads
+	headLock chan struct{}               // see lockHead
+}
+
+// leads serves [control.Leads].
+func (g *gateway) leads(context.Context, control.Caller, control.None) (control.None, error) {
+	if g.leader.Load() == nil {
+		return control.None{}, g.redirect(errNotLeader)
+	}
+	return control.None{}, g.fence.check()
+}
+
+// admit lets a caller act in a role, if this node leads and the caller has a grant for it.
+func (g *gateway) admit(ctx context.Context, from control.Caller, role credential.Role) (*leaderState, control.Grant, error) {
+	leader := g.leader.Load()
+	if leader == nil {
+		return nil, control.Grant{}, g.redirect(errNotLeader)
+	}
+	if err := g.fence.check(); err != nil {
+		return nil, control.Grant{}, err
+	}
+	from.WaitsOnlyDuring(leader.ctx)
+	grant, err := g.replica.authorize(from.Identity, role)
+	if err != nil { // a deposed leader may not have heard of the grant
+		if err := g.confirm(ctx); err != nil {
+			return nil, grant, err
+		}
+		grant, err = g.replica.authorize(from.Identity, role)
+	}
+	return leader, grant, err
+}
+
+// admitConfirmed is admit for a call that reads the state, and must not find it stale.
+func (g *gateway) admitConfirmed(ctx context.Context, from control.Caller, role credential.Role) (control.Grant, error) {
+	leader, _, err := g.admit(ctx, from, role)
+	if err != nil {
+		return control.Grant{}, err
+	}
+	ctx, cancel := leader.bind(ctx)
+	defer cancel()
+	if err := g.confirm(ctx); err != nil {
+		return control.Grant{}, err
+	}
+	return g.replica.authorize(from.Identity, role)
+}
+
+// confirm returns once the state holds all that was committed before the call. It is Raft's ReadIndex.
+func (g *gateway) confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	if err := g.raft.ReadBarrier(ctx); err != nil {
+		return g.redirect(fmt.Errorf("no quorum confirms the head: %w", err))
+	}
+	return g.fence.check()
+}
+
+// redirect returns an error that sends the caller to the leader, or asks it to wait for one.
+func (g *gateway) redirect(why error) error {
+	proposed := errors.Is(why, fail.ErrUnknownOutcome)
+	if err := g.fence.check(); err != nil {
+		return &control.RetryError{Reason: err.Error(), Proposed: proposed}
+	}
+	status := g.raft.Status()
+	return &control.RetryError{
+		Reason:   cmp.Or(waitingFor(status), why.Error()),
+		Leader:   peer.ToPublic(status.Leader).Address,
+		Proposed: proposed,
+	}
+}
+
+// propose commits a command, and returns what [replica.Apply] made of it. It doesn't
+// end with its caller's request, so that the caller's locks and pins stay in place
+// until the log has decided.
+func (g *gateway) propose(command state.Command) state.Result {
+	if err := g.fence.check(); err != nil {
+		return state.Result{Err: err}
+	}
+	command.Time = time.Now().UTC().Truncate(time.Second)
+	data, err := command.Encode()
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	result, err := g.raft.Propose(g.running, data)
+	if err != nil {
+		return state.Result{Err: g.redirect(err)}
+	}
+	return result.(state.Result)
+}
+
+// lockHead keeps publishes from moving the head until unlock is called, which may
+// be done more than once. The lock only spares wasted work: a command names the
+// head that it was made for, and the state refuses it if that has moved.
+func (g *gateway) lockHead(ctx context.Context) (unlock func(), err error) {
+	select {
+	case g.headLock <- struct{}{}:
+		return sync.OnceFunc(func() { <-g.headLock }), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// haltIfUnknown halts publishing if note is a signed root that the origin lacks, which
+// proves that it has lost data. The log decides, since this node may merely be behind.
+func (g *gateway) haltIfUnknown(note []byte) error {
+	suspect := view(g.replica, func(s *state.State) bool { return s.Contradicts(note) && s.Halt == "" })
+	if !suspect {
+		return nil
+	}
+	err := g.propose(state.Command{Witness: note}).Err
+	if reason := g.replica.haltReason(); reason != "" {
+		g.replica.log.Error(reason)
+	}
+	return err
+}
+
+// waitingFor says what holds a node up, and names the commands that would end
+// the wait, if any would.
+func waitingFor(status consensus.Status) string {
+	if len(status.Vouchable) == 0 {
+		return status.Waiting
+	}
+	var commands []string
+	for _, m := range status.Vouchable {
+		commands = append(commands, `"slipway member vouch `+peer.ToPublic(m).Address+`"`)
+	}
+	return status.Waiting + "; if these nodes have their own disks, neither replaced nor restored, and no missing member is running, run " + strings.Join(commands, " and ")
+}

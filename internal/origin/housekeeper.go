@@ -1,0 +1,71 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// The housekeeper releases leases, pins and log entries, on every node.
+type housekeeper struct {
+	retention time.Duration
+	raft      *consensus.Node
+	replica   *replica
+}
+
+// run lets go of what no upload, log entry or version needs any more, and
+// catches up a store that has fallen behind the state, until ctx ends.
+func (h *housekeeper) run(ctx context.Context) {
+	interval := min(max(h.retention/16, 250*time.Millisecond), 5*time.Second)
+	warn := warnOnce(h.replica.log, "housekeeping failed")
+	every(ctx, interval, func() {
+		err := h.replica.leases.Rotate(time.Now())
+		if status := h.raft.Status(); status.Proven { // so the log has been replayed
+			if h.replica.behind() != nil {
+				err = errors.Join(err, h.replica.FetchRetained(ctx, nil))
+			}
+			err = errors.Join(err, h.replica.pins.sweep(status.Applied, h.treesInTransit))
+		}
+		warn(ctx, err)
+	})
+}
+
+// compactLog stops lagging followers being sent the entries and snapshots that name expired trees.
+func (h *housekeeper) compactLog(ctx context.Context) {
+	for {
+		select {
+		case <-h.replica.expiries:
+			h.raft.Compact(h.replica.expiredThrough.Load())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// treesInTransit returns the trees of log entries and versions that are not yet
+// in the store, and the record's. It looks in the order in which they move, so it misses none.
+func (h *housekeeper) treesInTransit() (map[object.ID]bool, error) {
+	entries, err := h.raft.Unapplied()
+	if err != nil {
+		return nil, err
+	}
+	trees := map[object.ID]bool{}
+	for _, data := range entries {
+		command, err := state.DecodeCommand(data)
+		if err != nil {
+			return nil, err
+		}
+		trees[command.Tree()] = true
+	}
+	trees[view(h.replica, (*state.State).RecordSoFar).Tree] = true
+	roots := view(h.replica, (*state.State).Roots)
+	lacking, _ := compareVersions(roots, h.replica.store.VersionNumbers())
+	for _, root := range lacking {
+		trees[root.Tree] = true
+	}
+	return trees, nil
+}

@@ -1,0 +1,103 @@
+package lease
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/units"
+)
+
+// Each publisher has a quota of the disk, so that one that runs wild holds up only itself.
+
+const (
+	// freedWithin is how long the store may take to free what a lease kept.
+	freedWithin = time.Minute
+	// An upload under smallUpload may go on when the same publisher's large one has been refused.
+	smallUpload = 1 << 20
+	// quotaMargin is for the calls under way, and the store's reserve, which grows in steps.
+	quotaMargin = 256 << 20
+)
+
+// UploadName names the job that uploads a request's objects.
+func UploadName(by credential.Identity, request string) string {
+	return url.PathEscape(by.Name) + "/" + request
+}
+
+func publisherOf(upload string) string {
+	publisher, _, _ := strings.Cut(upload, "/")
+	return publisher
+}
+
+// usage is what was uploaded while one lease was open, all of which that lease keeps.
+type usage struct {
+	bytes    map[string]uint64 // by publisher
+	released time.Time         // zero while the lease is open
+}
+
+func newUsage() *usage { return &usage{bytes: map[string]uint64{}} }
+
+// Charge counts bytes that have arrived for an upload that is in use.
+func (t *Table) Charge(upload string, bytes int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, u := range t.usage {
+		if u.released.IsZero() {
+			u.bytes[publisherOf(upload)] += uint64(bytes)
+		}
+	}
+	t.jobs[upload].bytes += uint64(bytes)
+}
+
+// Charged returns the size so far of an upload that is in use, and how many of its
+// publisher's bytes can't yet have been freed, whether they were published or not.
+func (t *Table) Charged(upload string) (own, publisher uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, u := range t.usage {
+		publisher = max(publisher, u.bytes[publisherOf(upload)])
+	}
+	return t.jobs[upload].bytes, publisher
+}
+
+// CheckQuota refuses more of an upload whose publisher has had its share of the disk.
+func (t *Table) CheckQuota(upload string) error {
+	free, err := t.free()
+	if err != nil {
+		return fmt.Errorf("measure the disk: %w", err)
+	}
+	own, publisher := t.Charged(upload)
+	if leftForOthers(own, publisher) > free {
+		return fail.As(store.ErrFull, "no space left for this publisher: its recent uploads take %v, and the last %v are kept for others",
+			units.Bytes(publisher), units.Bytes(free))
+	}
+	return nil
+}
+
+// leftForOthers is how much of the disk must be free for an upload to go on, given
+// [Table.Charged]. It grows with what the publisher holds. So a first import can take
+// nearly all, yet however many publishers take all that they may, some is left for the next.
+func leftForOthers(own, publisher uint64) uint64 {
+	left := publisher/16 + min(publisher, quotaMargin)
+	if own < smallUpload {
+		return left / 2
+	}
+	return left
+}
+
+// expireUsage stops counting what released leases kept, once the store has had time to free it. It needs mu.
+func (t *Table) expireUsage(needed map[string]bool, now time.Time) {
+	for lease, u := range t.usage {
+		switch {
+		case needed[lease]:
+		case u.released.IsZero():
+			u.released = now
+		case now.Sub(u.released) > freedWithin:
+			delete(t.usage, lease)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+// progressCall asks a member how far it has got with the takedowns. Release
+// 0.3.0 has no such call, which is how one that runs it is known.
+const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedowns"
+
+type memberProgress struct {
+	Erased uint64 `json:"erased"` // see [bulletin.State]
+}
+
+// A memberProbe makes and answers the progressCall.
+type memberProbe struct {
+	board   *bulletin.Board
+	members *peer.Membership
+	peers   *peer.Clients
+}
+
+func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
+	return memberProgress{Erased: p.board.State().Erased}, nil
+}
+
+// memberAnswer is the outcome of a progressCall.
+type memberAnswer struct {
+	memberProgress
+	address  string
+	answered bool
+	tooOld   bool
+}
+
+func (p *memberProbe) askAll(ctx context.Context) []memberAnswer {
+	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
+	defer cancel()
+	members := p.members.Status().Members
+	answers := make([]memberAnswer, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() { answers[i] = p.ask(ctx, m.Member) })
+	}
+	asking.Wait()
+	return answers
+}
+
+func (p *memberProbe) ask(ctx context.Context, m consensus.Member) memberAnswer {
+	answer := memberAnswer{address: peer.ToPublic(m).Address}
+	var err error
+	if m.ID == p.members.Self {
+		answer.memberProgress, err = p.serveProgress(ctx, control.Caller{}, control.None{})
+	} else {
+		answer.memberProgress, err = progressCall.Do(ctx, p.peers.Control(m), control.None{})
+	}
+	answer.answered = err == nil
+	answer.tooOld = errors.Is(err, control.ErrNoSuchCall)
+	return answer
+}
+
+// refuseOldMembers keeps a takedown out of the log while a member can't read it.
+// One that is down now stops at that entry, and says why, until it is upgraded.
+func (p *memberProbe) refuseOldMembers(ctx context.Context) error {
+	for _, m := range p.askAll(ctx) {
+		if m.tooOld {
+			return fmt.Errorf("origin node %s runs release 0.3.0, which knows nothing of takedowns: upgrade it first", m.address)
+		}
+	}
+	return nil
+}

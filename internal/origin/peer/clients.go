@@ -1,0 +1,171 @@
+// Package peer is an origin node's view of the other nodes: who they are
+// ([Membership]), and how to call them and fetch from them ([Clients]).
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// ReadPrefix is the path under which the TLS port serves the public protocol to other nodes.
+	ReadPrefix = "/v1/peer/read"
+	// Timeout is how long another node may be silent.
+	Timeout = 3 * time.Second
+)
+
+// The log knows a member by its TLS port, and everybody else by its public port, which is the one before.
+
+// ToLog returns a member as the log knows it.
+func ToLog(m control.Member) consensus.Member {
+	return consensus.Member{ID: m.ID, Addr: config.ControlAddr(m.Address)}
+}
+
+// ToPublic is the reverse of [ToLog]. The zero member, as when no leader is known, stays zero.
+func ToPublic(m consensus.Member) control.Member {
+	host, port, err := net.SplitHostPort(m.Addr)
+	if err != nil {
+		return control.Member{}
+	}
+	n, _ := strconv.Atoi(port)
+	return control.Member{ID: m.ID, Address: net.JoinHostPort(host, strconv.Itoa(n-1))}
+}
+
+// Dial is like [net.Dialer.DialContext].
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Clients holds the connections to the other nodes. It is safe for concurrent use.
+type Clients struct {
+	// Transport and HTTP reach the other nodes' TLS ports, with this node's credential.
+	Transport *http.Transport
+	HTTP      *http.Client
+	// Public reaches the public port of any server. It keeps no connections, as few are asked twice.
+	Public *http.Client
+	// Pool fetches objects from all the other nodes, the leader first.
+	Pool *fetch.Pool
+
+	self       uint64
+	otherPools atomic.Uint64 // the bytes given to CountFetched
+	catchingUp atomic.Bool
+
+	mu      sync.Mutex
+	sources []consensus.Member         // of Pool, best first
+	control map[string]*control.Client // by address
+}
+
+// NewClients returns the clients of the node whose ID is self.
+func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *Clients {
+	transport := &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     secure,
+		TLSHandshakeTimeout: Timeout,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     time.Minute,
+		ReadBufferSize:      64 << 10,
+	}
+	return &Clients{
+		Transport: transport,
+		HTTP:      &http.Client{Transport: transport},
+		Public:    &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
+		Pool:      fetch.NewPool(fetch.PoolOptions{Logger: log}),
+		self:      self,
+		control:   map[string]*control.Client{},
+	}
+}
+
+// Prefer makes these members the first that Pool asks, even if they have failed before.
+func (c *Clients) Prefer(members ...consensus.Member) {
+	c.Pool.Pardon()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.setSources(slices.Concat(members, c.sources))
+}
+
+// Update makes the present members the only ones that Pool asks, their leader first.
+func (c *Clients) Update(status consensus.Status) {
+	members := []consensus.Member{status.Leader}
+	catchingUp := false
+	for _, m := range status.Members {
+		members = append(members, m.Member)
+		catchingUp = catchingUp || m.CatchingUp
+	}
+	c.catchingUp.Store(catchingUp)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.setSources(members)
+}
+
+// AnyCatchingUp reports whether a member was behind the log at the last Update.
+func (c *Clients) AnyCatchingUp() bool { return c.catchingUp.Load() }
+
+// setSources needs mu.
+func (c *Clients) setSources(members []consensus.Member) {
+	var distinct []consensus.Member
+	var sources []fetch.Source
+	for _, m := range members {
+		if m.ID != 0 && m.ID != c.self && !slices.Contains(distinct, m) {
+			distinct = append(distinct, m)
+			sources = append(sources, c.Reader(m))
+		}
+	}
+	if !slices.Equal(distinct, c.sources) {
+		c.sources = distinct
+		c.Pool.SetSources(sources)
+	}
+}
+
+// Readers returns a Reader for each other member, best first.
+func (c *Clients) Readers() (readers []*wire.Client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.sources {
+		readers = append(readers, c.Reader(m))
+	}
+	return readers
+}
+
+// Reader returns a client of the public protocol that uses a member's TLS port,
+// where the public can't crowd it.
+func (c *Clients) Reader(m consensus.Member) *wire.Client {
+	return wire.NewClient("https://"+m.Addr+ReadPrefix, &http.Client{Transport: fetch.Transport(c.Transport, 0)})
+}
+
+// Control returns the client for calls to a member.
+func (c *Clients) Control(m consensus.Member) *control.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.control[m.Addr] == nil {
+		c.control[m.Addr] = control.NewPeer(ToPublic(m).Address, c.Transport, Timeout)
+	}
+	return c.control[m.Addr]
+}
+
+// CountFetched adds what a pool other than Pool has received to Fetched. Call it once, when that pool is done.
+func (c *Clients) CountFetched(pool *fetch.Pool) { c.otherPools.Add(pool.Received()) }
+
+// Fetched returns the bytes of objects that this node has fetched from the others.
+func (c *Clients) Fetched() uint64 { return c.Pool.Received() + c.otherPools.Load() }
+
+// Close closes the idle connections.
+func (c *Clients) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.HTTP.CloseIdleConnections()
+	for _, client := range c.control {
+		client.Close()
+	}
+}

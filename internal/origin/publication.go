@@ -1,0 +1,186 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// A publication is one publish request on its way to the log.
+//
+// What goes into the log is not its changes but their outcome, a [state.Publish]
+// that is called the verdict here: a new tree, a refusal, or no change at all.
+type publication struct {
+	*publishService
+	control.Request
+	by     credential.Identity
+	grant  control.Grant
+	upload *activeUpload
+
+	// openChanges sets these two.
+	changes func(context.Context) changeSeq // each call starts from the first change
+	base    *object.ID                      // the tree of Request.Base, if there is one
+
+	// buildTree sets these two.
+	newBytes uint64      // the size of the new files
+	newNodes []object.ID // the first manifest nodes that it made
+
+	mu      sync.Mutex
+	cleanup []func()
+}
+
+// run takes a publish through its two phases. prepare does the slow work beside
+// other publishes, and commit does the rest one publish at a time.
+func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
+	if result, decided := p.earlierResult(); decided {
+		return result
+	}
+	if err := p.openChanges(ctx, body); err != nil {
+		return state.Result{Err: err}
+	}
+	if p.DryRun {
+		return p.dryRun(ctx)
+	}
+	verdict, err := p.prepare(ctx)
+	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
+		verdict, err = p.prepare(ctx)
+	}
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	return p.commit(ctx, verdict)
+}
+
+// earlierResult returns the outcome of this request, if it is a retry of one that the log has decided.
+func (p *publication) earlierResult() (state.Result, bool) {
+	p.replica.mu.RLock()
+	defer p.replica.mu.RUnlock()
+	return p.replica.state.Decision(p.by, p.ID, p.Name)
+}
+
+// prepare checks the files' hashes. Meanwhile it builds the tree on the present
+// head, and has that made durable on this node and on a majority.
+func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err error) {
+	group, groupCtx := errgroup.WithContext(ctx)
+	if p.Revert == 0 { // a revert's files were checked when they were first published
+		group.Go(func() error {
+			defer p.activity.begin()()
+			p.upload.prehasher.Stop()
+			return p.checker.CheckFiles(groupCtx, p.changes(groupCtx))
+		})
+	}
+	group.Go(func() (err error) {
+		verdict, err = p.decide(groupCtx, p.replica.head())
+		if err != nil || verdict.Next == nil {
+			return err
+		}
+		p.replica.patches.Prepare(p.replica.head().Tree, verdict.Next.Tree)
+		group.Go(func() error { return p.pin(verdict) })
+		// Not groupCtx, so that the slower followers carry on after the majority is done.
+		return p.replicate(ctx, verdict.Next.Tree)
+	})
+	err = group.Wait()
+	if verdict.Refusal != nil && errors.Is(verdict.Refusal.Err(), fail.ErrTakenDown) {
+		return verdict, nil // the check may have failed only because those bytes were erased again
+	}
+	return verdict, err
+}
+
+// replicate has the followers prefetch a tree. It is usually no error if too few
+// do, since each fetches what it lacks when the entry arrives.
+func (p *publication) replicate(ctx context.Context, tree object.ID) error {
+	defer p.activity.begin()()
+	onMajority := p.upload.forwarder.SendTree(ctx, tree, p.newNodes, p.replica.takedowns().Serial)
+	if !onMajority && p.replica.store.Stats().Damaged > 0 {
+		// The damage may be to the only copy, and the entry would then hold up the log.
+		return filecheck.Incomplete(errors.New("its disk has damaged some"))
+	}
+	return nil
+}
+
+// fetchMissing reports whether the other nodes could supply what this one lacks
+// of the upload, which may have begun under another leader.
+func (p *publication) fetchMissing(ctx context.Context) bool {
+	defer p.activity.begin()()
+	verdict, err := p.buildTree(ctx, p.replica.head())
+	if err != nil || verdict.Next == nil {
+		return false
+	}
+	return p.replica.fetcher.InterruptedUpload(ctx, p.members, verdict.Next.Tree, p.newBytes) == nil
+}
+
+// commit proposes the verdict. If another publish or a takedown has come first, it decides
+// afresh on the new head. That remakes the manifests, but checks and sends no content again.
+func (p *publication) commit(ctx context.Context, verdict state.Publish) state.Result {
+	unlock, err := p.gateway.lockHead(ctx)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	defer unlock()
+	for {
+		head := p.replica.head()
+		stale := head.Version != verdict.Head || p.replica.takedowns().Serial != verdict.Takedowns
+		if stale {
+			if result, decided := p.earlierResult(); decided { // a retry overtook its original
+				return result
+			}
+			verdict, err = p.decide(ctx, head)
+			if err != nil {
+				return state.Result{Err: err}
+			}
+			if err := p.pin(verdict); err != nil {
+				return state.Result{Err: err}
+			}
+		}
+		result := p.gateway.propose(state.Command{By: p.by, Publish: &verdict})
+		if !errors.Is(result.Err, state.ErrStale) {
+			return result
+		}
+	}
+}
+
+// pin makes the verdict's tree durable on this node, and keeps it until the publish ends.
+func (p *publication) pin(verdict state.Publish) error {
+	if verdict.Next == nil {
+		return nil
+	}
+	defer p.activity.begin()()
+	release, err := p.replica.pins.pin(verdict.Next.Tree, 0)
+	p.onClose(release)
+	return err
+}
+
+func (p *publication) dryRun(ctx context.Context) state.Result {
+	if err := p.gateway.confirm(ctx); err != nil {
+		return state.Result{Err: err}
+	}
+	head := p.replica.head()
+	verdict, err := p.decide(ctx, head)
+	if verdict.Refusal != nil {
+		err = verdict.Refusal.Err()
+	}
+	outcome := verdict.Counts.Outcome(head)
+	return state.Result{Err: err, Settlement: control.Settlement{Outcome: outcome}}
+}
+
+func (p *publication) onClose(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cleanup = append(p.cleanup, f)
+}
+
+func (p *publication) close() {
+	for _, f := range p.cleanup {
+		f()
+	}
+}

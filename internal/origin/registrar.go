@@ -1,0 +1,158 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/mirrorcheck"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+const (
+	// startChecksEvery is how soon after its first check-in a mirror is checked.
+	startChecksEvery = 200 * time.Millisecond
+	// checksAtOnce bounds the connections to mirrors. Each mirror has one at most.
+	checksAtOnce = 256
+
+	// fleetCall gets the leader's view of the mirrors.
+	fleetCall control.Call[control.None, fleet.View] = "/v1/peer/fleet"
+	// reportedCall gets the highest version that each mirror has reported to the
+	// leader, or nil if that table has the given checksum.
+	reportedCall control.Call[uint64, fleet.Told] = "/v1/peer/told"
+	// reportedKey is where a node saves that table, as JSON, every saveReportedEvery.
+	reportedKey       = "origin/told/1"
+	saveReportedEvery = 5 * time.Second
+)
+
+// The registrar connects the leader's [fleet.Register], which has no socket, disk
+// or clock, to the mirrors and to the other nodes.
+type registrar struct {
+	address string // this node's public one
+	gateway *gateway
+	replica *replica
+	members *peer.Membership
+	peers   *peer.Clients
+}
+
+// newRegister returns the register for a new term as leader.
+func (r *registrar) newRegister() *fleet.Register {
+	reported := r.loadReported()
+	granted := r.replica.grantedMirrors()
+	for name := range reported {
+		if !granted[name] {
+			delete(reported, name)
+		}
+	}
+	return fleet.NewRegister(r.originURLs(), r.replica.head().Root, reported, time.Now())
+}
+
+// originURLs lists the voters with this node first, as a leader has each version soonest.
+func (r *registrar) originURLs() []string {
+	urls := []string{"http://" + r.address}
+	for _, m := range r.members.Status().Members {
+		if m.Voter && m.ID != r.members.Self {
+			urls = append(urls, "http://"+peer.ToPublic(m.Member).Address)
+		}
+	}
+	return urls
+}
+
+// checkIn serves [control.CheckIn].
+func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fleet.Report) (fleet.Advice, error) {
+	// The root comes before the grant: it is signed, and an origin that lost it may have lost the grant too.
+	if err := r.gateway.haltIfUnknown(report.Root); err != nil {
+		return fleet.Advice{}, err
+	}
+	leader, grant, err := r.gateway.admit(ctx, from, credential.Mirror)
+	if err != nil {
+		return fleet.Advice{}, err
+	}
+	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
+	advice.Newest = r.replica.board.State().Newest.Version
+	advice.Takedowns = r.replica.board.State().Takedowns.Serial
+	return advice, err
+}
+
+// checkMirrors runs the checks from outside that the register asks for, until ctx ends.
+func (r *registrar) checkMirrors(ctx context.Context, register *fleet.Register) {
+	checker := mirrorcheck.Checker{Store: r.replica.store, Chain: r.replica.board.Chain, Origins: r.originURLs}
+	checker.TakenDown = func(file object.ID) bool { return r.replica.takedowns().Check(file) != nil }
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	var running atomic.Int64
+	every(ctx, startChecksEvery, func() {
+		for _, check := range register.DueChecks(checksAtOnce-int(running.Load()), time.Now()) {
+			running.Add(1)
+			checks.Go(func() {
+				defer running.Add(-1)
+				outcome := checker.Check(ctx, check)
+				if outcome.WrongBytes {
+					r.replica.log.Warn("a mirror serves wrong bytes, and is unlisted", "mirror", check.Name, "cause", outcome.Failure)
+				}
+				register.Checked(check, outcome, time.Now())
+			})
+		}
+	})
+}
+
+// view returns the leader's view of the mirrors, whichever node leads.
+func (r *registrar) view(ctx context.Context) (fleet.View, error) {
+	if leader, remote := r.members.RemoteLeader(); remote {
+		return fleetCall.Do(ctx, r.peers.Control(leader), control.None{})
+	}
+	return r.serveView(ctx, control.Caller{}, control.None{})
+}
+
+// serveView answers a fleetCall.
+func (r *registrar) serveView(context.Context, control.Caller, control.None) (fleet.View, error) {
+	leader := r.gateway.leader.Load()
+	if leader == nil {
+		return fleet.View{}, errors.New("the origin has no leader")
+	}
+	return leader.register.View(time.Now()), nil
+}
+
+// saveReported keeps a copy of the leader's table on this node, which may lead next, until
+// ctx ends. The table is a lower bound, so one that is old or missing is never wrong.
+func (r *registrar) saveReported(ctx context.Context) {
+	savedSum := r.loadReported().Sum()
+	every(ctx, saveReportedEvery, func() {
+		reported, err := r.serveReported(ctx, control.Caller{}, savedSum)
+		if leader, remote := r.members.RemoteLeader(); remote {
+			reported, err = reportedCall.Do(ctx, r.peers.Control(leader), savedSum)
+		}
+		if err != nil || reported == nil {
+			return
+		}
+		encoded, _ := json.Marshal(reported) // a map of strings to numbers always encodes
+		if err := r.replica.store.SetMeta(reportedKey, encoded); err == nil {
+			savedSum = reported.Sum()
+		}
+	})
+}
+
+// serveReported answers a reportedCall.
+func (r *registrar) serveReported(_ context.Context, _ control.Caller, sum uint64) (fleet.Told, error) {
+	leader := r.gateway.leader.Load()
+	if leader == nil {
+		return nil, errNotLeader
+	}
+	if reported := leader.register.Told(); reported.Sum() != sum {
+		return reported, nil
+	}
+	return nil, nil
+}
+
+func (r *registrar) loadReported() (reported fleet.Told) {
+	encoded, _ := r.replica.store.Meta(reportedKey)
+	_ = json.Unmarshal(encoded, &reported) // none is saved at first
+	return reported
+}

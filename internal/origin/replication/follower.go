@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+// Follower is the receiving side of the two prefetches.
+type Follower struct {
+	Members *peer.Membership
+	Fetcher *Fetcher
+	Leases  *lease.Table
+	// Keep is given each tree that has become whole, and makes it durable.
+	Keep func(tree object.ID) error
+}
+
+// Prefetch carries out the leader's request.
+func (f *Follower) Prefetch(ctx context.Context, request Request) error {
+	defer f.Leases.UseForLeader(request.Upload)()
+	// A deposed leader may never answer or hang up, and its successor often
+	// makes the same tree, whose fetch would wait behind this one.
+	ctx, cancel := f.Members.Until(ctx, func(s consensus.Status) bool {
+		senderLeads := slices.Index(request.From, s.Leader.ID) == len(request.From)-1
+		return s.Leader.ID != 0 && !senderLeads
+	})
+	defer cancel()
+
+	var sources []fetch.Source
+	for _, id := range request.From {
+		if m, known := f.Members.Lookup(id); known {
+			sources = append(sources, f.Fetcher.Clients.Reader(m))
+		}
+	}
+	pool := newChainPool(sources)
+	defer f.Fetcher.Clients.CountFetched(pool)
+
+	var err error
+	if request.Tree.IsZero() {
+		err = f.fetchBatch(ctx, request, pool)
+	} else {
+		err = f.fetchTree(ctx, request, pool)
+	}
+	if disk.IsFault(err) {
+		f.Leases.Evict(request.Upload)
+	}
+	return err
+}
+
+// fetchBatch counts against the publisher's quota, as the upload may never be published.
+func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.Pool) error {
+	if err := f.Leases.CheckQuota(request.Upload); err != nil {
+		return err
+	}
+	err := f.fetchObjects(ctx, request.Objects, pool)
+	f.Leases.Charge(request.Upload, int(pool.Received()))
+	return err
+}
+
+func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.Pool) error {
+	if err := f.Fetcher.RequireTakedowns(ctx, request.Takedowns); err != nil {
+		return err
+	}
+	_ = f.fetchObjects(ctx, request.Objects, pool) // the tree may not need them all, and its fetch says if it does
+	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
+		return err
+	}
+	return f.Keep(request.Tree)
+}
+
+func (f *Follower) fetchObjects(ctx context.Context, ids []object.ID, pool *fetch.Pool) error {
+	lacking := slices.DeleteFunc(ids, func(id object.ID) bool {
+		held, _ := f.Fetcher.Store.Has(id) // Put meets the same error
+		return held
+	})
+	w := f.Fetcher.Store.NewWriter()
+	err := pool.Stream(ctx, fetch.Batch{Items: fetch.Unsized(lacking...), Wait: chainWait}, w.Put)
+	return cmp.Or(err, w.Flush())
+}
+
+// newChainPool returns a pool for one request, so that no member is passed over
+// for having failed in another place in the chain.
+func newChainPool(sources []fetch.Source) *fetch.Pool {
+	pool := fetch.NewPool(fetch.PoolOptions{})
+	if len(sources) > 1 {
+		sources[0] = predecessor{sources[0], pool}
+	}
+	pool.SetSources(sources)
+	return pool
+}
+
+// A predecessor is the follower before this one in the chain. The pool backs off from
+// it as soon as it lacks an object even after the wait. Otherwise one that can't
+// fetch would cost chainWait at each level of the tree.
+type predecessor struct {
+	fetch.Source
+	pool *fetch.Pool
+}
+
+func (p predecessor) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	return p.Source.Objects(ctx, ids, wait, func(r object.Record) error {
+		if r.Codec == object.Missing {
+			p.pool.BackOff(p, nil)
+		}
+		return each(r)
+	})
+}

@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+const (
+	// BatchBytes fill a batch, and so do fetch.MaxBatch objects.
+	BatchBytes = 1 << 20
+	// minBatchBytes are enough when a call ends. Less than that waits to go with the tree.
+	minBatchBytes = 64 << 10
+	// batchesInFlight to each follower fill 1 Gbit/s at a round trip of 30 ms.
+	batchesInFlight = 8
+	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
+	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
+	maxBacklog = 1024
+
+	// gracePeriod is how long the slower followers may go on fetching once a publish
+	// is over. Stopping them would close their connections, and they would fetch the
+	// same bytes again for the entry, just when mirrors ask them for the version.
+	gracePeriod = time.Second
+)
+
+// A Batch is some objects that the leader has stored.
+type Batch struct {
+	IDs   []object.ID
+	Bytes int // their size as stored
+}
+
+// Add adds objects of the given total size.
+func (b *Batch) Add(bytes int, ids ...object.ID) {
+	b.IDs = append(b.IDs, ids...)
+	b.Bytes += bytes
+}
+
+// Full reports whether the batch has so many bytes, or as many objects as one fetch can name.
+func (b *Batch) Full(bytes int) bool { return b.Bytes >= bytes || len(b.IDs) >= fetch.MaxBatch }
+
+// Leader is the sending side of replication.
+type Leader struct {
+	Members *peer.Membership
+	Clients *peer.Clients
+	// Go runs work that may outlast the call that began it.
+	Go func(func())
+}
+
+// chain lists the followers in the order in which bytes pass through them.
+func (l *Leader) chain() (chain []consensus.Member) {
+	for _, m := range l.Members.Status().Members {
+		if m.ID != l.Members.Self && m.Reachable && m.Proven && m.Voter {
+			chain = append(chain, m.Member)
+		}
+	}
+	return chain
+}
+
+// send returns nil once a follower has carried out a request.
+func (l *Leader) send(ctx context.Context, to consensus.Member, request Request) error {
+	// One that has become unreachable can't count for the entry, and its call may be long in failing.
+	ctx, cancel := l.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
+	defer cancel()
+	_, err := PrefetchCall.Do(ctx, l.Clients.Control(to), request)
+	return err
+}
+
+func reachable(s consensus.Status, id uint64) bool {
+	for _, m := range s.Members {
+		if m.ID == id {
+			return m.Reachable
+		}
+	}
+	return false
+}
+
+// A Forwarder replicates one upload. It is safe for concurrent use.
+type Forwarder struct {
+	leader *Leader
+	upload string
+
+	term        context.Context // ends when this node stops leading
+	sending     context.Context // of the batches in flight
+	queueing    context.Context // of the batches that wait for a turn
+	dropBacklog context.CancelFunc
+	backlog     *semaphore.Weighted // counts the batches that have yet to reach the end of the chain
+
+	mu      sync.Mutex
+	pending Batch              // not yet full
+	windows map[uint64]*window // by follower
+}
+
+// A window counts the batches on their way to one follower.
+type window struct {
+	inFlight *semaphore.Weighted
+	owed     *semaphore.Weighted // those in flight, and those that wait for a turn or for the follower before
+}
+
+// A hop is a follower that is owed a batch.
+type hop struct {
+	to     consensus.Member
+	window *window
+}
+
+// NewForwarder returns the forwarder of the named upload. Its work ends with term, or soon after ctx.
+func (l *Leader) NewForwarder(term, ctx context.Context, upload string) *Forwarder {
+	f := &Forwarder{
+		leader:  l,
+		upload:  upload,
+		term:    term,
+		sending: withGrace(term, ctx),
+		backlog: semaphore.NewWeighted(maxBacklog),
+		windows: map[uint64]*window{},
+	}
+	f.queueing, f.dropBacklog = context.WithCancel(f.sending)
+	return f
+}
+
+// withGrace returns a context that ends with term, or gracePeriod after work.
+func withGrace(term, work context.Context) context.Context {
+	ctx, cancel := context.WithCancel(term)
+	context.AfterFunc(work, func() { time.AfterFunc(gracePeriod, cancel) })
+	return ctx
+}
+
+// Forward sends newly stored objects down the chain, once there are enough. It doesn't wait.
+// All of an upload's calls fill one batch, so the first goes early even when they
+// share a link and end together.
+func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
+	enough := BatchBytes
+	if lastOfCall {
+		enough = minBatchBytes
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pending.Add(stored.Bytes, stored.IDs...)
+	if !f.pending.Full(enough) {
+		return
+	}
+	ids := f.pending.IDs
+	f.pending = Batch{}
+
+	chain := f.leader.chain()
+	if len(chain) == 0 || !f.backlog.TryAcquire(1) {
+		return
+	}
+	var hops []hop
+	for _, m := range chain {
+		window := f.window(m.ID)
+		if window.owed.TryAcquire(1) { // this fails only once SendTree is about to take over
+			hops = append(hops, hop{m, window})
+		}
+	}
+	f.leader.Go(func() {
+		defer f.backlog.Release(1)
+		f.sendBatch(ids, hops)
+	})
+}
+
+// sendBatch takes one batch down the chain. Each follower is told of it only once
+// the one before holds it, so none has cause to turn to the leader.
+func (f *Forwarder) sendBatch(ids []object.ID, hops []hop) {
+	leader := f.leader.Members.Self
+	from := []uint64{leader}
+	for _, hop := range hops {
+		if err := hop.window.inFlight.Acquire(f.queueing, 1); err == nil {
+			err := f.leader.send(f.sending, hop.to, Request{Upload: f.upload, Objects: ids, From: from})
+			if err == nil {
+				from = []uint64{hop.to.ID, leader}
+			}
+			hop.window.inFlight.Release(1)
+		}
+		hop.window.owed.Release(1)
+	}
+}
+
+// window needs mu.
+func (f *Forwarder) window(follower uint64) *window {
+	if f.windows[follower] == nil {
+		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(batchesInFlight), owed: semaphore.NewWeighted(maxBacklog)}
+	}
+	return f.windows[follower]
+}
+
+// SendTree has the followers fetch what they still lack of a tree. newNodes are
+// manifest nodes that the leader made for it, and takedowns is [Request.Takedowns].
+//
+// It returns true once enough followers for a majority hold the tree. The others
+// go on for a little after ctx ends.
+func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) bool {
+	leader := f.leader.Members.Self
+	sending := withGrace(f.term, ctx)
+	chain := f.leader.chain()
+	objects := append(f.stopBatches(), newNodes...)
+
+	results := make(chan bool, len(chain))
+	from := []uint64{leader}
+	for _, m := range chain {
+		request := Request{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: takedowns}
+		from = []uint64{m.ID, leader}
+		go func() {
+			f.awaitBatches(sending, m.ID)
+			results <- f.leader.send(sending, m, request) == nil
+		}()
+	}
+	return peer.AwaitQuorum(ctx, results, len(chain), f.leader.Members.Majority()-1)
+}
+
+// stopBatches returns the objects that are in no batch yet. The backlog gets a moment
+// to pass down the chain. What is left of it then is dropped in favour of the tree's
+// fetch, which can go round a slow follower.
+func (f *Forwarder) stopBatches() []object.ID {
+	time.AfterFunc(chainWait/2, f.dropBacklog)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ids := f.pending.IDs
+	f.pending = Batch{}
+	return ids
+}
+
+// awaitBatches gives a follower's batches a moment to arrive, or its fetch of the
+// tree would ask for the same objects.
+func (f *Forwarder) awaitBatches(ctx context.Context, follower uint64) {
+	ctx, cancel := context.WithTimeout(ctx, chainWait)
+	defer cancel()
+	f.mu.Lock()
+	window := f.window(follower)
+	f.mu.Unlock()
+	// The whole semaphore is free only when nothing is owed.
+	if err := window.owed.Acquire(ctx, maxBacklog); err == nil {
+		window.owed.Release(maxBacklog)
+	}
+}

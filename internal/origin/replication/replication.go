@@ -1,0 +1,47 @@
+// Package replication copies a publish's objects from the origin's leader to its
+// followers. A log entry holds only the hash of a tree, so the objects travel
+// beside the log. A follower gets them at up to three moments:
+//
+//  1. During the upload, in batches ([Forwarder.Forward]). This overlaps the copy
+//     with the upload, which is most of the time that a large publish takes.
+//  2. When the leader has built the new tree, before it proposes it
+//     ([Forwarder.SendTree]). The log is in order, so an entry whose objects were
+//     still on their way would hold up every entry behind it.
+//  3. When the entry arrives ([Fetcher.Tree]). The follower doesn't store or
+//     acknowledge the entry until it holds the whole tree.
+//
+// Safety rests on the third alone. The first two are prefetches, and may fail or
+// be skipped at any point. journal/replication.md has what each of them gains.
+//
+// Both prefetches use chain replication: the leader sends each follower a
+// [Request] to fetch from the follower before it, so the leader's link carries
+// only one copy.
+package replication
+
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// PrefetchCall has a follower fetch what the leader is about to propose. [Follower.Prefetch] answers it.
+const PrefetchCall control.Call[Request, control.None] = "/v1/peer/fetch"
+
+// chainWait is how long a follower waits for the one before it to get an object.
+const chainWait = 200 * time.Millisecond
+
+// A Request asks a follower to fetch a batch of an upload's objects, or a whole tree.
+type Request struct {
+	// Upload names the job whose lease keeps the objects.
+	Upload string `json:"upload"`
+	// Objects are fetched first. With a Tree, they save a round trip for each of its levels.
+	Objects []object.ID `json:"objects,omitempty"`
+	// Tree is zero for a batch.
+	Tree object.ID `json:"tree,omitzero"`
+	// From are the members to ask, in order. The first may still be fetching too,
+	// and the last is the leader.
+	From []uint64 `json:"from"`
+	// Takedowns is the serial of the orders that Tree was checked against.
+	Takedowns uint64 `json:"takedowns,omitempty"`
+}

@@ -1,0 +1,96 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// routes is everything on the TLS port.
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	control.Leads.Handle(mux, n.gateway.leads)
+	control.Begin.Handle(mux, n.publishes.begin)
+	control.HandleMissing(mux, n.uploads.has)
+	control.HandleUpload(mux, n.uploads.upload)
+	control.Rebuild.Handle(mux, n.uploads.rebuild)
+	control.HandleLeafHints(mux, n.uploads.hintLeaves)
+	control.HandlePublish(mux, n.publishes.publish)
+	control.Settle.Handle(mux, n.uploads.settle)
+	control.CheckIn.Handle(mux, n.registrar.checkIn)
+
+	handleCommand(n.admin, mux, control.AddGrant, func(g control.Grant) state.Command { return state.Command{Grant: &g} })
+	handleCommand(n.admin, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })
+	handleCommand(n.admin, mux, control.Rotate, func(r control.Rotation) state.Command { return state.Command{Rotate: &r} })
+	control.TakeDown.Handle(mux, n.admin.takeDown)
+	handleCommand(n.admin, mux, control.LiftTakedown, func(id uint64) state.Command { return state.Command{Lift: id} })
+	control.ReadTakedowns.Handle(mux, n.admin.readTakedowns)
+	control.SearchRecord.Handle(mux, n.admin.searchRecord)
+	control.ReadGrants.Handle(mux, n.admin.readGrants)
+	control.ReadKeys.Handle(mux, n.admin.readKeys)
+	control.ReadCluster.Handle(mux, n.admin.readCluster)
+	control.AddMember.Handle(mux, n.admin.addMember)
+	control.RemoveMember.Handle(mux, n.admin.removeMember)
+	control.Vouch.Handle(mux, n.admin.vouch)
+
+	control.Fence.Handle(mux, n.fence.serve)
+
+	port := http.NewServeMux()
+	port.Handle("/", n.orProxy(mux))
+	n.peerRoutes(port, mux)
+	port.Handle("POST "+consensus.Path, n.raft.Handler(peerID))
+	return port
+}
+
+// peerRoutes serves the other origin nodes, who may also pass on the callers' calls.
+func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
+	calls := http.NewServeMux()
+	calls.Handle(control.ProxiedPrefix+"/", control.HandleProxied(callers))
+	calls.HandleFunc("GET "+logPath, n.serveLog)
+	replication.PrefetchCall.Handle(calls, n.prefetch)
+	syncCall.Handle(calls, n.leadership.serveSync)
+	reportedCall.Handle(calls, n.registrar.serveReported)
+	roomCall.Handle(calls, n.succession.serveRoom)
+	progressCall.Handle(calls, n.admin.probe.serveProgress)
+	fitCall.Handle(calls, n.succession.serveFit)
+	fleetCall.Handle(calls, n.registrar.serveView)
+	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
+		id, isNode := peerID(r)
+		_, isMember := n.members.Lookup(id)
+		switch {
+		case isNode && strings.HasPrefix(r.URL.Path, peer.ReadPrefix+"/"):
+			// What it reads is public, and this node's idea of the members may be old.
+			defer n.activity.peerReads.Add(1)
+			http.StripPrefix(peer.ReadPrefix, n.toPeers).ServeHTTP(w, r)
+		case isNode && isMember:
+			calls.ServeHTTP(w, r)
+		default:
+			http.Error(w, "for members of the origin only", http.StatusForbidden)
+		}
+	})
+}
+
+// prefetch answers a [replication.PrefetchCall].
+func (n *node) prefetch(ctx context.Context, from control.Caller, request replication.Request) (control.None, error) {
+	defer n.activity.begin()()
+	defer n.activity.reportTo(from)()
+	return control.None{}, n.follower.Prefetch(ctx, request)
+}
+
+// peerID returns the ID of the origin node that made a request, if one did.
+func peerID(r *http.Request) (uint64, bool) { return nodeID(*r.TLS) }
+
+func nodeID(connection tls.ConnectionState) (uint64, bool) {
+	caller := credential.Peer(connection)
+	id, err := strconv.ParseUint(caller.Name, 10, 64)
+	return id, err == nil && caller.Role == credential.Origin
+}
