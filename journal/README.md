@@ -19,6 +19,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
+| | [acknowledging](acknowledging.md) | Where do the milliseconds before an acknowledgement go? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |

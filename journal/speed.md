@@ -58,6 +58,35 @@ On a busy machine the [client's new way of reading its cache](client-cache.md) h
 through a quicker VM or the changes to the lab, and not through the product's. The fleet's lag misled the other way: its median rose from 1.1 s to 1.4 s, and we suspected the new
 planner until 0.2.0 gave 1.6 s on the same VM. Neither comparison would have come out right without running the old build in turn.
 
+## 0.4.0 against 0.3.0
+
+The two took turns on one idle VM, with one seed. At 300,000 files, three runs each, an import, a scan and small changes were level or faster.
+Copies were not, once they went through the scheduler.
+
+| s | 0.3.0 | With the scheduler | Mended, one run on another VM (0.3.0 beside it) |
+|---|---|---|---|
+| Cold copy | 2.4, 1.9, 1.9 | 5.7, 5.4, 5.7 | 3.1 (2.7) |
+| An empty origin node | 3.4, 5.4, 5.3 | 8.5, 8.6, 8.5 | 2.7 (2.8) |
+| 2 GB at 300 ms | 22, 22, 30 | 40, 41, 37 | 28 (22.5) |
+
+- Every event looked at every waiting object, even when no source had room. That held the pool's lock for a third of a near copy.
+- A request was at most a 96th of what was left, but a lone source takes 32 at once. So each flight brought a third of the rest, and the last 150 MB took 6 s.
+
+A far copy still takes 3 to 6 s longer to fill its link, since the window starts narrow for the sake of slow links. On a busy machine, 1 GB took 18.0 s against
+0.3.0's 15.1. Growing requests fourfold gave 19.7 s, and 64 connections 20.2.
+
+On the whole stand-in, one run each, with huge pages still in the publisher:
+
+| | 0.3.0 | Mended |
+|---|---|---|
+| Import | 24 s | 18.5 s |
+| Cold copy | 17.3 s | 18.9 s |
+| Small publish; by scanning | 133 ms; 1.13 s | 102 ms; 0.90 s |
+| Mirror update; freeing a version | 11.4 ms; 54 ms | 8.6 ms; 42 ms |
+| Restart of a mirror; of an origin node | 52 ms; 59 ms | 43 ms; 61 ms |
+| 25 files at 100 ms | 368 ms | 341 ms |
+| Peak memory of the publisher, the origin and the mirror, MiB | 714, 376, 171 | 751, 365, 177 |
+
 ## The misses
 These are 0.2.0's.
 - **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
