@@ -15,17 +15,15 @@ import (
 func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, nodes []byte) {
 	ctx, cancel := context.WithTimeout(ctx, w.Wait)
 	defer cancel()
-	s, _ := b.Wait(ctx, func(s *State) bool {
-		if w.Takedowns > 0 && s.Takedowns.Serial >= w.Takedowns {
-			return true
-		}
-		return s.Newest.Version > w.After || (w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq) || (w.Whole > 0 && s.Whole >= w.Whole)
-	})
+	s, _ := b.Wait(ctx, func(s *State) bool { return hasNews(s, w) }) // with no news, the answer is the present state
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
 	a.Takedowns = s.Takedowns.Serial
 	if w.After > 0 && s.Newest.Version > w.After {
 		a.PatchNote = b.PatchNote(ctx, w.After)
 	}
+
+	// Add the manifest nodes that changed since the watcher's version, which spares
+	// it a round trip for each level of the tree.
 	if !w.Nodes || w.After == 0 || s.Newest.Version <= w.After {
 		return a, nil
 	}
@@ -33,12 +31,22 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	if old, known := b.treeOf(w.After); known {
 		build = func() (nodeSet, bool) { return b.buildNodeSet(old, s.Newest.Tree) }
 	}
-	p := b.nodeSets.get(span{w.After, s.Newest.Version}, build)
-	a.Patched = w.Patch && p.patch != nil
+	changed := b.nodeSets.get(span{w.After, s.Newest.Version}, build)
+	a.Patched = w.Patch && changed.patch != nil
 	if a.Patched {
-		return a, p.patch
+		return a, changed.patch
 	}
-	return a, p.records
+	return a, changed.records
+}
+
+// hasNews reports whether s has what a watcher waits for. Every watcher waits for a
+// newer root. The other conditions are off while their field is zero.
+func hasNews(s *State, w wire.Watch) bool {
+	newRoot := s.Newest.Version > w.After
+	newKeys := w.KeySeq > 0 && s.Chain.Seq() > w.KeySeq
+	newTakedowns := w.Takedowns > 0 && s.Takedowns.Serial >= w.Takedowns
+	whole := w.Whole > 0 && s.Whole >= w.Whole
+	return newRoot || newKeys || newTakedowns || whole
 }
 
 func (b *Board) treeOf(version uint64) (object.ID, bool) {

@@ -122,7 +122,7 @@ func TestALiarStaysBannedWhateverElseHappens(t *testing.T) {
 			f.pool.SetSources(nil, origin)
 			f.pool.SetSources([]Source{liar}, origin)
 			f.pool.Recovered(liar)
-			f.pool.Pardon()
+			f.pool.ResetBackoffs()
 			f.fetchAll()
 		}
 		if liar.requests.Load() != asked || f.pool.Sources()[0] != origin {

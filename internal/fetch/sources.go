@@ -137,8 +137,8 @@ func (p *Pool) BackOff(source Source, cause error) {
 	})
 }
 
-// Pardon forgets the failures of every source that hasn't lied.
-func (p *Pool) Pardon() {
+// ResetBackoffs forgets the failures of every source that hasn't lied.
+func (p *Pool) ResetBackoffs() {
 	p.update(func(now time.Time) {
 		for _, s := range p.scheduler.Ranked(now) {
 			s.Reset(now)

@@ -86,10 +86,10 @@ func TestAStarvedMirrorWaitsOnceForAllTheLevelsOfAManifest(t *testing.T) {
 	})
 }
 
-func TestAPardonDoesNotStartTheWaitAgain(t *testing.T) {
+func TestResettingBackoffsDoesNotStartTheWaitAgain(t *testing.T) {
 	scenario(t, 8, 8, func(f *fixture) {
 		f.useEmptyRelay()
-		f.fetchLevels(1, f.pool.Pardon)
+		f.fetchLevels(1, f.pool.ResetBackoffs)
 	})
 }
 

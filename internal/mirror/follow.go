@@ -89,44 +89,46 @@ func (m *Mirror) newFollower() *follower {
 
 // advance works on the current job until it ends in a switch, a change of plan or an error.
 func (f *follower) advance(ctx context.Context) error {
-	t := f.job
-	f.health.setProgress(t.progress())
+	job := f.job
+	f.health.setProgress(job.progress())
 	if err := f.lease.take(); err != nil {
 		return err
 	}
-	if err := f.seed(ctx, t); err != nil {
+	if err := f.seed(ctx, job); err != nil {
 		return err
 	}
-	if err := f.run(ctx, t); errors.Is(err, errNewPlan) {
+	err := f.run(ctx, job)
+	if errors.Is(err, errNewPlan) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
-	if err := f.store.Commit(t.target); err != nil {
-		return fmt.Errorf("commit version %d: %w", t.target.Version, err)
+	if err := f.store.Commit(job.target); err != nil {
+		return fmt.Errorf("commit version %d: %w", job.target.Version, err)
 	}
-	f.switched(t)
+	f.switched(job)
 	return nil
 }
 
 // switched does the bookkeeping after a job's target has been committed.
-func (f *follower) switched(t *syncJob) {
+func (f *follower) switched(job *syncJob) {
 	f.health.setProgress(nil)
-	f.board.PostWhole(t.target)
-	f.expirer.switched(t.target)
+	f.board.PostWhole(job.target)
+	f.expirer.switched(job.target)
 	if f.fleet != nil {
-		f.fleet.noteSwitch(t.target.Version)
+		f.fleet.noteSwitch(job.target.Version)
 	}
 	f.reviewSources()
 	f.job = nil
 	f.retry.reset()
 
-	took := time.Since(t.started)
-	behind := f.board.State().Newest.Version > t.target.Version
+	took := time.Since(job.started)
+	behind := f.board.State().Newest.Version > job.target.Version
 	if took < longSync || f.config.Once {
-		f.log.Debug("switched", "version", t.target.Version, "took", took)
+		f.log.Debug("switched", "version", job.target.Version, "took", took)
 	} else {
-		f.log.Info("caught up", "version", t.target.Version, "took", took.Round(time.Second))
+		f.log.Info("caught up", "version", job.target.Version, "took", took.Round(time.Second))
 	}
 	switch {
 	case !behind:
@@ -139,7 +141,7 @@ func (f *follower) switched(t *syncJob) {
 		}
 	}
 	// In a burst the lease also covers the nodes announced for the next version.
-	if !behind || time.Since(f.lease.since) > retention.TickEvery(t.target.Retention) {
+	if !behind || time.Since(f.lease.since) > retention.TickEvery(job.target.Retention) {
 		f.expiries = f.expirer.expiries.Load()
 		if err := f.lease.release(); err != nil {
 			f.health.report(cleanUp, err)
@@ -149,27 +151,27 @@ func (f *follower) switched(t *syncJob) {
 
 // afterFailure chooses what to try after a failure, and pauses first.
 func (f *follower) afterFailure(ctx context.Context, cause error) {
-	t := f.job
+	job := f.job
 	full := errors.Is(cause, store.ErrFull)
-	stalled := t.progress()
+	stalled := job.progress()
 	stalled.BytesPerSecond = 0
 	stalled.SecondsLeft = 0
 	f.health.setProgress(stalled)
-	switch {
-	case full:
-		f.retry.longest = max(time.Second, retention.TickEvery(t.target.Retention))
-	default:
-		f.retry.longest = 2 * time.Second
+	f.retry.longest = 2 * time.Second
+	if full { // only an expiry can make room
+		f.retry.longest = max(time.Second, retention.TickEvery(job.target.Retention))
 	}
 	f.retry.pause(ctx)
 	f.reviewSources()
 
-	next := t.target
+	next := job.target
 	newest := f.board.State().Newest
-	err := f.holdAtOrigin(ctx, t.target.Version)
+	err := f.holdAtOrigin(ctx, job.target.Version)
+	stillAtOrigin := err == nil
+	newestMayFit := full && newest.Size < job.target.Size
 	switch {
-	case err == nil && (!full || newest.Size >= t.target.Size):
-	case err == nil || full || errors.Is(err, fail.ErrExpired):
+	case stillAtOrigin && !newestMayFit: // try the same target again
+	case full || errors.Is(err, fail.ErrExpired):
 		next = newest
 	default:
 		// Without the origin, the newest root may name objects that it never
@@ -179,10 +181,10 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 			next = offered
 		}
 	}
-	if next.Version != t.target.Version {
+	if next.Version != job.target.Version {
 		f.jump(next, nil)
 	}
-	if full && (f.job != t || f.lease.keepingAll()) {
+	if full && (f.job != job || f.lease.keepingAll()) {
 		f.health.report(cleanUp, f.makeRoom(ctx))
 	}
 }

@@ -5,6 +5,13 @@
 // it is durable, switches to it in one step, and never switches back. Nothing
 // that talks to the origin's control port, and no clean-up, stands between an
 // announcement and that switch.
+//
+// A version passes through three goroutines, which meet at the [bulletin.Board]:
+//
+//  1. [Mirror.watch] hears its root from a source, and posts it as the board's Newest.
+//  2. [Mirror.follow] wakes, fetches what the store lacks, commits the version, and
+//     posts it as the board's Whole. That is the switch.
+//  3. The server, in package serve, gives readers Whole as the latest version.
 package mirror
 
 import (

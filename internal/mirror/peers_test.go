@@ -70,7 +70,7 @@ func TestALiarStaysBehindTheOriginAndLosesItsPlace(t *testing.T) {
 		for range 5 {
 			s.rest(time.Now())
 			s.draw(relays)
-			s.pool.Pardon()
+			s.pool.ResetBackoffs()
 			ranked := s.ranked()
 			place := slices.IndexFunc(ranked, named(liar.String()))
 			if place >= 0 && place < slices.IndexFunc(ranked, named(origin)) {

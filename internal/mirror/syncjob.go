@@ -41,7 +41,7 @@ var (
 type syncJob struct {
 	target  trust.SignedRoot
 	started time.Time
-	cutoffs []int64   // of the passes under way; none for a single pass
+	cutoffs []int64   // see [transfer.SyncOptions]; none for a single pass
 	savedAt time.Time // zero while the plan is unsaved
 	seeded  bool
 
@@ -71,25 +71,25 @@ type savedTarget struct {
 // setTarget starts a job for target. It carries over the rate and the progress of the job that
 // it replaces.
 func (f *follower) setTarget(target trust.SignedRoot) {
-	t := &syncJob{target: target, started: time.Now()}
+	job := &syncJob{target: target, started: time.Now()}
 	held, _ := f.store.Newest()
 	have := held.Size
 	if old := f.job; old != nil {
-		t.cutoffs = old.cutoffs
-		t.pace = old.pace
-		t.seeded = old.seeded
+		job.cutoffs = old.cutoffs
+		job.pace = old.pace
+		job.seeded = old.seeded
 		have = old.held()
 	}
-	t.total = target.Size - min(target.Size, have)
-	f.job = t
+	job.total = target.Size - min(target.Size, have)
+	f.job = job
 }
 
-func (t *syncJob) left() uint64 { return t.total - min(t.total, t.fetched.Load()) }
+func (job *syncJob) left() uint64 { return job.total - min(job.total, job.fetched.Load()) }
 
-func (t *syncJob) held() uint64 { return t.target.Size - min(t.target.Size, t.left()) }
+func (job *syncJob) held() uint64 { return job.target.Size - min(job.target.Size, job.left()) }
 
-func (t *syncJob) progress() *wire.Progress {
-	p := &wire.Progress{Target: t.target.Version, BytesDone: t.fetched.Load(), BytesLeft: t.left(), BytesPerSecond: t.pace.Rate()}
+func (job *syncJob) progress() *wire.Progress {
+	p := &wire.Progress{Target: job.target.Version, BytesDone: job.fetched.Load(), BytesLeft: job.left(), BytesPerSecond: job.pace.Rate()}
 	if p.BytesPerSecond >= 1 {
 		p.SecondsLeft = float64(p.BytesLeft) / p.BytesPerSecond
 	}
@@ -98,37 +98,41 @@ func (t *syncJob) progress() *wire.Progress {
 
 // run syncs the job's target. It returns errNewPlan, with f.job set to match, if monitor finds
 // a better target or order.
-func (f *follower) run(ctx context.Context, t *syncJob) error {
+func (f *follower) run(ctx context.Context, job *syncJob) error {
 	ctx, stop := context.WithCancel(ctx)
-	options := transfer.SyncOptions{Version: t.target.Version, Cutoffs: t.cutoffs, Fetched: &t.fetched, Prefetched: func() { t.prefetched.Store(true) }}
+	options := transfer.SyncOptions{Version: job.target.Version, Cutoffs: job.cutoffs, Fetched: &job.fetched, Prefetched: func() { job.prefetched.Store(true) }}
 	if f.version() == 0 {
-		f.noteReplaced(ctx, t, t.replaced.by) // or a restart would begin with what was put off
-		options.Later = t.replaced.has
+		f.noteReplaced(ctx, job, job.replaced.by) // or a restart would begin with what was put off
+		options.Later = job.replaced.has
 	}
 	orders := f.board.State().Takedowns.Serial
+
+	// Three goroutines run beside the sync. One keeps the target from expiring. One stops
+	// the sync at a new takedown, whose file would never come. One stops it for a better plan.
 	var beside sync.WaitGroup
 	var cause error
 	resume := func() {}
-	beside.Go(func() { f.renewHold(ctx, t) })
+	beside.Go(func() { f.renewHold(ctx, job) })
 	beside.Go(func() {
 		if f.awaitTakedown(ctx, orders) {
 			stop()
 		}
 	})
 	beside.Go(func() {
-		cause = f.monitor(ctx, t)
+		cause = f.monitor(ctx, job)
 		if ctx.Err() == nil && !errors.Is(cause, errTargetObsolete) {
+			// The next plan wants the same bytes, so let the requests under way finish.
 			resume = f.sources.pool.Pause()
 			f.drainRequests(ctx)
 		}
 		stop()
 	})
-	err := f.patches.Sync(ctx, f.version(), t.target.Root, options)
+	err := f.patches.Sync(ctx, f.version(), job.target.Root, options) // transfer.Sync, with patches where they help
 	stop()
 	beside.Wait()
 	resume()
 	takenDown := f.board.State().Takedowns.Serial > orders
-	if err != nil && (f.job != t || takenDown || errors.Is(cause, errNewPlan)) {
+	if err != nil && (f.job != job || takenDown || errors.Is(cause, errNewPlan)) {
 		return errNewPlan
 	}
 	return err
@@ -145,15 +149,18 @@ func (f *follower) drainRequests(ctx context.Context) {
 }
 
 // renewHold keeps a superseded target from expiring at the origin, until ctx ends.
-func (f *follower) renewHold(ctx context.Context, t *syncJob) {
-	every := retention.RenewEvery(t.target.Retention)
+func (f *follower) renewHold(ctx context.Context, job *syncJob) {
+	every := retention.RenewEvery(job.target.Retention)
 	// After a restart the target may be about to expire, or gone.
 	for wait := min(every, planningDelay); ; wait = every {
 		if !delay.For(ctx, wait) {
 			return
 		}
-		if f.board.State().Newest.Version > t.target.Version && errors.Is(f.holdAtOrigin(ctx, t.target.Version), fail.ErrExpired) {
-			t.expired.Store(true)
+		if f.board.State().Newest.Version <= job.target.Version {
+			continue
+		}
+		if err := f.holdAtOrigin(ctx, job.target.Version); errors.Is(err, fail.ErrExpired) {
+			job.expired.Store(true)
 			return
 		}
 	}
@@ -161,9 +168,9 @@ func (f *follower) renewHold(ctx context.Context, t *syncJob) {
 
 // monitor measures a transfer's progress and reviews its plan, until ctx ends or the plan
 // should change.
-func (f *follower) monitor(ctx context.Context, t *syncJob) error {
+func (f *follower) monitor(ctx context.Context, job *syncJob) error {
 	begun := time.Now()
-	fetchedBefore := t.fetched.Load()
+	fetchedBefore := job.fetched.Load()
 	receivedBefore := f.sources.pool.Received()
 	last := begun
 	lastMoved := uint64(0)
@@ -172,13 +179,13 @@ func (f *follower) monitor(ctx context.Context, t *syncJob) error {
 			return ctx.Err()
 		}
 		now := time.Now()
-		fetched := t.fetched.Load() - fetchedBefore
+		fetched := job.fetched.Load() - fetchedBefore
 		// Take the larger of the two counts. Content bytes exceed wire bytes where they are
 		// compressed, and fall behind while the link is busy with manifests.
 		moved := max(fetched, f.sources.pool.Received()-receivedBefore)
-		t.pace.Observe(moved-lastMoved, now.Sub(last), t.target.Retention)
-		if f.board.State().Newest.Version > t.target.Version {
-			t.superseded += now.Sub(last)
+		job.pace.Observe(moved-lastMoved, now.Sub(last), job.target.Retention)
+		if f.board.State().Newest.Version > job.target.Version {
+			job.superseded += now.Sub(last)
 		}
 		if fetched > 0 && now.Sub(begun) >= planningDelay {
 			f.health.reportSync(nil)
@@ -187,12 +194,12 @@ func (f *follower) monitor(ctx context.Context, t *syncJob) error {
 		lastMoved = moved
 
 		f.sources.reviewWatch()
-		f.noteReplaced(ctx, t, f.board.State().Newest.Tree)
+		f.noteReplaced(ctx, job, f.board.State().Newest.Tree)
 		var err error
 		if now.Sub(begun) >= planningDelay {
-			err = f.review(ctx, t)
+			err = f.review(ctx, job)
 		}
-		f.health.setProgress(t.progress())
+		f.health.setProgress(job.progress())
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func (m *Mirror) watch(ctx context.Context) {
 	defer m.noteListened()
 	defer time.AfterFunc(firstAdviceWait, m.noteListened).Stop()
 	retry := backoff{longest: 2 * time.Second}
-	wait := time.Millisecond // the first answer brings the heartbeat, news or not
+	wait := time.Millisecond // not a long poll, as the first answer is wanted for its heartbeat
 	for ctx.Err() == nil {
 		source, watching, done := m.sources.pickAnnouncer(ctx)
 		before := m.board.State()
@@ -47,7 +47,7 @@ func (m *Mirror) watch(ctx context.Context) {
 			retry.pause(ctx) // it answers without waiting, as a cache or a stopping server does
 		default:
 			retry.reset()
-			wait = 0
+			wait = 0 // as long as the source allows
 		}
 	}
 }
@@ -79,13 +79,15 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 		return fmt.Errorf("%s: %w", source, err)
 	}
 	m.patches.Heard(source, a.PatchNote)
-	if err := m.announce(ctx, a, w.After); err != nil {
+	if err := m.postRoot(ctx, a, w.After); err != nil {
 		return fmt.Errorf("%s announced a bad root: %w", source, err)
 	}
 	m.health.report(listening, nil)
 	// A source that lags a rotation still has the old key's heartbeat.
 	_ = m.board.PostHeartbeat(a.Heartbeat)
-	if held := m.board.State(); !a.MirrorsAt.IsZero() && (held.MirrorsNote == nil || trust.Supersedes(a.MirrorsAt, held.Mirrors.Time)) {
+	held := m.board.State()
+	newerList := held.MirrorsNote == nil || trust.Supersedes(a.MirrorsAt, held.Mirrors.Time)
+	if !a.MirrorsAt.IsZero() && newerList {
 		select {
 		case m.newerMirrorList <- source:
 		default:
@@ -94,11 +96,15 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	return nil
 }
 
-// announce posts an announcement's root, if it is new. That starts this
+// postRoot posts an announcement's root, if it is new. That starts this
 // mirror's sync and wakes the mirrors that it feeds, before any content is here.
-func (m *Mirror) announce(ctx context.Context, a wire.Announcement, since uint64) error {
+func (m *Mirror) postRoot(ctx context.Context, a wire.Announcement, since uint64) error {
 	// Only a claim to be newer is worth checking, or blaming the source for.
-	if claimed, err := trust.ParseRoot(a.Root); len(a.Root) == 0 || (err == nil && claimed.Version <= since) {
+	if len(a.Root) == 0 {
+		return nil
+	}
+	claimed, err := trust.ParseRoot(a.Root)
+	if err == nil && claimed.Version <= since {
 		return nil
 	}
 	return m.board.Relay(ctx, a, since)

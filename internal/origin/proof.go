@@ -24,7 +24,8 @@ import (
 // FetchRetained makes every retained version whole in the store.
 func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) error {
 	r.peers.Prefer(peers...)
-	if err := r.board.AdoptTakedowns(r.takedowns()); err != nil && !errors.Is(err, store.ErrFull) {
+	err := r.board.AdoptTakedowns(r.takedowns())
+	if err != nil && !errors.Is(err, store.ErrFull) {
 		return err
 	}
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
@@ -35,7 +36,8 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	}
 	// The trees are pinned, so a full disk loses nothing. It must not keep the node
 	// from counting, since only the log can expire versions and make room.
-	if err := r.reconcile(); err != nil && !errors.Is(err, store.ErrFull) {
+	err = r.reconcile()
+	if err != nil && !errors.Is(err, store.ErrFull) {
 		return err
 	}
 	if len(peers) == 0 {

@@ -185,8 +185,9 @@ func (r *replica) noteExpired(index uint64) {
 	}
 }
 
-// reconcile brings the board and the store in line with the state. While the
-// log is replayed the store is ahead of the state, and is left so.
+// reconcile brings the board and the store in line with the state. Posting the head on
+// the board is what wakes the mirrors that watch this node. While the log is replayed
+// the store is ahead of the state, and is left so.
 func (r *replica) reconcile() (err error) {
 	r.reconciling.Lock()
 	defer r.reconciling.Unlock()
@@ -218,7 +219,8 @@ func (r *replica) reconcile() (err error) {
 	if newest, ok := r.store.Newest(); ok {
 		r.board.PostWhole(newest)
 	}
-	if missed := lastExpired(roots); err == nil && missed > 0 && !r.expiredHere(missed) {
+	missed := lastExpired(roots)
+	if err == nil && missed > 0 && !r.expiredHere(missed) {
 		extra = append(extra, missed) // so that versions which this node never held are known to be gone
 	}
 	keepFrom := min(head.Version, r.board.State().Whole)

@@ -12,7 +12,7 @@ import (
 // A copySource reads a working copy.
 type copySource struct {
 	*Publisher
-	memory *copyMemory
+	outbox *copyOutbox
 	tree   string
 	only   *workcopy.Edits // the listed paths, or nil
 	added  uint64          // the files and symlinks that the last read found new
@@ -23,7 +23,7 @@ type copySource struct {
 }
 
 func (s *copySource) read(ctx context.Context, in input) error {
-	wc := s.memory.Copy
+	wc := s.outbox.Copy
 	var example atomic.Pointer[string]
 	copies := new(workcopy.Copies)
 	err := s.scanAndCheck(ctx, s.tree, in, func(scan workcopy.Scan) error {
@@ -68,7 +68,7 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	if err != nil || recoveries <= 0 {
 		return err
 	}
-	s.memory.comparedWith = ticket.Version
+	s.outbox.comparedWith = ticket.Version
 	return s.refuseDrift(ctx, in, func(manifest.Change) bool { return true },
 		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them")
 }
@@ -92,7 +92,7 @@ func (s *copySource) refuseDrift(ctx context.Context, in input, matters func(man
 		return err
 	}
 	defer head.Close()
-	drift, err := s.memory.Drift(ctx, head, s.Exclude)
+	drift, err := s.outbox.Drift(ctx, head, s.Exclude)
 	if err != nil {
 		return err
 	}
@@ -114,8 +114,8 @@ func (s *copySource) warnIfPublishedBefore() {
 	}
 }
 
-// copyMemory keeps a request with the working copy that it came from.
-type copyMemory struct {
+// copyOutbox keeps a request with the working copy that it came from.
+type copyOutbox struct {
 	*workcopy.Copy
 	earlier *control.Outcome // of an interrupted run that turned out to have landed
 	named   bool
@@ -124,29 +124,29 @@ type copyMemory struct {
 	comparedWith uint64
 }
 
-func (m *copyMemory) remember(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	m.saved = !edits.Empty()
-	if m.saved {
-		if err := m.Sending(ticket, edits); err != nil {
+func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	box.saved = !edits.Empty()
+	if box.saved {
+		if err := box.Sending(ticket, edits); err != nil {
 			return nil, err
 		}
 	}
-	if edits.Changed() || m.named {
+	if edits.Changed() || box.named {
 		return nil, nil
 	}
-	return m.earlier, nil
+	return box.earlier, nil
 }
 
-func (m *copyMemory) forget(edits *workcopy.Edits, applied bool) (err error) {
+func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 	switch {
-	case m.saved && applied:
-		err = m.Landed(edits)
-	case m.saved:
-		err = m.Abandon()
+	case box.saved && applied:
+		err = box.Landed(edits)
+	case box.saved:
+		err = box.Abandon()
 	}
-	m.saved = false
-	if err == nil && applied && m.comparedWith != 0 {
-		return m.SetEpoch(m.comparedWith)
+	box.saved = false
+	if err == nil && applied && box.comparedWith != 0 {
+		return box.SetEpoch(box.comparedWith)
 	}
 	return err
 }

@@ -17,17 +17,17 @@ import (
 // overwriteSafely sends a request as if it didn't overwrite. After a conflict
 // it sends it again from the second source, which must compare its set with the
 // ticket's version. That version is then the base, so nothing unseen is overwritten.
-func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, m memory) error {
+func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, box outbox) error {
 	if !p.Request.Overwrite {
-		return p.run(ctx, first, m)
+		return p.run(ctx, first, box)
 	}
 	p.Request.Overwrite = false
-	err := p.run(ctx, first, m)
+	err := p.run(ctx, first, box)
 	for range maxAttempts {
 		if !errors.Is(err, fail.ErrConflict) || errors.Is(err, workcopy.ErrRefused) {
 			break
 		}
-		err = p.run(ctx, p.basedOnHead(second), m)
+		err = p.run(ctx, p.basedOnHead(second), box)
 	}
 	return err
 }

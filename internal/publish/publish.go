@@ -108,19 +108,20 @@ type input struct {
 	edits *workcopy.Edits
 	// newSink makes a place for the objects that one goroutine reads.
 	newSink func() manifest.Sink
-	// ticket waits for the origin to open the request.
+	// ticket waits for the origin's answer to Begin: the request's id, and the head.
 	ticket func() (control.Ticket, error)
 }
 
 func discard() manifest.Sink { return manifest.Discard }
 
-// A memory keeps a request on disk for as long as its outcome is unknown.
-type memory interface {
-	// remember saves a request. It returns the outcome of an earlier run
+// An outbox keeps a request on disk for as long as its outcome is unknown, so that
+// the run after a crash can ask the origin what became of it.
+type outbox interface {
+	// save saves a request. It returns the outcome of an earlier run
 	// instead, if that run has already made these changes.
-	remember(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error)
-	// forget drops the saved request, which has or hasn't had its effect.
-	forget(edits *workcopy.Edits, applied bool) error
+	save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error)
+	// remove drops the saved request, which has or hasn't had its effect.
+	remove(edits *workcopy.Edits, applied bool) error
 }
 
 // DeleteOnly publishes a change that brings no files.
@@ -128,7 +129,8 @@ func (p *Publisher) DeleteOnly(ctx context.Context) error {
 	return p.runOnce(ctx, func(ctx context.Context, _ input) error { return p.check(ctx, ".") })
 }
 
-func (p *Publisher) run(ctx context.Context, read source, m memory) error {
+// run publishes what a source reads, and starts again if a new leader lacks the upload.
+func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 	if p.Prefix != nil {
 		p.Request.Scope = control.Path(*p.Prefix)
 	}
@@ -138,7 +140,7 @@ func (p *Publisher) run(ctx context.Context, read source, m memory) error {
 	}
 	p.Request.Seen = seen.Note
 	for range maxAttempts {
-		err = p.attempt(ctx, read, m)
+		err = p.attempt(ctx, read, box)
 		if !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}
@@ -147,7 +149,7 @@ func (p *Publisher) run(ctx context.Context, read source, m memory) error {
 }
 
 // attempt fails with [control.ErrIncomplete] only once its request cannot land.
-func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
+func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	edits := workcopy.NewEdits(p.StateDir)
@@ -155,7 +157,7 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()
-	ticket, outcome, err := p.prepare(ctx, read, m, edits)
+	ticket, outcome, err := p.prepare(ctx, read, box, edits)
 	if err == nil && outcome == nil {
 		outcome, err = p.send(ctx, ticket, edits)
 	}
@@ -163,15 +165,15 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 	case errors.Is(err, fail.ErrUnknownOutcome):
 		return err
 	case err != nil:
-		return errors.Join(err, m.forget(edits, false))
+		return errors.Join(err, box.remove(edits, false))
 	case p.Request.DryRun:
 		return p.preview(ctx, *outcome, p.changes(edits))
 	}
-	if err := p.acknowledge(ctx, *outcome, ticket); err != nil {
+	if err := p.report(ctx, *outcome, ticket); err != nil {
 		return err
 	}
 	p.noteOpaque(*outcome)
-	if err := m.forget(edits, !outcome.Repeated); err != nil {
+	if err := box.remove(edits, !outcome.Repeated); err != nil {
 		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
 	}
 	return nil
@@ -179,7 +181,7 @@ func (p *Publisher) attempt(ctx context.Context, read source, m memory) error {
 
 // prepare reads the source, uploads it and saves the request, each step
 // overlapping the next. An outcome means that there is nothing left to send.
-func (p *Publisher) prepare(attempt context.Context, read source, m memory, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
+func (p *Publisher) prepare(attempt context.Context, read source, box outbox, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
 	p.Progress.restart()
 	work, ctx := errgroup.WithContext(attempt)
 	begin := sync.OnceValues(func() (control.Ticket, error) { return p.Origin.Begin(ctx) })
@@ -191,31 +193,42 @@ func (p *Publisher) prepare(attempt context.Context, read source, m memory, edit
 		if p.Request.DryRun {
 			return read(ctx, input{edits, discard, begin})
 		}
-		remember := func() error {
+		save := func() error {
 			ticket, err := begin()
-			if err == nil {
-				earlier, err = m.remember(ctx, ticket, edits)
+			if err != nil {
+				return err
 			}
+			earlier, err = box.save(ctx, ticket, edits)
 			return err
 		}
-		if p.intent != "" { // a retry must learn that it is one before it reads
-			if err := remember(); err != nil || earlier != nil {
+		// Most requests are recognised by their changes, and so are saved once those have
+		// been read. A revert must learn that it is a retry before it reads.
+		saveFirst := p.intent != ""
+		if saveFirst {
+			if err := save(); err != nil {
 				return err
+			}
+			if earlier != nil {
+				return nil
 			}
 		}
 		uploads := p.newUploader(ctx, attempt, work, begin)
 		if err := read(ctx, input{edits, uploads.newBatcher, begin}); err != nil {
 			return err
 		}
-		if err := uploads.flush(); err != nil || p.intent != "" {
+		if err := uploads.flush(); err != nil {
 			return err
 		}
-		return remember()
+		if saveFirst {
+			return nil
+		}
+		return save()
 	})
 	err := work.Wait()
 	return ticket, earlier, err
 }
 
+// send asks the origin to apply the changes, whose objects have been uploaded.
 func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
 	p.Progress.committing.Store(true)
 	request := p.Request
@@ -234,7 +247,8 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 		settled, landed, settleErr := p.Origin.Settle(ctx, ticket.ID)
 		if settleErr != nil {
 			return nil, unsettled(settleErr)
-		} else if landed {
+		}
+		if landed {
 			outcome = settled
 			err = nil
 		}
@@ -255,7 +269,8 @@ func unsettled(err error) error {
 	return fail.As(fail.ErrUnknownOutcome, "cannot learn whether the last publish was saved: %v", err)
 }
 
-func (p *Publisher) acknowledge(ctx context.Context, outcome control.Outcome, ticket control.Ticket) error {
+// report raises the floor to a saved version, and then tells the user of it.
+func (p *Publisher) report(ctx context.Context, outcome control.Outcome, ticket control.Ticket) error {
 	note := outcome.Root
 	if note == nil { // the version has expired, so the head is above it
 		note = ticket.Root

@@ -32,8 +32,8 @@ type receipt struct {
 	Landed *control.Outcome `json:"landed,omitempty"`
 }
 
-// receiptMemory keeps a receipt in requests/PUBLISHER/ in the state folder.
-type receiptMemory struct {
+// receiptOutbox keeps a receipt in requests/PUBLISHER/ in the state folder.
+type receiptOutbox struct {
 	*Publisher
 	own *flock.Flock
 	// adopted marks an earlier run's receipt, which stays until its outcome is reported.
@@ -42,54 +42,54 @@ type receiptMemory struct {
 
 // runOnce publishes a source that has no record.
 func (p *Publisher) runOnce(ctx context.Context, read source) error {
-	m, err := p.newReceiptMemory()
+	box, err := p.newReceiptOutbox()
 	if err != nil {
 		return err
 	}
-	defer m.unlock()
-	return p.run(ctx, read, m)
+	defer box.unlock()
+	return p.run(ctx, read, box)
 }
 
-func (p *Publisher) newReceiptMemory() (*receiptMemory, error) {
-	return &receiptMemory{Publisher: p}, durable.MkdirAll(p.StateDir, 0o700)
+func (p *Publisher) newReceiptOutbox() (*receiptOutbox, error) {
+	return &receiptOutbox{Publisher: p}, durable.MkdirAll(p.StateDir, 0o700)
 }
 
-func (m *receiptMemory) remember(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	digest, err := m.digest(edits)
+func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	digest, err := box.digest(edits)
 	if err != nil {
 		return nil, err
 	}
-	dir := filepath.Join(m.StateDir, "requests", workcopy.ShortHash(m.Repo.RootKey+"\x00"+ticket.Publisher))
+	dir := filepath.Join(box.StateDir, "requests", workcopy.ShortHash(box.Repo.RootKey+"\x00"+ticket.Publisher))
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	// The holder may be waiting for the origin for as long as we would.
-	turn, err := workcopy.Lock(ctx, filepath.Join(dir, "lock"), 2*m.Patience+time.Second)
+	turn, err := workcopy.Lock(ctx, filepath.Join(dir, "lock"), 2*box.Patience+time.Second)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	defer turn.Close()
-	if earlier, err := m.settleOrphans(ctx, dir, digest); earlier != nil || err != nil {
+	if earlier, err := box.settleOrphans(ctx, dir, digest); earlier != nil || err != nil {
 		return earlier, err
 	}
 	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
 	if err := durable.WriteJSON(path, receipt{Format: receiptFormat, Request: ticket.ID, Changes: digest}); err != nil {
 		return nil, err
 	}
-	m.own = flock.New(path)
-	return nil, m.own.Lock()
+	box.own = flock.New(path)
+	return nil, box.own.Lock()
 }
 
 // digest leaves out the message, the base and the files' times, which a script
 // works out afresh when it retries.
-func (m *receiptMemory) digest(edits *workcopy.Edits) (object.ID, error) {
+func (box *receiptOutbox) digest(edits *workcopy.Edits) (object.ID, error) {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%s %q\n", cmp.Or(m.intent, "0"), m.Request.Name)
-	if m.Request.Sync {
-		fmt.Fprintf(hash, "sync %q\n", m.Request.Scope)
+	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.intent, "0"), box.Request.Name)
+	if box.Request.Sync {
+		fmt.Fprintf(hash, "sync %q\n", box.Request.Scope)
 	}
 	var encoded []byte
-	for change, err := range m.changes(edits) {
+	for change, err := range box.changes(edits) {
 		if err != nil {
 			return object.ID{}, err
 		}
@@ -102,7 +102,7 @@ func (m *receiptMemory) digest(edits *workcopy.Edits) (object.ID, error) {
 
 // settleOrphans settles the receipts whose runs are gone. If one with the given
 // digest has landed, it adopts that receipt and returns its outcome.
-func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest object.ID) (*control.Outcome, error) {
+func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digest object.ID) (*control.Outcome, error) {
 	files, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -115,12 +115,12 @@ func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest ob
 		var r receipt
 		orphan, err := lock.TryLock()
 		if orphan {
-			r, err = m.settleReceipt(ctx, lock.Path(), digest)
+			r, err = box.settleReceipt(ctx, lock.Path(), digest)
 		}
 		if err == nil && r.Landed != nil && r.Changes == digest {
-			m.Logger.Warn("an interrupted run had already published these changes; to publish them anew, run this again", "version", r.Landed.Version)
-			m.own = lock
-			m.adopted = true
+			box.Logger.Warn("an interrupted run had already published these changes; to publish them anew, run this again", "version", r.Landed.Version)
+			box.own = lock
+			box.adopted = true
 			return r.Landed, nil
 		}
 		_ = lock.Close()
@@ -131,13 +131,13 @@ func (m *receiptMemory) settleOrphans(ctx context.Context, dir string, digest ob
 	return nil, nil
 }
 
-func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest object.ID) (r receipt, _ error) {
+func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digest object.ID) (r receipt, _ error) {
 	if err := durable.ReadJSON(path, &r); err != nil || r.Landed != nil {
 		return r, err
 	} else if r.Format != receiptFormat {
 		return r, fmt.Errorf("%s has format %d, which this slipway cannot read", path, r.Format)
 	}
-	outcome, applied, err := m.Settle(ctx, r.Request)
+	outcome, applied, err := box.Settle(ctx, r.Request)
 	switch {
 	case errors.Is(err, control.ErrForgotten) && r.Changes == digest:
 		return r, errors.Join(errors.New(`these changes may have been published long ago; check "slipway log", and run this again to publish them anew`), os.Remove(path))
@@ -153,18 +153,18 @@ func (m *receiptMemory) settleReceipt(ctx context.Context, path string, digest o
 	return r, durable.WriteJSON(path, r)
 }
 
-func (m *receiptMemory) forget(_ *workcopy.Edits, applied bool) error {
-	defer m.unlock()
-	if m.own == nil || (m.adopted && !applied) {
+func (box *receiptOutbox) remove(_ *workcopy.Edits, applied bool) error {
+	defer box.unlock()
+	if box.own == nil || (box.adopted && !applied) {
 		return nil
 	}
-	return errors.Join(os.Remove(m.own.Path()), durable.SyncDir(filepath.Dir(m.own.Path())))
+	return errors.Join(os.Remove(box.own.Path()), durable.SyncDir(filepath.Dir(box.own.Path())))
 }
 
-func (m *receiptMemory) unlock() {
-	if m.own != nil {
-		_ = m.own.Close() // exiting unlocks it too
-		m.own = nil
-		m.adopted = false
+func (box *receiptOutbox) unlock() {
+	if box.own != nil {
+		_ = box.own.Close() // exiting unlocks it too
+		box.own = nil
+		box.adopted = false
 	}
 }

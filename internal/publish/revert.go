@@ -39,16 +39,16 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	if r.Since || prefix != "" {
 		p.intent += fmt.Sprintf(" %v %q", r.Since, prefix)
 	}
-	m, err := p.newReceiptMemory()
+	box, err := p.newReceiptOutbox()
 	if err != nil {
 		return err
 	}
-	defer m.unlock()
+	defer box.unlock()
 
 	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix, overwrite: p.Request.Overwrite}
 	if r.Since || r.Amend != nil {
 		p.Request.Overwrite = false // at the origin, a conflict is a publish that came meanwhile and went unseen
-		return p.run(ctx, p.basedOnHead(undo.read), m)
+		return p.run(ctx, p.basedOnHead(undo.read), box)
 	}
 	plain := func(ctx context.Context, in input) error {
 		if prefix == "" {
@@ -64,7 +64,7 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 		undo.checkRest = true
 		return undo.read(ctx, in)
 	}
-	return p.overwriteSafely(ctx, plain, overwriting, m)
+	return p.overwriteSafely(ctx, plain, overwriting, box)
 }
 
 // An undoing works out a revert's changes on the publisher's side.

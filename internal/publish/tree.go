@@ -23,7 +23,8 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	only, err := p.collect(tree, paths)
 	if err != nil {
 		return err
-	} else if only != nil {
+	}
+	if only != nil {
 		defer only.Close()
 	}
 	wc, err := workcopy.Open(ctx, p.copyAt(tree))
@@ -32,24 +33,26 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	}
 	defer wc.Close()
 
-	m := &copyMemory{Copy: wc, named: p.Request.Name != ""}
-	if err := wc.Resume(ctx, func(ctx context.Context, request string) (bool, error) {
+	box := &copyOutbox{Copy: wc, named: p.Request.Name != ""}
+	// If an earlier run was interrupted, learn its outcome before comparing the tree with the record.
+	settle := func(ctx context.Context, request string) (bool, error) {
 		outcome, applied, err := p.Settle(ctx, request)
 		if applied && outcome.Made {
-			m.earlier = &outcome
+			box.earlier = &outcome
 		}
 		return applied, err
-	}); err != nil {
+	}
+	if err := wc.Resume(ctx, settle); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, memory: m, tree: tree, only: only}
+	s := &copySource{Publisher: p, outbox: box, tree: tree, only: only}
 	if wc.Recorded() {
-		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, m)
+		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
 	}
 	if paths == nil {
 		s.warnIfPublishedBefore()
 	}
-	return p.run(ctx, s.read, m)
+	return p.run(ctx, s.read, box)
 }
 
 // Settle decides an earlier run's request, and reports whether its changes applied.
@@ -76,7 +79,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	only, err := p.collect(tree, paths)
 	if err != nil {
 		return err
-	} else if only != nil {
+	}
+	if only != nil {
 		defer only.Close()
 	}
 	return p.runOnce(ctx, func(ctx context.Context, in input) error {

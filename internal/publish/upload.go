@@ -112,6 +112,8 @@ func (l *batcher) Put(o object.Object) error {
 	return nil
 }
 
+// Leaf notes a leaf of a large file's chunk list. The origin is told of it with the
+// batch, so that it can check the file's hash while the rest is uploaded.
 func (l *batcher) Leaf(id object.ID, firstOfFile bool) {
 	leaf := control.Leaf{ID: id}
 	if !firstOfFile {
@@ -145,6 +147,7 @@ func (u *uploader) flush() error {
 	return last.dispatch()
 }
 
+// dispatch sends the open batch in the background, once there is a slot for it.
 func (l *batcher) dispatch() error {
 	if err := send(l.ctx, l.slots, struct{}{}); err != nil {
 		return err
@@ -169,6 +172,7 @@ func (l *batcher) dispatch() error {
 	return nil
 }
 
+// send asks the origin which of a batch's objects it lacks, and uploads those.
 func (u *uploader) send(request string, batch []object.Object) error {
 	batch, ids := u.claim(batch)
 	defer u.release(ids)

@@ -17,7 +17,7 @@ const (
 	// staleAfter is how long proof that a version was the newest stays convincing.
 	staleAfter = 10 * time.Minute
 	// Once one server has made a good offer, the others have this long to beat
-	// it. Servers that the caller named get longer than those drawn by lot.
+	// it. Servers that the caller named get longer than those picked from the mirror list.
 	lingerListed = 50 * time.Millisecond
 	lingerNamed  = 500 * time.Millisecond
 	retryPause   = 200 * time.Millisecond
@@ -88,7 +88,9 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 	}
 }
 
-// pin asks waves of servers for their heads, and opens a session on the highest.
+// pin asks servers for their heads, raises the floor to the highest, and opens a session
+// on it. See [hedge] for waves and linger. If linearizable is set the servers are origin
+// nodes, and each must confirm its head with a quorum.
 func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
 	floor, err := r.floor.highest()
 	if err != nil {
@@ -101,6 +103,7 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 	defer early.cancelIf(&err)
 	ask := func(ctx context.Context, c server) (offer, error) {
 		o, err := r.askHead(ctx, c, linearizable)
+		// A server that fails is also a poor source of content, unless it was only cut short.
 		excused := errors.Is(ctx.Err(), context.Canceled)
 		if set.named() { // one that refuses at once may be restarting, and is cheap to ask again
 			excused = errors.Is(err, syscall.ECONNREFUSED)
@@ -113,7 +116,9 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		}
 		return o, err
 	}
-	replies := hedge(ctx, waves, ask, func(o offer) bool { return linearizable || o.fresh() }, linger)
+	// A stale offer is kept, but further servers are asked in the hope of a better one.
+	enough := func(o offer) bool { return linearizable || o.fresh() }
+	replies := hedge(ctx, waves, ask, enough, linger)
 	set = learn(ctx, r, set, replies)
 
 	best, holders := r.bestOffer(replies)
@@ -128,7 +133,8 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, growing(holders, 1)) })
 	}
 
-	if floor, err = r.raise(best.root); err != nil {
+	floor, err = r.raise(best.root)
+	if err != nil {
 		return nil, err
 	}
 	if floor.Version > best.root.Version { // another process got further meanwhile

@@ -12,6 +12,21 @@ import (
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
+// A damaged object is repaired in four steps:
+//
+//  1. A read ([Store.read]) or the scrub (maintain.go) finds that its frame fails a check.
+//     setDamaged flags its index entry, and marks its pack as flawed. From then on
+//     [Store.Has] denies that the store has it.
+//  2. [Store.Damaged] lists it, which wakes transfer.Repair. The store has no network,
+//     so the fetching is done from outside.
+//  3. [Store.Put] appends a sound copy, and points the entry at that. Its references and
+//     seal are unchanged, so no version needs to be checked again.
+//  4. Compaction copies the sound objects out of the flawed pack, and deletes the pack
+//     once no entry points into it. This may begin before step 3, but can't end before it.
+//
+// An object may also be lost along with its entry, as when the index is rebuilt without one
+// of the packs. The collector then finds a retained tree that refers to it, and lists it as "wanted".
+
 // maxListed bounds the damaged IDs kept in memory. The index flags them all.
 const maxListed = 16384
 
@@ -32,6 +47,7 @@ func (d *damage) reset(flagged int, scrubbed uint32) {
 	d.scrubbed = scrubbed
 }
 
+// account follows a change of an index entry from old to e.
 func (d *damage) account(old index.Item, e index.Entry) {
 	switch {
 	case e.Damaged && !old.Damaged:
@@ -82,8 +98,8 @@ func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
 	return slices.Compact(ids), s.damage.changed
 }
 
-// setDamaged records the outcome of reading a frame. It returns false if the
-// object has been moved or freed since, so that the outcome means nothing.
+// setDamaged records the outcome of reading a frame. It returns false if the object
+// has been moved or freed since, so that the outcome means nothing and the reader should try again.
 func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -91,8 +107,11 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 		return true
 	}
 	now, err := s.index.Get(read.ID)
-	if err != nil || now.Place != read.Place {
-		return err != nil
+	if err != nil {
+		return true // with no index, another read would fare no better
+	}
+	if now.Place != read.Place {
+		return false
 	}
 	if now.Damaged == damaged {
 		return true
@@ -101,7 +120,9 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 	e.Damaged = damaged
 	s.set(now.Item, e)
 	p := s.packs.get(e.Pack)
-	p.drained = p.drained && damaged
+	if !damaged {
+		p.drained = false // compaction can now move this object too
+	}
 	if damaged && !p.reported {
 		p.Flawed = true
 		p.reported = true

@@ -30,6 +30,9 @@ func (s *Store) Record(id object.ID, buf []byte) (object.Record, error) {
 	return s.read(id, buf, nil)
 }
 
+// read returns an object's record, which must pass verify unless that is nil. It takes no
+// lock, so it starts again if compaction moves the object meanwhile. A frame that fails
+// where the index still points to it is damage: see damage.go.
 func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error) (object.Record, error) {
 	for {
 		found, err := s.index.Get(id)
@@ -59,7 +62,8 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 		if disk.IsBusy(err) {
 			return object.Record{}, fail.As(fail.ErrUnavailable, "read object %s: %w", id, err)
 		}
-		if moved := !s.setDamaged(found.Item, true); !moved {
+		current := s.setDamaged(found.Item, true)
+		if current {
 			return object.Record{}, fail.As(fail.ErrCorrupt, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
 		}
 	}

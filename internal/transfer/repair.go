@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// The pause after a failed attempt doubles from firstRepairRetry to lastRepairRetry.
 	firstRepairRetry = 250 * time.Millisecond
 	lastRepairRetry  = 15 * time.Second
 	// damageRecheck is how long new damage may wait while attempts are under way.
@@ -23,23 +24,23 @@ const (
 	maxRepairs = 128
 )
 
-// Repair fetches again each object that the store finds damaged, and says so,
-// until ctx ends. New damage gets an attempt of its own, so that it neither
+// Repair fetches again each object that the store finds damaged, and logs that,
+// until ctx ends. Every origin node and mirror runs it. New damage gets an attempt of its own, so that it neither
 // waits for an earlier one nor interrupts it.
 func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) {
-	taken := map[object.ID]bool{}
+	inProgress := map[object.ID]bool{} // the objects of the attempts under way
 	attempts := 0
 	ended := make(chan []object.ID)
-	var failures atomic.Int32 // since nothing was damaged
+	var failures atomic.Int32 // since the store last had no damage
 	for ctx.Err() == nil {
 		ids, changed := s.Damaged()
 		if len(ids) == 0 {
 			failures.Store(0)
 		}
-		ids = slices.DeleteFunc(ids, func(id object.ID) bool { return taken[id] })
+		ids = slices.DeleteFunc(ids, func(id object.ID) bool { return inProgress[id] })
 		if len(ids) > 0 && attempts < maxRepairs {
 			for _, id := range ids {
-				taken[id] = true
+				inProgress[id] = true
 			}
 			attempts++
 			go func() {
@@ -47,6 +48,8 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 				ended <- ids
 			}()
 		}
+		// While attempts run, look for new damage on a timer and not at every change,
+		// so that a failing disk's many objects are gathered into few attempts.
 		var recheck <-chan time.Time
 		if attempts > 0 {
 			changed = nil
@@ -56,7 +59,7 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 		case tried := <-ended:
 			attempts--
 			for _, id := range tried {
-				delete(taken, id)
+				delete(inProgress, id)
 			}
 		case <-changed:
 		case <-recheck:

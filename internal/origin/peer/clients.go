@@ -89,7 +89,7 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 
 // Prefer makes these members the first that Pool asks, even if they have failed before.
 func (c *Clients) Prefer(members ...consensus.Member) {
-	c.Pool.Pardon()
+	c.Pool.ResetBackoffs()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.setSources(slices.Concat(members, c.sources))

@@ -32,6 +32,9 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
 }
 
+// publish applies the leader's verdict on a request. It checks again what may have
+// changed since the leader looked: whether the request is decided, the head, and the
+// publisher's grant. Every outcome but [ErrStale] is recorded, so a retry gets the same one.
 func (s *State) publish(by credential.Identity, p Publish) Result {
 	if result, known := s.Decision(by, p.ID, p.Name); known {
 		return result
@@ -69,6 +72,7 @@ func (s *State) MayPublish(by credential.Identity) error {
 
 var errWithdrawn = errors.New("the request was withdrawn by a later run")
 
+// settle returns a request's outcome, and refuses it for good if it has none yet.
 func (s *State) settle(by credential.Identity, id string) Result {
 	result, known := s.Decision(by, id, "")
 	if !known {
