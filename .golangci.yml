@@ -99,6 +99,12 @@ linters:
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
+        origin-parts:
+          files: ["**/internal/origin/{lease,disk,peer,replication,filecheck}/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/harborline/slipway/internal/origin/state, desc: &stateless "only package origin joins these parts to the replicated state" }
+            - { pkg: github.com/harborline/slipway/internal/origin/record, desc: *stateless }
+            - { pkg: *serve, desc: *stateless }
         readers:
           files: ["**/client/*.go", "**/internal/{session,fetch,wire,bulletin,fleet,config}/*.go", "!**/cmd/**", "!$test"]
           deny:

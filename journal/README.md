@@ -19,6 +19,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
+| | [replication](replication.md) | Does a follower need three ways to get a publish, and how is a node divided? |
 | | [acknowledging](acknowledging.md) | Where do the milliseconds before an acknowledgement go? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
@@ -66,7 +67,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [drills](drills.md) | Why did the fault runner miss lost stores and bad recoveries? |
 | | [fault-runner](fault-runner.md) | What broke under faults, and does the judge notice? |
 | | [steady-tests](steady-tests.md) | How are tests kept from failing on a busy machine? |
-| | [reading](reading.md) | What did a fresh reading of the fast code find? |
+| | [reading](reading.md) | What did fresh readings of the code find, and what stopped a newcomer? |
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |

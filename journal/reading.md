@@ -35,3 +35,36 @@ scan's excerpts, the draft or the patches, and these runs found none either:
 - A tar with a GNU volume label or an incremental dump's directories is refused, by name and type. ([Since accepted](source-trees.md#archives).)
 - A read-ahead that failed during an outage gives its error to the next read of that place, even if the servers are back. Repeating the read works.
 - Opening a named pipe that has no writer, as `--tar` or `--paths-from`, still takes a second signal to end.
+
+## One publish and one repair, from the source alone
+
+A model that had written none of this code followed both routes by reading, and rewrote what stopped it. It had seen [the architecture](../docs/architecture.md)'s
+two tables beforehand, and it read the origin while [splitting it](replication.md#splitting-the-node), so that part has had no fresh reader since.
+
+**The publish.** `cmd/slipway/publish.go` → `Publisher.Tree` → `attempt` → the uploader → `uploadService.upload` → `Forwarder.Forward` → `publishService.publish` →
+`publication.prepare` and `commit` → `replica.FetchEntry` on each follower → `replica.Apply` → `State.publish` → `replica.reconcile` → `Board.Watch` → `Mirror.watch` →
+`Board.Relay` → `follower.advance` → `transfer.Sync` → `Store.Commit` → `Server.acquireLatest` → `Reader.Pin` → `Session.fetch`.
+
+**The repair.** `Store.read` or the scrub → `setDamaged` → `Store.Damaged` → `transfer.Repair` → `Store.Put` → `Store.compact`.
+
+The working copy's scan, Raft, the scheduler and the walker of a sync were taken at their interfaces, and not read.
+
+| Where | What stopped the reader | Now |
+|---|---|---|
+| Publisher | A `memory` that can `remember` and `forget` was a file on disk, beside a `memory` that was a buffer | An `outbox`, with `save` and `remove` |
+| | `prepare` saved the request before or after reading, by two tests of `intent` folded into error checks | One named condition, with its reason |
+| | `acknowledge` is what the origin does; here it printed the result | `report` |
+| Origin | `takeIn`, intake, parcel, lane, stop, order, `obey`, `spread`: eight words before the first byte reached a follower | Package `replication`, which opens with the three ways and says which one safety rests on. Batch, window, request |
+| | Foresight, shelver, salvage, `takeTurn`, `elsewhere`, `witness`, and a `term` that wasn't Raft's | `Prehasher`, `nodeWriter`, `fetchMissing`, `lockHead`, `redirect`, `haltIfUnknown`, `leaderState` |
+| | The trail ended at `propose`: nothing said who signs, or who tells the mirrors | `propose`, `Apply` and `State.publish` each say what comes next |
+| | A lease's expiry was one packed condition | A timeout is chosen, and then compared |
+| Mirror | `watch` never calls `follow`, so the trail ended again | The package comment shows the three goroutines that meet at the board |
+| | `announce` was the receiving end. The job was `t`. `run` began three goroutines with no word of why | `postRoot`, `job`, and a comment |
+| | What wakes a watcher, and what to try after a failed sync, were unnamed conditions | `hasNews`, `stillAtOrigin`, `newestMayFit` |
+| Client | `pin` took `waves`, a bare `false` and `linger`, and excused some failures | Its comment explains them |
+| Repair | The steps are in four files of two packages, and none named the next | `store/damage.go` opens with the route |
+| | `setDamaged` ended in `return err != nil`, and its caller negated that twice | Two cases, each with its reason |
+| | `Repair` dropped its wake-up channel for no stated reason. `Pool.Pardon` | The reason. `ResetBackoffs` |
+
+The breaks that cost most were not words. They were the three places where control passes through shared state (the log, the board and the list of damage),
+which no search for callers can follow.
