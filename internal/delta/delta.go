@@ -49,18 +49,8 @@ func (p Pair) changed() (dropped, added []manifest.Chunk) {
 }
 
 // without returns chunks, once each, less those in other.
-func without(chunks, other []manifest.Chunk) (rest []manifest.Chunk) {
-	seen := make(map[object.ID]bool, len(other))
-	for _, c := range other {
-		seen[c.ID] = true
-	}
-	for _, c := range chunks {
-		if !seen[c.ID] {
-			seen[c.ID] = true
-			rest = append(rest, c)
-		}
-	}
-	return rest
+func without(chunks, other []manifest.Chunk) []manifest.Chunk {
+	return object.Without(chunks, other, func(c manifest.Chunk) object.ID { return c.ID })
 }
 
 // Added returns the bytes in the chunks that only the new file has.

@@ -195,16 +195,6 @@ func (d *differ) openLevel(ctx context.Context, level cursor, height int, opened
 }
 
 // without returns c's nodes, once each, less those in other.
-func (c cursor) without(other cursor) (rest cursor) {
-	seen := make(map[object.ID]bool, len(other))
-	for _, p := range other {
-		seen[p.node] = true
-	}
-	for _, p := range c {
-		if !seen[p.node] {
-			seen[p.node] = true
-			rest = append(rest, p)
-		}
-	}
-	return rest
+func (c cursor) without(other cursor) cursor {
+	return object.Without(c, other, func(p piece) object.ID { return p.node })
 }
