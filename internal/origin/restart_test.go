@@ -68,7 +68,7 @@ func TestAStoreThatIsBehindACurrentLogIsRefilledBeforeTheNodeCounts(t *testing.T
 					check(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
 				}
 
-				patient.Throttle(50_000)
+				patient.ThrottleAll(50_000)
 				patient.Start()
 				time.Sleep(2 * time.Second)
 				if status, body := get(patient.URL + "/latest"); status != http.StatusServiceUnavailable {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/origin"
@@ -62,6 +65,14 @@ func (n *Node) Throttle(bytesPerSecond int) {
 	n.perByte.Store(int64(time.Second) / int64(bytesPerSecond))
 }
 
+// ThrottleAll is [Node.Throttle] with one rate for all of those connections together.
+func (n *Node) ThrottleAll(bytesPerSecond int) {
+	n.shared.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), packet))
+}
+
+// packet is the most that a shared link lets through at once.
+const packet = 1500
+
 func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := http.DefaultTransport.(*http.Transport).DialContext(ctx, network, address)
 	if err != nil {
@@ -80,6 +91,11 @@ type link struct {
 func (l link) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
 	time.Sleep(time.Duration(int64(n) * l.from.perByte.Load()))
+	if shared := l.from.shared.Load(); shared != nil {
+		for part := range slices.Chunk(b[:n], packet) {
+			time.Sleep(shared.ReserveN(time.Now(), len(part)).Delay())
+		}
+	}
 	return n, err
 }
 

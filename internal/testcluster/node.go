@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
@@ -33,8 +35,9 @@ type Node struct {
 
 	cluster *Cluster
 	stop    func(cause error)
-	cuts    sync.Map     // the addresses that it can't reach
-	perByte atomic.Int64 // the nanoseconds that each takes to arrive
+	cuts    sync.Map                     // the addresses that it can't reach
+	perByte atomic.Int64                 // the nanoseconds that each takes to arrive
+	shared  atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
 }
 
 func (c *Cluster) newNode() *Node {
