@@ -54,6 +54,16 @@ Two more were timed in tmpfs on a busy machine at real-time priority, one round 
 | The last parcels go on down the chain, where they were dropped when the publish arrived | 149 | 158 |
 | All of an upload's calls fill one parcel, so the chain starts after the first megabyte | 138 | 151 |
 
+In all, on an idle VM and ext4, one round each; the last row is from another VM:
+
+| ms | Routine | Its third node | Small | Its third node |
+|---|---|---|---|---|
+| 0.3.0 | 170 | 185 | 126 | 139 |
+| What was kept, and huge pages | 156 | 161 | 95 | 100 |
+| What was kept (`437f78a`) | 164 | 173 | 106 | 113 |
+
+The aim of 150 ms for a routine publish is **missed**.
+
 ## Wrong guesses
 
 - **Huge pages** won here and lost on the real machines: 354 ms against 320. Their hosts back a page when it is first touched, so touching more costs more

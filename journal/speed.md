@@ -75,7 +75,8 @@ Copies were not, once they went through the scheduler.
 A far copy still takes 3 to 6 s longer to fill its link, since the window starts narrow for the sake of slow links. On a busy machine, 1 GB took 18.0 s against
 0.3.0's 15.1. Growing requests fourfold gave 19.7 s, and 64 connections 20.2.
 
-On the whole stand-in, one run each, with huge pages still in the publisher:
+The mended build was commit `2317602` on a slightly earlier base, with huge pages still in the publisher. On the whole stand-in, one run each
+(0.3.0's own published cold copy, 11.4 s, was on a faster VM):
 
 | | 0.3.0 | Mended |
 |---|---|---|
