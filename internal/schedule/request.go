@@ -9,7 +9,7 @@ import (
 const (
 	// lateFactor is how many times its expected length a request may take.
 	lateFactor = 1.5
-	// A link that needs longer than overload for many requests has slowed down. Those
+	// A link that needs longer than overload for many requests, or oversized ones, has slowed down. Those
 	// that were released would crawl beside their replacements, so they are cancelled.
 	overload = 3 * time.Second
 	// stallTime is how long a source that has stopped answering is passed over.
@@ -103,6 +103,11 @@ func (r *Request) claim() float64 { return float64(r.owed()) / r.nominal.Seconds
 // count is the number of objects or parts asked for.
 func (r *Request) count() int { return max(len(r.Wants), r.To-r.From) }
 
+// oversized reports whether the request is for a large object that could come in parts.
+func (r *Request) oversized(now time.Time) bool {
+	return r.To == 0 && r.Wants[0].size > coldRequest && r.Wants[0].divisible() && !r.Source.wholeOnly(now)
+}
+
 // needed reports whether anything that the request asks for is still missing.
 func (r *Request) needed() bool {
 	return slices.ContainsFunc(r.Wants, func(w *Want) bool {
@@ -153,7 +158,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		outstanding += r.owed()
 	}
 	queue := timeFor(outstanding, s.window.rate())
-	overloaded := queue > overload && len(s.requests) > firstLimit
+	many := len(s.requests) > firstLimit
 
 	for _, r := range s.requests {
 		if r.cancelled || r.Complete() {
@@ -178,7 +183,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		}
 		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Job.Wait
 		givenUp := r.Job.abandoned&r.Source.bit != 0
-		crowding := overloaded && r.state == released && 2*r.received < r.bytes
+		crowding := queue > overload && (many || r.oversized(now)) && r.state == released && 2*r.received < r.bytes
 		if r.Idle || givenUp || crowding || (r.state != onTime && !r.needed()) {
 			r.cancelled = true
 			cancel = append(cancel, r)

@@ -153,3 +153,16 @@ func TestALinkThatHasSlowedDropsTheRequestsThatWereReplaced(t *testing.T) {
 	cancelled := b.pass(10*longSample, b.trickle(megabit)).Cancel
 	b.expect(len(cancelled) >= firstLimit, "%d of %d were cancelled", len(cancelled), len(b.requests))
 }
+
+func TestALinkThatHasSlowedDropsEvenAFewOversizedRequests(t *testing.T) {
+	b := onLink(t, gigabit)
+	source := b.peer("only", near)
+	source.grownRequest = object.MaxSize
+	source.lastAnswered = b.now
+	b.want(400, 256<<10)
+	b.answer(b.next()[2:]...)
+	b.Pause(true) // so that two requests are all there is
+	b.window.rates = []float64{megabit}
+	cancelled := b.pass(19 * time.Second).Cancel
+	b.expect(len(cancelled) > 0, "none of %d requests was cancelled", len(b.requests))
+}
