@@ -39,6 +39,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
 | | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
+| | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [scheduler-rules](scheduler-rules.md) | What is each rule of the scheduler worth, and which test would miss it? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
