@@ -45,6 +45,8 @@ type member struct {
 	assigned   Share
 	assignedAt time.Time
 	given      Share // in its last advice
+	// keepingSince is when it last held no more than its arc.
+	keepingSince time.Time
 }
 
 func newMember(name string) *member {

@@ -31,8 +31,9 @@ type mesh struct {
 type region struct {
 	relays []*member
 	// strong are the relays that keep up and have good links. The seeds are among them.
-	strong []*member
-	seeds  []*member
+	strong   []*member
+	seeds    []*member
+	division division
 	// groups are the groups of seeds that the region supplies.
 	groups []int
 }
@@ -53,8 +54,11 @@ func (r *Register) arrange(now time.Time) {
 		}
 	}
 	next := mesh{arranged: now, centres: findCentres(relays, r.mesh.centres), byURL: map[string]*member{}}
-	for range next.centres {
+	for i := range next.centres {
 		next.regions = append(next.regions, new(region))
+		if len(next.centres) == len(r.mesh.regions) {
+			next.regions[i].division = r.mesh.regions[i].division
+		}
 	}
 	for _, m := range relays {
 		next.byURL[m.URL] = m

@@ -270,3 +270,22 @@ func TestANewLeaderDoesNotWaitToGiveSeedsToAFleetWithNone(t *testing.T) {
 	w.run(3 * time.Second)
 	w.run(20*time.Second, w.wantNoHole)
 }
+
+// While a large fleet makes its first copies, rates swing more than any margin allows for.
+func TestRelaysThatKeepComingAndGoingDoNotMultiplyTheCopies(t *testing.T) {
+	w := oneRegion(t, 200, 30e6)
+	w.register.groupSize = maxGroupSize
+	w.run(time.Minute)
+	var copies, steps float64
+	w.run(3*time.Minute, func() {
+		m := w.mirrors[w.random.IntN(len(w.mirrors))]
+		m.claim = units.Rate(2e6 + w.random.Int64N(38e6))
+		for _, seed := range w.seeds() {
+			copies += seed.Share.Width
+		}
+		steps++
+	})
+	if mean := copies / steps; mean > 1.5*seedGroups {
+		t.Errorf("the seeds fetch %.1f copies on average", mean)
+	}
+}

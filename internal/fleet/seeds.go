@@ -14,6 +14,12 @@ const (
 	// maxGroupSize is the most seeds in a group: about one for each object of a routine
 	// change. With fewer, the seeds' uplinks hold a large region up.
 	maxGroupSize = 64
+	// Dividing the ring anew moves every arc. A region that has more strong relays than
+	// seeds does so at once if it has worthDividing times as many, or else after divideEvery.
+	worthDividing = 1.5
+	divideEvery   = 30 * time.Second
+	// A region that keeps losing seeds holds back one strong relay in spareEvery.
+	spareEvery = 16
 	// handoverTime is the longest that a seed keeps an arc for the sake of one
 	// that has yet to take it up.
 	handoverTime = 3 * checkInEvery / 2
@@ -37,12 +43,32 @@ func (g *region) keepSeeds() {
 			g.seeds = append(g.seeds, m)
 		}
 	}
+	g.division.places = len(g.seeds)
+}
+
+// division is how many seeds a region has room for, and since when.
+type division struct {
+	places int
+	since  time.Time
+}
+
+// revise follows the number of seeds that the region could have: down at once, and up
+// with a delay. The relays that come and go meanwhile take each other's places.
+func (d *division) revise(possible int, now time.Time) {
+	recent := now.Sub(d.since) < divideEvery
+	switch {
+	case possible < d.places && recent:
+		*d = division{possible - possible/spareEvery, now}
+	case possible != d.places && !recent, float64(possible) >= worthDividing*float64(d.places):
+		*d = division{possible, now}
+	}
 }
 
 // chooseSeeds shares out the arcs of the region's groups among its strong
 // relays, and moves as few as it can.
 func (g *region) chooseSeeds(groupSize int, now time.Time) {
-	count := min(len(g.strong), groupSize*len(g.groups))
+	g.division.revise(min(len(g.strong), groupSize*len(g.groups)), now)
+	count := g.division.places
 	var arcs []Share
 	for i, group := range g.groups {
 		size := (count + len(g.groups) - 1 - i) / len(g.groups)
@@ -89,8 +115,15 @@ func (g *region) chooseSeeds(groupSize int, now time.Time) {
 
 // shareFor returns the share to advise. A relay keeps what it holds until the
 // seeds that take it over say that they have: an object that is fetched twice
-// costs less than one that nobody fetches.
+// costs less than one that nobody fetches. It does so only for so long at a
+// stretch, or a run of moves would leave every seed with the whole ring.
 func (g *region) shareFor(m *member, now time.Time) Share {
+	if m.assigned.covers(m.Share) || m.assigned.covers(m.given) {
+		m.keepingSince = now
+	}
+	if now.Sub(m.keepingSince) >= handoverTime {
+		return m.assigned
+	}
 	for _, heir := range g.seeds {
 		if heir != m && heir.takingOver(now) && m.Share.overlap(heir.assigned) > rounding {
 			return m.assigned.span(m.Share)
