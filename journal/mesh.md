@@ -109,6 +109,10 @@ A client starts with a window six times as wide. On real TCP at 90 ms, 2.4 MB in
   Letting a burst count for only a moment then broke the case of peers that all trickle, until it could also be spent faster than time passes.
 - **That a stalled peer can be forgiven after two seconds.** Its requests were still stuck, and its old speed kept the origin out: 10 s in one run of ten.
 - **That a trickler loses its requests with its place.** Its own queue had raised its round trip, and so its deadline. One run in three of a long copy ended 6 s late.
+- **That a margin on rates would hold the seeds still.** It did on 80 machines and in the simulator. While 248 made their first copies, relays crossed it several times a second.
+  Each crossing moved every arc, and each seed kept all its old arcs until the moves stopped, which they never did. The shares added up to 81 rings, not 3, the origin sent 25 copies, and
+  the fleet copied at 8 MB/s. In a test of the register with such noise, the shares were 60 rings. Dividing the ring less often and limiting how long old arcs are kept gave 5.3, and
+  holding back spares 4.3. On the machines the pace rose to about 20 MB/s, at which their cores were full.
 - **That one scheduler would be as quick near at hand.** A cold copy from one source took three times as long, until it stopped scanning objects for which no source had room.
 
 ## What it costs
