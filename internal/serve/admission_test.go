@@ -3,8 +3,10 @@ package serve
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,6 +126,55 @@ func TestIdleConnectionsNeverShutAClientOut(t *testing.T) {
 	if open := s.server.limits.conns.len(); open > 16 {
 		t.Errorf("%d connections are open", open)
 	}
+}
+
+func TestABusyConnectionIsNeverClosedForANewOneAndGivesItsPlaceBack(t *testing.T) {
+	const watchers = 8
+	s := newSite(t, func(c *Config) { c.MaxConnections = 2 * watchers })
+	s.publish(files{"f": "content"})
+	conns := s.server.limits.conns
+	var open []net.Conn
+	for n := range watchers {
+		open = append(open, s.dial())
+		fmt.Fprint(open[n], "GET /watch?after=9&wait=25s HTTP/1.1\r\nHost: x\r\n\r\n")
+		eventually(t, func() bool { return conns.allBusy() == n+1 })
+	}
+	busy := conns.all()
+	for range 100 {
+		open = append(open, s.dial())
+	}
+	// Connections are accepted in order, so this answer comes after all of those.
+	s.wantBody(s.do("/v/1/f", "Connection: close"), 200, "content")
+	for _, c := range busy {
+		if !slices.Contains(conns.all(), c) {
+			t.Fatal("a connection was closed in the middle of its request")
+		}
+	}
+	for _, c := range open {
+		check(c.Close())
+	}
+	eventually(t, func() bool { return conns.len() == 0 && conns.allBusy() == 0 })
+}
+
+// panickyNode panics when version 2 is read.
+type panickyNode struct{ Node }
+
+func (panickyNode) Hold(version uint64) {
+	if version == 2 {
+		panic("planted")
+	}
+}
+
+func TestAPanicCostsOneConnection(t *testing.T) {
+	s := newSite(t, func(c *Config) { c.Node = panickyNode{c.Node} })
+	s.publish(files{"a": "1"})
+	s.publish(files{"a": "2"})
+	if got := s.do("/v/2/a"); got.err == nil {
+		t.Errorf("got %d", got.code)
+	}
+	conns := s.server.limits.conns
+	eventually(t, func() bool { return conns.len() == 0 && conns.allBusy() == 0 })
+	s.wantBody(s.do("/v/1/a"), 200, "1")
 }
 
 func TestOnlyTrustedProxiesAreBelieved(t *testing.T) {

@@ -1,10 +1,13 @@
 package serve
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -37,6 +40,52 @@ func TestTheCacheKeepsWhatWasUsedLastWithinItsRoom(t *testing.T) {
 	c.put(key(99), value)
 	if got := kept(); !slices.Equal(got, []int{0, 99}) {
 		t.Errorf("with less room it kept %v", got)
+	}
+}
+
+func TestTheCacheGivesBackWhatWasPutOrNothing(t *testing.T) {
+	var room atomic.Int64
+	c := newCache(func() int { return int(room.Load()) })
+	var users sync.WaitGroup
+	for user := range uint64(4) {
+		users.Go(func() {
+			random := rand.New(rand.NewPCG(user, 0))
+			for range 20_000 {
+				// The keys differ only at their ends.
+				n := byte(random.IntN(200))
+				key := cacheKey{id: object.ID{31: n / 4}, kind: keptKind(n % 2), part: n / 2 % 2}
+				value := bytes.Repeat([]byte{n}, 10*int(n))
+				got, ok := c.get(key)
+				if !ok {
+					got = c.put(key, value)
+				}
+				if !bytes.Equal(got, value) {
+					t.Errorf("value %d came back as %d other bytes", n, len(got))
+					return
+				}
+				if random.IntN(400) == 0 {
+					room.Store(random.Int64N(200_000))
+				}
+			}
+		})
+	}
+	users.Wait()
+}
+
+func TestTheCacheYieldsToACrowd(t *testing.T) {
+	s := newSite(t)
+	c := s.server.cache
+	value := make([]byte, 1<<20)
+	for n := range byte(64) {
+		c.put(keyOf(object.ID{n}, keptChunk), value)
+	}
+	if c.size < 50<<20 || c.size > 56<<20 {
+		t.Fatalf("with no crowd it kept %d bytes", c.size)
+	}
+	s.server.limits.conns.busy[reading].Store(500)
+	c.put(keyOf(object.ID{}, keptChunk), value)
+	if c.size < 8<<20 || c.size > 25<<20 {
+		t.Errorf("beside 500 downloads it kept %d bytes", c.size)
 	}
 }
 

@@ -70,8 +70,9 @@ func TestUnfinishedHeadsShutOutOnlyLargeHeads(t *testing.T) {
 	heads := s.server.limits.heads
 	check(heads.Acquire(t.Context(), all)) // so the answered head gave its share back
 	c := s.dial()
-	fmt.Fprint(c, "GET /latest HTTP/1.1\r\nHost: x\r\n", shortLines(500))
-	if answer, _ := io.ReadAll(c); strings.Contains(string(answer), "200") {
+	// The head is finished, or it would go unanswered even if it were let in.
+	fmt.Fprint(c, "GET /latest HTTP/1.1\r\nHost: x\r\nConnection: close\r\n", shortLines(500), "\r\n")
+	if answer, _ := io.ReadAll(c); len(answer) > 0 {
 		t.Errorf("got %q", answer)
 	}
 	s.wantBody(s.do("/v/1/f"), 200, "content")

@@ -97,6 +97,20 @@ func TestManyConnectionsGetAHostLittleMoreOfTheLimit(t *testing.T) {
 	})
 }
 
+func TestTheMeterCountsEveryByteAndFallsToNothing(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		relayed := l.flood(1, 50, relaying)
+		read := l.flood(2, 1, reading)
+		time.Sleep(10 * time.Second)
+		l.done.Store(true)
+		l.writers.Wait()
+		time.Sleep(time.Minute)
+		if sent := uint64(relayed.Load() + read.Load()); l.uplink.public() != sent || l.uplink.lastRate.Load() != 0 {
+			t.Errorf("of %d bytes it counted %d, and a minute later the rate reads %d", sent, l.uplink.public(), l.uplink.lastRate.Load())
+		}
+	})
+}
+
 func TestShortAndUrgentResponsesNeverWaitBehindDownloads(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
 		for host := range 200 {
