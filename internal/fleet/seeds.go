@@ -54,8 +54,9 @@ type division struct {
 
 // revise follows the number of seeds that the region could have: down at once, and up
 // with a delay. The relays that come and go meanwhile take each other's places.
+// A region too small for a spare doesn't delay, since each of its arcs is a large part of the ring.
 func (d *division) revise(possible int, now time.Time) {
-	recent := now.Sub(d.since) < divideEvery
+	recent := now.Sub(d.since) < divideEvery && possible >= spareEvery
 	switch {
 	case possible < d.places && recent:
 		*d = division{possible - possible/spareEvery, now}
