@@ -112,7 +112,10 @@ A client starts with a window six times as wide. On real TCP at 90 ms, 2.4 MB in
 - **That a margin on rates would hold the seeds still.** It did on 80 machines and in the simulator. While 248 made their first copies, relays crossed it several times a second.
   Each crossing moved every arc, and each seed kept all its old arcs until the moves stopped, which they never did. The shares added up to 81 rings, not 3, the origin sent 25 copies, and
   the fleet copied at 8 MB/s. In a test of the register with such noise, the shares were 60 rings. Dividing the ring less often and limiting how long old arcs are kept gave 5.3, and
-  holding back spares 4.3. On the machines the pace rose to about 20 MB/s, at which their cores were full.
+  holding back spares 4.3. On the machines that doubled the pace, but left 20 rings: a seed that moved far held all of the ring on its way. With far moves made in two steps the test has 3.3
+  and the machines had 4.1. Making every move in two steps, or keeping the seeds in order round the ring, cost a small fleet's cold start over a copy more.
+- **That the origin's load then set the pace of seeding.** Its copies fell from 18 to 4.5, and the pace stayed at 16 MB/s. All 248 mirrors stayed within 0.1 GB of each other, and one-core
+  mirrors were 60 to 100% busy. We suspect that all wait for the slowest seed's arc, since a mirror looks only so far ahead, but did not show it.
 - **That one scheduler would be as quick near at hand.** A cold copy from one source took three times as long, until it stopped scanning objects for which no source had room.
 
 ## What it costs

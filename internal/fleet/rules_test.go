@@ -285,7 +285,7 @@ func TestRelaysThatKeepComingAndGoingDoNotMultiplyTheCopies(t *testing.T) {
 		}
 		steps++
 	})
-	if mean := copies / steps; mean > 1.5*seedGroups {
+	if mean := copies / steps; mean > 1.25*seedGroups {
 		t.Errorf("the seeds fetch %.1f copies on average", mean)
 	}
 }

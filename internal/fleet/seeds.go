@@ -20,6 +20,8 @@ const (
 	divideEvery   = 30 * time.Second
 	// A region that keeps losing seeds holds back one strong relay in spareEvery.
 	spareEvery = 16
+	// farthestMove is the most arcs that a seed covers on its way from one to another.
+	farthestMove = 4
 	// handoverTime is the longest that a seed keeps an arc for the sake of one
 	// that has yet to take it up.
 	handoverTime = 3 * checkInEvery / 2
@@ -127,10 +129,20 @@ func (g *region) shareFor(m *member, now time.Time) Share {
 	}
 	for _, heir := range g.seeds {
 		if heir != m && heir.takingOver(now) && m.Share.overlap(heir.assigned) > rounding {
-			return m.assigned.span(m.Share)
+			return m.bothArcs()
 		}
 	}
 	return m.assigned
+}
+
+// bothArcs returns a share that covers what m holds and what it is assigned. If
+// too much of the ring lies between them, the new arc waits until the old is handed over.
+func (m *member) bothArcs() Share {
+	both := m.assigned.span(m.Share)
+	if both.Width > max(m.Share.Width, farthestMove*m.assigned.Width) {
+		return m.Share
+	}
+	return both
 }
 
 // takingOver reports whether a seed has yet to say that it holds its new arc.
