@@ -153,6 +153,19 @@ func (set serverSet) originsLacking(said refusals) (origins []server) {
 	return origins
 }
 
+// byRole separates the last resorts from the other servers. Origin nodes that the caller named
+// after every mirror are among them: as standbys, they would get whatever a mirror sent a little late.
+func (set serverSet) byRole() (mirrors, lastResorts []server) {
+	n := len(set.mirrors)
+	for n > 0 && set.isOrigin(set.mirrors[n-1]) {
+		n--
+	}
+	if !set.named() || n == 0 {
+		return set.mirrors, set.origins
+	}
+	return set.mirrors[:n], set.mirrors[n:]
+}
+
 // feed makes the set the sources of a pool.
 func (set serverSet) feed(pool *fetch.Pool) {
 	sources := func(servers []server) (out []fetch.Source) {
@@ -161,11 +174,12 @@ func (set serverSet) feed(pool *fetch.Pool) {
 		}
 		return out
 	}
-	peers := min(max(set.peers, 1), len(set.mirrors))
+	mirrors, lastResorts := set.byRole()
+	peers := min(max(set.peers, 1), len(mirrors))
 	pool.Use(fetch.Sources{
-		Peers:       sources(set.mirrors[:peers]),
-		Standbys:    sources(set.mirrors[peers:]),
-		LastResorts: sources(set.origins),
+		Peers:       sources(mirrors[:peers]),
+		Standbys:    sources(mirrors[peers:]),
+		LastResorts: sources(lastResorts),
 	})
 	for c, roundTrip := range set.roundTrips {
 		pool.SawRoundTrip(c, roundTrip)

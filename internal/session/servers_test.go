@@ -285,3 +285,19 @@ func (p tlsProxy) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.URL = must(r.URL.Parse(p.repo.Origin.URL + r.URL.RequestURI()[len("/pub"):]))
 	return p.repo.HTTPClient.Transport.RoundTrip(r)
 }
+
+func TestAnOriginNamedLastIsTheLastResort(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		m := repo.NewMirror()
+		tree := files{"a": testrepo.Binary(1, 2<<20), "b": testrepo.Binary(2, 2<<20)}
+		repo.Publish(tree, m)
+		s := pin(t, open(t, repo, m, repo.Origin), 1)
+		m.Break(on(wire.PathObjects, away(400*time.Millisecond)))
+		wantFile(t, s, "a", tree["a"])
+		if sent := repo.Origin.Sent.Load(); sent > 10_000 {
+			t.Errorf("the origin sent %d bytes because the mirror was a little late", sent)
+		}
+		m.Break(hang)
+		wantFile(t, s, "b", tree["b"])
+	})
+}
