@@ -60,7 +60,7 @@ type Store interface {
 	Nodes() manifest.Loader
 	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)
 	Versions() []trust.SignedRoot
-	VersionNumbers() []uint64
+	Kept() store.Kept
 	Stats() store.Stats
 }
 

@@ -48,10 +48,10 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
 		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
 	}
-	if versions := s.Store.VersionNumbers(); len(versions) > 0 {
-		st.Oldest = versions[0]
-		st.Retained = len(versions)
-	}
+	kept := s.Store.Kept()
+	st.Oldest = kept.Oldest
+	st.Retained = kept.Count
+	st.Freeing = kept.Freeing
 	stats := s.Store.Stats()
 	st.Damaged = stats.Damaged
 	st.DiskBytes = uint64(stats.DiskBytes)

@@ -82,6 +82,7 @@ func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
 	defer s.endChange()
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
+	defer s.roots.beginFreeing()()
 	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage())
 	// Until every held tree is counted, a count of zero doesn't prove that an object is

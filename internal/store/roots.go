@@ -29,6 +29,7 @@ type roots struct {
 	sync.Mutex
 	versions []trust.SignedRoot // in order
 	expired  uint64
+	freeing  []uint64 // expired versions that no collection has yet dealt with, in order of expiry
 	pins     map[string]object.ID
 	holds    map[object.ID]int  // versions, pins, readers and commits under way, by tree
 	lacking  map[object.ID]bool // held trees that were found to have lost objects
@@ -129,6 +130,10 @@ func (s *Store) hold(trees []object.ID) (release func(), err error) {
 func (s *Store) unhold(tree object.ID) {
 	s.roots.Lock()
 	defer s.roots.Unlock()
+	s.unholdLocked(tree)
+}
+
+func (s *Store) unholdLocked(tree object.ID) {
 	s.roots.holds[tree]--
 	if s.roots.holds[tree] == 0 {
 		delete(s.roots.holds, tree)
@@ -258,8 +263,9 @@ func (s *Store) Expire(version uint64) error {
 	tree := r.versions[i].Tree
 	r.Lock()
 	r.versions = slices.Delete(r.versions, i, i+1)
+	r.freeing = append(r.freeing, version)
+	s.unholdLocked(tree) // in the same step, so that a collection which sees it listed can free it
 	r.Unlock()
-	s.unhold(tree)
 	s.wakeMaintenance()
 	signal(s.urgent)
 	return nil
@@ -313,6 +319,43 @@ func (s *Store) VersionNumbers() []uint64 {
 		numbers[i] = r.versions[i].Version
 	}
 	return numbers
+}
+
+// Kept describes the versions that take space on the disk.
+type Kept struct {
+	Oldest uint64 // 0 if there are none
+	Count  int
+	// Freeing is how many of them have expired, and can't be read, but have yet to be collected.
+	Freeing int
+}
+
+// Kept counts a version from its commit until the collection that follows its expiry has ended.
+func (s *Store) Kept() Kept {
+	r := &s.roots
+	r.Lock()
+	defer r.Unlock()
+	kept := Kept{Count: len(r.versions) + len(r.freeing), Freeing: len(r.freeing)}
+	numbers := slices.Clone(r.freeing)
+	if len(r.versions) > 0 {
+		numbers = append(numbers, r.versions[0].Version)
+	}
+	if len(numbers) > 0 {
+		kept.Oldest = slices.Min(numbers)
+	}
+	return kept
+}
+
+// beginFreeing starts a collection. After done, the versions that had expired by now are no longer
+// kept. The caller holds [Store.collecting] throughout.
+func (r *roots) beginFreeing() (done func()) {
+	r.Lock()
+	defer r.Unlock()
+	covered := len(r.freeing)
+	return func() {
+		r.Lock()
+		defer r.Unlock()
+		r.freeing = slices.Delete(r.freeing, 0, covered)
+	}
 }
 
 // Newest returns the highest retained version, if there is one.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testnet"
 )
@@ -158,6 +159,26 @@ func TestVersionsExpireOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 		t.Fatalf("the packs still take %d bytes", used)
 	}
 	wantReadable(t, s, kept)
+}
+
+func TestAnExpiredVersionCountsAsKeptUntilItsSpaceIsBack(t *testing.T) {
+	fs := plainFS()
+	s := open(t, roomy(fs))
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"big": noise(1, 100_000), "bigger": noise(2, 200_000)}))
+	publish(t, s, 2, release(t, 1))
+	check(t, s.Expire(1))
+	if _, _, err := s.Acquire(1); !errors.Is(err, fail.ErrExpired) {
+		t.Errorf("reading the expired version gave %v", err)
+	}
+	if kept := s.Kept(); kept != (Kept{Oldest: 1, Count: 2, Freeing: 1}) {
+		t.Errorf("before the collection: %+v", kept)
+	}
+	check(t, s.Collect(t.Context()))
+	used := fs.used("/data/store/packs")
+	if kept := s.Kept(); kept != (Kept{Oldest: 2, Count: 1}) || used > 50_000 {
+		t.Errorf("after the collection: %+v in %d bytes", kept, used)
+	}
 }
 
 func TestAnExpiryIsCollectedWithNoDelay(t *testing.T) {

@@ -28,9 +28,11 @@ type Status struct {
 	PublishedAt time.Time `json:"published_at"` // of Version
 	NewestKnown uint64    `json:"newest_known"`
 	// LagSeconds is how long the server has known of a version newer than Version.
-	LagSeconds  float64   `json:"lag_seconds"`
-	Oldest      uint64    `json:"oldest"` // the oldest version retained
-	Retained    int       `json:"retained"`
+	LagSeconds float64 `json:"lag_seconds"`
+	Oldest     uint64  `json:"oldest"` // the oldest version retained
+	Retained   int     `json:"retained"`
+	// Freeing is how many of the retained have just expired, and count until their space is back.
+	Freeing     int       `json:"freeing,omitempty"`
 	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
 	// LinkFull says that the uplink is full, and readers are being slowed.
 	LinkFull bool `json:"link_full,omitempty"`

@@ -26,8 +26,9 @@ func (s *stage) distinctBytes() func(oldest, newest uint64) uint64 {
 	return func(oldest, newest uint64) uint64 { return s.treeBytes(oldest) + added[newest] - added[oldest] }
 }
 
-// When a large file expires, the disk is over its limit until that has been collected.
-// So it is measured often, and may be over for no longer than collectWithin.
+// The disk is measured often, and is never over its limit for the versions that the server counts
+// as retained. It counts an expired one until that has been collected, which could hide a late
+// collection. So without those the disk may be over for no longer than collectWithin.
 const (
 	sampleEvery   = 25 * time.Millisecond
 	collectWithin = 250 * time.Millisecond
@@ -60,13 +61,14 @@ func disk(s *stage) {
 	head := s.head()
 	distinct := s.distinctBytes()
 	for _, server := range servers {
-		var peak float64
+		var worst, peak float64
 		var most uint64
 		var span, longestOver time.Duration
 		var overSince time.Time
 		fewest := retained * 2
 		for _, at := range samples[server] {
-			ratio := float64(at.used) / float64(distinct(at.Oldest, at.Version))
+			worst = max(worst, float64(at.used)/float64(distinct(at.Oldest, at.Version)))
+			ratio := float64(at.used) / float64(distinct(at.Oldest+uint64(at.Freeing), at.Version))
 			if ratio <= limit {
 				overSince = time.Time{}
 			} else {
@@ -75,12 +77,14 @@ func disk(s *stage) {
 			}
 			peak = max(peak, ratio)
 			most = max(most, at.used)
-			fewest = min(fewest, at.Retained)
+			fewest = min(fewest, at.Retained-at.Freeing)
 			span = at.taken.Sub(samples[server][0].taken)
 		}
-		s.expect(span > 40*time.Second && fewest >= retained && longestOver <= collectWithin,
-			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes, and over %v for at most %v at a time in %.0f s; %v were published",
-			server.Name, fewest, units.Bytes(most), peak, limit, longestOver.Round(time.Millisecond), span.Seconds(), units.Bytes(distinct(1, head)))
+		s.expect(span > 40*time.Second && fewest >= retained && worst <= limit,
+			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes in %d samples over %.0f s; %v were published",
+			server.Name, fewest, units.Bytes(most), worst, len(samples[server]), span.Seconds(), units.Bytes(distinct(1, head)))
+		s.expect(longestOver <= collectWithin, "without the versions that it was freeing, that is at worst %.2f times, and over %v for at most %v at a time",
+			peak, limit, longestOver.Round(time.Millisecond))
 		server.checkWhole(server.await(head).Version)
 	}
 }
