@@ -53,7 +53,7 @@ func disk(s *stage) {
 	for s.head() < turns*retained {
 		s.sleep(sampleEvery)
 		for _, server := range servers {
-			if status := server.status(); status.Oldest > 1 {
+			if status := server.status(); status.Oldest > 1 || status.Freeing > 0 {
 				samples[server] = append(samples[server], diskSample{status, server.diskUse("."), time.Now()})
 			}
 		}
