@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -82,20 +83,26 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	if err := r.fetchHistory(ctx, lacking); err != nil {
 		return err
 	}
-	var trees []object.ID
-	for _, root := range lacking {
-		trees = append(trees, root.Tree)
-	}
-	if err := r.pins.pinUntil(until, trees...); err != nil {
+	if err := r.pins.pinUntil(until, treesOf(lacking)...); err != nil {
 		return err
 	}
 	r.leases.Drop(catchUp)
 	return nil
 }
 
-// historyRuns is how many runs of consecutive versions are fetched side by side.
-// A version takes a round trip for each level of its tree, however little it changed.
-const historyRuns = 16
+func treesOf(roots []trust.SignedRoot) (trees []object.ID) {
+	for _, root := range roots {
+		trees = append(trees, root.Tree)
+	}
+	return trees
+}
+
+const (
+	// historyRuns is how many runs of consecutive versions are fetched side by side.
+	historyRuns = 16
+	// gathered is how many versions of a run share their requests.
+	gathered = 64
+)
 
 // fetchHistory takes the newest version first, as it holds most of the bytes and
 // has longest to live. Then it takes the first of each run, from the oldest, which
@@ -119,7 +126,15 @@ func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) er
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range runs {
-		group.Go(func() error { return fetchEach(ctx, run) })
+		group.Go(func() error {
+			for some := range slices.Chunk(run, gathered) {
+				transfer.Gather(ctx, r.store, r.peers.Pool, treesOf(some))
+				if err := fetchEach(ctx, some); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

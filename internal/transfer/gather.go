@@ -1,0 +1,73 @@
+package transfer
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// maxGathered bounds the references that one call of Gather looks at, and so its memory.
+const maxGathered = 1 << 14
+
+// Gather fetches what the store lacks of many similar trees, a level of all of them at a time.
+// Synced one by one, each would take a round trip for each level, however little it changed.
+//
+// It is only a shortcut. It stops at the first trouble and seals nothing, so a [Sync] of each
+// tree must follow, under the same lease.
+func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
+	g := gatherer{fetcher: fetcher{store: s, pool: p}, seen: map[object.ID]bool{{}: true}}
+	for _, tree := range trees {
+		g.consider(manifest.Ref{ID: tree, Node: true})
+	}
+	for len(g.next) > 0 {
+		if g.fetchLevel(ctx) != nil {
+			return
+		}
+	}
+}
+
+type gatherer struct {
+	fetcher
+	seen map[object.ID]bool // includes the empty tree, which has no node
+	next []manifest.Ref     // what the store lacks of the next level
+}
+
+func (g *gatherer) consider(ref manifest.Ref) {
+	if g.seen[ref.ID] || len(g.seen) > maxGathered || g.store.Withdrawn(ref) {
+		return
+	}
+	g.seen[ref.ID] = true
+	if held, err := g.store.Has(ref.ID); !held && err == nil {
+		g.next = append(g.next, ref)
+	}
+}
+
+func (g *gatherer) fetchLevel(ctx context.Context) error {
+	var items []fetch.Item
+	refs := map[object.ID]manifest.Ref{}
+	for _, ref := range g.next {
+		item := fetch.Item{ID: ref.ID}
+		if !ref.Node {
+			item.Size = int(ref.Size)
+		}
+		items = append(items, item)
+		refs[ref.ID] = ref
+	}
+	g.next = nil
+	return g.fetchEach(ctx, items, func(o object.Object) error {
+		if !refs[o.ID].Node {
+			return nil
+		}
+		node, err := manifest.Decode(o.Plain)
+		if err != nil {
+			return err
+		}
+		for ref := range children(node, refs[o.ID]) {
+			g.consider(ref)
+		}
+		return nil
+	})
+}
