@@ -45,7 +45,9 @@ func segmentName(number uint64) string { return fmt.Sprintf("%012d", number) }
 func Append(ctx context.Context, s *store.Store, to state.Record, entries []state.Entry) (object.ID, error) {
 	var compressor object.Compressor
 	put := func(o object.Object) error { return s.Put(compressor.Compress(o)) }
-	segment := pipe(func(w io.Writer) error { return write(ctx, w, s.Nodes(), entries) })
+	// These versions' nodes are read once. In the store's cache they would stay until it was full.
+	oldNodes := manifest.NewCache(s, 1<<20)
+	segment := pipe(func(w io.Writer) error { return write(ctx, w, oldNodes, entries) })
 	defer segment.Close()
 	file, err := manifest.BuildFile(segment, put)
 	if err != nil {

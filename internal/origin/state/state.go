@@ -46,7 +46,7 @@ type stored struct {
 type snapshot struct {
 	Format    int      `json:"format"`
 	Lists     [][]byte `json:"lists"`
-	Roots     []string `json:"roots"`
+	Roots     []string `json:"roots,omitempty"` // written by withRoots
 	Takedowns string   `json:"takedowns,omitempty"`
 	stored
 }
@@ -63,10 +63,30 @@ func (s *State) Snapshot() ([]byte, error) {
 	if s.NeedsSecondFormat() {
 		snap.Format = secondFormat
 	}
-	for _, root := range s.roots {
-		snap.Roots = append(snap.Roots, string(root.Note))
+	rest, err := json.Marshal(&snap)
+	if err != nil {
+		return nil, err
 	}
-	return json.Marshal(&snap)
+	return withRoots(rest, s.roots), nil
+}
+
+// withRoots adds the field "roots" to an encoded snapshot. They are most of it, and
+// json.Marshal would need five times their size in memory.
+func withRoots(rest []byte, roots []trust.SignedRoot) []byte {
+	size := len(rest)
+	for _, root := range roots {
+		size += len(root.Note) + len(root.Note)/8 // for escapes
+	}
+	data := append(make([]byte, 0, size), `{"roots":[`...)
+	for i, root := range roots {
+		if i > 0 {
+			data = append(data, ',')
+		}
+		quoted, _ := json.Marshal(string(root.Note)) // a string can't fail
+		data = append(data, quoted...)
+	}
+	data = append(data, "],"...)
+	return append(data, rest[1:]...)
 }
 
 // NeedsSecondFormat reports whether the state holds what release 0.3.0 can't read.
