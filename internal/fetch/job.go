@@ -70,6 +70,12 @@ func (p *Pool) FetchItems(ctx context.Context, items []Item, each func(object.Ob
 // the call. An error from each ends the fetch. If some objects can't be had,
 // Stream delivers the rest and returns an [*IncompleteError].
 func (p *Pool) Stream(ctx context.Context, b Batch, each func(object.Object) error) error {
+	return p.Enqueue(ctx, b, func() {}, each)
+}
+
+// Enqueue is [Pool.Stream] that also calls queued as each job of up to [MaxBatch] objects takes
+// its place in line. Content that is wanted after that is asked for after it.
+func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), each func(object.Object) error) error {
 	var mu sync.Mutex
 	var stopped error
 	var incomplete *IncompleteError
@@ -86,7 +92,7 @@ func (p *Pool) Stream(ctx context.Context, b Batch, each func(object.Object) err
 	group.SetLimit(jobsAtOnce)
 	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
 		group.Go(func() error {
-			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait}, deliver)
+			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait}, queued, deliver)
 			mu.Lock()
 			defer mu.Unlock()
 			if stopped != nil || left == nil {
@@ -125,7 +131,7 @@ type job struct {
 }
 
 // run fetches a batch of distinct objects, and returns what it didn't get, if anything.
-func (p *Pool) run(ctx context.Context, b Batch, deliver func(object.Object) error) *IncompleteError {
+func (p *Pool) run(ctx context.Context, b Batch, queued func(), deliver func(object.Object) error) *IncompleteError {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waiting, end := context.WithCancel(ctx)
@@ -142,6 +148,7 @@ func (p *Pool) run(ctx context.Context, b Batch, deliver func(object.Object) err
 		p.jobs[j.Job] = j
 		p.leftovers.resume(j)
 	})
+	queued()
 	<-waiting.Done()
 
 	var left *IncompleteError

@@ -104,6 +104,7 @@ func (f *follower) run(ctx context.Context, job *syncJob) error {
 	if f.version() == 0 {
 		f.noteReplaced(ctx, job, job.replaced.by) // or a restart would begin with what was put off
 		options.Later = job.replaced.has
+		options.InOrder = true
 	}
 	orders := f.board.State().Takedowns.Serial
 

@@ -13,6 +13,9 @@ const (
 	// more. It can then take objects in the order in which its sources get them.
 	minAhead     = 32 << 20
 	aheadWindows = 3
+	// shortAhead takes the place of minAhead while the tree is changing. What the pool has
+	// been told of can no longer be put off, and at 10 Mbit/s minAhead is half a minute.
+	shortAhead = 3 * stepBytes / 2
 
 	// The walker runs ahead of the sealer by an object for each leadBytes of the
 	// pool's window, within these bounds; each takes about 400 bytes. A short lead is
@@ -34,12 +37,13 @@ type lookahead struct {
 	changed chan struct{} // wakes the walker
 
 	mu       sync.Mutex
+	ahead    uint64 // minAhead or shortAhead
 	fetching uint64 // bytes in the steps that have yet to arrive
 	lead     int    // objects in the steps that are not yet sealed
 }
 
 func newLookahead(window func() int) *lookahead {
-	return &lookahead{window: window, changed: make(chan struct{}, 1)}
+	return &lookahead{window: window, changed: make(chan struct{}, 1), ahead: minAhead}
 }
 
 // lead is the objects that a step counts for.
@@ -59,11 +63,11 @@ func (l *lookahead) enter(ctx context.Context, s step) error {
 
 func (l *lookahead) admit(s step) bool {
 	window := l.window()
-	mostBytes := max(minAhead, aheadWindows*uint64(window))
 	mostLead := min(max(window/leadBytes, minLead), maxLead)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	mostBytes := max(l.ahead, aheadWindows*uint64(window))
 	if l.fetching >= mostBytes || l.lead >= mostLead {
 		return false
 	}
@@ -71,6 +75,8 @@ func (l *lookahead) admit(s step) bool {
 	l.lead += lead(s)
 	return true
 }
+
+func (l *lookahead) shorten() { l.change(func() { l.ahead = shortAhead }) }
 
 func (l *lookahead) arrived(s step) { l.change(func() { l.fetching -= s.bytes }) }
 

@@ -41,6 +41,11 @@ type SyncOptions struct {
 	// Cutoffs are rising stamps. Each makes a pass that fetches only the files
 	// stamped no later, so that those least likely to change are fetched first.
 	Cutoffs []int64
+	// InOrder is for a copy so long that the tree changes meanwhile. Batches are fetched
+	// strictly in the tree's order, and once Later has named a file, few are planned ahead.
+	// That saves bytes which are about to be replaced. It is off for updates, whose peers
+	// have more to trade when much is wanted at once. See journal/skip-ahead.md.
+	InOrder bool
 	// Later, unless nil, names files to leave until all else has arrived, by the ID
 	// in their entry. It may change its mind.
 	Later func(object.ID) bool
@@ -72,7 +77,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			cutoffs = append(cutoffs, math.MaxInt64)
 		}
 		for i, cutoff := range cutoffs {
-			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff}
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff, inOrder: o.InOrder}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
 			} else if o.BeforeLast != nil {
@@ -104,8 +109,13 @@ func (s fetcher) fetch(ctx context.Context, ids ...object.ID) error {
 
 // fetchEach calls stored after each object. An error from that ends the fetch.
 func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
+	return s.enqueue(ctx, items, func() {}, stored)
+}
+
+// enqueue is fetchEach that says when the items have their place in the pool's line.
+func (s fetcher) enqueue(ctx context.Context, items []fetch.Item, queued func(), stored func(object.Object) error) error {
 	w := s.store.NewWriter()
-	err := s.pool.Stream(ctx, fetch.Batch{Items: items, Version: s.version, Wait: s.wait}, func(o object.Object) error {
+	err := s.pool.Enqueue(ctx, fetch.Batch{Items: items, Version: s.version, Wait: s.wait}, queued, func(o object.Object) error {
 		if err := w.Put(o); err != nil {
 			return err
 		}

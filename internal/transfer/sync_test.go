@@ -366,3 +366,58 @@ func TestAStuckRepairHoldsUpNoLaterOne(t *testing.T) {
 	damage(t, s, dir, later)
 	check(t, s.Await(ctx, object.Sum(later)))
 }
+
+func TestASyncInOrderCanStillPutOffAFileThatIsAFewStepsAhead(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		l, s := newLibrary(t), openStore(t, t.TempDir())
+		files := map[string][]byte{"0-early": []byte("replaced at once"), "5-late": []byte("replaced soon")}
+		for i := range byte(4) {
+			files[fmt.Sprint(1+i)] = noise(i, stepBytes+1)
+		}
+		tree := l.publish(1, files)
+		early := object.Sum(files["0-early"])
+		late := object.Sum(files["5-late"])
+		var fetched atomic.Uint64
+		var fetchedAtLate uint64
+		later := func(id object.ID) bool {
+			if id == late {
+				fetchedAtLate = fetched.Load()
+			}
+			return id == early
+		}
+		slow := poolOf(slowLibrary{l})
+		check(t, Sync(t.Context(), s, slow, tree, SyncOptions{InOrder: true, Later: later, Fetched: &fetched}))
+		l.checkCopy(s)
+		if fetchedAtLate < stepBytes {
+			t.Errorf("a file four steps on was decided when only %d bytes had arrived", fetchedAtLate)
+		}
+	})
+}
+
+// slowLibrary takes a second over each request.
+type slowLibrary struct{ *library }
+
+func (l slowLibrary) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	time.Sleep(time.Second)
+	return l.library.Objects(ctx, ids, wait, each)
+}
+
+func TestASyncInOrderBeginsWithTheFirstFiles(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		l, s := newLibrary(t), openStore(t, t.TempDir())
+		files := map[string][]byte{}
+		const size = 12 << 10
+		for i := range 6 * stepBytes / size {
+			files[fmt.Sprintf("%04d", i)] = fmt.Append(noise(1, size), i)
+		}
+		tree := l.publish(1, files)
+		var want []object.ID
+		check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { want = append(want, blob.ID) }))
+		check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{InOrder: true}))
+		l.checkCopy(s)
+		asked := slices.DeleteFunc(l.asked(), func(id object.ID) bool { return !slices.Contains(want, id) })
+		if first := slices.Index(want, asked[0]); first >= stepBytes/size {
+			t.Errorf("it began with file %d of %d, which is past the first step", first, len(want))
+		}
+	})
+}

@@ -35,6 +35,7 @@ type walker struct {
 	ahead   *lookahead
 	fetched *atomic.Uint64
 	cutoff  int64
+	inOrder bool
 	later   func(object.ID) bool // nil in the last pass
 
 	group   *errgroup.Group
@@ -76,7 +77,13 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 	if w.requested.keys[requestKey{ref.ID, ref.Node}] {
 		return true, nil
 	}
-	if (!ref.Node && ref.Stamp > w.cutoff) || (w.later != nil && w.later(ref.ID)) {
+	if !ref.Node && ref.Stamp > w.cutoff {
+		return false, nil
+	}
+	if w.later != nil && w.later(ref.ID) {
+		if w.inOrder {
+			w.ahead.shorten()
+		}
 		return false, nil
 	}
 	// Ask the store again if the object may have arrived since, with a step that has left the
@@ -166,14 +173,20 @@ func (w *walker) flush(ctx context.Context) error {
 	}
 	w.requested.advance(s, w.arrived.Load(), w.parallel)
 	w.steps <- s // the lookahead leaves room for it
+	inLine := make(chan struct{})
+	queued := sync.OnceFunc(func() { close(inLine) })
 	w.group.Go(func() error {
-		if err := w.fetchEach(ctx, s.blobs, w.count); err != nil {
+		defer queued() // a step may have no blobs
+		if err := w.enqueue(ctx, s.blobs, queued, w.count); err != nil {
 			return err
 		}
 		w.ahead.arrived(s)
 		close(s.arrived)
 		return nil
 	})
+	if w.inOrder {
+		<-inLine
+	}
 	return nil
 }
 
