@@ -38,4 +38,27 @@ Only the last was built. The session's tests moved over with no assertion change
   `.ci/starve` had missed it. `testnet.Bubble` keeps the process to one thread under the detector, and the package then passed 24 of 24. The linter refuses a bare `synctest.Test`.
 - The scheduler is still random, so a test can still depend on the order of two goroutines.
 
+## Flakes on a simulated clock
+There a flake can't be the machine's speed, though it shows up under load. It is an order of goroutines or a random draw, and so usually the product's fault.
+Hundreds of runs with `-cpu 2` and no race detector found these in minutes. One processor hid the first.
+
+| Test | Failed | Cause |
+|---|---|---|
+| A patch is passed from mirror to mirror | 1 in 100 | A relay heard of a finished patch before it had it, and answered without its objects. It now waits up to 0.5 s for them. |
+| A mirror whose relays all stall turns to the origin | 1 in 6 | A silent peer counted as prompt again after 2 s, and objects waited for it. |
+| A link that has slowed receives nothing twice | 1 in 25 | Once most oversized requests were cancelled, the last four no longer counted as an overload. |
+| A store that is behind is refilled before the node counts | Once | The test's fault: it throttled each connection, and a node now opens many. It throttles the link. |
+
+## Keeping CI short
+On two cores with an empty build cache, `.ci/run` was stopped after 19.5 minutes with the store's and the session's tests still to run. Other work shared the machine.
+
+| Change | Gain |
+|---|---|
+| No debug information, and no optimizing of what is never run | 523 s before the first race test, then 352 s |
+| No race detector for the six packages that start no goroutine | About 210 s of tests, then 30 s. It also runs the tests of `retention` that a race build had left out. |
+| The detector skips the standard library's compression and cryptography, and `delta/deflate` | With zstd skipped too, three packages' slowest tests took 97 s of CPU, then 44 s |
+| `clear_shadow_mmap_threshold` | 19 s in the kernel for those tests, then 8 s |
+
+A race is now missed if one of its two accesses is only inside the skipped code. zstd stays watched, since its coders and buffers are pooled. A plain `go test -race ./...` watches everything.
+
 [The audit](audit.md) checks that the changed tests are as strict as they were.
