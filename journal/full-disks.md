@@ -36,5 +36,12 @@ take the room for the index's checkpoint, and a restart then reads every pack. O
 Nothing can free the bytes before the expiry, so the scenario demanded a collection that takes no time, and passed when no sample met one.
 
 The first remedy had `/status` wait up to a second for the collection. That freed no byte sooner, slowed `/status` and `/metrics`, and would have hidden the very fault
-that the scenario [once found](collector.md): collections up to a second late. It is gone. The scenario now measures every 25 ms, reports the peak, and fails if the disk
-is over its limit for more than 250 ms at a time.
+that the scenario [once found](collector.md): collections up to a second late. It is gone.
+
+The second had the scenario measure every 25 ms and allow 250 ms over the limit. That is stricter on time: sampling once a second caught an excess of 250 ms one time in four.
+But it is looser on size: any peak passed if it was brief, and so did any number of them.
+
+Now the store counts an expired version until the collection that follows has ended, and `/status` says how many it is `freeing`. The version answers 410 from the durable mark on.
+**No byte is freed any sooner.** The figures in `/status` just agree with the disk. By itself that would hide a late collection, so the scenario makes both checks on the same samples:
+none is over 1.3 for the versions counted, and without those being freed the disk is over for 250 ms at most. On seed 1, in 3,000 samples of each server, the first is at worst 1.14;
+the second is 1.40, for up to 53 ms.

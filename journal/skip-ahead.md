@@ -100,6 +100,26 @@ on just the seeds that fail, so the first is back and they still do. The second 
 
 What is left is 5 to 10%: headers, what three kills drop, and files that are replaced between being asked for and arriving. Four batches are 13 s at 10 Mbit/s.
 
+### The order that the mesh lost
+With the mesh, `outlast` on seed 1 went from 1.14 times the tree and its changes to between 1.28 and 1.36. That seed has an 84 MB file which is replaced after 52 s, so all depends on how much of
+it has been fetched by then. A trace showed that the walker's batches reached the pool in any order, as each had its own goroutine, and often the eighth came first. That
+would be harmless if all 32 MiB were then fetched, but this mirror jumps every 3 s. And a file that the pool has been told of can't be put off, which at 37 Mbit/s is 7 s of the copy.
+
+One run of each, side by side with others; two of the last for `first-copy`:
+
+| | `outlast` seed 1, and MB fetched and then replaced | Seed 8102 | `first-copy` seed 2001: seconds, MB on the link, MB served, times the floor |
+|---|---|---|---|
+| 0.3.0 | 1.14, 11 | 1.16, 20, in an earlier run | 100.1, 446, 433, 1.069 |
+| The mesh | 1.36, 24 | 1.14, 16 | 101.8, 452, 420, **1.121** |
+| Plan two batches ahead, always | 1.04, 4.7 | | 101.2, 451, 432, 1.085 |
+| Batches in order | 1.00, 3.3 | 1.18, 19 | 101.4, 452, 420, **1.117** |
+| **In order, and two ahead once a file has been put off** | 1.02, 3.6 | 1.17, 19 | 100.1 and 100.4, 445, 420, **1.103** and **1.107** |
+
+Both rules are for first copies only. An update's peers trade what they hold, and it was tuned with all of a change wanted at once.
+
+Two misses remain. `first-copy` is as quick as 0.3.0 and moves no more bytes, but the moment of a survey decides which version it ends on, and the smaller has the lower floor.
+Seed 8102 loses an 11 MB file that is replaced after 64 s. Changes pick files blindly, so every order loses the same on average, and one that saved this file would be fitted to the seed.
+
 ## False races
 No simulation showed this one. On a real 1 Mbit/s link with six sources, a lone 10 MB publish took 203 to 238 s against a floor of 80,
 and crossed the link 2.4 to 2.8 times (`slipway-lab slow lone`). One run of each:
@@ -158,16 +178,19 @@ So `testnet.Bubble` keeps to one thread under the detector.
   disk peaked at 1.4 times the distinct bytes just after huge archives expired, and was at 1.1 four seconds later. A tree of 10 kB a file
   hides both, so [the audit](audit.md#tests-that-were-changed-later) put the first one back.
 
+## Failover on a busy machine
+`failover` failed now and then under load, with up to 32 MB from the origin where 5.5 would do. I guessed that a slow lookup had the second mirror backed off. Twenty runs at once on four
+cores failed 19 times, and the traces that I read showed no such backoff. The session names its servers, the origin's nodes last, and every named server but the first was a standby. A standby
+gets whatever is late by a few round trips, and on a near link that is 30 ms.
+
+Origin nodes that are named after every mirror are now last resorts, as they are for a client that uses the list. The same twenty runs all passed, with at most 6.1 MB.
+The cost: if the mirrors hang, such a session waits 1.5 to 3 s for the origin, and it stays with a mirror that is slow but sends 500 kB/s.
+
 ## The slow scenarios on other seeds
-At acb7b87, seed 2001 gave the figures in [the manual](../docs/retention.md#with-real-processes-on-shaped-links). At 8e4ee7e, `lone` took 9.1 s at 10 Mbit/s and 91 s at 1, with at most 1.04 times the bytes.
+[The manual](../docs/retention.md#with-real-processes-on-shaped-links) has one run of seed 2001. Before the mesh, every scenario also ran on seeds 1, 6, 8101 and 8102, and `first-copy` and `outlast` on 8103 to 8105.
 
-Every scenario also ran on seeds 1, 6, 8101 and 8102, and `first-copy` and `outlast` on 8103 to 8105. Two scenarios can still fail:
-
-- **`failover` fails on a busy machine**: 3 of 30 runs of seed 2001 at ff94aed, ten at a time on eight cores, and 2 of 30 for 0.2.0. The origin then sends up to 32 MB
-  where 5.5 would do. Every file is still right. The likely cause is that a mirror which is short of processor time looks slow, and is raced against the origin.
-- **`outlast` failed on seeds 1 and 8102**, at 1.15 and 1.16 times the tree plus what changes add. The mirror had already fetched 12 and 20 MB that changes
-  then replaced, and nothing tells those files from the rest beforehand. Its second figure was 1.06 to 1.07 on all eight seeds. At 8e4ee7e the two still fail, at 1.13 and 1.16. On earlier commits,
-  seeds 7101, 7108, 7110 and 7111 failed in the same way, at up to 1.44.
+- **`outlast`** failed on seeds 1 and 8102, and on earlier commits on 7101, 7108, 7110 and 7111, at up to 1.44. Its second figure was 1.06 to 1.07 on all eight seeds.
+  Seed 1 [now passes, and 8102 doesn't](#the-order-that-the-mesh-lost). The others have not been run again.
 - `first-copy` took 1.06 to 1.09 times its floor. By [a model](#bytes-that-are-about-to-be-replaced) it **exceeds 1.1 on about one seed in
   twenty**: the mirror finishes sooner by jumping to a smaller version, and is measured against that one.
 - `lone` took at most 1.07 times the bytes at 10 Mbit/s and 1.04 at 1, in nine runs of seed 8102 at 8e4ee7e.
