@@ -15,7 +15,10 @@ import (
 const (
 	reviewPeersEvery = 2 * time.Second
 	headStart        = 100 * ms
-	offerGap         = 4 * ms
+	minOfferGap      = 10 * ms
+	maxOfferGap      = 100 * ms
+	offerShare       = 50
+	fewRelays        = 8
 	stepBytes        = 4 << 20
 	aheadSteps       = 8
 	retryAfter       = 250 * ms
@@ -39,11 +42,13 @@ type mirror struct {
 	followed   []*host
 	verified   map[string]uint64 // bytes from each source, since the last report
 
-	target   uint64
-	planned  int // objects that have been given to a job
-	jobs     int
-	switches []time.Duration // when it first held each version, from 1
-	hints    []object.Hint   // not yet offered
+	target      uint64
+	planned     int // objects that have been given to a job
+	jobs        int
+	switches    []time.Duration // when it first held each version, from 1
+	hints       []object.Hint   // not yet offered
+	offering    bool            // an offer has just gone out
+	behindSince time.Duration   // when it last heard of a version while it held the newest
 
 	running []*request
 	idle    map[*host][]*connection
@@ -111,7 +116,7 @@ func (m *mirror) arrange() {
 		specs = append(specs, schedule.Spec{Name: url, Role: schedule.Peer})
 		followed = append(followed, m.byURL[url])
 	}
-	if !m.share.Empty() || len(followed) < 2 {
+	if !m.share.Empty() || len(m.candidates) < fewRelays {
 		followed = append(followed, m.origins...)
 	}
 	for _, node := range m.origins {
@@ -206,6 +211,9 @@ func (m *mirror) announcer() *host {
 
 func (m *mirror) hear(version uint64) {
 	if version > m.newest && !m.gone() {
+		if m.whole == m.newest {
+			m.behindSince = m.elapsed
+		}
 		m.newest = version
 		m.announce(&m.host)
 		m.advance()
@@ -233,19 +241,26 @@ func (m *mirror) advance() {
 	}
 }
 
-// store keeps an object, and offers it along with any that soon follow.
+// store keeps an object, and offers it at once unless an offer has just gone out.
 func (m *mirror) store(want *schedule.Want) {
 	m.held[indexOf(want)] = true
 	m.hints = append(m.hints, want.ID.Hint())
-	if len(m.hints) > 1 {
+	if !m.offering {
+		m.offerHints()
+	}
+}
+
+// offerHints tells the followers what has arrived, and again after each gap until nothing has.
+func (m *mirror) offerHints() {
+	m.offering = len(m.hints) > 0
+	if !m.offering {
 		return
 	}
-	m.after(offerGap, func() {
-		for _, follower := range m.followers {
-			m.offer(&m.host, follower, m.hints, 0)
-		}
-		m.hints = nil
-	})
+	for _, follower := range m.followers {
+		m.offer(&m.host, follower, m.hints, 0)
+	}
+	m.hints = nil
+	m.after(min(max((m.elapsed-m.behindSince)/offerShare, minOfferGap), maxOfferGap), m.offerHints)
 }
 
 // retry wants again, after a pause, what a job failed to get.
