@@ -191,6 +191,6 @@ The cost: if the mirrors hang, such a session waits 1.5 to 3 s for the origin, a
 
 - **`outlast`** failed on seeds 1 and 8102, and on earlier commits on 7101, 7108, 7110 and 7111, at up to 1.44. Its second figure was 1.06 to 1.07 on all eight seeds.
   Seed 1 [now passes, and 8102 doesn't](#the-order-that-the-mesh-lost). The others have not been run again.
-- `first-copy` took 1.06 to 1.09 times its floor. By [a model](#bytes-that-are-about-to-be-replaced) it **exceeds 1.1 on about one seed in
+- `first-copy` took 1.06 to 1.09 times its floor, and on seed 2001 now takes 1.103 to 1.107. By [a model](#bytes-that-are-about-to-be-replaced) it **exceeds 1.1 on about one seed in
   twenty**: the mirror finishes sooner by jumping to a smaller version, and is measured against that one.
 - `lone` took at most 1.07 times the bytes at 10 Mbit/s and 1.04 at 1, in nine runs of seed 8102 at 8e4ee7e.
