@@ -59,6 +59,8 @@ On two cores with an empty build cache, `.ci/run` was stopped after 19.5 minutes
 | The detector skips the standard library's compression and cryptography, and `delta/deflate` | With zstd skipped too, three packages' slowest tests took 97 s of CPU, then 44 s |
 | `clear_shadow_mmap_threshold` | 19 s in the kernel for those tests, then 8 s |
 
+It now takes 16 minutes there, on the same busy machine, against a target of 15. 400 s of that is compiling tools and other platforms, and linting.
+
 A race is now missed if one of its two accesses is only inside the skipped code. zstd stays watched, since its coders and buffers are pooled. A plain `go test -race ./...` watches everything.
 
 [The audit](audit.md) checks that the changed tests are as strict as they were.
