@@ -40,6 +40,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
+| | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
 | | [scheduler-rules](scheduler-rules.md) | What is each rule of the scheduler worth, and which test would miss it? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |

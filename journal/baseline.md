@@ -37,8 +37,8 @@ At 2 million files it ran once, importing in 47 s and copying in 28 s. [Speed](s
 
 ## The peers
 
-Their figures are in [Performance](../docs/performance.md#one-machine). [`experiments/fleet-table`](experiments/fleet-table) has the scripts that
-ran them, and the histograms behind the plot.
+Their figures are in [one-machine-fleet](one-machine-fleet.md#release-030-and-the-peers). [`experiments/fleet-table`](experiments/fleet-table) has the scripts that
+ran them, and the histograms of their lags.
 
 - **rsync is at its best with `--whole-file`.** Deltas won at 40 mirrors. At 600 they more than doubled the CPU, and the p99 went from 4.1 s to 5.7 s.
 - **OSTree can't keep the schedule on 32 cores.** Its first publish had a p99 of 10 to 11 s and its second 16 to 21 s. We had allowed a drain of 10 s,
