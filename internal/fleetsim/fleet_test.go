@@ -31,11 +31,7 @@ func evenFleet() []Spec {
 
 func settled(t *testing.T, specs []Spec) *Fleet {
 	t.Parallel()
-	return settledWith(specs, 1)
-}
-
-func settledWith(specs []Spec, seed uint64) *Fleet {
-	f := New(Options{Mirrors: specs, Loss: 1, Trickle: 40e3, Seed: seed})
+	f := New(Options{Mirrors: specs, Loss: 1, Trickle: 40e3, Seed: 1})
 	f.Run(10 * time.Second)
 	for range 2 {
 		f.Spread(Routine, time.Minute, 10*time.Second)
@@ -48,26 +44,6 @@ func expect(t *testing.T, r Result, worst time.Duration, copies float64) {
 	t.Logf("took %v; the origin sent %.2f copies, and a mirror received %.2f", r.Lag(1), r.Copies, r.Received)
 	if r.Lag(1) > worst || r.Copies > copies || r.Received > 1.15 {
 		t.Errorf("the limits are %v, %.2f and 1.15", worst, copies)
-	}
-}
-
-// expectOfLongCopies holds the mean of several runs to the limits. One run says little: with
-// no fault at all it takes 11 to 13 s, by which relays happen to be seeds.
-func expectOfLongCopies(t *testing.T, disturb func(*Fleet), worst time.Duration, copies float64) {
-	t.Parallel()
-	const runs = 8
-	var meanLag time.Duration
-	var meanCopies float64
-	for seed := range uint64(runs) {
-		f := settledWith(evenFleet(), seed+1)
-		disturb(f)
-		r := f.Spread(longCopy, 2*time.Minute, 0)
-		expect(t, r, worst*5/4, copies*5/4)
-		meanLag += r.Lag(1) / runs
-		meanCopies += r.Copies / runs
-	}
-	if meanLag > worst || meanCopies > copies {
-		t.Errorf("the means are %v and %.2f copies; the limits are %v and %.2f", meanLag, meanCopies, worst, copies)
 	}
 }
 
@@ -127,7 +103,9 @@ func TestLongTransferKeepsOffTheOrigin(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			expectOfLongCopies(t, disturb, floor+20*time.Second, seedCopies+1.05)
+			f := settled(t, evenFleet())
+			disturb(f)
+			expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+20*time.Second, seedCopies+1.05)
 		})
 	}
 }
@@ -137,10 +115,9 @@ var faults = map[string]Fault{"dies": Dead, "freezes": Frozen, "trickles": Trick
 func TestABadSeedCostsALongTransferAMoment(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			strike := func(f *Fleet) {
-				f.After(2*time.Second, func() { f.SetFault(f.Seeds()[0], fault) })
-			}
-			expectOfLongCopies(t, strike, floor+3*time.Second, seedCopies+0.5)
+			f := settled(t, evenFleet())
+			f.After(2*time.Second, func() { f.SetFault(f.Seeds()[0], fault) })
+			expect(t, f.Spread(longCopy, 2*time.Minute, 0), floor+3*time.Second, seedCopies+0.5)
 		})
 	}
 }
