@@ -99,10 +99,10 @@ uplinks were the bottleneck, not the number of hops. The cost is that one relay'
 
 A client starts with a window six times as wide. On real TCP at 90 ms, 2.4 MB in 25 files then took 0.72 s, not 0.97, and the 32 MB index 1.86, not 2.26.
 
-### Steadier seeds in long transfers
+### Weak seeds in long transfers
 
 When the simulator was made to space its offers as mirrors do, three tests of a 120 MB transfer failed. Over eight seeds, 21 of their 72 runs broke a limit, and an undisturbed run took anything from 10.8 to 13.3 s
-and 2.8 to 3.8 copies: the tests had been passing by luck. Relays became seeds, or ceased to be, in mid-transfer. Means of all 72:
+and 2.8 to 3.8 copies: the tests had been passing by luck. Means of all 72:
 
 | Change | Seconds | Copies | Runs over a limit |
 |---|---|---|---|
@@ -114,9 +114,13 @@ and 2.8 to 3.8 copies: the tests had been passing by luck. Relays became seeds, 
 | The same with 15 s | 14.5 | 3.03 | 20 |
 | 40 ms and 4 s | 14.0 | 3.05 | 10 |
 | 40 ms and 2 s | 14.0 | 3.14 | 14 |
+| **The bar for a strong relay set by the best quarter, not by the next one down** | **12.0** | **2.78** | **0** |
+| That, with 40 ms and 3 s | 12.0 | 2.76 | 0 |
 
-We took 40 ms and 3 s. The tests now hold the mean of eight runs to the same limits, and each run to a quarter more. So single runs still break the old limits, about one in six.
-What the closer offers cost a busy relay in CPU has not been measured.
+We first blamed relays that became seeds in mid-transfer, tuned the constants above, and judged the tests by the mean of eight runs. An independent check called that looser, which it was.
+Printing each mirror's progress by the second then showed the cause. Of twelve relays three had a gigabit, the bar was the fourth best, and so all twelve were seeds. **The whole fleet, gigabit mirrors
+included, moved at the pace of the weakest seed's uplink.** With the index off by one no longer, the original tests pass on all eight seeds, and the tuned constants gain nothing, so they went.
+The weakness stays wherever under a quarter of a small region is fast. Arcs in proportion to each seed's rate would cure it, and were not built.
 
 ## Wrong guesses
 
@@ -134,7 +138,7 @@ What the closer offers cost a busy relay in CPU has not been measured.
   holding back spares 4.3. On the machines that doubled the pace, but left 20 rings: a seed that moved far held all of the ring on its way. With far moves made in two steps the test has 3.3
   and the machines had 4.1. Making every move in two steps, or keeping the seeds in order round the ring, cost a small fleet's cold start over a copy more.
 - **That the origin's load then set the pace of seeding.** Its copies fell from 18 to 4.5, and the pace stayed at 16 MB/s. All 248 mirrors stayed within 0.1 GB of each other, and one-core
-  mirrors were 60 to 100% busy. We suspect that all wait for the slowest seed's arc, since a mirror looks only so far ahead, but did not show it.
+  mirrors were 60 to 100% busy. We suspect that all waited for the slowest seed's arc, as they did in the simulator above: up to 100 relays were seeds, and only 50 had two cores.
 - **That one scheduler would be as quick near at hand.** A cold copy from one source took three times as long, until it stopped scanning objects for which no source had room.
 
 ## What it costs

@@ -14,7 +14,7 @@ const (
 	// Offers are spaced by a fiftieth of how long objects have been arriving, within
 	// these bounds. That adds little to any transfer, and spares a long one the packets.
 	minOfferGap = 10 * time.Millisecond
-	maxOfferGap = 40 * time.Millisecond
+	maxOfferGap = 100 * time.Millisecond
 	offerShare  = 50
 )
 

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -15,9 +14,6 @@ const (
 
 	// ampleRate caps what a relay counts for. A gigabit link reaches it.
 	ampleRate units.Rate = 32e6
-	// What a relay has served fades with servedHalfLife. One that served less
-	// just now may only have been asked for less.
-	servedHalfLife = 3 * time.Second
 	// A relay becomes strong within the first factor of its region's best few,
 	// and stays so within the second. The gap keeps noise from moving it.
 	becomesStrong = 1.8
@@ -84,10 +80,8 @@ func (r *Register) arrange(now time.Time) {
 // rateRelays brings up to date what each relay has been seen to send at.
 func (r *Register) rateRelays(now time.Time) {
 	served := r.served(now, ampleRate/witnesses)
-	kept := math.Exp2(-now.Sub(r.rated).Seconds() / servedHalfLife.Seconds())
-	r.rated = now
 	for _, m := range r.sorted {
-		m.served = max(served[m], units.Rate(kept*float64(m.served)))
+		m.served = served[m]
 		m.rerate()
 	}
 }
@@ -155,6 +149,6 @@ func bestFew[T cmp.Ordered](members []*member, value func(*member) T) T {
 		values[i] = value(m)
 	}
 	slices.Sort(values)
-	better := min(len(values)/4, max(3, len(values)/20))
+	better := min((len(values)-1)/4, max(3, len(values)/20))
 	return values[len(values)-1-better]
 }

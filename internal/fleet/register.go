@@ -41,8 +41,7 @@ type Register struct {
 	spreads []*spread          // of the latest versions, oldest first
 	due     uint64             // the newest version that every mirror has had time to get
 
-	mesh  mesh
-	rated time.Time // when the relays' rates were last brought up to date
+	mesh mesh
 	// takedownInForce keeps the mirrors that can't comply off the list.
 	takedownInForce bool
 	// grown is when a relay last appeared, or became usable.

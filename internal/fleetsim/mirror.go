@@ -16,7 +16,7 @@ const (
 	reviewPeersEvery = 2 * time.Second
 	headStart        = 100 * ms
 	minOfferGap      = 10 * ms
-	maxOfferGap      = 40 * ms
+	maxOfferGap      = 100 * ms
 	offerShare       = 50
 	fewRelays        = 8
 	stepBytes        = 4 << 20
