@@ -40,7 +40,11 @@ func TestARestartedFleetLeavesTheOriginToItsTopRelays(t *testing.T) {
 			for _, relay := range f.relays {
 				relay.start(t)
 			}
+			back := time.Now()
 			f.await()
+			if took := time.Since(back); took > 500*time.Millisecond {
+				t.Errorf("the leaves were whole %v after their relays were back", took)
+			}
 		})
 	})
 }

@@ -110,11 +110,25 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 			retry.reset()
 		}
 		m.log.Debug("a source's offers broke off", "source", source.String(), "error", err)
+		pause := retry.next()
 		if !errors.Is(err, wire.ErrBusy) { // the mirror's own requests may have filled a cap
 			pool.BackOff(source, err)
+			if m.needsPeer(source) {
+				pause = min(pause, jitter(pauseWhileBehind))
+			}
 		}
-		retry.pause(ctx)
+		delay.For(ctx, pause)
 	}
+}
+
+// pauseWhileBehind is the longest pause between tries of a peer while the mirror lacks a version.
+// A longer one would leave a peer that is back unused, while the mirror turned to the origin.
+const pauseWhileBehind = 200 * time.Millisecond
+
+// needsPeer reports whether source is a peer, and the mirror lacks the newest version.
+func (m *Mirror) needsPeer(source *wire.Client) bool {
+	state := m.board.State()
+	return state.Whole < state.Newest.Version && !m.sources.isOrigin(source.String())
 }
 
 // timing returns a context in which a request that is answered at once tells the
