@@ -10,11 +10,11 @@ the lag's floor, and 0.3.0's 0.11 s gives 2 s. Once the fleet falls behind, peer
 the origin's link fills. With 12 s between publishes the lag is about 5 s and the origin sends 4.5 copies. No session failed in any run.
 
 A profile of 40 mirrors (`perf record -e cpu-clock -g`) has no hot spot. Storing the bytes costs what it did. The rest is waking up: for each request, each offer and
-each 14 kB on a cold connection. The Go runtime's scheduler and monitor took 3.5 s where they had taken about 1, and serving took 2.2 s where it had taken 0.5.
+each 14 kB on a cold connection. The Go runtime's scheduler and monitor took 3.4 s where they had taken about 1.2, and serving took 2.2 s where it had taken 0.5.
 
 ## What was tried
 
-With 40 mirrors on a busy machine, one run each, side by side. Lags were too noisy there to compare.
+With 40 mirrors on a busy machine, one run each, side by side. Lags were too noisy there to compare, and a tenth of the CPU is within the noise.
 
 | Change | Cores for all mirrors | Against the mesh |
 |---|---|---|
@@ -30,7 +30,7 @@ With 40 mirrors on a busy machine, one run each, side by side. Lags were too noi
 
 The last three together are `experiments/fewer-wakeups.patch`. With 600 mirrors on the idle VM it kept the schedule, in one run: a p99 of 3.4 s and 3.7 copies.
 
-**None was kept.** Together they still miss 0.3.0's figure by three quarters. Two of them delay every hop on long paths, where the mirrors are. The third helps only
+**None was kept.** Together they still miss 0.3.0's figure by three quarters. Two of them would also delay hops on long paths, where the mirrors are, and were not measured there. The third helps only
 mirrors on one network, and fails two of package `fetch`'s tests: a source that slows down is raced later, and more bytes come twice.
 
 We keep the cost because a real mirror has a core to itself, and pays 0.13 s more of it every few minutes. For that, the p99 on 80 real machines with
@@ -42,6 +42,8 @@ long, lossy paths fell from 28.5 s to 2.2.
 
 - Nothing holds the origin's copies down when the whole fleet starves at once. The origin could answer seeds first, and tell others that it is busy.
 - A cold start is probably the same case, since there are no seeds yet: 12 to 20 copies of 15 MB, and in the simulator 8.6 of 100 MB for 600 mirrors.
+- In the simulator with 600 mirrors, a tenth that trickle or withhold gave a p99 of 2.3 s with `b634deb`'s register and scheduler, and 3.8 s at `fc984d0`.
+  The rule for the number of seeds changed in between; it was not tried alone.
 - A publish a second costs the origin 8.7 copies, where it cost 4.9. We have not found where they go.
 
 ## Release 0.3.0 and the peers
