@@ -248,3 +248,31 @@ By someone who wrote none of the changes. [The promises](promises.md) have their
 | A relay's first copy no longer has to fetch replaced files early; a large change no longer waits 7 s for a late relay | **Gone with the rules**, which served a tree. A pause of 7 s at the origin is still held to its copies. | Unchanged. |
 | Lanes, stopping and retried steps in `transfer` | Gone with the lanes. What a paused or cancelled fetch keeps is tested in `fetch`. | Unchanged. |
 | Long transfers, starved mirrors, waste and bad relays, written again for the mesh | The same limits on time and copies, on a transfer of 10 s and not 60. **One case was missing**: links that freeze now and then. | It is back. |
+
+## The last changes for 0.4.0
+
+By someone who wrote none of them. Where a verdict says that no test failed on some bug, that bug was planted and the package's tests run.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| Long simulated transfers were judged by the mean of eight runs, and each run got a quarter more | **Looser, and it hid a bug.** The old tests failed in three cases of nine, and 13 of the 72 runs broke the old limits. Weak relays were becoming seeds in small regions. | The register is fixed, and the old tests are back unchanged. |
+| `slow disk` lets the disk be over its limit for 250 ms, where no sample could be | **Looser**: any excess that short passes. It samples 40 times as often, so it can't miss a longer one, as the old form could. | No sample may be over, but a version now counts until it is collected. That count is the server's own word, so this is still looser than the first form, which no collector could always meet. |
+| The connection limit's test became the admission tests | **Looser**: none failed if a busy connection was closed for a new one. | One does, and also waits for every place to be given back. |
+| The cache's tests became one | **Looser**: none failed if the cache ignored a crowd, and none used it from several goroutines or with look-alike keys. | Those are back. Outlasting a scan, and favouring small values, went with the old design. |
+| A large head with no memory free must get no "200", where it had to get 503 | **Looser**: the head was unfinished, so no answer could have come. | It is finished, and must get no answer, as the manual says. |
+| The express lane's tests are gone | Gone with the lane, but only they tried a panic in a request. | That test is back. |
+| Relaying leaves readers an eighth of the upload limit, not half | Follows the product. **Looser** on the meter, whose total and whose fall to nothing went unchecked. | Both are checked. |
+| Downloads past half of the connections no longer have to get 503 | Gone with the rule. The admission tests hold the new one exactly. | Unchanged. |
+| Endless relaying may slow readers behind a proxy for 2,100 ticks of 10,000, not 2,050 | Slightly looser, at other rates. It follows a changed rule, and has a new case. | Unchanged. |
+| A refilling node's whole link is throttled, not each connection | As strict: the same demands, in the state that the test meant. | Unchanged. |
+| Seeds that come and go may fetch 1.25 times their copies, not 1.5; the releases' fixture has a patch and a takedown | Stricter. | Unchanged. |
+| CI runs six packages, and some arithmetic, without the race detector | Narrower, as [its page](steady-tests.md#keeping-ci-short) says. No assertion changed. | Unchanged. |
+| Renames, and tests that moved with their packages | The same. | Unchanged. |
+
+**Leaves used the origin after their relays were back.** The test of a restarted fleet failed now and then, at 3.5 or 3.6 copies. A mirror's pause between tries of a lost peer grew
+to 2 s, and it turns to the origin after 1.5. In 7 runs of 33 a leaf was 0.6 s late, and the origin mostly sent more than three copies. While a mirror lacks a version the pause is now about
+0.2 s at most: in 119 runs none was late, and none took over 3.0 copies. The test also bounds that time. The cost is five tries a second of a dead peer, until it is replaced.
+
+**A node on 0.3.0 that was down during a takedown** comes back, stops at the order, and goes on serving the file. The manual now says so.
+
+The fault runner, the drills and the upgrades also passed on `5804b7f`, from seed 52001. [Testing](../docs/testing.md) has the counts of the run after the last fixes.
