@@ -122,6 +122,16 @@ Printing each mirror's progress by the second then showed the cause. Of twelve r
 included, moved at the pace of the weakest seed's uplink.** With the index off by one no longer, the original tests pass on all eight seeds, and the tuned constants gain nothing, so they went.
 The weakness stays wherever under a quarter of a small region is fast. Arcs in proportion to each seed's rate would cure it, and were not built.
 
+## What 248 machines showed
+
+The p99 of 100 publishes was 2.48 s and the median 1.67, against 2.2 and 1.57 on 80. Gigabit relays sent five copies each and filled both cores. The worst mirrors were gigabit relays in `us`, probably
+those that clients favour; with clients choosing their own mirrors the worst lag fell from 5.2 s to 2.6, though in only nine publishes.
+
+**Seeds wear away.** At first 49 of the 50 gigabit relays were seeds. After kills, freezes, a cut and busy spells, 35 were, each sent 6.4 copies, and the median was 2.1 s whatever the loss. A relay is rated by what it
+has served, and one that isn't strong is on few lists, so it never serves enough to return. We looked for a cure in what relays receive at, but in `eu` the lost ones read 11 to 16 MB/s, the seeds 12 to 22, and the
+100 Mbit/s relays 9 to 16. The cure is probably for a mirror to remember, on disk, the best rate at which it has sent, and to be tried again at that. It was not built.
+No short run could have shown this: each began with a fresh fleet.
+
 ## Wrong guesses
 
 - **That a mirror's download rate tells its class.** While a change spreads, a gigabit mirror receives at 100 to 190 Mbit/s and a 100 Mbit/s one reads 70 to 134,
