@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -134,13 +133,7 @@ func (m *Mirror) needsPeer(source *wire.Client) bool {
 // timing returns a context in which a request that is answered at once tells the
 // pool how far away the source is.
 func (m *Mirror) timing(ctx context.Context, source *wire.Client) context.Context {
-	var sent atomic.Pointer[time.Time]
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) },
-		GotFirstResponseByte: func() {
-			m.sources.pool.SawRoundTrip(source, time.Since(*sent.Load()))
-		},
-	})
+	return withRoundTrips(ctx, func(took time.Duration) { m.sources.pool.SawRoundTrip(source, took) })
 }
 
 // askAfterNews asks a source for each version that it speaks of and the announcer

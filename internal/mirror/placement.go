@@ -2,9 +2,7 @@ package mirror
 
 import (
 	"context"
-	"net/http/httptrace"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
@@ -42,15 +40,9 @@ func (m *Mirror) applyPlacement(advice fleet.Advice) {
 
 // timing returns a context in which a check-in measures the distance to the origin.
 func (f *membership) timing(ctx context.Context) context.Context {
-	var sent atomic.Pointer[time.Time]
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) },
-		GotFirstResponseByte: func() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			kept := f.roundTrips[max(0, len(f.roundTrips)+1-roundTripSamples):]
-			f.roundTrips = append(kept, time.Since(*sent.Load()))
-		},
+	return withRoundTrips(ctx, func(took time.Duration) {
+		kept := f.roundTrips[max(0, len(f.roundTrips)+1-roundTripSamples):]
+		f.roundTrips = append(kept, took)
 	})
 }
 
