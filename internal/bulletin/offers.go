@@ -101,5 +101,10 @@ func offerGap(s *State) time.Duration {
 	if s.BehindSince.IsZero() {
 		return minOfferGap
 	}
-	return min(max(time.Since(s.BehindSince)/offerShare, minOfferGap), maxOfferGap)
+	return OfferGap(time.Since(s.BehindSince))
+}
+
+// OfferGap is the pause after an offer, by a server that has been behind for that long.
+func OfferGap(behind time.Duration) time.Duration {
+	return min(max(behind/offerShare, minOfferGap), maxOfferGap)
 }

@@ -5,19 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/units"
 )
 
-// These follow packages mirror, bulletin and transfer.
+// These follow packages mirror and transfer.
 const (
 	reviewPeersEvery = 2 * time.Second
 	headStart        = 100 * ms
-	minOfferGap      = 10 * ms
-	maxOfferGap      = 100 * ms
-	offerShare       = 50
 	fewRelays        = 8
 	stepBytes        = 4 << 20
 	aheadSteps       = 8
@@ -260,7 +258,7 @@ func (m *mirror) offerHints() {
 		m.offer(&m.host, follower, m.hints, 0)
 	}
 	m.hints = nil
-	m.after(min(max((m.elapsed-m.behindSince)/offerShare, minOfferGap), maxOfferGap), m.offerHints)
+	m.after(bulletin.OfferGap(m.elapsed-m.behindSince), m.offerHints)
 }
 
 // retry wants again, after a pause, what a job failed to get.
