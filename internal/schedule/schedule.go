@@ -12,7 +12,7 @@
 //     arrived from each (choice.go).
 //  4. A window bounds the bytes asked for. It keeps the link full, and the link's
 //     queue short (window.go).
-//  5. What is late is asked for again, and the loser is cancelled (request.go).
+//  5. What is late is asked for again, and the loser is cancelled (late.go).
 //  6. The origin holds everything and would win every race. So it is asked only
 //     for this mirror's share, which widens while the others starve it (supply.go).
 //

@@ -1,0 +1,145 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A server that says it is busy with nothing of ours in hand is left alone for
+	// busyPause, and twice as long each time. After maxRefusals it counts as failing.
+	busyPause   = 50 * time.Millisecond
+	maxRefusals = 5
+)
+
+// Outcome is how a request ended.
+type Outcome int
+
+const (
+	// Answered requests ended in good order, whether or not the source had the objects.
+	Answered Outcome = iota
+	// Cancelled requests were ended by the receiver.
+	Cancelled
+	// Busy is a server's 429 or 503.
+	Busy
+	// NoParts says that the server doesn't give parts of objects.
+	NoParts
+	// Failed requests met an error.
+	Failed
+	// Lied says that the source sent wrong bytes, or broke the protocol.
+	Lied
+)
+
+// End notes that a request is over, and puts back in line what it didn't bring.
+func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
+	s.requests = slices.DeleteFunc(s.requests, func(other *Request) bool { return other == r })
+	s.leaveWindow(r)
+	source := r.Source
+	atLimit := source.running >= source.limit
+	source.running--
+	if r.probe {
+		source.probing = false
+		source.nextProbe = now.Add(probePause)
+	} else {
+		r.Job.running--
+	}
+	for _, want := range r.Wants {
+		if r.state != released {
+			want.asked &^= r.parts(want)
+		}
+		want.sending &^= source.bit
+		want.reopen()
+	}
+
+	switch {
+	case r.Idle:
+		source.Failed(now)
+		r.Job.abandoned |= source.bit
+	case outcome == Answered:
+		s.answered(r, atLimit, now)
+	case outcome == Cancelled && r.state != onTime:
+		// It would have taken longer still.
+		source.sawSlowness(2*s.slownessOf(r, now), now)
+	case outcome == NoParts:
+		source.AvoidParts(now)
+	case outcome == Busy && source.busy(now):
+	case outcome == Lied:
+		source.Lied(now)
+		r.strike()
+	case outcome != Cancelled:
+		source.Failed(now)
+		r.strike()
+	}
+}
+
+func (s *Scheduler) slownessOf(r *Request, now time.Time) float64 {
+	return float64(now.Sub(r.sent)-r.held) / float64(s.expected(r))
+}
+
+// answered learns from a request that ended in good order.
+func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
+	source := r.Source
+	job := r.Job
+	source.refusals = 0
+	if !source.BackedOff(now) {
+		source.failures = 0
+	}
+	if 2*r.lacked > len(r.Wants) {
+		// A peer that claims what it lacks would otherwise be the quickest of all.
+		if job.Version > 0 && !r.probe && source.ahead != job.Version {
+			source.stalledUntil = now.Add(stallTime)
+		}
+		source.ahead = 0
+		source.nextProbe = now.Add(probePause)
+		return
+	}
+	if r.probe {
+		source.ahead = job.Version
+	}
+	source.lastAnswered = now
+	source.stalledUntil = time.Time{}
+	slowness := s.slownessOf(r, now)
+	source.sawSlowness(slowness, now)
+	if slowness <= 1 {
+		source.grownRequest = max(source.grownRequest, 2*r.bytes)
+	}
+	if r.state == onTime && atLimit {
+		source.limit = min(source.limit+1, source.mostRequests(now))
+	}
+}
+
+// busy answers a server's 429 or 503, and reports whether it is worth asking again.
+// One that refuses a request while it serves others caps each address's connections.
+func (s *Source) busy(now time.Time) bool {
+	if s.running > 0 {
+		s.limit = min(s.limit, s.running)
+		s.ceiling = s.limit
+		s.cappedUntil = now.Add(maxBackoff)
+		return true
+	}
+	s.pausedUntil = now.Add(busyPause << min(s.refusals, maxRefusals))
+	s.stalledUntil = now.Add(stallTime)
+	s.refusals++
+	return s.refusals <= maxRefusals
+}
+
+// strikes is how often a source has failed a job.
+type strikes struct {
+	count int
+	// through is the job's last request at the latest failure. Those up to it
+	// probably met the same outage.
+	through int
+}
+
+// strike counts a failure that brought nothing against the source.
+func (r *Request) strike() {
+	job := r.Job
+	past := job.strikes[r.Source]
+	if r.answered > r.lacked || r.number <= past.through {
+		return
+	}
+	job.strikes[r.Source] = strikes{count: past.count + 1, through: job.requests}
+	if past.count+1 >= maxStrikes {
+		job.abandoned |= r.Source.bit
+	}
+}
