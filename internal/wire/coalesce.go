@@ -103,14 +103,12 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 	return n, cmp.Or(closed, err)
 }
 
-// WidenWindow lets a TCP connection's receive window grow as fast as the sender's
+const wideWindow = 1 << 20
+
+// widen lets a TCP connection's receive window grow as fast as the sender's
 // slow start. Linux's own tuning lags behind that, and with large packets may stay
 // at 64 kB for good. Raising the low-water mark enlarges the buffer and, unlike
 // setting its size, leaves that tuning on.
-func WidenWindow(conn net.Conn) { widen(conn, wideWindow) }
-
-const wideWindow = 1 << 20
-
 func widen(conn net.Conn, window uint64) {
 	if tcp, ok := conn.(*net.TCPConn); ok && runtime.GOOS == "linux" {
 		raw, _ := tcp.SyscallConn() // fails only for a nil connection
