@@ -43,7 +43,7 @@ type membership struct {
 	unreported map[uint64]time.Time // switches, by version
 	promptAt   time.Time            // the latest check-in that a switch brought forward
 	place      placement
-	roundTrips []time.Duration   // of the last few check-ins
+	roundTrips roundTrips        // of the last few check-ins
 	verified   map[string]uint64 // bytes from each source, as of the last report
 }
 

@@ -3,13 +3,9 @@ package mirror
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
 )
-
-// roundTripSamples is how many check-ins the distance to the origin is the least of.
-const roundTripSamples = 3
 
 // placement is a mirror's place in the fleet. It is saved, so that a restart of
 // every mirror at once sends none but the seeds to the origin.
@@ -40,10 +36,7 @@ func (m *Mirror) applyPlacement(advice fleet.Advice) {
 
 // timing returns a context in which a check-in measures the distance to the origin.
 func (f *membership) timing(ctx context.Context) context.Context {
-	return withRoundTrips(ctx, func(took time.Duration) {
-		kept := f.roundTrips[max(0, len(f.roundTrips)+1-roundTripSamples):]
-		f.roundTrips = append(kept, took)
-	})
+	return withRoundTrips(ctx, f.roundTrips.add)
 }
 
 // describeLink adds to a report what the mirror has seen of its link and its
@@ -51,9 +44,7 @@ func (f *membership) timing(ctx context.Context) context.Context {
 func (m *Mirror) describeLink(report *fleet.Report) {
 	f := m.fleet
 	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.config.UploadLimit}
-	if len(f.roundTrips) > 0 {
-		report.OriginRTT = slices.Min(f.roundTrips)
-	}
+	report.OriginRTT = f.roundTrips.least()
 	report.Received = map[string]uint64{}
 	verified := map[string]uint64{}
 	for _, stat := range m.sources.pool.Stats() {
