@@ -17,7 +17,7 @@ const (
 	fileAhead = 8 << 20
 )
 
-// contents reads files for a kernel that never says when it opens or closes one.
+// contents reads files by inode, and keeps the last few large ones open.
 type contents struct {
 	files *lru.Cache[uint64, *session.File] // by inode
 }

@@ -38,8 +38,11 @@ const (
 	dots = 2
 )
 
-// fileSystem answers the kernel. It leaves Open, OpenDir and Flush unimplemented,
-// which tells the kernel to skip them and to cache what it reads.
+// fileSystem answers the kernel. It leaves OpenDir and Flush unimplemented, which
+// tells the kernel to skip them and to cache listings.
+//
+// It only ever answers. A notification makes the kernel wait, unkillably, for reads
+// under way, and after a kill nobody would answer those.
 type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
@@ -65,13 +68,17 @@ func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger
 	}
 }
 
-func (f *fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
-	return fuse.ENOSYS
+// Open refuses a file that is taken down, since the kernel reads what it has cached without asking.
+func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	file, err := f.inode(in.NodeId)
+	if err == nil {
+		err = file.session.CheckOrders(f.ctx, file.Entry)
+	}
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	return f.status(err)
 }
 
 func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
-
-func (f *fileSystem) Init(server *fuse.Server) { f.warmer.kernel = server }
 
 // inode is an entry of one version.
 type inode struct {
@@ -255,7 +262,11 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		f.warmer.noteRead(f.ctx, file)
 	}
 	n, err := f.contents.read(f.ctx, file, buf[:in.Size], in.Offset)
-	return fuse.ReadResultData(buf[:n]), f.status(err)
+	if err != nil {
+		// With any result go-fuse drops the status, and the kernel takes a short read for the file's end.
+		return nil, f.status(err)
+	}
+	return fuse.ReadResultData(buf[:n]), fuse.OK
 }
 
 func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
@@ -308,8 +319,6 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	}
 	if offset == 0 {
 		f.lister.noteList(dir)
-	} else if offset >= dots+dir.Count {
-		f.warmer.noteListed(f.ctx, dir)
 	}
 	var below []object.ID
 	defer func() { dir.session.WarmFolders(f.ctx, below, session.MaxWarmWidth) }() // whoever lists a folder tends to descend

@@ -8,7 +8,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +22,6 @@ import (
 // kernel stands in for the real one, whose waits a simulated clock can't see.
 type kernel struct {
 	*fileSystem
-	pages sync.Map     // inode number to content
 	ahead bytes.Buffer // what the lister wrote
 }
 
@@ -31,18 +29,12 @@ func newKernel(t *testing.T, repo *testrepo.Repo) *kernel {
 	reader := must(session.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, ShareMemory: true}))
 	k := new(kernel)
 	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
-	k.warmer.kernel = k
 	t.Cleanup(func() {
 		synctest.Wait()
 		k.versions.close()
 		_ = reader.Close()
 	})
 	return k
-}
-
-func (k *kernel) InodeNotifyStoreCache(node uint64, _ int64, data []byte) fuse.Status {
-	k.pages.Store(node, string(data))
-	return fuse.OK
 }
 
 func (k *kernel) lookup(dir uint64, name string) (uint64, fuse.Status) {
@@ -52,9 +44,6 @@ func (k *kernel) lookup(dir uint64, name string) (uint64, fuse.Status) {
 }
 
 func (k *kernel) read(node, size uint64) (string, fuse.Status) {
-	if content, ok := k.pages.Load(node); ok {
-		return content.(string), fuse.OK
-	}
 	buffer := make([]byte, size)
 	result, status := k.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: node}, Size: uint32(size)}, buffer)
 	if !status.Ok() {

@@ -53,6 +53,10 @@ func TestRanksAreTreeOrder(t *testing.T) {
 
 // mounted is a real mount, on a real clock. Its patience outlasts any pause of the machine.
 func mounted(t *testing.T, repo *testrepo.Repo, state string) string {
+	return mountedWith(t, session.Options{Repo: repo.Config, StateDir: state, Timeout: time.Hour})
+}
+
+func mountedWith(t *testing.T, reader session.Options) string {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skip(err)
@@ -60,7 +64,7 @@ func mounted(t *testing.T, repo *testrepo.Repo, state string) string {
 	device.Close()
 	dir, ready, listed, ended := t.TempDir(), make(chan struct{}), make(chan struct{}), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
-	o := Options{Session: session.Options{Repo: repo.Config, StateDir: state, Timeout: time.Hour}, Ready: func() { close(ready) }}
+	o := Options{Session: reader, Ready: func() { close(ready) }}
 	paths, lister := io.Pipe()
 	o.Lister = lister
 	go func() {

@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"sync"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 
@@ -24,16 +22,9 @@ const (
 	warmingAtOnce = 64
 )
 
-// pageCache is the part of a [fuse.Server] that takes content unasked.
-type pageCache interface {
-	InodeNotifyStoreCache(node uint64, offset int64, data []byte) fuse.Status
-}
-
-// warmer runs ahead of whoever copies the tree. It fetches small files a block
-// at a time and stores them in the kernel's page cache, so that reading one
-// takes neither a request to a server nor a switch to this process.
+// warmer runs ahead of whoever copies the tree. It fetches small files into memory
+// a block at a time, so that reading one takes no request to a server.
 type warmer struct {
-	kernel  pageCache
 	warming errgroup.Group
 
 	mu    sync.Mutex
@@ -47,8 +38,7 @@ func newWarmer() *warmer {
 	return w
 }
 
-// noteRead notes that a file is being read. In a warmed block the large files
-// still are, which keeps the warmer ahead.
+// noteRead notes that a file is being read.
 func (w *warmer) noteRead(ctx context.Context, file inode) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -58,45 +48,27 @@ func (w *warmer) noteRead(ctx context.Context, file inode) {
 		return
 	}
 	for block := here; block <= here+blocksAhead; block++ {
-		warm := func() error { return w.store(ctx, file.with(file.root), block*blockRanks&rankMask, true) }
+		warm := func() error { return prefetchBlock(ctx, file.with(file.root), block*blockRanks&rankMask) }
 		if reads, _ := w.reads.Get(block); reads < copyingReads && w.warming.TryGo(warm) {
 			w.reads.Add(block, copyingReads)
 		}
 	}
 }
 
-// noteListed notes that the kernel has had a whole listing, and so now knows
-// the files in it. rsync reads them about a thousand files later.
-func (w *warmer) noteListed(ctx context.Context, dir inode) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if reads, _ := w.reads.Peek(dir.number() / blockRanks); reads == copyingReads {
-		w.warming.TryGo(func() error { return w.store(ctx, dir, dir.rank, false) })
-	}
-}
-
-// store fetches dir's small files among a block of ranks, and offers them to the
-// kernel, which takes those that it has met. Warming is only a guess, so its errors
-// are left for the read that needs the file.
-func (w *warmer) store(ctx context.Context, dir inode, from uint64, deep bool) error {
-	var files []ranked
-	var entries []manifest.Entry
+// prefetchBlock fetches the small files among a block of ranks. Warming is only a
+// guess, so its errors are left for the read that needs the file.
+func prefetchBlock(ctx context.Context, root inode, from uint64) error {
+	var files []manifest.Entry
 	var size uint64
-	err := dir.ranks.visit(dir.ranked, from, from+blockRanks, deep, func(e ranked) error {
+	err := root.ranks.visit(root.ranked, from, from+blockRanks, true, func(e ranked) error {
 		if e.Kind == manifest.File && e.Size > 0 && e.Tree.IsZero() && size+e.Size <= blockBytes {
-			files = append(files, e)
-			entries = append(entries, e.Entry)
+			files = append(files, e.Entry)
 			size += e.Size
 		}
 		return nil
 	})
-	err = cmp.Or(err, dir.session.PrefetchEntries(ctx, entries))
-	for i := 0; i < len(files) && err == nil; i++ {
-		var content []byte
-		content, err = manifest.ReadChunk(ctx, dir.session, manifest.Chunk{ID: files[i].Sum, Size: files[i].Size})
-		if err == nil {
-			w.kernel.InodeNotifyStoreCache(dir.with(files[i]).number(), 0, content)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return root.session.PrefetchEntries(ctx, files)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
@@ -93,8 +94,14 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 	if from >= to {
 		return nil
 	}
-	unnamed := []manifest.Item{{Entry: f.item.Entry}} // callers add the path to errors
-	return f.session.unlessTakenDown(f.ctx, unnamed, func() error { return read(from, to) })
+	if err := f.session.CheckOrders(f.ctx, f.item.Entry); err != nil {
+		return err
+	}
+	err := read(from, to)
+	if !errors.Is(err, fail.ErrUnavailable) {
+		return err
+	}
+	return f.session.takedowns(f.ctx).Explain(f.item.Sum, f.session.ownStamp(f.ctx, f.item), err)
 }
 
 func (f *File) newStream(behind uint64) *stream {

@@ -84,11 +84,15 @@ func (s *Session) Prefetch(ctx context.Context, paths []string) error {
 	return s.PrefetchEntries(ctx, files)
 }
 
-// PrefetchEntries brings files that the caller has looked up into memory.
+// PrefetchEntries brings files that the caller has looked up into memory. Those that
+// an order names are left for their reads to explain.
 func (s *Session) PrefetchEntries(ctx context.Context, files []manifest.Entry) error {
-	spans := make([]span, len(files))
-	for i, file := range files {
-		spans[i] = span{file, 0, file.Size}
+	orders := s.takedowns(ctx)
+	spans := make([]span, 0, len(files))
+	for _, file := range files {
+		if _, named := orders.Latest(file.Sum); !named {
+			spans = append(spans, span{file, 0, file.Size})
+		}
 	}
 	if err := s.loadLists(ctx, spans); err != nil {
 		return err

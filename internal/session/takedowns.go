@@ -69,10 +69,11 @@ func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 	}
 	t.fetching.Lock()
 	defer t.fetching.Unlock()
-	if t.heard.Load() > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
+	claimed := t.heard.Load()
+	if claimed > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
 		if err := s.fetchTakedowns(ctx); err != nil && ctx.Err() == nil {
 			t.failedAt = time.Now()
-			t.heard.Store(0)
+			t.heard.CompareAndSwap(claimed, 0)
 		}
 	}
 	return t.known.Load().Takedowns
@@ -80,15 +81,21 @@ func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 
 // fetchTakedowns adopts the first newer orders that a server gives, and empties the
 // disk cache: it can't tell whose chunks it holds.
+//
+// Once a server has said that it has none, the others get only hedgeDelay more. So a
+// false claim holds reads up little, and the client gives nothing that server wouldn't.
 func (s *Session) fetchTakedowns(ctx context.Context) error {
 	r := s.reader
-	orders, _, err := first(ctx, s.servers.waves(), func(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	denied := sync.OnceFunc(func() { time.AfterFunc(hedgeDelay, cancel) })
+	orders, _, err := first(asking, s.servers.wavesFrom(2), func(ctx context.Context, c server) (orders trust.SignedTakedowns, err error) {
 		note, err := c.Takedowns(ctx)
-		if err != nil {
-			return trust.SignedTakedowns{}, err
+		if err == nil {
+			orders, err = verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
 		}
-		orders, err := verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
-		if err == nil && orders.Serial <= r.takedowns.known.Load().Serial {
+		if errors.Is(err, fail.ErrNotFound) || (err == nil && orders.Serial <= r.takedowns.known.Load().Serial) {
+			denied()
 			err = errors.New("it has no newer takedowns")
 		}
 		return orders, err
@@ -103,12 +110,19 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
 }
 
-// refusalOf names the file that an order is about, if it has a path.
-func refusalOf(file manifest.Item, order error) error {
-	if file.Path == "" {
-		return order
+// CheckOrders refuses a file against which an order is in force.
+func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
+	return s.takedowns(ctx).Check(file.Sum)
+}
+
+// ownStamp returns a file's stamp as it was before a symlink on its path raised it.
+func (s *Session) ownStamp(ctx context.Context, file manifest.Item) int64 {
+	tree := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}
+	resolved, _, _ := tree.Resolve(ctx, file.Path)
+	if _, entry, err := tree.Resolve(ctx, resolved); err == nil && entry.Same(file.Entry) {
+		return entry.Stamp
 	}
-	return fmt.Errorf("%q: %w", file.Path, order)
+	return file.Stamp
 }
 
 // unlessTakenDown runs a read of some files. If an order is in force against one,
@@ -117,7 +131,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	orders := s.takedowns(ctx)
 	for _, file := range files {
 		if err := orders.Check(file.Sum); err != nil {
-			return refusalOf(file, err)
+			return fmt.Errorf("%q: %w", file.Path, err)
 		}
 	}
 	cause := read()
@@ -127,7 +141,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	orders = s.takedowns(ctx)
 	for _, file := range files {
 		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
-			return refusalOf(file, err)
+			return fmt.Errorf("%q: %w", file.Path, err)
 		}
 	}
 	return cause

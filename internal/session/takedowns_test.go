@@ -1,0 +1,90 @@
+package session
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// erase leaves a server with no content to give.
+func erase(s *testrepo.Server) {
+	s.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+}
+
+func TestPrefetchLeavesATakenDownFileToItsRead(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		bad := testrepo.Binary(1, 3<<20)
+		repo.Publish(files{"good": "fine", "bad": bad})
+		repo.TakeDown(bad, false)
+		s := pin(t, open(t, repo), 1)
+		must(s, s.Prefetch(t.Context(), []string{"good"}))
+		must(s.Resolve(t.Context(), "bad"))
+		erase(repo.Origin)
+		if err := s.Prefetch(t.Context(), []string{"good", "bad"}); err != nil {
+			t.Errorf("the prefetch: %v", err)
+		}
+		if _, err := read(t, s, "bad"); !errors.Is(err, fail.ErrTakenDown) {
+			t.Errorf("the read: %v", err)
+		}
+	})
+}
+
+func TestAnErasedFileSaysSoThroughANewerSymlink(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"1.0/pkg": "bad"})
+		repo.TakeDown("bad", true)
+		repo.Publish(files{"stable": "-> 1.0"})
+		s := pin(t, open(t, repo), 2)
+		must(s.Resolve(t.Context(), "stable/pkg"))
+		erase(repo.Origin)
+		if _, err := read(t, s, "stable/pkg"); !errors.Is(err, fail.ErrTakenDown) {
+			t.Errorf("the read: %v", err)
+		}
+	})
+}
+
+func TestAFalseHintOfAnOrderCostsLittle(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		liar, honest := repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"f": "1"}, liar, honest)
+		liar.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			w.Header().Set(wire.HeaderTakedowns, "99")
+			on("/takedowns", hang)(w, r, honest)
+		})
+		s := pin(t, open(t, repo, liar, honest), 1)
+		start := time.Now()
+		wantFile(t, s, "f", "1")
+		if took := time.Since(start); took > 2*hedgeDelay {
+			t.Errorf("the read took %v", took)
+		}
+	})
+}
+
+func TestAnOrderThatIsSlowToComeIsWaitedFor(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"f": "bad"})
+		r := open(t, repo)
+		s := pin(t, r, 1, "f")
+		wantFile(t, s, "f", "bad")
+		repo.TakeDown("bad", false)
+		repo.Origin.Break(on("/takedowns", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(askTimeout / 2)
+			honest.ServeHTTP(w, r)
+		}))
+		pin(t, r, 1)
+		if _, err := read(t, s, "f"); !errors.Is(err, fail.ErrTakenDown) {
+			t.Errorf("the read: %v", err)
+		}
+	})
+}

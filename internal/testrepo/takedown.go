@@ -1,0 +1,16 @@
+package testrepo
+
+import (
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// TakeDown posts one order, against a file's content, on the origin and these mirrors.
+// They erase nothing, like servers that have yet to comply.
+func (r *Repo) TakeDown(content string, lifted bool, mirrors ...*Server) {
+	order := trust.Order{ID: 1, File: object.Sum([]byte(content)), Reason: "bad", Stamp: r.Head.Stamp, Lifted: lifted}
+	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, 1), Orders: []trust.Order{order}}))
+	for _, s := range append(mirrors, r.Origin) {
+		check(s.board.PostTakedowns(signed.Note))
+	}
+}
