@@ -35,6 +35,8 @@ type Ref struct {
 	Size uint64
 	// Stamp is that of the entry that made the reference, or 0 for a link.
 	Stamp int64
+	// File is the SHA-256 of the file whose entry made the reference, or else zero.
+	File object.ID
 }
 
 // Refs yields the objects that the node points to, in order, repeats included.
@@ -56,7 +58,7 @@ func (n *Node) Refs() iter.Seq[Ref] {
 // Ref returns the object that holds the entry's content, if it has any.
 func (e *Entry) Ref() (Ref, bool) {
 	if !e.Tree.IsZero() {
-		return Ref{ID: e.Tree, Node: true, Size: e.Size, Stamp: e.Stamp}, true
+		return Ref{ID: e.Tree, Node: true, Size: e.Size, Stamp: e.Stamp, File: e.Sum}, true
 	}
-	return Ref{ID: e.Sum, Size: e.Size, Stamp: e.Stamp}, e.Kind == File && e.Size > 0
+	return Ref{ID: e.Sum, Size: e.Size, Stamp: e.Stamp, File: e.Sum}, e.Kind == File && e.Size > 0
 }
