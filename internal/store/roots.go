@@ -234,10 +234,13 @@ const cachedVersions = 32
 
 func versionKey(version uint64) string { return versionPrefix + strconv.FormatUint(version, 10) }
 
-// Expire durably ends a version. What only it used is freed as soon as its
-// readers are gone. From then on it counts as expired, and so does every lower
-// version that the store does not hold.
-func (s *Store) Expire(version uint64) error {
+// Expire durably ends versions, at the cost of one. What only they used is freed as
+// soon as their readers are gone. From then on they count as expired, and so does
+// every lower version that the store does not hold.
+func (s *Store) Expire(versions ...uint64) error {
+	if len(versions) == 0 {
+		return nil
+	}
 	if err := s.beginChange(); err != nil {
 		return err
 	}
@@ -245,26 +248,31 @@ func (s *Store) Expire(version uint64) error {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	r := &s.roots
-	if version > r.expired {
-		if err := s.writeCatalog(s.catalog.Set, expiredKey, strconv.AppendUint(nil, version, 10)); err != nil {
+	if highest := slices.Max(versions); highest > r.expired {
+		if err := s.writeCatalog(s.catalog.Set, expiredKey, strconv.AppendUint(nil, highest, 10)); err != nil {
 			return err
 		}
 		r.Lock()
-		r.expired = version
+		r.expired = highest
 		r.Unlock()
 	}
-	i, exists := r.find(version)
-	if !exists {
-		return nil
+	deletions := map[string][]byte{}
+	for _, version := range versions {
+		if _, exists := r.find(version); exists {
+			deletions[versionKey(version)] = nil
+		}
 	}
-	if err := s.writeCatalog(s.catalog.Set, versionKey(version), nil); err != nil {
+	if err := s.writeCatalogAll(deletions); err != nil || len(deletions) == 0 {
 		return err
 	}
-	tree := r.versions[i].Tree
 	r.Lock()
-	r.versions = slices.Delete(r.versions, i, i+1)
-	r.freeing = append(r.freeing, version)
-	s.unholdLocked(tree) // in the same step, so that a collection which sees it listed can free it
+	for _, version := range versions {
+		if i, exists := r.find(version); exists {
+			s.unholdLocked(r.versions[i].Tree) // in the same step, so that a collection which sees it listed can free it
+			r.versions = slices.Delete(r.versions, i, i+1)
+			r.freeing = append(r.freeing, version)
+		}
+	}
 	r.Unlock()
 	s.wakeMaintenance()
 	signal(s.urgent)

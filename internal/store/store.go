@@ -51,6 +51,10 @@ var (
 	ErrFull = errors.New("no room in the store")
 	// ErrNotHeld is a version that this store does not have and has not seen expire.
 	ErrNotHeld = fail.As(fail.ErrUnavailable, "version not held")
+	// ErrIndexDamaged is the read that finds the index unusable, which is then rebuilt.
+	ErrIndexDamaged = index.ErrDamaged
+	// ErrRebuilding is any use of the index until that has succeeded.
+	ErrRebuilding = fail.As(fail.ErrUnavailable, "the store is rebuilding its index")
 	// ErrClosed is any use of a store after Close.
 	ErrClosed = fail.As(fail.ErrUnavailable, "the store is closed")
 )
@@ -257,7 +261,7 @@ func (s *Store) usable() error {
 	case s.closed.Load():
 		return ErrClosed
 	case s.rebuilding.Load():
-		return fail.As(fail.ErrUnavailable, "the store is rebuilding its index")
+		return ErrRebuilding
 	}
 	return nil
 }
