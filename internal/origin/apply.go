@@ -93,6 +93,9 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 	}
 	if slices.ContainsFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) }) {
 		refusal, _ := control.Describe(err)
+		if len(refusal.Conflicts) > 0 {
+			refusal.Message = "" // it repeats the paths, and a log entry has no room for both
+		}
 		verdict.Refusal = &refusal
 		return verdict, nil
 	}

@@ -114,6 +114,9 @@ func (g *gateway) propose(command state.Command) state.Result {
 		return state.Result{Err: err}
 	}
 	result, err := g.raft.Propose(g.running, data)
+	if errors.Is(err, fail.ErrUsage) { // no node would take it
+		return state.Result{Err: err}
+	}
 	if err != nil {
 		return state.Result{Err: g.redirect(err)}
 	}

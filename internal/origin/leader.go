@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -144,13 +143,7 @@ func (l *leadership) tryInitialize(ctx context.Context) error {
 // awaitUpgrade notes in the log when every member can read its second format. The
 // permanent record is archived only from then on.
 func (l *leadership) awaitUpgrade(ctx context.Context) {
-	silent := func(m memberAnswer) bool { return !m.answered }
-	for ctx.Err() == nil && !l.replica.upgraded() {
-		if !slices.ContainsFunc(l.probe.askAll(ctx), silent) {
-			if err := l.gateway.propose(state.Command{Upgrade: true}).Err; err == nil {
-				continue
-			}
-		}
+	for ctx.Err() == nil && l.gateway.requireUpgraded(ctx, l.probe) != nil {
 		delay.For(ctx, announceEvery)
 	}
 }

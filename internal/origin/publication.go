@@ -69,7 +69,8 @@ func (p *publication) earlierResult() (state.Result, bool) {
 }
 
 // prepare checks the files' hashes. Meanwhile it builds the tree on the present
-// head, and has that made durable on this node and on a majority.
+// head, and has that made durable on this node and on a majority. Unless the verdict
+// is a refusal, every change has then arrived and passed the check.
 func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	if p.Revert == 0 { // a revert's files were checked when they were first published
@@ -119,8 +120,7 @@ func (p *publication) fetchMissing(ctx context.Context) bool {
 	return p.replica.fetcher.InterruptedUpload(ctx, p.members, verdict.Next.Tree, p.newBytes) == nil
 }
 
-// commit proposes the verdict. If another publish or a takedown has come first, it decides
-// afresh on the new head. That remakes the manifests, but checks and sends no content again.
+// commit proposes the verdict, as of the head at its turn.
 func (p *publication) commit(ctx context.Context, verdict state.Publish) state.Result {
 	unlock, err := p.gateway.lockHead(ctx)
 	if err != nil {
@@ -128,25 +128,41 @@ func (p *publication) commit(ctx context.Context, verdict state.Publish) state.R
 	}
 	defer unlock()
 	for {
-		head := p.replica.head()
-		stale := head.Version != verdict.Head || p.replica.takedowns().Serial != verdict.Takedowns
-		if stale {
-			if result, decided := p.earlierResult(); decided { // a retry overtook its original
-				return result
-			}
-			verdict, err = p.decide(ctx, head)
-			if err != nil {
-				return state.Result{Err: err}
-			}
-			if err := p.pin(verdict); err != nil {
-				return state.Result{Err: err}
-			}
+		if result, decided := p.earlierResult(); decided { // a retry or a settle overtook it
+			return result
+		}
+		verdict, err = p.refresh(ctx, verdict)
+		if err != nil {
+			return state.Result{Err: err}
 		}
 		result := p.gateway.propose(state.Command{By: p.by, Publish: &verdict})
 		if !errors.Is(result.Err, state.ErrStale) {
 			return result
 		}
 	}
+}
+
+// refresh decides afresh if another publish or a takedown has come first. That remakes
+// the manifests, but checks and sends no content again.
+//
+// A refusal stands, since it was right at a moment during the call. It must not be decided
+// again: its changes may be unchecked, or still arriving while the head is locked.
+func (p *publication) refresh(ctx context.Context, verdict state.Publish) (state.Publish, error) {
+	head := p.replica.head()
+	orders := p.replica.takedowns().Serial
+	if verdict.Head == head.Version && verdict.Takedowns == orders {
+		return verdict, nil
+	}
+	if verdict.Refusal != nil {
+		verdict.Head = head.Version
+		verdict.Takedowns = orders
+		return verdict, ctx.Err() // a node that has lost the lead may have judged by an old head
+	}
+	verdict, err := p.decide(ctx, head)
+	if err != nil {
+		return verdict, err
+	}
+	return verdict, p.pin(verdict)
 }
 
 // pin makes the verdict's tree durable on this node, and keeps it until the publish ends.

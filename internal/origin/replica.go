@@ -124,7 +124,16 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 		return nil, err
 	}
 	var result state.Result
-	r.change(index, func() { result = r.state.ApplyAt(index, command) })
+	r.change(index, func() {
+		head := r.state.Head().Version
+		segments := r.state.Record.Segments
+		result = r.state.ApplyAt(index, command)
+		// The tree of an entry that was refused, stale or repeated is soon freed.
+		adopted := r.state.Head().Version != head || r.state.Record.Segments != segments
+		if !adopted && !command.Tree().IsZero() {
+			r.noteExpired(index)
+		}
+	})
 	return result, nil
 }
 
@@ -177,6 +186,7 @@ func (r *replica) trackEntries(index uint64, made []trust.SignedRoot, expired []
 }
 
 // noteExpired says that the tree of the entry at a log index is no longer kept.
+// A follower that lacks that entry could never fetch for it, and must get a snapshot.
 func (r *replica) noteExpired(index uint64) {
 	r.expiredThrough.Store(max(index, r.expiredThrough.Load()))
 	select {
@@ -224,12 +234,8 @@ func (r *replica) reconcile() (err error) {
 		extra = append(extra, missed) // so that versions which this node never held are known to be gone
 	}
 	keepFrom := min(head.Version, r.board.State().Whole)
-	for _, version := range extra { // on a full disk too: this makes room
-		if version < keepFrom {
-			err = errors.Join(err, r.expire(version))
-		}
-	}
-	return err
+	extra = slices.DeleteFunc(extra, func(version uint64) bool { return version >= keepFrom })
+	return errors.Join(err, r.expire(extra...)) // on a full disk too: this makes room
 }
 
 // beginPatch has a patch made to a version that is about to be announced.
@@ -252,15 +258,17 @@ func (r *replica) enforceTakedowns(ctx context.Context) {
 // lingerFor is longer than a snapshot takes to be replaced, and the new one to be sent.
 const lingerFor = 5 * time.Second
 
-// expire ends a version. Its objects linger while a peer catches up: snapshots
+// expire ends versions. Their objects linger while a peer catches up: snapshots
 // are up to a second old, so under steady expiry each could name one that is gone.
-func (r *replica) expire(version uint64) error {
+func (r *replica) expire(versions ...uint64) error {
 	if r.peers.AnyCatchingUp() {
-		if _, release, err := r.store.Acquire(version); err == nil {
-			time.AfterFunc(lingerFor, release)
+		for _, version := range versions {
+			if _, release, err := r.store.Acquire(version); err == nil {
+				time.AfterFunc(lingerFor, release)
+			}
 		}
 	}
-	return r.store.Expire(version)
+	return r.store.Expire(versions...)
 }
 
 // commit adds versions to the store, with one sync for them all.

@@ -31,6 +31,9 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	if err := s.probe.refuseOldMembers(ctx); err != nil {
 		return trust.Order{}, err
 	}
+	if err := s.gateway.requireUpgraded(ctx, s.probe); err != nil {
+		return trust.Order{}, err
+	}
 	file, err := s.findFile(ctx, string(request.Path), request.Version)
 	if err != nil {
 		return trust.Order{}, err
