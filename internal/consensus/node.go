@@ -21,7 +21,6 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	keepEntries  = 1024
-	leaveTimeout = 2 * time.Second // in case the disk hangs
 )
 
 // A Node is one running member. Its methods may be called concurrently.
@@ -108,20 +107,6 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 		n.publishStatus()
 	}
 	return err
-}
-
-// Leave prepares a planned stop: the node makes no more promises, and tells its
-// peers how it leaves its disk. If they can't go on without it, they can then
-// prove it after a reboot. Leave needs the Handler to be served, takes a round
-// trip or at worst leaveTimeout, and must be followed by Close.
-func (n *Node) Leave() {
-	told := make(chan struct{})
-	n.do(func(r *replica.Replica) { r.Leave(func() { close(told) }) })
-	select {
-	case <-told:
-	case <-n.ctx.Done():
-	case <-time.After(leaveTimeout):
-	}
 }
 
 // Vouch takes the admin's word that this node's disk has not been replaced or

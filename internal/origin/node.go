@@ -121,8 +121,6 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 
-	ctx, stop := afterLeaving(ctx, raft)
-	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, c, host.Dir, r, raft)
 	defer n.background.Wait()
@@ -231,20 +229,6 @@ func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
 		cfg.Members = append(cfg.Members, peer.ToLog(m))
 	}
 	return cfg
-}
-
-// afterLeaving returns a context that ends when ctx does, but in a planned stop
-// not until the node has told its peers. A stop is planned if ctx was simply
-// cancelled, as by a signal, and not ended by a failure.
-func afterLeaving(ctx context.Context, raft *consensus.Node) (context.Context, context.CancelFunc) {
-	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		if errors.Is(context.Cause(ctx), context.Canceled) {
-			raft.Leave()
-		}
-		cancel()
-	})
-	return later, cancel
 }
 
 // every calls work now and then at intervals, until ctx ends.

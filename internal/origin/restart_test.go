@@ -121,7 +121,7 @@ func TestNodesThatCanTellTheirDisksAreOldUseNoNumberAgain(t *testing.T) {
 	}
 }
 
-func TestPlannedRebootsResumeWithOneNodeDead(t *testing.T) {
+func TestPlannedRebootsWithOneNodeDeadResumeAfterAVouch(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Nodes[2].Stop()
 		for _, n := range c.Nodes[:2] {
@@ -130,6 +130,8 @@ func TestPlannedRebootsResumeWithOneNodeDead(t *testing.T) {
 			n.Reboot()
 			time.Sleep(time.Minute)
 			n.Start()
+			awaitProblem(t, n, "slipway member vouch "+n.Address)
+			check(t, c.Admin.Vouch(t.Context(), n.Address))
 			version := c.Publish(files{"after": n.Address})
 			wantFiles(t, n, version, files{"before": n.Address, "after": n.Address})
 		}

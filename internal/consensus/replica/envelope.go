@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -10,18 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// An Envelope is all that passes between nodes. One with no Message or Notice is a
+// An Envelope is all that passes between nodes. One with no Message is a
 // greeting, which every node sends to every other at each tick.
 type Envelope struct {
 	Header
 	Addr    string // the sender's, for a receiver whose log doesn't name it yet
 	Message *pb.Message
-	Notice  *Notice // in place of a Message
 }
-
-// noticeType is the type of the message that carries a Notice, as JSON in its
-// context. Raft never sends that type, and release 0.3.0 ignores it.
-const noticeType = pb.MsgUnreachable
 
 // A Header says which boots an envelope is between, and how its sender stands.
 type Header struct {
@@ -44,9 +38,6 @@ type Header struct {
 func (e Envelope) Append(dst []byte) []byte {
 	dst = value(binary.Append(dst, binary.LittleEndian, e.Header))
 	dst = appendField(dst, []byte(e.Addr))
-	if e.Notice != nil {
-		e.Message = &pb.Message{Type: noticeType.Enum(), From: &e.From, Context: value(json.Marshal(e.Notice))}
-	}
 	if e.Message == nil {
 		return dst
 	}
@@ -74,12 +65,6 @@ func ParseEnvelope(b []byte) (Envelope, error) {
 	}
 	if e.Message.GetFrom() != e.From {
 		return e, errors.New("envelope and message name different senders")
-	}
-	if e.Message.GetType() == noticeType {
-		if err := json.Unmarshal(e.Message.Context, &e.Notice); err != nil {
-			return e, fmt.Errorf("envelope notice: %w", err)
-		}
-		e.Message = nil
 	}
 	return e, nil
 }

@@ -9,8 +9,6 @@ type Mark struct {
 	// under way. Between writes they are equal.
 	From Position `json:"from"`
 	To   Position `json:"to"`
-	// Witnesses, if there are any, hold a copy of the mark. See witness.go.
-	Witnesses []uint64 `json:"witnesses,omitempty"`
 	// Void is set when a start finds the log behind the mark. From then on the
 	// mark proves nothing. It only records how long the log used to be.
 	Void bool `json:"void,omitempty"`
@@ -21,8 +19,6 @@ type Mark struct {
 type Evidence struct {
 	// Marked says that the disk matches a valid mark.
 	Marked bool
-	// Witnesses are those of that mark.
-	Witnesses []uint64
 	// Altered says that the disk is not as the node left it.
 	Altered bool
 	// Former is the end that the log used to have, if it is now behind that.
@@ -36,7 +32,7 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 	at := disk.Position()
 	same := at.LastIndex > 0 && (at == m.From || at == m.To)
 	if same && !m.Void {
-		return Evidence{Marked: true, Witnesses: m.Witnesses}, &m
+		return Evidence{Marked: true}, &m
 	}
 
 	// A write may shorten the log, so only the lesser of the two ends is certain.

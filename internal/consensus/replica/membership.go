@@ -88,7 +88,7 @@ func (ms membership) with(s member) []member {
 func (ms membership) after(e *pb.Entry) membership {
 	id, boot, namesBoot := parseBootEntry(e)
 	switch {
-	case isMembershipChange(e):
+	case e.GetType() == pb.EntryConfChange:
 		var change pb.ConfChange
 		must(proto.Unmarshal(e.Data, &change))
 		next := membership{Boots: ms.Boots}

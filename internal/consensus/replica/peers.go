@@ -23,14 +23,10 @@ type peer struct {
 	challenge uint64
 
 	// The rest is about the boot that was accepted last.
-	boot         uint64    // zero until there is one
-	heard        int64     // when
-	last         Header    // the latest that it sent
-	proven       bool      // once true, it stays so
-	disconnected bool      // its stream has closed since it was last heard
-	farewell     *Farewell // if it has been stopped on purpose
-	testimony    *Farewell // what this node can tell it of its previous boot
-	testified    *Farewell // what it has told this node of this node's previous boot
+	boot   uint64 // zero until there is one
+	heard  int64  // when
+	last   Header // the latest that it sent
+	proven bool   // once true, it stays so
 }
 
 func (r *Replica) peer(id uint64) *peer {
@@ -53,7 +49,7 @@ func (r *Replica) addPeer(id uint64) *peer {
 }
 
 func (r *Replica) reachable(p *peer) bool {
-	return p.boot != 0 && p.farewell == nil && r.now-p.heard <= silenceTicks
+	return p.boot != 0 && r.now-p.heard <= silenceTicks
 }
 
 // locate finds a node's address. The operator's list comes first, so that a
@@ -100,7 +96,6 @@ func (r *Replica) admit(e Envelope) *peer {
 	p.heard = r.now
 	p.last = e.Header
 	p.proven = p.proven || e.Proven
-	p.disconnected = false
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}
@@ -109,7 +104,7 @@ func (r *Replica) admit(e Envelope) *peer {
 
 // acceptBoot forgets all that the peer's previous boot said or was owed.
 func (r *Replica) acceptBoot(p *peer, boot uint64) {
-	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1, testimony: r.testimonyFor(p, boot)}
+	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1}
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}
@@ -122,23 +117,14 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 // Disconnected reports that a peer's stream has ended, as it does at once when
 // its process dies. It only hastens an election; a false alarm does no harm.
 func (r *Replica) Disconnected(id uint64) {
-	if p := r.peer(id); p != nil {
-		p.disconnected = true
-	}
 	r.suspect(id, "its connection closed")
 	r.advance()
 }
 
 func (r *Replica) greetPeers() {
-	if r.departure != nil {
-		return
-	}
 	for _, p := range r.peers {
 		if !r.membership.isRemoved(p.id) && (r.expected(p.id) || r.reachable(p)) {
 			r.host.Send(r.locate(p.id), r.envelope(p, p.boot, nil))
-		}
-		if p.testimony != nil && !p.proven {
-			r.notify(p, Notice{Testimony: p.testimony})
 		}
 	}
 }
@@ -155,7 +141,7 @@ func (r *Replica) isListed(id uint64) bool {
 
 // send addresses m to the boot that it was made for.
 func (r *Replica) send(to *peer, boot uint64, m *pb.Message) {
-	if boot != 0 && boot == to.boot && r.departure == nil {
+	if boot != 0 && boot == to.boot {
 		r.host.Send(r.locate(to.id), r.envelope(to, boot, m))
 	}
 }

@@ -20,9 +20,9 @@ var ErrLost = errors.New("no member has its objects")
 // show two things, in either order:
 //
 //   - Its log is current: it holds every promise of earlier boots that can still
-//     matter. Any one of these shows it: a matching mark; the testimony of the
-//     witnesses of a planned stop; the admin's word; or applying an entry that
-//     names this boot, since that entry was committed after all those promises.
+//     matter. Any one of these shows it: a matching mark; the admin's word; or
+//     applying an entry that names this boot, since that entry was committed after
+//     all those promises.
 //   - Its store is whole: it holds the objects of the entries in that log, and of
 //     every retained version. Nothing is taken on trust here, since a store can be
 //     lost apart from its log. The check costs little if nothing is missing.

@@ -4,15 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
-
-// stopAndWait makes a planned stop, whose disk becomes the node's last backup.
-func (n *node) stopAndWait() {
-	n.stop(func() {})
-	n.await(2*second, "a planned stop", func() bool { return n.replica == nil })
-}
 
 func (n *node) restoreLastBackup() {
 	n.reboot()
@@ -81,124 +73,66 @@ func TestAnEntryWhoseOnlyCopyIsLostBlocksNobody(t *testing.T) {
 	})
 }
 
-func TestPlannedRebootsResumeWithABareMajority(t *testing.T) {
+func TestPlannedRebootsAtABareMajorityResumeAfterAVouch(t *testing.T) {
 	forSizes(t, func(w *world) {
 		alive, _ := w.loseMinority()
 		for _, n := range slices.Concat(alive, alive) {
-			n.stopAndWait()
+			n.stop()
 			n.reboot()
 			w.wait(w.upTo(60 * second))
 			n.start()
+			w.expectUnproven(n)
+			if got := n.replica.Status().Vouchable; !slices.Equal(got, []Member{n.Member}) {
+				violated("the status offers a vouch for %v", got)
+			}
+			n.vouch()
 			w.commit(5 * second)
 		}
 	})
 }
 
 func TestPlannedStopsKeepTheirMarks(t *testing.T) {
-	run(t, 3, false, func(w *world) {
-		n := w.found()
-		for _, each := range n { // the whole cluster: any majority may come back
-			each.stopAndWait()
-		}
-		n[0].start()
-		n[1].start()
-		w.commit(5 * second)
-
-		n[0].stopAndWait() // its witness restarts too
-		n[1].stopAndWait()
-		n[0].start()
-		n[1].start()
-		w.commit(5 * second)
-	})
-}
-
-func TestWitnessesDoNotProveAnotherDisk(t *testing.T) {
 	forSizes(t, func(w *world) {
-		alive, _ := w.loseMinority()
-		n := alive[1]
-		n.backUp()
-		older := n.backups[0]
-		w.commit(second)
-		n.stopAndWait()
-		n.reboot()
-		n.rollBack(older)
-		n.start()
-		w.expectUnproven(n)
-		w.heal(5 * second)
-	})
-}
-
-// stopBeforeAWitness leaves one node of three running, as the witness of another.
-func (w *world) stopBeforeAWitness() (stopped, witness, absent *node) {
-	alive, dead := w.loseMinority()
-	alive[1].stopAndWait()
-	return alive[1], alive[0], dead[0]
-}
-
-func TestAWitnessTestifiesOnce(t *testing.T) {
-	run(t, 3, false, func(w *world) {
-		n, witness, absent := w.stopBeforeAWitness()
-		n.reboot()
-		n.start()
-		w.await(5*second, "its proof", n.replica.proven)
-
-		w.isolate(witness)
-		absent.start()
-		w.commit(10 * second)
-		absent.crash()
-		n.restoreLastBackup()
-		clear(w.cut)
-		w.expectUnproven(n)
-		w.heal(5 * second)
-	})
-}
-
-// The node's own mark must not prove it behind its witness's back.
-func TestAWitnessThatIsCutOffStaysRight(t *testing.T) {
-	run(t, 3, false, func(w *world) {
-		n, witness, absent := w.stopBeforeAWitness()
-		w.isolate(witness)
-		n.start()
-		absent.start()
-		w.expectUnproven(n)
-		w.heal(5 * second)
-	})
-}
-
-// Of five nodes, the log can prove a boot that neither witness has heard.
-func TestAWitnessThatHoldsALaterProofIsSilent(t *testing.T) {
-	run(t, 5, false, func(w *world) {
-		alive, dead := w.loseMinority()
-		n, witnesses := alive[2], alive[:2]
-		n.stopAndWait()
-		n.reboot()
-		w.isolate(n, dead[0], dead[1])
-		dead[0].start()
-		dead[1].start()
-		for _, a := range witnesses {
-			for _, b := range dead {
-				delete(w.cut, [2]uint64{a.ID, b.ID})
-				delete(w.cut, [2]uint64{b.ID, a.ID})
+		nodes := w.found()
+		for _, n := range nodes {
+			n.stop()
+			if n == nodes[0] {
+				w.commit(5 * second)
 			}
+			w.wait(w.upTo(20 * second))
 		}
-		w.wait(3 * second) // the leader's term ends if it must
-		w.commit(10 * second)
-		w.wait(second)
-		w.withhold(func(from, _ *node, kind pb.MessageType) bool { return kind == pb.MsgPreVote && from != dead[0] })
-		w.leader().call(w.leader().replica, w.leader().replica.Yield)
-		w.await(20*second, "an outsider to lead", func() bool { return w.leader() == dead[0] })
-		n.start()
-		w.await(5*second, "its proof", n.replica.proven)
-
-		w.isolate(witnesses...)
+		for _, n := range nodes[:majorityOf(len(nodes))] {
+			n.start()
+		}
 		w.commit(5 * second)
-		dead[0].crash()
-		dead[1].crash()
-		n.restoreLastBackup()
-		w.calm()
-		w.expectUnproven(n)
-		w.heal(10 * second)
 	})
+}
+
+// A node that saw another stop, and has been cut off since, knows nothing of
+// what that one went on to promise.
+func TestANodeThatWasCutOffProvesNoOldDisk(t *testing.T) {
+	for _, proof := range []string{"mark", "vouch"} {
+		t.Run(proof, func(t *testing.T) {
+			run(t, 3, true, func(w *world) {
+				alive, dead := w.loseMinority()
+				cutOff, n, absent := alive[0], alive[1], dead[0]
+				n.stop()
+				w.isolate(cutOff)
+				if proof == "vouch" {
+					n.reboot()
+				}
+				n.start()
+				n.vouch()
+				absent.start()
+				w.commit(10 * second)
+				absent.crash()
+				n.restoreLastBackup()
+				clear(w.cut)
+				w.expectUnproven(n)
+				w.heal(5 * second)
+			})
+		})
+	}
 }
 
 func TestAVouchEndsTheWaitAfterAPowerCut(t *testing.T) {

@@ -73,8 +73,6 @@ func (r *Replica) Propose(data []byte, done func(result any, err error)) error {
 
 func (r *Replica) mayPropose() error {
 	switch {
-	case r.departure != nil:
-		return &NotLeaderError{}
 	case r.leaderState == nil && r.leader != 0:
 		return &NotLeaderError{Leader: r.locate(r.leader)}
 	case r.localError() != nil:

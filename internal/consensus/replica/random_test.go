@@ -68,8 +68,8 @@ func TestRandomHistories(t *testing.T) {
 	}
 }
 
-// Witnesses are taken only while the cluster has a bare majority, and the general
-// histories seldom stay there long enough for a stale one to do harm.
+// A false proof does harm only while the cluster has a bare majority, and the
+// general histories seldom stay there long enough.
 func TestRandomHistoriesAtABareMajority(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -110,7 +110,7 @@ func plannedStops(w *world) {
 		n.start()
 		w.wait(w.upTo(6 * time.Second))
 		if w.chance(0.5) {
-			n.stopAndWait()
+			n.stop()
 			lastStop[n] = n.backups[len(n.backups)-1]
 		}
 	}
@@ -277,12 +277,11 @@ func (w *world) fault(minority int) {
 	case roll >= 112:
 		n.vouch()
 	case roll >= 100:
-		n.stop(func() {
-			if w.chance(0.6) {
-				n.reboot()
-			}
-			restart(n)
-		})
+		n.stop()
+		if w.chance(0.6) {
+			n.reboot()
+		}
+		restart(n)
 	case roll < 8:
 		n.crash()
 		restart(n)

@@ -70,7 +70,6 @@ type Replica struct {
 	replayGoal uint64
 
 	proof       proof
-	departure   *departure // nil until Leave is called
 	election    election
 	leaderState *leaderState // nil unless this node leads
 	gate        gate
@@ -99,7 +98,7 @@ func New(cfg Config, host Host) (*Replica, error) {
 	r.proof = newProof(cfg.Disk, cfg.Evidence)
 	if cfg.Marked {
 		r.proof.marked = true
-		r.proof.logCurrent = len(cfg.Witnesses) == 0
+		r.proof.logCurrent = true
 	}
 	if snapshot := cfg.Disk.Snapshot; snapshot != nil {
 		if _, _, err := decodeSnapshot(snapshot); err != nil {
@@ -141,10 +140,6 @@ func New(cfg Config, host Host) (*Replica, error) {
 // Tick advances the replica's time.
 func (r *Replica) Tick() {
 	r.now++
-	if r.departure != nil {
-		r.sayFarewell()
-		return
-	}
 	if r.leaderState != nil {
 		r.tickLeader()
 	} else {
@@ -157,17 +152,8 @@ func (r *Replica) Tick() {
 
 // Receive takes an envelope from an authenticated peer.
 func (r *Replica) Receive(e Envelope) {
-	if r.departure != nil {
-		r.receiveWhileLeaving(e)
-		return
-	}
 	p := r.admit(e)
-	switch {
-	case p == nil:
-	case e.Notice != nil:
-		r.takeNotice(p, *e.Notice)
-	case e.Message != nil:
-		r.noteAccepted(p) // greetings are sent to any boot, but messages are not
+	if p != nil && e.Message != nil {
 		r.route(p, e.Proven, e.Message)
 	}
 	r.advance()
@@ -265,10 +251,6 @@ func (r *Replica) changeRole() {
 
 // advance starts whatever work has become possible. Every entry point ends with it.
 func (r *Replica) advance() {
-	if r.departure != nil {
-		r.runDeparture()
-		return
-	}
 	r.drain()
 	for again := true; again; {
 		again = r.runMachine() || r.proposeUpkeep() || r.campaignAlone()

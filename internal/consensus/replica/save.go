@@ -12,10 +12,9 @@ import (
 // {From, To}, then writes, then sets it to {To, To}.
 type Write struct {
 	Image
-	Whole     bool // Image replaces what the disk holds, atomically; otherwise it is added
-	Marked    bool
-	From, To  Position // the disk's, before and after
-	Witnesses []uint64 // for the mark
+	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
+	Marked   bool
+	From, To Position // the disk's, before and after
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -123,9 +122,6 @@ func (r *Replica) runDisk() {
 		}
 		d.saved = w.To
 		d.commit = w.Commit
-		if r.departure != nil {
-			return
-		}
 		r.deliver(replies)
 		if w.Marked && !r.proof.marked {
 			r.proof.marked = true
@@ -138,12 +134,11 @@ func (r *Replica) runDisk() {
 func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
-		Image:     Image{HardState: r.hard},
-		Whole:     r.disk.rewrite,
-		Marked:    r.proof.marked || r.proof.logCurrent,
-		From:      r.disk.saved,
-		To:        Position{Term: r.hard.Term, Vote: r.hard.Vote, LastIndex: end.Index, LastTerm: end.Term},
-		Witnesses: r.proof.evidence.Witnesses,
+		Image:  Image{HardState: r.hard},
+		Whole:  r.disk.rewrite,
+		Marked: r.proof.marked || r.proof.logCurrent,
+		From:   r.disk.saved,
+		To:     Position{Term: r.hard.Term, Vote: r.hard.Vote, LastIndex: end.Index, LastTerm: end.Term},
 	}
 	if w.Whole {
 		snapshot := value(r.log.Snapshot())

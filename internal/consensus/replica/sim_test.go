@@ -2,7 +2,6 @@ package replica
 
 import (
 	"container/heap"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -160,10 +159,6 @@ func (w *world) deliver(to uint64, e Envelope) {
 		w.logf("%d>%d %v term %d index %d+%d commit %d reject %t proven %t",
 			e.From, to, m.GetType(), m.GetTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject(), e.Proven)
 	}
-	if e.Notice != nil {
-		e = value(ParseEnvelope(e.Append(nil)))
-		w.logf("%d>%d notice %s", e.From, to, value(json.Marshal(e.Notice)))
-	}
 	n.call(n.replica, func() { n.replica.Receive(e) })
 }
 
@@ -186,9 +181,6 @@ func (w *world) calm() {
 	for _, n := range w.nodes {
 		n.troubles = troubles{}
 		n.resume()
-		if n.replica != nil && n.replica.departure != nil {
-			n.crash() // so that it can be started again
-		}
 	}
 }
 

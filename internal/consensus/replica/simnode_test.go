@@ -139,29 +139,15 @@ func (n *node) crash() {
 	n.stops++
 }
 
-// stop ends the process on purpose, and then calls then. It backs the disk up, as
-// an operator might: no backup is more dangerous to a witness than that one.
-func (n *node) stop(then func()) {
-	r := n.replica
-	n.call(r, func() {
-		n.logf("stop %d", n.ID)
-		r.Leave(func() {
-			n.soon(0, func() {
-				n.crash()
-				n.backUp()
-				then()
-			})
-		})
-	})
+// stop ends the process on purpose, and backs the disk up as an operator might.
+func (n *node) stop() {
+	n.crash()
+	n.backUp()
 }
 
-// vouch is an honest admin: the disk was not rolled back, and no node that is
-// cut off is still running as a witness of its last stop.
+// vouch is an honest admin: the disk was not rolled back.
 func (n *node) vouch() {
-	witnessed := slices.ContainsFunc(n.nodes, func(o *node) bool {
-		return o.replica != nil && o.replica.peer(n.ID) != nil && o.replica.peer(n.ID).farewell != nil
-	})
-	if n.replica == nil || n.paused || n.rolledBack || witnessed {
+	if n.replica == nil || n.paused || n.rolledBack {
 		return
 	}
 	n.logf("vouch for %d", n.ID)
@@ -243,7 +229,7 @@ func (n *node) Save(w Write, done func(error)) {
 		}
 	}
 	if w.Marked {
-		n.mark = &Mark{From: w.From, To: w.To, Witnesses: w.Witnesses}
+		n.mark = &Mark{From: w.From, To: w.To}
 	}
 	n.writing = &w
 	n.soon(2*time.Millisecond+n.slowDisk, func() {
@@ -262,7 +248,7 @@ func (n *node) Save(w Write, done func(error)) {
 		n.write(w)
 		n.synced = n.disk
 		if w.Marked {
-			n.mark = &Mark{From: w.To, To: w.To, Witnesses: w.Witnesses}
+			n.mark = &Mark{From: w.To, To: w.To}
 		}
 		done(nil)
 	})
