@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,22 +10,24 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/durable"
 )
 
-const (
-	markFormat      = "slipway mark 2" // a storedMark, as JSON
-	firstMarkFormat = "slipway mark 1" // only its two positions, in binary
-)
+const markFormat = "slipway mark 3" // a storedMark, as JSON
 
 // A markFile keeps a [replica.Mark] in memory-backed storage, where it outlives
 // the process but can't be rolled back with the disk. It is never synced, and
-// absence is always safe: what must never happen is that a stale mark stays.
+// absence is always safe: what must never happen is that a stale mark stays. So a
+// node has one mark on a machine, whichever folder it is started on.
 type markFile struct {
 	path        string
 	machineBoot string
-	file        *os.File // nil until the first set
+	lock        *flock.Flock
+	seal        seal // of the mark that was set last
 }
 
 type storedMark struct {
@@ -34,25 +35,46 @@ type storedMark struct {
 	// MachineBoot is the kernel's boot id. With it a mark ends at a reboot even
 	// if its directory is on a disk, and may have been rolled back with the log.
 	MachineBoot string `json:"machine_boot"`
+	Seal        seal   `json:"seal"`
 }
 
-// openMark finds the mark of one node and log directory.
+// A seal tells a mark from a copy that was put back in its place. It is an empty file
+// that lasts only until the mark is next set, and whose change time no copy keeps.
+type seal struct {
+	Name    string `json:"name"`
+	Changed int64  `json:"changed"` // in Unix nanoseconds
+}
+
+func readSeal(path string) (seal, error) {
+	var info unix.Stat_t
+	err := unix.Lstat(path, &info)
+	return seal{Name: filepath.Base(path), Changed: info.Ctim.Nano()}, err
+}
+
+// openMark finds and locks a node's mark.
 func openMark(cfg Config) (*markFile, error) {
 	dir, err := durable.MarkDir(cfg.MarkDir)
 	if err != nil {
 		return nil, err
 	}
-	logDir, err := filepath.Abs(cfg.Dir)
-	if err == nil {
-		logDir, err = filepath.EvalSymlinks(logDir)
-	}
-	if err != nil {
-		return nil, err
-	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", cfg.Cluster, cfg.ID, logDir))
-	name := fmt.Sprintf("node%d-%x.mark", cfg.ID, key[:12])
+	cluster := sha256.Sum256([]byte(cfg.Cluster))
+	path := filepath.Join(dir, fmt.Sprintf("node%d.%x.mark", cfg.ID, cluster[:12]))
 	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has it
-	return &markFile{path: filepath.Join(dir, name), machineBoot: string(bytes.TrimSpace(machineBoot))}, nil
+	m := &markFile{path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
+
+	old, hasOld := m.readOldMark(cfg) // before the lock file exists
+	if locked, err := m.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("node %d of %s is already running on this machine", cfg.ID, cfg.Cluster)
+	}
+	if hasOld {
+		err = m.set(old)
+	}
+	if err = errors.Join(err, m.retireOldMarks(cfg)); err != nil {
+		return nil, errors.Join(err, m.close())
+	}
+	return m, nil
 }
 
 // check compares the mark with the disk. Unless they match, it is of no more use as a proof.
@@ -65,53 +87,100 @@ func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
 	if keep == nil {
 		return evidence, m.erase()
 	}
-	return evidence, m.set(*keep)
+	err := m.set(*keep)
+	m.removeStraySeals()
+	return evidence, err
 }
 
 // read takes a mark that it can't read for none.
 func (m *markFile) read() (mark replica.Mark, found bool) {
-	data, _ := os.ReadFile(m.path)
-	format, rest, _ := cutRecord(data)
-	body, _, _ := cutRecord(rest)
-	switch string(format) {
-	case markFormat:
-		var stored storedMark
-		err := json.Unmarshal(body, &stored)
-		return stored.Mark, err == nil && stored.MachineBoot == m.machineBoot
-	case firstMarkFormat:
-		var positions [2]replica.Position
-		_, err := binary.Decode(body, binary.LittleEndian, &positions)
-		return replica.Mark{From: positions[0], To: positions[1]}, err == nil
+	format, body := readMarkRecords(m.path)
+	var stored storedMark
+	if format != markFormat || json.Unmarshal(body, &stored) != nil || stored.MachineBoot != m.machineBoot {
+		return mark, false
 	}
-	return mark, false
+	if actual, err := readSeal(m.beside(stored.Seal.Name)); err != nil || actual != stored.Seal {
+		stored.Void = true
+	}
+	return stored.Mark, true
+}
+
+func readMarkRecords(path string) (format string, body []byte) {
+	data, _ := os.ReadFile(path)
+	first, rest, _ := cutRecord(data)
+	body, _, _ = cutRecord(rest)
+	return string(first), body
 }
 
 // set replaces the mark, or failing that erases it.
 func (m *markFile) set(mark replica.Mark) error {
-	body, err := json.Marshal(storedMark{Mark: mark, MachineBoot: m.machineBoot})
-	if err == nil && m.file == nil {
-		m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	if err == nil {
-		_, err = m.file.WriteAt(appendText(appendText(nil, markFormat), string(body)), 0)
-	}
-	if err != nil {
+	previous := m.seal
+	if m.write(mark) != nil {
 		return m.erase()
 	}
+	if previous.Name != "" {
+		_ = os.Remove(m.beside(previous.Name)) // the next start clears strays
+	}
 	return nil
+}
+
+// write keeps no file open, since the mark or its directory may be deleted at any time.
+func (m *markFile) write(mark replica.Mark) error {
+	dir, err := durable.MarkDir(filepath.Dir(m.path))
+	if err != nil {
+		return err
+	}
+	empty, err := os.CreateTemp(dir, m.sealPattern())
+	if err != nil {
+		return err
+	}
+	if err := empty.Close(); err != nil {
+		return err
+	}
+	if m.seal, err = readSeal(empty.Name()); err != nil {
+		return err
+	}
+	body, err := json.Marshal(storedMark{Mark: mark, MachineBoot: m.machineBoot, Seal: m.seal})
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(appendText(appendText(nil, markFormat), string(body)))
+	return errors.Join(err, file.Close())
 }
 
 func (m *markFile) erase() error {
-	m.close()
-	if err := os.Remove(m.path); !errors.Is(err, fs.ErrNotExist) {
+	m.seal = seal{}
+	m.removeStraySeals()
+	return removeIfPresent(m.path)
+}
+
+// removeStraySeals removes all but the current mark's, such as a crash leaves.
+func (m *markFile) removeStraySeals() {
+	for _, name := range m.namesLike(m.sealPattern()) {
+		if name != m.seal.Name {
+			_ = os.Remove(m.beside(name)) // no mark that is in place names it
+		}
+	}
+}
+
+func (m *markFile) sealPattern() string { return filepath.Base(m.path) + ".seal*" }
+
+func (m *markFile) beside(name string) string { return filepath.Join(filepath.Dir(m.path), name) }
+
+func (m *markFile) namesLike(pattern string) []string {
+	names, _ := fs.Glob(os.DirFS(filepath.Dir(m.path)), pattern) // only a bad pattern fails
+	return names
+}
+
+func (m *markFile) close() error { return m.lock.Unlock() }
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
-}
-
-func (m *markFile) close() {
-	if m.file != nil {
-		_ = m.file.Close() // memory has nothing to flush
-		m.file = nil
-	}
 }

@@ -97,7 +97,7 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	defer n.mu.Unlock()
 	n.replica, err = replica.New(replica.Config{
 		ID:          cfg.ID,
-		Boot:        rand.Uint64() | 1,
+		Boot:        rand.Uint64(),
 		Members:     cfg.Members,
 		Disk:        contents.image,
 		Evidence:    evidence,
@@ -129,10 +129,10 @@ func (n *Node) Close() (err error) {
 		n.mu.Unlock()
 		n.workers.Wait()
 		if n.mark != nil {
-			n.mark.close()
+			err = n.mark.close()
 		}
 		if n.log != nil {
-			err = n.log.close()
+			err = errors.Join(err, n.log.close())
 		}
 	})
 	return err

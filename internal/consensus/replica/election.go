@@ -166,7 +166,7 @@ func (r *Replica) sendVote(vote reply) {
 	if vote.boot == 0 || vote.boot != p.boot {
 		return
 	}
-	if former := r.proof.evidence.Former; former.Index != 0 {
+	if former := r.proof.doubt.Former; former.Index != 0 {
 		vote.message.Context = value(binary.Append(nil, binary.LittleEndian, former))
 	}
 	e := r.envelope(p, vote.boot, vote.message)
@@ -183,7 +183,7 @@ func (r *Replica) majorityHeldMore(grants []grant) bool {
 	for _, g := range grants {
 		var former LogEnd
 		if g.message.GetFrom() == r.id {
-			former = r.proof.evidence.Former
+			former = r.proof.doubt.Former
 		} else if _, err := binary.Decode(g.message.Context, binary.LittleEndian, &former); err != nil {
 			continue // that voter knows of no loss
 		}

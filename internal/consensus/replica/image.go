@@ -15,6 +15,7 @@ type Image struct {
 	HardState
 	Snapshot *pb.Snapshot // nil if there is none
 	Entries  []*pb.Entry  // consecutive
+	Doubt    Doubt
 }
 
 // A Position is all that a node has promised its peers. Two disks of one node
@@ -35,7 +36,7 @@ func (im Image) Position() Position {
 // Add extends an image by a later part, whose entries replace those from the
 // same index on. It changes nothing if the part doesn't fit.
 func (im *Image) Add(part Image) error {
-	next := Image{part.HardState, im.Snapshot, im.Entries}
+	next := Image{part.HardState, im.Snapshot, im.Entries, part.Doubt}
 	if part.Snapshot != nil {
 		next.Snapshot = part.Snapshot
 		next.Entries = nil
@@ -67,16 +68,25 @@ func (im *Image) Add(part Image) error {
 
 // Append appends the image's encoding to dst.
 func (im Image) Append(dst []byte) []byte {
-	return value(proto.MarshalOptions{}.MarshalAppend(dst, &pb.Message{
-		Term: &im.Term, Vote: &im.Vote, Commit: &im.Commit, Snapshot: im.Snapshot, Entries: im.Entries,
-	}))
+	m := &pb.Message{Term: &im.Term, Vote: &im.Vote, Commit: &im.Commit, Snapshot: im.Snapshot, Entries: im.Entries}
+	if im.Doubt != (Doubt{}) {
+		m.Reject = &im.Doubt.Altered
+		m.LogTerm = &im.Doubt.Former.Term
+		m.Index = &im.Doubt.Former.Index
+	}
+	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
 }
 
 // ParseImage decodes what Append made.
 func ParseImage(b []byte) (Image, error) {
 	var m pb.Message
 	err := proto.Unmarshal(b, &m)
-	return Image{HardState{m.GetTerm(), m.GetVote(), m.GetCommit()}, m.Snapshot, m.Entries}, err
+	return Image{
+		HardState: HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()},
+		Snapshot:  m.Snapshot,
+		Entries:   m.Entries,
+		Doubt:     Doubt{Altered: m.GetReject(), Former: LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()}},
+	}, err
 }
 
 // A Machine is a state machine that is called directly.

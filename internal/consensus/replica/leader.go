@@ -37,9 +37,10 @@ type follower struct {
 	claim
 	// passed is how much of that raft has been told. It is never above the claim,
 	// and is below it only while the follower is unproven: see countable.
-	passed  uint64
-	replied int64 // when, to anything
-	named   bool  // an entry that names this boot has been proposed
+	passed   uint64
+	replied  int64 // when, to anything
+	answered bool  // it has replied at all
+	named    bool  // an entry that names this boot has been proposed
 
 	snapshotBusy int64 // when it was last sent, or seen to work on, a snapshot
 	snapshotDue  int64 // when a newer snapshot may interrupt it
@@ -71,6 +72,7 @@ func (r *Replica) countReply(wasProven bool, m *pb.Message) {
 	}
 	f := r.leaderState.follower(m.GetFrom())
 	f.replied = r.now
+	f.answered = true
 	f.proven = f.proven || wasProven
 	m = proto.CloneOf(m)
 	switch {
@@ -165,7 +167,7 @@ func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
 			return claim{upTo: 1, proven: r.proven()}
 		}
 		if p := r.peer(id); test(p) {
-			return claim{upTo: 1, proven: p.proven}
+			return claim{upTo: 1, proven: p.proven()}
 		}
 		return claim{}
 	}) > 0
@@ -243,7 +245,7 @@ func (r *Replica) checkSnapshots() {
 }
 
 // proposeUpkeep makes the next of the leader's own proposals, if one is due: the
-// founding membership, a name for each unproven boot, a vote for a new member.
+// founding membership, a name for a boot, a vote for a new member.
 func (r *Replica) proposeUpkeep() bool {
 	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil {
 		return false
@@ -253,13 +255,7 @@ func (r *Replica) proposeUpkeep() bool {
 	}
 	for _, s := range r.membership.Members {
 		f := r.leaderState.follower(s.ID)
-		boot := r.boot
-		isProven := r.proven()
-		if p := r.peer(s.ID); p != nil {
-			boot = p.boot
-			isProven = p.proven
-		}
-		if boot != 0 && !isProven && !f.named {
+		if boot, due := r.bootToName(s.ID, f); due {
 			f.named = r.propose(newBootEntry(s.ID, boot), nil) == nil
 			return f.named
 		}
@@ -271,6 +267,20 @@ func (r *Replica) proposeUpkeep() bool {
 		}
 	}
 	return false
+}
+
+// bootToName returns a member's boot, and whether it is due an entry that names it:
+// it is unproven, or of a lineage that the log doesn't know, as after a vouch. A boot
+// that has not answered in this term may have ended, and must not supersede a later one.
+func (r *Replica) bootToName(id uint64, f *follower) (boot uint64, due bool) {
+	boot = r.boot
+	isProven := r.proven()
+	if p := r.peer(id); p != nil {
+		boot = p.boot
+		isProven = p.proven()
+	}
+	known := isProven && sameLineage(r.membership.Boots[id], boot)
+	return boot, f.answered && !f.named && !known
 }
 
 // readyToVote reports whether a new member is proven, responsive and nearly level

@@ -9,20 +9,37 @@ type Mark struct {
 	// under way. Between writes they are equal.
 	From Position `json:"from"`
 	To   Position `json:"to"`
-	// Void is set when a start finds the log behind the mark. From then on the
-	// mark proves nothing. It only records how long the log used to be.
+	// Lineage is that of the boot that wrote the mark.
+	Lineage Lineage `json:"lineage"`
+	// Void is set when a start finds that the log doesn't match, or that the mark is a
+	// copy. From then on it proves nothing. It only records where the log used to be.
 	Void bool `json:"void,omitempty"`
 }
 
 // Evidence is what a start can tell about its disk without asking anyone.
 // The zero value says nothing, as after a reboot.
 type Evidence struct {
-	// Marked says that the disk matches a valid mark.
-	Marked bool
-	// Altered says that the disk is not as the node left it.
+	// Marked says that the disk matches a valid mark, and Lineage is that mark's.
+	Marked  bool
+	Lineage Lineage
+	Doubt
+}
+
+// Doubt is what a node knows against its log. It is saved with the log, so that it
+// outlasts restarts and reboots, and ends only when the log is shown to be current.
+type Doubt struct {
+	// Altered says that a start found the log empty, damaged, or not as the node left it.
 	Altered bool
-	// Former is the end that the log used to have, if it is now behind that.
+	// Former is the end that the log used to have, if a start found it behind that.
 	Former LogEnd
+}
+
+func (d Doubt) and(other Doubt) Doubt {
+	d.Altered = d.Altered || other.Altered
+	if d.Former.before(other.Former) {
+		d.Former = other.Former
+	}
+	return d
 }
 
 // Check compares the mark with the disk that a start has found. The host must
@@ -30,20 +47,22 @@ type Evidence struct {
 // mark if keep is nil.
 func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 	at := disk.Position()
-	same := at.LastIndex > 0 && (at == m.From || at == m.To)
-	if same && !m.Void {
-		return Evidence{Marked: true}, &m
+	if same := at.LastIndex > 0 && (at == m.From || at == m.To); same && m.Void {
+		return Evidence{}, nil
+	} else if same {
+		return Evidence{Marked: true, Lineage: m.Lineage}, &m
 	}
 
+	evidence.Altered = true
 	// A write may shorten the log, so only the lesser of the two ends is certain.
 	former := m.From.end()
 	if m.To.end().before(former) {
 		former = m.To.end()
 	}
 	if at.end().before(former) {
-		return Evidence{Altered: true, Former: former}, &Mark{From: m.From, To: m.To, Void: true}
+		evidence.Former = former
 	}
-	return Evidence{Altered: !same}, nil
+	return evidence, &Mark{From: m.From, To: m.To, Void: true}
 }
 
 // A LogEnd names the last entry of a log.

@@ -23,11 +23,15 @@ type peer struct {
 	challenge uint64
 
 	// The rest is about the boot that was accepted last.
-	boot   uint64 // zero until there is one
-	heard  int64  // when
-	last   Header // the latest that it sent
-	proven bool   // once true, it stays so
+	boot  uint64 // zero until there is one
+	heard int64  // when
+	last  Header // the latest that it sent
+	// saysProven is its own word, and once true stays so. It counts unless this
+	// node's log shows that its mark has been superseded.
+	saysProven, superseded bool
 }
+
+func (p *peer) proven() bool { return p.saysProven && !p.superseded }
 
 func (r *Replica) peer(id uint64) *peer {
 	for _, p := range r.peers {
@@ -95,7 +99,8 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p.heard = r.now
 	p.last = e.Header
-	p.proven = p.proven || e.Proven
+	p.saysProven = p.saysProven || e.Proven
+	p.superseded = r.superseded(p.id, lineageOf(p.boot))
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}

@@ -27,10 +27,12 @@ var ErrLost = errors.New("no member has its objects")
 //     every retained version. Nothing is taken on trust here, since a store can be
 //     lost apart from its log. The check costs little if nothing is missing.
 //
-// All of the booleans only ever go from false to true.
+// All of the booleans but superseded only ever go from false to true.
 type proof struct {
-	evidence Evidence
-	found    Position // of the disk, at the start
+	doubt   Doubt // zero once the log is current
+	lineage Lineage
+	// superseded says that the log overrules the mark: see lineage.go.
+	superseded bool
 
 	// logCurrent is the first condition.
 	logCurrent bool
@@ -49,8 +51,11 @@ type proof struct {
 	checkStore  attempt
 }
 
-func newProof(disk Image, evidence Evidence) proof {
-	p := proof{evidence: evidence, found: disk.Position()}
+func newProof(disk Image, evidence Evidence, boot uint64) proof {
+	p := proof{lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked}
+	if !evidence.Marked {
+		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
+	}
 	for _, e := range disk.Entries {
 		if _, isCommand := payload(e); isCommand && e.GetIndex() > disk.Commit {
 			p.unchecked = append(p.unchecked, e)
@@ -60,7 +65,7 @@ func newProof(disk Image, evidence Evidence) proof {
 }
 
 func (r *Replica) proven() bool {
-	return r.proof.logCurrent && r.proof.marked && r.proof.storeWhole
+	return r.proof.logCurrent && r.proof.marked && r.proof.storeWhole && !r.proof.superseded
 }
 
 // trustLog records that the log is current, and has the mark say so.
@@ -69,14 +74,19 @@ func (r *Replica) trustLog() {
 		return
 	}
 	r.proof.logCurrent = true
-	r.proof.evidence = Evidence{}
+	r.proof.doubt = Doubt{}
 	r.disk.dirty = true
 }
 
 // noteMembership looks for this boot in a membership that has just been applied.
 func (r *Replica) noteMembership(applied membership) {
-	if applied.Boots[r.id] == r.boot {
+	named := applied.Boots[r.id]
+	if named == r.boot {
 		r.trustLog()
+	}
+	if sameLineage(named, r.boot) && !r.proof.lineage.Named {
+		r.proof.lineage.Named = true
+		r.disk.dirty = true // for the mark
 	}
 }
 
@@ -85,12 +95,11 @@ func (r *Replica) noteMembership(applied membership) {
 func (r *Replica) Vouch() error {
 	defer r.advance()
 	switch {
-	case r.proof.logCurrent:
-		return nil
-	case r.proof.found.LastIndex == 0:
-		return fail.As(fail.ErrUsage, "this node started with an empty log, so it may have forgotten acknowledged publishes")
-	case r.proof.evidence.Altered:
-		return fail.As(fail.ErrUsage, "this node's log is not as it left it, so it may have forgotten acknowledged publishes")
+	case r.proof.superseded:
+		return fail.As(fail.ErrUsage, "this node has run on another machine since it last ran here, so this disk may lack acknowledged publishes")
+	case r.proof.doubt.Altered:
+		return fail.As(fail.ErrUsage, "this node found its log empty, damaged or not as it left it, and has not caught up since, "+
+			"so it may have forgotten acknowledged publishes")
 	}
 	r.trustLog()
 	return nil

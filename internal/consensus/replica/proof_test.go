@@ -315,3 +315,20 @@ func TestTheLogIsWrittenAgainBeforeItIsReplayed(t *testing.T) {
 		w.heal(5 * second)
 	})
 }
+
+func TestAVouchIsRefusedForAnEmptyDiskThatHasBegunToFill(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()[1]
+		n.reboot()
+		n.wipe()
+		n.stuckFetch = true
+		n.start()
+		w.await(5*second, "an entry", func() bool { return n.synced.Position().LastIndex > 0 })
+		n.reboot()
+		n.start()
+		if n.replica.Vouch() == nil {
+			violated("vouched for a log that ends at %d", n.replica.lastIndex())
+		}
+		w.heal(5 * second)
+	})
+}

@@ -34,7 +34,7 @@ type Host interface {
 // Config describes one start of one node.
 type Config struct {
 	ID      uint64
-	Boot    uint64   // random and not zero; it also seeds the election timer
+	Boot    uint64   // random: it makes the boot's id, and seeds the election timer
 	Members []Member // as the operator lists them
 	Disk    Image
 	Evidence
@@ -83,7 +83,7 @@ type Replica struct {
 func New(cfg Config, host Host) (*Replica, error) {
 	r := &Replica{
 		id:          cfg.ID,
-		boot:        cfg.Boot,
+		boot:        cfg.Lineage.nextBoot(cfg.Boot),
 		listed:      cfg.Members,
 		keepEntries: cfg.KeepEntries,
 		host:        host,
@@ -95,11 +95,7 @@ func New(cfg Config, host Host) (*Replica, error) {
 		// out, so the first write replaces it all.
 		disk: disk{rewrite: true, saved: cfg.Disk.Position(), commit: cfg.Disk.Commit},
 	}
-	r.proof = newProof(cfg.Disk, cfg.Evidence)
-	if cfg.Marked {
-		r.proof.marked = true
-		r.proof.logCurrent = true
-	}
+	r.proof = newProof(cfg.Disk, cfg.Evidence, r.boot)
 	if snapshot := cfg.Disk.Snapshot; snapshot != nil {
 		if _, _, err := decodeSnapshot(snapshot); err != nil {
 			return nil, err
@@ -109,6 +105,8 @@ func New(cfg Config, host Host) (*Replica, error) {
 	}
 	must(r.log.Append(cfg.Disk.Entries))
 	must(r.log.SetHardState(&pb.HardState{Term: new(r.hard.Term), Vote: new(r.hard.Vote), Commit: new(r.hard.Commit)}))
+
+	r.proof.superseded = r.superseded(r.id, r.proof.lineage)
 
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -154,7 +152,7 @@ func (r *Replica) Tick() {
 func (r *Replica) Receive(e Envelope) {
 	p := r.admit(e)
 	if p != nil && e.Message != nil {
-		r.route(p, e.Proven, e.Message)
+		r.route(p, e.Proven && !p.superseded, e.Message)
 	}
 	r.advance()
 }
@@ -212,6 +210,7 @@ func (r *Replica) drain() {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				r.queueWrite(m)
+				r.proof.superseded = r.superseded(r.id, r.proof.lineage)
 			case raft.LocalApplyThread:
 				for _, entry := range m.Entries {
 					r.machine.queue = append(r.machine.queue, task{entry: entry})

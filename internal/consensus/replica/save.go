@@ -15,6 +15,7 @@ type Write struct {
 	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
 	Marked   bool
 	From, To Position // the disk's, before and after
+	Lineage  Lineage  // for the mark
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -134,11 +135,12 @@ func (r *Replica) runDisk() {
 func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
-		Image:  Image{HardState: r.hard},
-		Whole:  r.disk.rewrite,
-		Marked: r.proof.marked || r.proof.logCurrent,
-		From:   r.disk.saved,
-		To:     Position{Term: r.hard.Term, Vote: r.hard.Vote, LastIndex: end.Index, LastTerm: end.Term},
+		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt},
+		Lineage: r.proof.lineage,
+		Whole:   r.disk.rewrite,
+		Marked:  r.proof.marked || r.proof.logCurrent,
+		From:    r.disk.saved,
+		To:      Position{Term: r.hard.Term, Vote: r.hard.Vote, LastIndex: end.Index, LastTerm: end.Term},
 	}
 	if w.Whole {
 		snapshot := value(r.log.Snapshot())

@@ -71,8 +71,8 @@ func (r *Replica) memberStatus(s member) MemberStatus {
 	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p)
-		status.Proven = status.Reachable && p.proven
-		status.CatchingUp = status.Reachable && (!p.proven || p.last.Snapshot != 0 || p.last.FetchFailing)
+		status.Proven = status.Reachable && p.proven()
+		status.CatchingUp = status.Reachable && (!p.proven() || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status
 }
@@ -160,17 +160,18 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 		}
 		voters++
 		h := r.header()
+		knownOld := r.proof.doubt.Altered || r.proof.superseded
 		if p := r.peer(m.ID); p != nil {
 			h = p.last
+			knownOld = h.Commit == 0 || p.superseded
 		}
 		// Fetching a snapshot's objects can take hours.
 		if !m.Reachable || h.DiskFailing || h.Snapshot != 0 {
 			continue
 		}
 		prompt++
-		knownOld := h.Commit == 0 || (m.ID == r.id && r.proof.evidence.Altered)
 		switch {
-		case m.Proven, m.ID == r.id && r.proof.logCurrent:
+		case m.Proven, m.ID == r.id && r.proof.logCurrent && !knownOld:
 			proven++
 		case !knownOld:
 			candidates = append(candidates, m.Member)

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// moveAway takes a node's disk to a spare machine, where it has no mark. moveBack
+// returns to the first machine, with the disk and the mark that were left there.
+func (n *node) moveAway() (moveBack func()) {
+	n.stop()
+	disk, mark := n.backups[len(n.backups)-1], n.mark
+	n.logf("move %d to a spare machine", n.ID)
+	n.mark, n.owedProof = nil, false
+	return func() {
+		n.rollBack(disk)
+		n.mark = mark
+	}
+}
+
+func TestAMarkProvesNothingOnceTheNodeHasRunElsewhere(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			run(t, size, true, func(w *world) {
+				nodes := w.found()
+				moved := nodes[majorityOf(size)-1]
+				holders, laggards := nodes[:majorityOf(size)-1], nodes[majorityOf(size):]
+				moveBack := moved.moveAway()
+				moved.start()
+				w.await(5*second, "its proof", moved.replica.proven)
+				w.wait(tick)
+				for _, n := range laggards {
+					n.crash()
+				}
+				w.commit(second)
+				for _, n := range holders {
+					n.crash()
+				}
+				moveBack()
+				moved.start()
+				for _, n := range laggards {
+					n.start()
+				}
+				w.wait(10 * second)
+				w.expectWaiting(laggards[0], "proven since they restarted")
+				if offered := laggards[0].replica.Status().Vouchable; len(offered) > 0 && !w.stock {
+					violated("the status offers a vouch for %v", offered)
+				}
+				w.heal(5 * second)
+			})
+		})
+	}
+}
+
+// The old disk catches up as far as the laggard, and could then be the candidate.
+func TestANodeThatLearnsItHasRunElsewhereStopsCountingItself(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		leader, laggard, moved := n[0], n[1], n[2]
+		moveBack := moved.moveAway()
+		moved.start()
+		w.await(5*second, "its proof", moved.replica.proven)
+		w.wait(tick)
+		laggard.crash()
+		w.commit(second)
+		moveBack()
+		w.intercept = func(_ uint64, e Envelope) bool {
+			if e.Message.GetType() == pb.MsgApp {
+				e.Message.Entries = slices.DeleteFunc(slices.Clone(e.Message.Entries), func(e *pb.Entry) bool {
+					return e.GetIndex() > laggard.disk.Position().LastIndex
+				})
+			}
+			return false
+		}
+		moved.start()
+		w.await(second, "it to learn", func() bool { return moved.replica.proof.superseded })
+		leader.crash()
+		w.intercept = nil
+		laggard.start()
+		for range 2 { // a restart changes nothing
+			w.expectUnproven(moved)
+			if moved.replica.Vouch() == nil {
+				violated("vouched for the old disk")
+			}
+			moved.crash()
+			moved.start()
+		}
+		w.heal(5 * second)
+	})
+}
+
+// The log never named the boot that was vouched for, and its mark must count all the same.
+func TestTheMarkOfAVouchedNodeCounts(t *testing.T) {
+	forSizes(t, func(w *world) {
+		alive, _ := w.loseMinority()
+		for _, n := range alive {
+			n.reboot()
+		}
+		for _, n := range alive {
+			n.start()
+			n.vouch()
+			w.await(second, "its proof", n.replica.proven)
+			n.crash()
+		}
+		for range 2 {
+			for _, n := range alive {
+				n.start()
+			}
+			w.commit(5 * second)
+			for _, n := range alive {
+				n.crash()
+			}
+		}
+	})
+}
+
+// One node goes to and fro between two machines, while any node may crash or be cut off.
+func TestRandomHistoriesWithASpareMachine(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			problems, _ := forSeeds(*seeds, size, func(w *world) {
+				w.retained = pick(w, 3, 1000)
+				nodes := w.found()
+				busy := true
+				w.load(pick(w, 100*time.Millisecond, second), &busy)
+				traveller := pick(w, nodes...)
+				var moveBack func()
+				for range 20 {
+					switch n := pick(w, nodes...); w.random.IntN(5) {
+					case 0, 1:
+						earlier := moveBack
+						moveBack = traveller.moveAway()
+						if earlier != nil && w.chance(0.5) {
+							earlier()
+						}
+					case 2:
+						n.crash()
+					default:
+						clear(w.cut)
+						shuffled := slices.Clone(nodes)
+						w.random.Shuffle(size, func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+						w.isolate(shuffled[:w.random.IntN(majorityOf(size))]...)
+					}
+					for _, n := range nodes {
+						n.start()
+					}
+					w.wait(w.upTo(pick(w, tick, 4*second)))
+				}
+				busy = false
+				w.heal(20 * second)
+			})
+			report(t, problems)
+		})
+	}
+}

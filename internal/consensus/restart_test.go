@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// expectNoQuorum checks that no running node answers a read or leads.
+func (c *cluster) expectNoQuorum() {
+	c.Helper()
+	for _, m := range c.machines {
+		if node := m.node.Load(); node != nil {
+			ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
+			err := node.ReadBarrier(ctx)
+			cancel()
+			if err == nil || node.Status().Leading {
+				c.Fatalf("node %d has a quorum, with %q", m.ID, m.state.all())
+			}
+		}
+	}
+}
+
+// move starts a stopped node on a copy of its folder, and returns the old one.
+func (c *cluster) move(m *machine) (old string) {
+	old = m.dir
+	m.dir = c.TempDir()
+	c.must(os.CopyFS(m.dir, os.DirFS(old)))
+	c.start(m)
+	c.awaitProven(m)
+	return old
+}
+
+func TestTheFolderThatANodeLeftIsAnOldDisk(t *testing.T) {
+	for _, to := range []string{"another disk", "another machine"} {
+		t.Run(to, func(t *testing.T) {
+			onCluster(t, 3, func(_ *testing.T, c *cluster) {
+				leader, others := c.commit("a")
+				laggard, moved := others[0], others[1]
+				c.expect("a")
+				c.stop(moved)
+				oldMarks := moved.markDir
+				if to == "another machine" {
+					moved.markDir = c.TempDir()
+				}
+				oldDir := c.move(moved)
+				c.stop(laggard)
+				c.commit("b")
+
+				c.stop(leader, moved)
+				moved.dir = oldDir
+				moved.markDir = oldMarks
+				c.start(laggard, moved)
+				c.expectNoQuorum()
+				c.start(leader)
+				c.expect("a", "b")
+			})
+		})
+	}
+}
+
+func TestASoleVoterWontLeadFromABackupAtAnotherPath(t *testing.T) {
+	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+		m, _ := c.commit("a")
+		c.stop(m)
+		backup := c.TempDir()
+		c.must(os.CopyFS(backup, os.DirFS(m.dir)))
+		c.start(m)
+		c.commit("b")
+		c.stop(m)
+		m.dir = backup
+		c.start(m)
+		c.expectNoQuorum()
+
+		c.reboot(m) // it doesn't forget what it has found out
+		c.start(m)
+		c.expectNoQuorum()
+	})
+}
+
+func TestANodeRunsOnceOnAMachine(t *testing.T) {
+	onCluster(t, 1, func(t *testing.T, c *cluster) {
+		cfg := c.config(c.machines[0])
+		cfg.Dir = t.TempDir()
+		second, err := Start(cfg, new(list))
+		if err == nil {
+			err = second.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), "already running") {
+			t.Errorf("a second process got %v", err)
+		}
+	})
+}
+
+func TestADeletedMarkIsWrittenAgain(t *testing.T) {
+	onCluster(t, 3, func(_ *testing.T, c *cluster) {
+		c.commit("a")
+		c.expect("a")
+		for _, m := range c.machines {
+			c.must(os.RemoveAll(m.markDir))
+		}
+		c.commit("b")
+		c.expect("a", "b")
+		c.stop(c.machines...)
+		c.start(c.machines[:2]...)
+		c.commit("c")
+	})
+}
+
+func TestAVouchIsRefusedUntilADamagedLogHasCaughtUp(t *testing.T) {
+	onCluster(t, 3, func(t *testing.T, c *cluster) {
+		_, others := c.commit("a", "spoilt", "c")
+		c.expect("a", "spoilt", "c")
+		c.reboot(c.machines...)
+		patient := others[0]
+		path := filepath.Join(patient.dir, "log")
+		log, err := os.ReadFile(path)
+		c.must(err)
+		log[strings.Index(string(log), "spoilt")] ^= 1
+		c.must(os.WriteFile(path, log, 0o600))
+		for start := range 3 {
+			c.start(patient)
+			if err := patient.node.Load().Vouch(); !errors.Is(err, fail.ErrUsage) {
+				t.Fatalf("at start %d a vouch got %v", start, err)
+			}
+			c.reboot(patient)
+		}
+
+		c.start(c.machines...)
+		c.expect("a", "spoilt", "c")
+		c.reboot(c.machines...)
+		c.start(patient)
+		c.must(patient.node.Load().Vouch())
+	})
+}
