@@ -27,6 +27,7 @@ type Session struct {
 }
 
 var _ interface {
+	fs.GlobFS
 	fs.ReadDirFS
 	fs.ReadFileFS
 	fs.ReadLinkFS

@@ -23,14 +23,11 @@ func (s *site) fill(release int) {
 
 func TestCopiersCopyAPinnedFolder(t *testing.T) {
 	t.Parallel()
-	for program, copyURL := range map[string]string{
-		"wget":   `wget -q -r -l inf -N --no-if-modified-since -np -nH --cut-dirs=$(($(echo $url | tr -cd / | wc -c) - 3)) --default-page=.listing -R '.listing*' -e robots=off --restrict-file-names=nocontrol --tries=1 -P "copy.$n" "$url" && rm -rf copy && mv "copy.$n" copy`,
-		"rclone": `rclone sync -q --retries 1 --low-level-retries 1 --http-url "$url" :http: copy`,
-	} {
+	for _, program := range []string{"wget", "rclone"} {
 		t.Run(program, func(t *testing.T) {
 			need(t, program)
 			s := newSite(t, time.Hour)
-			recipe := `n=$(cat version); for url in $(cat urls); do ` + copyURL + ` && break; done`
+			recipe := recipe(program)
 			s.fill(1)
 			s.write("tree/repo/dropped", "only in the first")
 			s.write("tree/repo/index.html", "a file, not a listing")
@@ -40,10 +37,10 @@ func TestCopiersCopyAPinnedFolder(t *testing.T) {
 			s.sh("rm tree/repo/dropped")
 			s.publish()
 			s.fatal.Store(new("big.iso"))
-			if s.sh("%s; diff -r first copy", recipe); s.deaths.Load() != 1 {
+			if s.sh("%s\ndiff -r first copy", recipe); s.deaths.Load() != 1 {
 				t.Error("no mirror died during the copy")
 			}
-			s.sh("slipway pin --for urls --path repo --write urls >version; %s; diff -r tree/repo copy", recipe)
+			s.sh("slipway pin --for urls --path repo --write urls >version; %s\ndiff -r tree/repo copy", recipe)
 		})
 	}
 }

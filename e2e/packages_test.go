@@ -41,9 +41,10 @@ var managers = map[string]manager{
 		setUp: func(s *site) {
 			s.sh("cd root; mkdir -p etc/apt/preferences.d etc/apt/apt.conf.d var/lib/dpkg/updates var/cache/apt var/log/apt; touch var/lib/dpkg/status")
 			s.write("root/etc/apt/sources.list", "deb [trusted=yes] mirror+file:$W/apt.list stable main\n")
+			s.installScript("apt/mirror+file", "method")
 			s.write("apt.conf", `
 				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.list"; };
-				APT::Install::Pre-Invoke { "slipway pin --renew --timeout 3s --for apt --path repo --write $W/apt.list >/dev/null || true"; };
+				Dir::Bin::Methods::mirror+file "$W/method";
 				Acquire::Retries "0";
 				Dir "$W/root";
 				Dir::State::status "$W/root/var/lib/dpkg/status";
@@ -95,7 +96,7 @@ var managers = map[string]manager{
 				s.t.Skip("pacman installs only as root")
 			}
 			s.sh("mkdir root/db root/cache; touch pacman.list")
-			s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >pacman`, must(filepath.Abs("../packaging/pacman/pacman")))
+			s.installScript("pacman/pacman", "pacman")
 			s.write("pacman.conf", "[options]\nRootDir = $W/root\nDBPath = $W/root/db\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n"+
 				"SigLevel = Never\n[harborline]\nInclude = $W/pacman.list\n")
 		},
@@ -106,12 +107,17 @@ var managers = map[string]manager{
 			pkg, entry := must(os.ReadFile(s.dir+"/tree/repo/"+name)), fmt.Sprintf("demo-%d-1", release)
 			s.write(entry+"/desc", fmt.Sprintf("%%FILENAME%%\n%s\n\n%%NAME%%\ndemo\n\n%%VERSION%%\n%d-1\n\n%%CSIZE%%\n%d\n\n%%SHA256SUM%%\n%x\n\n%%ARCH%%\nany\n\n",
 				name, release, len(pkg), sha256.Sum256(pkg)))
-			s.sh("tar -czf tree/repo/harborline.db %s", entry)
+			s.sh("tar -czf tree/repo/harborline.db %s; cp tree/repo/harborline.db tree/repo/harborline.files", entry)
 		},
 		update:    "sh pacman --config pacman.conf -Sy",
 		install:   "sh pacman --config pacman.conf --noconfirm -S demo",
 		extension: ".pkg.tar",
 	},
+}
+
+// installScript copies one of the packaged scripts, with the site's paths in place of the system's.
+func (s *site) installScript(source, name string) {
+	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >%s; chmod +x %[2]s`, must(filepath.Abs("../packaging/"+source)), name)
 }
 
 func payload(release int) string { return testrepo.Binary(byte(release), payloadSize) }

@@ -25,6 +25,7 @@ contents:
   - { src: dist/completion.zsh, dst: /usr/share/zsh/site-functions/_slipway, packager: rpm }
   # dnf's own folder for plugins depends on the release of Python; see docs/reading.md.
   - { src: packaging/dnf/slipway.py, dst: /usr/share/slipway/dnf/slipway.py }
+  - { src: packaging/apt/mirror+file, dst: /usr/share/slipway/apt-method }
   - { src: packaging/pacman/pacman, dst: /usr/share/slipway/pacman }
   - { src: packaging/nginx/cache.conf, dst: /usr/share/slipway/nginx-cache.conf }
   - { src: docs, dst: /usr/share/doc/slipway, type: tree }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ With --for, print a tool's list of URLs for that version instead.`,
 	cmd.Flags().StringVar(&o.dir, "path", "", "the `folder` in the tree that the URLs name")
 	cmd.Flags().StringVar(&o.write, "write", "", "replace this `file` with the list, atomically, and print the version")
 	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
-	cmd.Flags().BoolVar(&o.renew, "renew", false, "leave the --write file alone unless its version has expired")
+	cmd.Flags().BoolVar(&o.renew, "renew", false, "leave the --write file alone unless its servers no longer have its version")
 	cmd.MarkFlagsMutuallyExclusive("origin", "version")
 	cmd.MarkFlagsMutuallyExclusive("renew", "version")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd) }
@@ -81,7 +82,7 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 	})
 }
 
-// pin starts again if another pin gets a higher version before the list is written.
+// pin starts again if another pin gets in its way before the list is written.
 func (o *pinOptions) pin(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
 	for {
 		s, err := o.open(cmd, r)
@@ -92,7 +93,7 @@ func (o *pinOptions) pin(cmd *cobra.Command, r *session.Reader, tool pinlist.Too
 			s.SaveTop(cmd.Context())
 			err = printVersion(cmd, s, nil)
 		} else {
-			err = o.list(cmd, s, tool)
+			err = o.list(cmd, s, tool, s.CheckHighest)
 		}
 		_ = s.Close()
 		if !errors.Is(err, session.ErrOvertaken) && !errors.Is(err, pinlist.ErrSuperseded) {
@@ -102,22 +103,28 @@ func (o *pinOptions) pin(cmd *cobra.Command, r *session.Reader, tool pinlist.Too
 }
 
 // renewList is for a tool that is about to install from an index that it fetched
-// long ago. If that version has expired, the list moves to the newest. The tool
-// checks each package against the hash in its index, so it can still install those
-// that haven't changed, and fails on the others.
+// long ago. If no server in the list has that version, the list moves to others that
+// do. If it has expired, the list moves to the newest. The tool checks each package
+// against the hash in its index, so it can still install those that haven't changed,
+// and fails on the others.
 func (o *pinOptions) renewList(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
-	listed, err := pinlist.Version(o.write)
+	listed, servers, err := pinlist.Read(o.write)
 	if err != nil {
 		return err
 	}
 	if listed == 0 {
 		return o.pin(cmd, r, tool)
 	}
-	err = r.CheckRetained(cmd.Context(), listed)
-	if err == nil {
+	lack := r.CheckHeld(cmd.Context(), listed, servers)
+	if lack == nil {
 		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
 	}
-	if !errors.Is(err, fail.ErrExpired) {
+	s, err := r.At(cmd.Context(), listed, o.expected...)
+	if err == nil {
+		err = o.list(cmd, s, tool, func() error { return nil })
+		_ = s.Close()
+	}
+	if err == nil || !errors.Is(errors.Join(lack, err), fail.ErrExpired) {
 		return err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "slipway: the package index is from version %d, which has expired. If a package is not found, run: %s\n", listed, tool.UpdateCommand())
@@ -138,12 +145,15 @@ func (o *pinOptions) open(cmd *cobra.Command, r *session.Reader) (*session.Sessi
 	return r.At(cmd.Context(), version, o.expected...)
 }
 
-func (o *pinOptions) list(cmd *cobra.Command, s *session.Session, tool pinlist.Tool) error {
+func (o *pinOptions) list(cmd *cobra.Command, s *session.Session, tool pinlist.Tool, lastCheck func() error) error {
 	if err := checkFolder(cmd.Context(), s, tool.FixedPart(o.dir)); err != nil {
 		return err
 	}
 	version := s.Root().Version
 	servers := s.Holders(cmd.Context())
+	if len(o.mirrors) == 0 {
+		servers = slices.DeleteFunc(servers, pinlist.NamesVersion)
+	}
 	if len(servers) == 0 && o.httpsOnly {
 		return fail.As(fail.ErrUnavailable, "no HTTPS server holds version %d; origin_urls in repo.toml gives the origin HTTPS addresses", version)
 	}
@@ -159,7 +169,7 @@ func (o *pinOptions) list(cmd *cobra.Command, s *session.Session, tool pinlist.T
 	case cmd.Flags().Changed("version"):
 		err = durable.WriteFile(o.write, []byte(text), 0o644)
 	default:
-		err = pinlist.Raise(o.write, text, version, s.CheckHighest)
+		err = pinlist.Raise(o.write, text, version, lastCheck)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", o.write, err)

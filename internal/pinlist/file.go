@@ -15,23 +15,52 @@ import (
 )
 
 // ErrSuperseded says that a list was not written, because another process was
-// writing one for a higher version.
-var ErrSuperseded = errors.New("another process is writing a list for a higher version")
+// writing one for another version.
+var ErrSuperseded = errors.New("another process is writing a list for another version")
 
-var versionInURL = regexp.MustCompile(`/v/(\d+)[/\s]`)
+var urlInLine = regexp.MustCompile(`(?i)https?://\S+`)
 
-// Version returns the version that the list in a file names, or 0 if there is no
-// such file or it names none.
-func Version(path string) (uint64, error) {
+// Read returns the version that the list in a file names, and its servers. The
+// version is 0 if there is no such file or it names none.
+//
+// A mirror chooses its own address, which may look like a version's. So the
+// version is the one that every line names.
+func Read(path string) (version uint64, servers []string, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return 0, nil, err
 	}
-	match := versionInURL.FindSubmatch(text)
-	if match == nil {
-		return 0, nil
+	urls := urlInLine.FindAllString(string(text), -1)
+	if len(urls) == 0 {
+		return 0, nil, nil
 	}
-	return strconv.ParseUint(string(match[1]), 10, 64)
+	for _, version := range versionsIn(urls[len(urls)-1]) {
+		servers = nil
+		for _, url := range urls {
+			if server, _, ok := strings.Cut(url+"/", fmt.Sprintf("/v/%d/", version)); ok {
+				servers = append(servers, server)
+			}
+		}
+		if len(servers) == len(urls) {
+			return version, servers, nil
+		}
+	}
+	return 0, nil, nil
+}
+
+// NamesVersion reports whether a server's address could pass for a version's.
+func NamesVersion(server string) bool { return len(versionsIn(server)) > 0 }
+
+// versionsIn returns each N for which a URL's path has v/N.
+func versionsIn(url string) (versions []uint64) {
+	const schemeAndHost = 3
+	names := strings.Split(url, "/")
+	for i := schemeAndHost; i+1 < len(names); i++ {
+		if version, err := strconv.ParseUint(names[i+1], 10, 64); err == nil && names[i] == "v" {
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }
 
 // MakeFolder makes the folders above a list, such that every user can enter them
@@ -51,15 +80,13 @@ func MakeFolder(path string) error {
 }
 
 // Raise replaces a list atomically and durably, but never with a lower version.
-// The caller must have made version the client's floor, and checkHighest must fail
-// if the floor has risen since.
+// check is called last, and can still stop it.
 //
 // It takes no lock, which a suspended process could hold for ever. Instead each
-// writer makes a draft, deletes the drafts of lower versions, checks the floor, and
-// then renames its draft. Take two writers, Low and High. If Low checks the floor
-// after High raised it, Low gives up. If before, then Low's draft exists by the
-// time High looks, so Low has either finished or lost its draft.
-func Raise(path, text string, version uint64, checkHighest func() error) error {
+// writer makes a draft, deletes the drafts of other versions, reads the list, and
+// then renames its draft. Of two writers, the one that made its draft later either
+// deletes the other's or reads what that became.
+func Raise(path, text string, version uint64, check func() error) error {
 	dir := filepath.Dir(path)
 	prefix := "." + filepath.Base(path) + ".draft-"
 	draft, err := durable.WriteTemp(dir, fmt.Sprint(prefix, version, "-*"), []byte(text), 0o644)
@@ -67,14 +94,14 @@ func Raise(path, text string, version uint64, checkHighest func() error) error {
 		return err
 	}
 	defer os.Remove(draft)
-	if err := deleteDraftsBelow(dir, prefix, version); err != nil {
+	if err := deleteOtherDrafts(dir, prefix, version); err != nil {
 		return err
 	}
-	listed, err := Version(path)
+	listed, _, err := Read(path)
 	if err != nil {
 		return err
 	}
-	if err := checkHighest(); err != nil {
+	if err := check(); err != nil {
 		return err
 	}
 	if listed > version { // it was written with another state folder
@@ -90,7 +117,7 @@ func Raise(path, text string, version uint64, checkHighest func() error) error {
 	return durable.SyncDir(dir)
 }
 
-func deleteDraftsBelow(dir, prefix string, version uint64) error {
+func deleteOtherDrafts(dir, prefix string, version uint64) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
@@ -99,7 +126,7 @@ func deleteDraftsBelow(dir, prefix string, version uint64) error {
 		rest, isDraft := strings.CutPrefix(entry.Name(), prefix)
 		number, _, _ := strings.Cut(rest, "-")
 		drafted, _ := strconv.ParseUint(number, 10, 64)
-		if !isDraft || drafted >= version {
+		if !isDraft || drafted == version {
 			continue
 		}
 		if err := os.Remove(filepath.Join(dir, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -34,7 +34,7 @@ func unchanged() error { return nil }
 
 func wantVersion(t *testing.T, path string, want uint64) {
 	t.Helper()
-	if got, err := Version(path); got != want || err != nil {
+	if got, _, err := Read(path); got != want || err != nil {
 		t.Errorf("the list names version %d, want %d: %v", got, want, err)
 	}
 	if left, _ := os.ReadDir(filepath.Dir(path)); len(left) != 1 {
@@ -71,6 +71,39 @@ func TestEveryUserCanEnterTheFoldersMadeForAList(t *testing.T) {
 	for _, dir := range []string{"/a", "/a/b"} {
 		if info, err := os.Stat(top + dir); err != nil || info.Mode().Perm() != 0o755 {
 			t.Errorf("%s: %v, %v", dir, info, err)
+		}
+	}
+}
+
+func TestAHigherWriterCantBeOverwrittenByOneWithAnotherFloor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "list")
+	lowChecked, highDone, lowDone := make(chan struct{}), make(chan struct{}), make(chan error)
+	high := Raise(path, list(10), 10, func() error {
+		go func() {
+			lowDone <- Raise(path, list(9), 9, func() error {
+				close(lowChecked)
+				<-highDone
+				return nil
+			})
+		}()
+		<-lowChecked
+		return nil
+	})
+	close(highDone)
+	if low := <-lowDone; high == nil && low == nil {
+		t.Error("version 10 was written, and then version 9")
+	}
+}
+
+func TestAServersAddressCantChooseTheListsVersion(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "list")
+	for _, tool := range []Tool{Apt, Dnf, Pacman, Plain} {
+		for _, dir := range []string{"", "v/8"} {
+			text := tool.Format(tool.URLs([]string{"http://m/v/999999", "http://m/v/7/v/5", "http://origin"}, 7, dir))
+			if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+				t.Fatal(err)
+			}
+			wantVersion(t, path, 7)
 		}
 	}
 }

@@ -2,13 +2,10 @@ package serve
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"fmt"
 	"html"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,7 +32,7 @@ a{color:light-dark(#0b5cad,#7ab8ff);text-decoration:none}a:hover{text-decoration
 func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
 	ctx := r.Context()
 	tree := s.tree(root)
-	trail, err := realTrail(ctx, tree, path)
+	trail, err := tree.TrailTo(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -49,14 +46,14 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 		return s.limits.buffered(out, func(out *bufio.Writer) error {
 			fmt.Fprintf(out, listingHead, html.EscapeString(visible("/"+path)), root.Version, html.EscapeString(root.Repository), up)
 			for entry, err := range tree.List(ctx, dir, "") {
-				target := entry
+				target := manifest.Item{Entry: entry}
 				if err == nil && entry.Kind == manifest.Symlink {
-					target, err = linkTarget(ctx, tree, trail, entry)
+					target, err = tree.Follow(ctx, trail, entry.Name)
 				}
 				if err != nil {
 					return err
 				}
-				if _, err := out.Write(appendRow(out.AvailableBuffer(), entry, target)); err != nil {
+				if _, err := out.Write(appendRow(out.AvailableBuffer(), entry, target.Entry)); err != nil {
 					return err
 				}
 			}
@@ -64,31 +61,6 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 			return err
 		})
 	})
-}
-
-// realTrail returns the real path of each folder on the way to path, which is
-// empty or ends in a slash. The last is path's own.
-func realTrail(ctx context.Context, tree manifest.Tree, path string) ([]string, error) {
-	trail := []string{""}
-	for name := range strings.SplitSeq(path, "/") {
-		next, _, err := tree.Resolve(ctx, manifest.Join(trail[len(trail)-1], name))
-		if err != nil {
-			return nil, err
-		}
-		trail = append(trail, next)
-	}
-	return slices.Compact(trail), nil
-}
-
-// linkTarget returns what a symlink in the trail's last folder leads to. That is
-// Absent if it leads nowhere, or back to where a recursive copy has come from.
-func linkTarget(ctx context.Context, tree manifest.Tree, trail []string, link manifest.Entry) (manifest.Entry, error) {
-	path, target, err := tree.Resolve(ctx, manifest.Join(trail[len(trail)-1], link.Name))
-	_, nowhere := errors.AsType[*manifest.NoPathError](err)
-	if nowhere || (err == nil && slices.ContainsFunc(trail, func(dir string) bool { return manifest.Within(dir, path) })) {
-		return manifest.Entry{}, nil
-	}
-	return target, err
 }
 
 // appendRow appends an entry's line. target is the entry itself, or what it

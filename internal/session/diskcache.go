@@ -3,7 +3,9 @@ package session
 import (
 	"encoding/binary"
 	"os"
+	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/object"
 )
@@ -16,6 +18,8 @@ const (
 	// bytesPerBucket leaves the table a quarter full when values average 16 KiB.
 	bytesPerBucket = 32 << 10
 	cursorSize     = 8
+	// keptFree is the room on its disk that the cache leaves to others.
+	keptFree = 64 << 20
 )
 
 // diskCache is a ring of recent values in one sparse file, which any number of
@@ -64,6 +68,15 @@ func (c *diskCache) close() error {
 		return nil
 	}
 	return c.file.Close()
+}
+
+func (c *diskCache) empty() error { return c.open().Truncate(0) }
+
+// hasRoom reports whether the disk has room to spare.
+func (c *diskCache) hasRoom() bool {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(filepath.Dir(c.path), &disk)
+	return err == nil && disk.Bavail*uint64(disk.Bsize) > keptFree
 }
 
 func (c *diskCache) buckets() int64 { return c.capacity / bytesPerBucket }
@@ -144,6 +157,9 @@ func (c *diskCache) object(id object.ID) (object.Object, bool) {
 }
 
 func (c *diskCache) put(key object.ID, value []byte) {
+	if !c.hasRoom() {
+		return
+	}
 	position, err := c.reserve(int64(len(value)))
 	if err != nil {
 		return

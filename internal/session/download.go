@@ -70,7 +70,7 @@ func (s *Session) Download(ctx context.Context, dir string, items iter.Seq2[mani
 	group.SetLimit(batchesInFlight + 1)
 	started := make(chan *batch, 2*batchesInFlight)
 	group.Go(func() error { return d.report(ctx, started) })
-	err = cut(items, func(b *batch) error {
+	err = cut(d.distinct(items), func(b *batch) error {
 		select {
 		case started <- b:
 		case <-ctx.Done():
@@ -92,9 +92,6 @@ func (s *Session) Download(ctx context.Context, dir string, items iter.Seq2[mani
 func cut(items iter.Seq2[manifest.Item, error], emit func(*batch) error) error {
 	b := &batch{finished: make(chan struct{})}
 	for item, err := range items {
-		if err == nil {
-			err = manifest.CheckPath(item.Path)
-		}
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
@@ -37,6 +38,14 @@ func (s *state) floor(name string) floor {
 		return floor{dir: s.path("roots"), single: s.path("floor")}
 	}
 	return floor{dir: s.path("roots-" + object.Sum([]byte(name)).String()[:16])}
+}
+
+// lockOutOldRelease makes 0.3.0 refuse the state folder, where it would go by a floor
+// that is no longer raised. It can't open its lock once that is a folder.
+func (s *state) lockOutOldRelease() error {
+	lock := s.path("floor.lock")
+	_ = syscall.Unlink(lock) // which spares a folder; any other failure shows below
+	return durable.MkdirAll(lock, 0o700)
 }
 
 func (f floor) path(version uint64) string {

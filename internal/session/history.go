@@ -5,43 +5,70 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // rootsAtOnce is how many versions History asks for together.
 const rootsAtOnce = 32
 
 // History yields the session's root and then the earlier ones that its servers
-// hold, newest first. It crosses the gap that a recovery leaves in the numbers,
-// and ends at rootsAtOnce in a row that none holds.
+// hold, newest first. It crosses the gaps that recoveries, holds and skips leave.
 func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		if !yield(s.root, nil) {
 			return
 		}
 		keys := s.reader.state.chain().Latest()
-		next := keys.Before(s.root.Version)
-		for found := true; found && next > 0; {
-			var replies [rootsAtOnce]reply[trust.SignedRoot]
-			var asking sync.WaitGroup
-			for i := 0; i < rootsAtOnce && next > 0; i++ {
-				version := next
-				next = keys.Before(next)
-				asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, version) })
+		oldest := sync.OnceValues(func() (uint64, error) {
+			return retry(ctx, s.reader, true, func() (uint64, error) { return s.oldestRetained(ctx) })
+		})
+		for next := keys.Before(s.root.Version); next > 0; {
+			var versions []uint64
+			for ; len(versions) < rootsAtOnce && next > 0; next = keys.Before(next) {
+				versions = append(versions, next)
 			}
-			asking.Wait()
-			found = false
-			for _, r := range replies {
-				if r.err == nil && r.value.Version == 0 {
-					continue
-				}
+			found := false
+			for root, err := range s.earlierRoots(ctx, versions) {
 				found = true
-				if !yield(r.value, r.err) || r.err != nil {
+				if !yield(root, err) || err != nil {
 					return
 				}
+			}
+			if found || next == 0 {
+				continue
+			}
+			last, err := oldest()
+			if err != nil {
+				yield(trust.SignedRoot{}, fmt.Errorf("no server says which version is its oldest: %w", err))
+			}
+			if err != nil || next < last {
+				return
+			}
+		}
+	}
+}
+
+// earlierRoots yields the roots of those versions that are held. It asks for them
+// together, and again one at a time for any that a busy server turned away.
+func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
+	return func(yield func(trust.SignedRoot, error) bool) {
+		replies := make([]reply[trust.SignedRoot], len(versions))
+		var asking sync.WaitGroup
+		for i, version := range versions {
+			asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, version) })
+		}
+		asking.Wait()
+		for i, r := range replies {
+			if r.err != nil {
+				r.value, r.err = retry(ctx, s.reader, true, func() (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
+			}
+			if (r.err != nil || r.value.Version != 0) && !yield(r.value, r.err) {
+				return
 			}
 		}
 	}
@@ -49,17 +76,44 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 
 // earlierRoot returns a zero root for a version that the servers say they lack.
 func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
-	l := s.servers
-	if !l.named() {
-		l.mirrors = l.mirrors[:min(len(l.mirrors), 2)] // most of the range may be expired
-		l.spares = nil
+	set := s.servers
+	if !set.named() {
+		set.mirrors = set.mirrors[:min(len(set.mirrors), 2)] // most of the range may be expired
+		set.spares = nil
 	}
-	root, _, err := first(ctx, l.waves(), s.reader.askRoot(version))
+	root, _, err := first(ctx, set.waves(), s.reader.askRoot(version))
 	said, _ := errors.AsType[refusals](err)
-	if slices.ContainsFunc(said, func(r reply[struct{}]) bool { return lacksVersion(r.err) && (l.named() || l.isOrigin(r.from)) }) {
+	lacking := slices.ContainsFunc(said, func(r reply[struct{}]) bool { return lacksVersion(r.err) && (set.named() || set.isOrigin(r.from)) })
+	if lacking && (!set.named() || !anyBusy(said)) {
 		return trust.SignedRoot{}, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return root, fmt.Errorf("version %d: %w", version, err)
 	}
 	return root, nil
+}
+
+// oldestRetained returns the lowest version on the named servers, or else on the origin.
+func (s *Session) oldestRetained(ctx context.Context) (uint64, error) {
+	servers := s.servers.origins
+	if s.servers.named() {
+		servers = s.servers.mirrors
+	}
+	ask := func(ctx context.Context, c server) (wire.Status, error) { return c.Status(ctx) }
+	replies := hedge(ctx, [][]server{servers}, ask, anyAnswer, hedgeDelay)
+	oldest := uint64(math.MaxUint64)
+	for _, r := range replies {
+		if r.err == nil && r.value.Oldest > 0 {
+			oldest = min(oldest, r.value.Oldest)
+		}
+	}
+	if oldest == math.MaxUint64 || (s.servers.named() && anyBusy(replies)) {
+		return 0, refused(ctx, slices.DeleteFunc(replies, func(r reply[wire.Status]) bool { return r.err == nil }))
+	}
+	return oldest, nil
+}
+
+// anyBusy reports whether a server is up, and asks to be tried again.
+func anyBusy[T any](replies []reply[T]) bool {
+	return slices.ContainsFunc(replies, func(r reply[T]) bool { return errors.Is(r.err, wire.ErrBusy) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -119,6 +120,9 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 	// A stale offer is kept, but further servers are asked in the hope of a better one.
 	enough := func(o offer) bool { return linearizable || o.fresh() }
 	replies := hedge(ctx, waves, ask, enough, linger)
+	if !linearizable {
+		replies = sweep(ctx, r, set, replies, ask)
+	}
 	set = learn(ctx, r, set, replies)
 
 	best, holders := r.bestOffer(replies)
@@ -211,19 +215,20 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	})
 }
 
-// CheckRetained returns nil if a version can still be read, and otherwise fails as
-// At does. It asks no server about one that this client knows to be too young to
-// have expired.
-func (r *Reader) CheckRetained(ctx context.Context, version uint64) error {
+// CheckHeld returns nil if one of some servers still has a version. Otherwise the
+// error is fail.ErrExpired if any says so. It asks none about a version that this
+// client knows to be too young to have expired.
+func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
 	root, err := r.floor.saved(version)
 	if err == nil && time.Since(offer{root: root}.newestAt()) < root.Retention/2 {
 		return nil
 	}
-	s, err := r.At(ctx, version)
-	if err != nil {
-		return err
+	_, _, err = first(ctx, growing(r.servers(urls), 1), r.askRoot(version))
+	said, _ := errors.AsType[refusals](err)
+	if slices.ContainsFunc(said, func(r reply[struct{}]) bool { return errors.Is(r.err, fail.ErrExpired) }) {
+		return errExpired(version)
 	}
-	return s.Close()
+	return err
 }
 
 // findRoot returns a version's root and the servers that gave it, or says why
@@ -234,6 +239,7 @@ func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (
 		linger = 0
 	}
 	replies := hedge(ctx, set.surveyWaves(), r.askRoot(version), anyAnswer, linger)
+	replies = sweep(ctx, r, *set, replies, r.askRoot(version))
 	*set = learn(ctx, r, *set, replies)
 	for _, reply := range replies {
 		if reply.err == nil {

@@ -19,9 +19,13 @@ package session
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
@@ -72,6 +76,8 @@ type Reader struct {
 	takedowns *takedowns
 	pool      *fetch.Pool
 	shared    *memory // nil unless sessions share one
+	// sweepFailed is when the whole mirror list was last asked in vain.
+	sweepFailed atomic.Pointer[time.Time]
 
 	// background is work that no caller waits for.
 	background    sync.WaitGroup
@@ -88,6 +94,12 @@ func Open(o Options) (*Reader, error) {
 	for _, mirror := range o.Mirrors {
 		if err := trust.CheckURL(mirror); err != nil {
 			return nil, fail.As(fail.ErrUsage, "mirror: %w", err)
+		}
+	}
+	if o.HTTPSOnly && len(o.Mirrors) > 0 {
+		o.Mirrors = slices.DeleteFunc(slices.Clone(o.Mirrors), isPlain)
+		if len(o.Mirrors) == 0 {
+			return nil, fail.As(fail.ErrUsage, "only HTTPS is allowed, and none of the named mirrors has an HTTPS address")
 		}
 	}
 	o.Timeout = cmp.Or(o.Timeout, defaultTimeout)
@@ -161,7 +173,20 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 }
 
 // raise makes a verified root the floor if it is higher, and returns the floor.
+// On a full disk it takes the cache's room.
 func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
+	floor, err := r.raiseBoth(root)
+	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if full && r.cache.empty() == nil {
+		return r.raiseBoth(root)
+	}
+	return floor, err
+}
+
+func (r *Reader) raiseBoth(root trust.SignedRoot) (trust.SignedRoot, error) {
+	if err := r.state.lockOutOldRelease(); err != nil {
+		return trust.SignedRoot{}, err
+	}
 	if r.opts.OwnFloor != "" {
 		if _, err := r.state.floor("").raise(root); err != nil {
 			return trust.SignedRoot{}, err

@@ -18,7 +18,8 @@ package session
 //     answered share the session's transfers, and the rest stand by.
 //
 // Further waves go out only while no answer is good enough: more mirrors, then the
-// origin, and last the spares, which aren't on the list.
+// origin, and the spares, which aren't on the list. If none of those helps and the
+// origin is down, every other listed mirror is asked.
 
 import (
 	"context"
@@ -48,6 +49,8 @@ const (
 	widestWave = 32
 	// listWave is how many of repo.toml's mirrors are asked for the list at once.
 	listWave = 6
+	// sweepEvery spaces a reader's fruitless requests to the whole list.
+	sweepEvery = 10 * time.Second
 )
 
 // serverSet is the servers that one session may use, best first.
@@ -238,6 +241,32 @@ func survey(r ranking) (urls []string, firstWave int) {
 	return urls[:min(len(urls), max(firstWave, sampleSize))], firstWave
 }
 
+// sweep follows replies of which none is good. Unless the origin has answered, it adds
+// those of the listed mirrors that weren't asked.
+func sweep[T any](ctx context.Context, r *Reader, set serverSet, replies []reply[T], ask question[T]) []reply[T] {
+	asked := map[string]bool{}
+	for _, reply := range replies {
+		if reply.err == nil || (set.isOrigin(reply.from) && lacksVersion(reply.err)) {
+			return replies
+		}
+		asked[reply.from.String()] = true
+	}
+	if failed := r.sweepFailed.Load(); failed != nil && time.Since(*failed) < sweepEvery {
+		return replies
+	}
+	var rest []string
+	for _, m := range set.shuffled {
+		if !asked[m.URL] {
+			rest = append(rest, m.URL)
+		}
+	}
+	more := hedge(ctx, growing(r.servers(rest), widestWave), ask, anyAnswer, lingerListed)
+	if !slices.ContainsFunc(more, func(r reply[T]) bool { return r.err == nil }) {
+		r.sweepFailed.Store(new(time.Now()))
+	}
+	return append(more, replies...) // an error message ends with the origin's
+}
+
 // spares returns some mirrors that the client knows of and the list doesn't name.
 func (r *Reader) spares(listed []trust.Mirror) []server {
 	isListed := make(map[string]bool, len(listed))
@@ -250,9 +279,9 @@ func (r *Reader) spares(listed []trust.Mirror) []server {
 	return r.servers(slices.Concat(former[:min(len(former), sampleSize)], seeds[:min(len(seeds), widestWave)]))
 }
 
-func (r *Reader) allows(url string) bool {
-	return !r.opts.HTTPSOnly || strings.HasPrefix(strings.ToLower(url), "https://")
-}
+func (r *Reader) allows(url string) bool { return !r.opts.HTTPSOnly || !isPlain(url) }
+
+func isPlain(url string) bool { return !strings.HasPrefix(strings.ToLower(url), "https://") }
 
 func shuffle(urls []string) []string {
 	urls = slices.Clone(urls)

@@ -87,6 +87,9 @@ func (a *arrival) release() {
 // read passes on the bytes in [offset, end), in order.
 func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	for offset < end {
+		if st.failedAt(offset) { // before it was needed, so a server may be back by now
+			st.reset()
+		}
 		a, err := st.await(offset, end-offset)
 		if err != nil {
 			st.reset() // the next read starts afresh
@@ -99,6 +102,25 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 		offset += uint64(len(data))
 	}
 	return nil
+}
+
+// failedAt reports whether the read-ahead has already failed to bring an offset.
+func (st *stream) failedAt(offset uint64) bool {
+	i := st.indexOf(offset)
+	if i == len(st.window) {
+		return false
+	}
+	select {
+	case <-st.window[i].ready:
+		return st.window[i].err != nil
+	default:
+		return false
+	}
+}
+
+// indexOf returns the place in the window of the first arrival that ends after an offset.
+func (st *stream) indexOf(offset uint64) int {
+	return sort.Search(len(st.window), func(i int) bool { return st.window[i].end > offset })
 }
 
 // reset ends the read-ahead, and empties the window.
@@ -141,7 +163,7 @@ func (st *stream) await(offset, length uint64) (*arrival, error) {
 	for len(st.unread) > 0 && st.unread[0].offset < offset+cachedAhead {
 		takeFirst(&st.unread).begin(st.fetching, st.session)
 	}
-	a := st.window[sort.Search(len(st.window), func(i int) bool { return st.window[i].end > offset })]
+	a := st.window[st.indexOf(offset)]
 	<-a.ready
 	return a, a.err
 }

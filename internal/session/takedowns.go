@@ -104,7 +104,7 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 		return err
 	}
 	r.takedowns.known.Store(&orders)
-	if err := r.cache.open().Truncate(0); err != nil {
+	if err := r.cache.empty(); err != nil {
 		return err
 	}
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)

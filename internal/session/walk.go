@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"os"
 	"strings"
@@ -121,11 +122,26 @@ func (s *Session) outermost(ctx context.Context, paths []string, outer *manifest
 		case outer == nil || !manifest.Within(path, outer.Path):
 			outer = &manifest.Item{Path: path, Entry: entry}
 			items = append(items, *outer)
-		case outer.Kind == manifest.Symlink && path != outer.Path:
+		case path == outer.Path:
+		case outer.Kind == manifest.Symlink:
 			return nil, nil, fail.As(fail.ErrUsage, "%q is a symlink, so it can't be a folder for %q too", outer.Path, path)
+		default:
+			if err := s.checkInside(ctx, *outer, path); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	return items, outer, nil
+}
+
+// checkInside refuses a path that is spelled within a folder, but that a copy of the folder would lack.
+func (s *Session) checkInside(ctx context.Context, folder manifest.Item, path string) error {
+	parent, _ := splitPath(path)
+	_, _, err := manifest.Tree{Nodes: s, Root: folder.Tree}.Resolve(ctx, parent[len(folder.Path):])
+	if _, outside := errors.AsType[*manifest.NoPathError](err); outside {
+		return fail.As(fail.ErrUsage, "%q goes through a symlink that leads out of %q, which is copied too: name the path that it leads to", path, folder.Path)
+	}
+	return err
 }
 
 // Paths is any number of clean paths, sorted in bounded memory. It can be selected once.

@@ -20,6 +20,9 @@ func (c *Client) followRedirect(path string) func(*http.Request, []*http.Request
 		if !samePath {
 			return errors.New("redirected to another page")
 		}
+		if earlier[len(earlier)-1].URL.Scheme == "https" && next.URL.Scheme != "https" {
+			return errors.New("redirected from HTTPS to plain HTTP")
+		}
 		if len(earlier) > maxRedirects {
 			return errors.New("redirected too many times")
 		}

@@ -85,3 +85,13 @@ func TestARedirectToAnotherPageOrInACircleIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARedirectFromHTTPSToHTTPIsRefused(t *testing.T) {
+	plain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request went out in the clear") }))
+	defer plain.Close()
+	secure := httptest.NewTLSServer(http.RedirectHandler(plain.URL+PathTakedowns, http.StatusFound))
+	defer secure.Close()
+	if _, err := patient(secure.URL, secure.Client()).Takedowns(t.Context()); !errors.Is(err, fail.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -28,6 +28,11 @@ import libdnf.conf
 FIRST_DESCRIPTOR = 200
 
 
+def write_list(path, urls):
+    with open(path, "w") as out:
+        out.writelines(url + "\n" for url in urls)
+
+
 class Slipway(dnf.Plugin):
     name = "slipway"
 
@@ -60,8 +65,11 @@ class Slipway(dnf.Plugin):
         def pin_and_load():
             if not self.base.conf.cacheonly:
                 urls = self.pin(repo)
-                with open(mirrorlist, "w") as out:
-                    out.writelines(url + "\n" for url in urls)
+                write_list(mirrorlist, urls)
+                # With its cached index, dnf takes its mirrors from the copy beside that.
+                cached = os.path.join(repo._repo.getCachedir(), "mirrorlist")
+                if os.path.exists(cached):
+                    write_list(cached, urls)
                 # The cached index is kept only if this version has the same one.
                 repo._repo.expire()
             return load()

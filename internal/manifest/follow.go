@@ -1,0 +1,36 @@
+package manifest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+)
+
+// Trail is the real path of each folder that a reader who follows symlinks has come
+// through. The last is where it is now.
+type Trail []string
+
+// TrailTo returns the trail to a folder.
+func (t Tree) TrailTo(ctx context.Context, path string) (Trail, error) {
+	trail := Trail{""}
+	for name := range strings.SplitSeq(path, "/") {
+		next, _, err := t.Resolve(ctx, Join(trail[len(trail)-1], name))
+		if err != nil {
+			return nil, err
+		}
+		trail = append(trail, next)
+	}
+	return slices.Compact(trail), nil
+}
+
+// Follow returns what a name in the trail's last folder leads to. That is Absent
+// if it leads nowhere, or back to where a recursive copy has come from.
+func (t Tree) Follow(ctx context.Context, trail Trail, name string) (Item, error) {
+	path, target, err := t.Resolve(ctx, Join(trail[len(trail)-1], name))
+	_, nowhere := errors.AsType[*NoPathError](err)
+	if nowhere || (err == nil && slices.ContainsFunc(trail, func(dir string) bool { return Within(dir, path) })) {
+		return Item{}, nil
+	}
+	return Item{path, target}, err
+}
