@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,27 +38,16 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	if err != nil {
 		return Synced{}, err
 	}
-	err = m.repair(ctx)
+	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
 	cleanUpBegan := time.Now()
-	err = errors.Join(err, m.cleanUpOnce(ctx, cleanUpBegan.Sub(started)))
+	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
+	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone
+		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
+	}
 	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, m.board.Save())
 }
 
-// repair fetches whatever is damaged. A lost manifest hides what else was lost
-// beneath it, so that may take a round for each level of the tree.
-func (m *Mirror) repair(ctx context.Context) error {
-	for {
-		damaged, _ := m.store.Damaged()
-		if len(damaged) == 0 {
-			return nil
-		}
-		err := transfer.RepairOnce(ctx, m.store, m.sources.pool, damaged, m.log)
-		err = errors.Join(err, m.store.Collect(ctx))
-		if err != nil || len(m.store.Incomplete()) == 0 {
-			return err
-		}
-	}
-}
+var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged objects, which the next run fetches again")
 
 // findRelays draws sources from the origin's mirror list, if that can be had.
 func (m *Mirror) findRelays(ctx context.Context) {

@@ -206,14 +206,13 @@ func TestAnObjectThatNoPeerHasHoldsUpNoProof(t *testing.T) {
 		patient.Stop()
 		check(t, errors.Join(os.RemoveAll(patient.MarkDir), os.RemoveAll(filepath.Join(patient.Dir, store.DirName, "packs"))))
 		patient.Start()
-		testcluster.Eventually(t, func() error {
-			status, err := patient.Reader().Status(t.Context())
-			if err == nil && status.Damaged == 0 {
-				t.Fatal("it has nothing to fetch")
-			}
-			_, err = patient.Reader().Head(t.Context(), false)
-			return err
-		})
+		patient.AwaitVersion(0) // proven
+		status, err := patient.Reader().Status(t.Context())
+		check(t, err)
+		if status.Damaged == 0 {
+			t.Fatal("it has nothing to fetch")
+		}
+		wantNoOffer(t, patient, time.Second)
 	})
 }
 

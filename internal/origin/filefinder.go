@@ -23,7 +23,8 @@ type fileFinder struct {
 	stamps   []int64     // of those entries
 	versions []uint64    // in which each stamp was first met
 	// embedded says that something else needs the whole file's object, as one of
-	// its chunks or nodes. Then all of the file is shared, and nothing can be erased.
+	// its chunks or nodes. The order then names no object, since servers that run
+	// 0.4.0 would erase it from that too.
 	embedded bool
 }
 
@@ -92,10 +93,9 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 }
 
 func (f *fileFinder) order(reason string) trust.Order {
-	order := trust.Order{File: f.file.Sum, Reason: reason}
+	order := trust.Order{File: f.file.Sum, Reason: reason, Versions: f.versions}
 	if !f.embedded {
 		order.Objects = f.objects
-		order.Versions = f.versions
 	}
 	return order
 }

@@ -48,31 +48,26 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 
 // repairVersions fetches what the store has lost of the versions that it lists.
 func (r *replica) repairVersions(ctx context.Context, peers []consensus.Member) error {
+	if r.store.Stats().Damaged == 0 {
+		return nil
+	}
 	defer r.leases.Drop(catchUp)
 	defer r.leases.Use(catchUp)()
+	pool := r.poolOf(peers)
+	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
+	// What they lack is garbage, or beyond repair: its versions are not offered, and hold nothing up.
+	mayYetCome := func(err error) bool { return err != nil && replication.Refusals(err) <= len(peers)/2 }
 	for _, version := range slices.Backward(r.store.Incomplete()) {
 		root, retained := r.root(version)
 		if !retained {
 			continue
 		}
-		if err := r.fetchAndPin(ctx, root.Tree, 0); err != nil {
+		if err := r.fetcher.Tree(ctx, root.Tree, pool); mayYetCome(err) {
 			return fmt.Errorf("fetch version %d again: %w", version, err)
 		}
 	}
-	before := r.store.Stats().Damaged
-	if before == 0 {
-		return nil
-	}
-	damaged, _ := r.store.Damaged()
-	err := transfer.RepairOnce(ctx, r.store, r.poolOf(peers), damaged, r.log)
-	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
-	if err != nil && replication.Refusals(err) <= len(peers)/2 {
+	if err := transfer.RepairAll(ctx, r.store, pool, r.log); mayYetCome(err) {
 		return fmt.Errorf("replace damaged objects: %w", err)
-	}
-	// A damaged object may be garbage, so those that the peers lack hold nothing up.
-	left := r.store.Stats().Damaged
-	if left > 0 && (err == nil || left < before) {
-		return errors.New("more of them are damaged")
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 var (
@@ -145,6 +146,14 @@ func BenchmarkLife(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
 
 	began := time.Now()
+	banned := object.Sum(content(make([]byte, *benchBytes), *benchFiles-1, 0))
+	check(b, s.Withdraw([]trust.Order{{File: banned, Stamp: 1, Objects: []object.ID{banned}}}))
+	b.ReportMetric(time.Since(began).Seconds(), "recount-s")
+	began = time.Now()
+	check(b, s.Erase(ctx))
+	b.ReportMetric(time.Since(began).Seconds(), "erase-s")
+
+	began = time.Now()
 	check(b, s.Verify(ctx, func(Problem) {}))
 	b.ReportMetric(time.Since(began).Seconds(), "verify-s")
 

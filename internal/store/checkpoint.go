@@ -24,8 +24,12 @@ type checkpointState struct {
 	Counted    []object.ID
 	Damaged    int
 	Scrubbed   uint32
-	Withdrawn  withdrawals `json:",omitempty"`
-	Forgetting bool        // a recount had begun to clear the counts
+	Miscounted bool `json:"Forgetting"`
+
+	Withdrawals withdrawals `json:",omitempty"`
+	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
+	// OldWithdrawals are only read. Release 0.4.0 may have miscounted a store that has any.
+	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
 
 // checkpoint saves the index, and deletes the packs that it no longer points into.
@@ -86,8 +90,10 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Counted:    slices.Collect(maps.Keys(s.counted)),
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,
-		Forgetting: s.clearingCounts,
-		Withdrawn:  s.withdrawals(),
+		Miscounted: s.miscounted,
+
+		Withdrawals: s.withdrawals(),
+		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
 	}
 	for _, p := range s.packs.all() {
 		state.Packs = append(state.Packs, p.packState)

@@ -63,11 +63,15 @@ func (s *Store) Collect(ctx context.Context) error { return s.collect(ctx, math.
 // collect is Collect with a grace period. An object that was never referenced is kept unless
 // its pack's unreferenced objects were all last used before the epoch quietSince.
 func (s *Store) collect(ctx context.Context, quietSince uint32) error {
-	if err := s.rebuildIfDamaged(); err != nil {
+	if err := errors.Join(s.rebuildIfDamaged(), s.recount(ctx)); err != nil {
 		return err
 	}
-	if err := s.collectOnce(ctx, quietSince); err != nil || !s.recountDue(quietSince) {
+	if err := s.collectOnce(ctx, quietSince); err != nil {
 		return err
+	}
+	s.giveUpUnreadableNode(quietSince)
+	if !s.needsRecount() {
+		return nil
 	}
 	if err := s.recount(ctx); err != nil {
 		return err
@@ -138,7 +142,10 @@ func (s *Store) uncountTree(tree object.ID) error {
 // dropRef lowers an object's count, and lists it as garbage at zero. The caller holds mu.
 func (s *Store) dropRef(item index.Item) {
 	if item.Refs == 0 {
-		return // a takedown has cleared its count
+		s.log.Warn("the store has miscounted an object's references", "object", item.ID)
+		s.miscounted = true
+		s.wakeMaintenance()
+		return
 	}
 	e := item.Entry
 	e.Refs--
@@ -153,6 +160,7 @@ func (s *Store) dropRef(item index.Item) {
 func (s *Store) freeGarbage(ctx context.Context) error {
 	var deferred []object.ID
 	var full bool
+	banned := s.withdrawals().banned()
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -161,7 +169,7 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 	}()
 	for ctx.Err() == nil {
 		s.mu.Lock()
-		if len(s.garbage) == 0 {
+		if len(s.garbage) == 0 || s.miscounted {
 			s.mu.Unlock()
 			return nil
 		}
@@ -169,6 +177,9 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 		id := s.garbage[last]
 		s.garbage = s.garbage[:last]
 		s.mu.Unlock()
+		if banned[id] {
+			continue
+		}
 
 		protected, err := s.free(ctx, id)
 		if err != nil {
@@ -202,7 +213,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 	wasSealed := found.Sealed
 	if wasSealed {
 		s.mu.Lock()
-		protected = found.Seen >= s.oldestLeaseEpoch()
+		protected = s.isProtected(found.Entry)
 		s.mu.Unlock()
 		if protected {
 			return true, nil // not worth reading yet
@@ -222,18 +233,29 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	if found.Seen >= s.oldestLeaseEpoch() || found.Sealed != wasSealed || s.roots.isHeld(id) {
+	if s.isProtected(found.Entry) || found.Sealed != wasSealed || s.roots.isHeld(id) {
 		return true, nil
 	}
-	if err := s.refresh(children); err != nil {
-		return false, err
+	return false, s.delete(found.Item, distinct(children))
+}
+
+// isProtected reports whether a lease keeps an object. A damaged one is of no use to the lease's
+// writer, unless its seal keeps others. The caller holds mu.
+func (s *Store) isProtected(e index.Entry) bool {
+	return e.Seen >= s.oldestLeaseEpoch() && (!e.Damaged || e.Sealed)
+}
+
+// delete removes an entry, and lowers the counts of the objects that it counts. The caller holds mu.
+func (s *Store) delete(item index.Item, counted []child) error {
+	if err := s.refresh(counted); err != nil {
+		return err
 	}
-	for _, c := range distinct(children) {
+	for _, c := range counted {
 		s.dropRef(c.Item)
 	}
-	s.set(found.Item, index.Entry{})
-	s.nodes.Forget(id)
-	return false, nil
+	s.set(item, index.Entry{})
+	s.nodes.Forget(item.ID)
+	return nil
 }
 
 // storedChildren reads a node's children from its pack. It bypasses the node cache, since the

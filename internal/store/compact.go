@@ -69,20 +69,19 @@ func chooseVictims(packs []packState, full bool, small int64) (victims []packSta
 	}
 	var live, dead int64
 	var smallPacks int
-	waste := func(p packState) int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
 	for _, p := range packs {
 		live += p.Live
-		dead += waste(p)
+		dead += p.waste()
 		if p.Size < small {
 			smallPacks++
 		}
 	}
-	use := func(p packState) float64 { return float64(p.Live) / float64(p.Live+waste(p)+1) }
+	use := func(p packState) float64 { return float64(p.Live) / float64(p.Live+p.waste()+1) }
 	for _, p := range slices.SortedStableFunc(slices.Values(packs), func(a, b packState) int { return cmp.Compare(use(a), use(b)) }) {
-		wasteful := waste(p) > p.Objects*moveCost && (p.Live == 0 || float64(dead) > share*float64(live))
+		wasteful := p.waste() > p.Objects*moveCost && (p.Live == 0 || float64(dead) > share*float64(live))
 		if wasteful || p.Flawed || (p.Size < small && smallPacks > maxSmallPacks) {
 			victims = append(victims, p)
-			dead -= waste(p)
+			dead -= p.waste()
 		}
 	}
 	return victims

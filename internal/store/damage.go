@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -24,8 +25,9 @@ import (
 //  4. Compaction copies the sound objects out of the flawed pack, and deletes the pack
 //     once no entry points into it. This may begin before step 3, but can't end before it.
 //
-// An object may also be lost along with its entry, as when the index is rebuilt without one
-// of the packs. The collector then finds a retained tree that refers to it, and lists it as "wanted".
+// An object is lost if its pack is missing or cut short. A recount then deletes its entry, as a
+// rebuild of the index would. It finds the held trees that refer to it, which are no longer
+// offered, and lists it as "wanted".
 
 // maxListed bounds the damaged IDs kept in memory. The index flags them all.
 const maxListed = 16384
@@ -139,6 +141,7 @@ func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
 	for _, p := range packs {
 		suspect[p.Number] = true
 	}
+	lost := s.lostFrames(packs)
 	buf := make([]byte, object.MaxSize+object.MaxHeaderSize)
 	return s.index.Each(func(item index.Item) error {
 		if !suspect[item.Pack] {
@@ -155,9 +158,61 @@ func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
 			s.setDamaged(item, damaged)
 			s.checkpointSoon()
 		}
+		if err != nil && lost(item.Entry) {
+			s.distrustCounts()
+		}
 		return ctx.Err()
 	})
 }
+
+// lostFrames returns a test for the entries that point past the end of one of the packs' files.
+func (s *Store) lostFrames(packs []*packFile) func(index.Entry) bool {
+	sizes := map[uint32]int64{}
+	for _, p := range packs {
+		s.mu.Lock()
+		written := p.Size
+		s.mu.Unlock()
+		size, err := p.file.Size()
+		if size < written && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+			sizes[p.Number] = size
+		}
+	}
+	return func(e index.Entry) bool {
+		size, cut := sizes[e.Pack]
+		return cut && int64(e.Offset)+int64(e.Length) > size
+	}
+}
+
+// FlaggedAfter returns the next page, in order of ID, of all the objects that are unreadable.
+// It is for when they are too many for [Store.Damaged], and may read the whole index.
+func (s *Store) FlaggedAfter(after object.ID) (ids []object.ID, err error) {
+	if err := s.beginChange(); err != nil {
+		return nil, err
+	}
+	defer s.endChange()
+	err = s.index.Each(func(item index.Item) error {
+		if item.Damaged && compareIDs(item.ID, after) > 0 {
+			ids = append(ids, item.ID)
+		}
+		if len(ids) == maxListed {
+			return errListFull
+		}
+		return nil
+	})
+	if errors.Is(err, errListFull) {
+		err = nil
+	}
+	return ids, err
+}
+
+// Unlisted reports whether any unreadable object is left out of [Store.Damaged].
+func (s *Store) Unlisted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damage.flagged > len(s.damage.listed)
+}
+
+var errListFull = errors.New("list full")
 
 // relistDamage refills the list from the index when it has run low.
 func (s *Store) relistDamage() error {
@@ -167,7 +222,6 @@ func (s *Store) relistDamage() error {
 	if !low {
 		return nil
 	}
-	errListFull := errors.New("list full")
 	err := s.index.Each(func(item index.Item) error {
 		if !item.Damaged {
 			return nil

@@ -108,10 +108,11 @@ func TestDamagedPacks(t *testing.T) {
 
 					s = open(t, tiny(fs))
 					defer kill(s)
-					if incomplete := len(s.Incomplete()) > 0; incomplete != loseIndex {
+					knownLost := loseIndex || name == "cut" || name == "missing"
+					if incomplete := len(s.Incomplete()) > 0; incomplete != knownLost {
 						t.Fatalf("incomplete versions: %v", s.Incomplete())
 					}
-					if loseIndex {
+					if knownLost {
 						if _, _, err := s.AcquireWhole(1); !errors.Is(err, fail.ErrUnavailable) || errors.Is(err, ErrNotHeld) {
 							t.Fatalf("a version under repair gave %v", err)
 						}

@@ -97,12 +97,7 @@ func (s *Store) syncOrCheckpoint() error {
 
 // repairing reports whether there may be more damage to list once the listed objects have been
 // repaired.
-func (s *Store) repairing() bool {
-	incomplete := len(s.uncounted()) > 0
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return incomplete || s.damage.flagged > len(s.damage.listed)
-}
+func (s *Store) repairing() bool { return len(s.uncounted()) > 0 || s.Unlisted() }
 
 func (s *Store) rebuildIfDamaged() error {
 	if !s.index.Damaged() && !s.rebuilding.Load() {

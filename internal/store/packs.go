@@ -26,7 +26,12 @@ type packState struct {
 	Objects int64
 	Loose   int64 // objects with no reference
 	Flawed  bool  // it has damage, a torn end or withdrawn bytes, so compaction should retire it
+	// Withdrawn says that it may have withdrawn bytes, so Erase must see it gone.
+	Withdrawn bool `json:",omitempty"`
 }
+
+// waste is the bytes of its dead frames.
+func (p packState) waste() int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
 
 // packFile is a pack in use. Its fields change under [Store.mu].
 type packFile struct {

@@ -6,19 +6,42 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 )
 
+// No count is ever corrected by itself. Whatever may have made a count or a seal untrue sets
+// [Store.miscounted]: a change in the withdrawals, a lost pack, a node that can't be read, or a
+// count that would go below zero. Nothing is then freed until all have been made again.
+
+var errMiscounted = fail.As(fail.ErrUnavailable, "the store must count its references again")
+
+// leastWanted is how many objects a tree may ask for when newer ones have filled the list.
+const leastWanted = 64
+
+// Recheck finds out what the held trees still lack, after objects that [Store.Damaged]
+// listed have been put. Maintain does the same.
+func (s *Store) Recheck(ctx context.Context) error {
+	if err := errors.Join(s.rebuildIfDamaged(), s.recount(ctx)); err != nil {
+		return err
+	}
+	return s.asCollector(func() error { return errors.Join(s.countHeld(ctx), s.relistDamage()) })
+}
+
 // countHeld seals and counts the held trees that the index does not know to be
-// whole. What they lack is listed as damage.
+// whole. What they lack is listed as damage, the newest version's first.
 func (s *Store) countHeld(ctx context.Context) error {
 	wanted := map[object.ID]struct{}{}
 	for _, tree := range s.uncounted() {
-		var missing *MissingError
-		if err := s.count(ctx, tree); errors.As(err, &missing) {
+		w := &sealer{store: s, held: true, limit: max(maxListed-len(wanted), leastWanted)}
+		err := w.sealTree(ctx, tree)
+		if err == nil {
+			err = s.count(ctx, tree)
+		}
+		if missing, ok := errors.AsType[*MissingError](err); ok {
 			s.noteLacking(tree)
-			for _, id := range missing.IDs[:min(len(missing.IDs), maxListed-len(wanted))] {
+			for _, id := range missing.IDs {
 				wanted[id] = struct{}{}
 			}
 		} else if err != nil {
@@ -27,7 +50,8 @@ func (s *Store) countHeld(ctx context.Context) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.damage.want(wanted) && len(wanted) > 0 {
+	first := len(s.damage.wanted) == 0
+	if s.damage.want(wanted) && first {
 		s.log.Warn("retained trees lack objects", "objects", len(wanted))
 	}
 	return nil
@@ -40,12 +64,20 @@ func (s *Store) noteLacking(tree object.ID) {
 	s.roots.setLacking(tree, !s.counted[tree])
 }
 
-// recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
-// holds mu, and no commit may be in progress.
+// recheckHeld makes countHeld look at every tree now held, even if only by a reader, and at the
+// versions from the newest down. The caller holds mu, and no commit may be in progress.
 func (s *Store) recheckHeld() {
 	s.roots.Lock()
 	defer s.roots.Unlock()
-	s.maybeUncounted = slices.Collect(maps.Keys(s.roots.holds))
+	others := maps.Clone(s.roots.holds)
+	s.maybeUncounted = nil
+	for _, version := range slices.Backward(s.roots.versions) {
+		if others[version.Tree] > 0 {
+			s.maybeUncounted = append(s.maybeUncounted, version.Tree)
+			delete(others, version.Tree)
+		}
+	}
+	s.maybeUncounted = slices.AppendSeq(s.maybeUncounted, maps.Keys(others))
 }
 
 // uncounted returns the held trees that are not known to be whole.
@@ -58,9 +90,9 @@ func (s *Store) uncounted() []object.ID {
 	return slices.Clone(s.maybeUncounted)
 }
 
-// Incomplete returns the retained versions that lost objects along with the
-// index. Damaged lists what they lack, and Maintain or a new Commit notices when
-// it has all been put. Nothing is freed until then, or until they expire.
+// Incomplete returns the retained versions that have lost objects, oldest first.
+// Damaged lists what they lack, and Maintain, Recheck or a new Commit notices when
+// it has all been put. No garbage is collected until then, or until they expire.
 func (s *Store) Incomplete() (versions []uint64) {
 	s.roots.Lock()
 	defer s.roots.Unlock()
@@ -80,42 +112,67 @@ type unreadableNode struct {
 	since uint32 // the epoch in which it was met
 }
 
-// recountDue reports whether an unreadable node has gone unrepaired since before an epoch.
-func (s *Store) recountDue(quietSince uint32) bool {
+// giveUpUnreadableNode calls for a recount if such a node has gone unrepaired since before an epoch.
+func (s *Store) giveUpUnreadableNode(quietSince uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unreadableNode == nil {
-		return false
+		return
 	}
 	found, err := s.index.Get(s.unreadableNode.id)
 	if err != nil || !found.Sealed || !found.Damaged || found.Refs > 0 {
 		s.unreadableNode = nil
-		return false
+	} else if s.unreadableNode.since < quietSince {
+		s.miscounted = true
 	}
-	return s.unreadableNode.since < quietSince
 }
 
-// recount forgets every count and seal, and makes them again from the held
-// trees. Writers wait for it; readers do not.
+// distrustCounts calls for a recount.
+func (s *Store) distrustCounts() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.miscounted = true
+	s.wakeMaintenance()
+}
+
+func (s *Store) needsRecount() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.miscounted
+}
+
+// recount is recountIfNeeded for a caller that doesn't hold the gate.
 func (s *Store) recount(ctx context.Context) error {
+	if !s.needsRecount() {
+		return nil
+	}
 	s.gate.Lock()
 	defer s.gate.Unlock()
 	if err := s.usable(); err != nil {
 		return err
 	}
-	s.log.Warn("an expired tree is damaged; counting the store's references again to free it")
+	return s.recountIfNeeded(ctx)
+}
+
+// recountIfNeeded forgets every count and seal, and makes them again from the held trees.
+// The caller holds the gate exclusively, so writers wait for it; readers do not.
+func (s *Store) recountIfNeeded(ctx context.Context) error {
+	if !s.needsRecount() {
+		return nil
+	}
 	if err := s.clearCounts(); err != nil {
 		return err
 	}
 	return s.countHeld(ctx)
 }
 
-// clearCounts sets every count to zero and unseals every node. The caller holds the gate
-// exclusively. Until it finishes the counts are inconsistent, so checkpoints record that it has
-// begun, and a restart does it again.
+// clearCounts sets every count to zero, unseals every node, and forgets the objects that are
+// lost. The caller holds the gate exclusively. Until it finishes the counts are inconsistent, so
+// checkpoints record that the store is miscounted, and a restart does it again.
 func (s *Store) clearCounts() error {
+	s.log.Info("counting the store's references again; writes wait for that")
+	lost := s.lostFrames(s.packs.all())
 	s.mu.Lock()
-	s.clearingCounts = true
 	s.counted = map[object.ID]bool{}
 	s.unreadableNode = nil
 	s.recheckHeld()
@@ -131,6 +188,10 @@ func (s *Store) clearCounts() error {
 			e.Refs = 0
 			e.Sealed = false
 			e.Seen = s.epoch.Load()
+			if e.Damaged && lost(e) {
+				e = index.Entry{}
+				s.nodes.Forget(item.ID)
+			}
 			s.set(found.Item, e)
 		}
 		s.mu.Unlock()
@@ -144,6 +205,6 @@ func (s *Store) clearCounts() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.clearingCounts = false
+	s.miscounted = false
 	return nil
 }

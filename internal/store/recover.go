@@ -21,11 +21,15 @@ func (s *Store) recover(saved []byte) error {
 			return fmt.Errorf("read the checkpoint: %w", err)
 		}
 	}
+	withdrawn, err := s.savedWithdrawals()
+	if err != nil {
+		return err
+	}
 	s.setRecovering(true)
 	defer s.setRecovering(false)
 	s.rebuilding.Store(true)
 	s.checkpointing.Lock()
-	err := s.restore(state)
+	err = s.restore(state, withdrawn)
 	s.checkpointing.Unlock()
 	if err != nil {
 		return err
@@ -45,16 +49,13 @@ func (s *Store) recover(saved []byte) error {
 		}
 	}
 	s.rebuilding.Store(false)
-	if state.Forgetting {
-		if err := s.clearCounts(); err != nil {
+	if len(cut) > 0 {
+		if err := s.inspect(context.Background(), cut...); err != nil {
 			return err
 		}
 	}
-	if err := s.applyWithdrawals(); err != nil {
-		s.log.Warn("store could not apply its takedowns", "error", err)
-	}
-	if len(cut) > 0 {
-		if err := s.inspect(context.Background(), cut...); err != nil {
+	if s.needsRecount() {
+		if err := s.clearCounts(); err != nil {
 			return err
 		}
 	}
@@ -65,7 +66,7 @@ func (s *Store) recover(saved []byte) error {
 	if err := s.countHeld(context.Background()); err != nil {
 		s.log.Warn("store could not check its versions", "error", err)
 	}
-	_ = s.shredWithdrawn(true) // before the collector, which would leave the bytes in their packs
+	_ = s.shredWithdrawn(context.Background()) // before the collector, which would leave the bytes in their packs
 	return nil
 }
 
@@ -75,8 +76,8 @@ func (s *Store) setRecovering(recovering bool) {
 	s.recovering = recovering
 }
 
-// restore installs a checkpoint's state, and adds the packs begun since.
-func (s *Store) restore(state checkpointState) error {
+// restore installs a checkpoint's state, and adds the packs begun and the withdrawals saved since.
+func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	names, err := s.packDir.FS.List(s.packDir.Path)
 	if err != nil {
 		return err
@@ -90,9 +91,17 @@ func (s *Store) restore(state checkpointState) error {
 	for _, tree := range state.Counted {
 		s.counted[tree] = true
 	}
-	s.clearingCounts = state.Forgetting
+	s.miscounted = state.Miscounted || len(state.OldWithdrawals) > 0
 	s.unreadableNode = nil
-	s.withdrawn.Store(&state.Withdrawn)
+	s.erasure = erasure{}
+	for _, file := range state.Erasing {
+		s.erasure.begin(file)
+	}
+	s.withdrawn.Store(&state.Withdrawals)
+	s.setWithdrawals(withdrawn)
+	if len(state.Packs) == 0 {
+		s.miscounted = false // the index is empty
+	}
 	s.recheckHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
 

@@ -80,7 +80,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 			}
 			ready = append(ready, p)
 		}
-		w := sealer{store: s}
+		w := sealer{store: s, limit: maxMissing}
 		s.mu.Lock()
 		for _, p := range ready {
 			if w.attach(p.node, p.children) != nil {
@@ -96,14 +96,17 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 }
 
 func (s *Store) seal(ctx context.Context, node object.ID) error {
+	return (&sealer{store: s, limit: maxMissing}).sealTree(ctx, node)
+}
+
+func (w *sealer) sealTree(ctx context.Context, node object.ID) error {
 	if node.IsZero() {
 		return nil
 	}
-	found, err := s.protect(node)
+	found, err := w.store.protect(node)
 	if err != nil {
 		return err
 	}
-	w := sealer{store: s}
 	err = w.seal(ctx, found, 0)
 	if errors.Is(err, errIncomplete) {
 		slices.SortFunc(w.missing, compareIDs)
@@ -114,7 +117,13 @@ func (s *Store) seal(ctx context.Context, node object.ID) error {
 
 // sealer is one walk through the unsealed part of a tree.
 type sealer struct {
-	store   *Store
+	store *Store
+	limit int // of the missing objects that it lists
+	// held is for a tree that the store has taken already. A damaged blob then counts as
+	// present, as it would have under the old seal, and a full disk doesn't stop the walk.
+	held bool
+
+	unsaved atomic.Bool // a checkpoint has failed
 	mu      sync.Mutex
 	missing []object.ID
 	enough  atomic.Bool
@@ -154,10 +163,16 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 		err = w.attach(node, children)
 		s.mu.Unlock()
 	}
-	if err != nil {
+	if err != nil || w.unsaved.Load() {
 		return err
 	}
-	return s.checkpointIfDue()
+	if err := s.checkpointIfDue(); err != nil {
+		if !w.held {
+			return err
+		}
+		w.unsaved.Store(true) // go on in memory
+	}
+	return nil
 }
 
 // sealChildren hands subtrees to spare goroutines while there are any.
@@ -206,7 +221,7 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 	}
 	for _, c := range children {
 		switch {
-		case !readable(c.Entry):
+		case !c.Exists(), c.Damaged && (c.ref.Node || !w.held):
 			err = w.miss(c.ID)
 		case c.ref.Node && !c.Sealed:
 			err = w.missUnlessExplained(c.ID)
@@ -230,7 +245,7 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 func (w *sealer) miss(id object.ID) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.missing) < maxMissing {
+	if len(w.missing) < w.limit {
 		w.missing = append(w.missing, id)
 	} else {
 		w.enough.Store(true)
@@ -264,8 +279,7 @@ func (s *Store) children(node *manifest.Node) ([]child, error) {
 		if s.Withdrawn(ref) {
 			continue
 		}
-		ref.Stamp = 0
-		refs = append(refs, ref)
+		refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
 	}
 	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
 	refs = slices.Compact(refs)

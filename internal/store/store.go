@@ -127,7 +127,8 @@ type Store struct {
 	garbage        []object.ID        // objects that have lost their last reference
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
-	clearingCounts bool // see clearCounts
+	miscounted     bool // the counts and seals may be untrue; see recount.go
+	erasure        erasure
 	recovering     bool
 	damage         damage
 	arrivals       map[object.ID]*arrival

@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +31,14 @@ const (
 // until ctx ends. Every origin node and mirror runs it. New damage gets an attempt of its own, so that it neither
 // waits for an earlier one nor interrupts it.
 func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) {
+	var unlisted sync.WaitGroup
+	defer unlisted.Wait()
+	unlisted.Go(func() {
+		for delay.For(ctx, lastRepairRetry) {
+			_ = repairUnlisted(ctx, s, p, log) // the attempts below report the same trouble
+		}
+	})
+
 	inProgress := map[object.ID]bool{} // the objects of the attempts under way
 	attempts := 0
 	ended := make(chan []object.ID)
@@ -84,10 +95,77 @@ func repairAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []ob
 	delay.For(ctx, pause)
 }
 
+// RepairAll fetches again all that the store knows to be damaged or lost, the newest version's
+// first. A lost node hides what else was lost beneath it, so that takes many rounds. If the
+// sources don't give everything, it takes the rest and returns a [*fetch.IncompleteError].
+func RepairAll(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) error {
+	left := repairUnlisted(ctx, s, p, log)
+	if isFatal(left) {
+		return left
+	}
+	for {
+		if err := s.Recheck(ctx); err != nil {
+			return err
+		}
+		ids, _ := s.Damaged()
+		if len(ids) == 0 {
+			return left
+		}
+		repaired, err := repair(ctx, s, p, ids, log)
+		if isFatal(err) {
+			return err
+		}
+		if repaired == 0 {
+			return lessRefused(left, err)
+		}
+	}
+}
+
+// repairUnlisted tries every unreadable object once, if they are more than the store lists.
+// Otherwise those that nobody has could keep the rest off the list.
+func repairUnlisted(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) (left error) {
+	if !s.Unlisted() {
+		return nil
+	}
+	for after := (object.ID{}); ; {
+		ids, err := s.FlaggedAfter(after)
+		if err == nil && len(ids) == 0 {
+			return left
+		}
+		if err == nil {
+			err = RepairOnce(ctx, s, p, ids, log)
+		}
+		if isFatal(err) {
+			return err
+		}
+		left = lessRefused(left, err)
+		after = ids[len(ids)-1]
+	}
+}
+
+// isFatal reports whether a repair failed for any reason but that the sources didn't give something.
+func isFatal(err error) bool {
+	_, incomplete := errors.AsType[*fetch.IncompleteError](err)
+	return err != nil && !incomplete
+}
+
+// lessRefused returns the failure that fewer sources answered for. Either may be nil.
+func lessRefused(a, b error) error {
+	first, both := errors.AsType[*fetch.IncompleteError](a)
+	if second, ok := errors.AsType[*fetch.IncompleteError](b); both && ok && second.Refusals < first.Refusals {
+		return b
+	}
+	return cmp.Or(a, b)
+}
+
 // RepairOnce makes one attempt to replace the given damaged objects, durably.
 func RepairOnce(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) error {
-	repaired := 0
-	err := p.Fetch(ctx, ids, func(o object.Object) error {
+	_, err := repair(ctx, s, p, ids, log)
+	return err
+}
+
+func repair(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) (repaired int, err error) {
+	err = p.Fetch(ctx, ids, func(o object.Object) error {
 		if err := s.Put(o); err != nil {
 			return err
 		}
@@ -96,9 +174,9 @@ func RepairOnce(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object
 	})
 	if repaired > 0 {
 		if err := s.Sync(); err != nil {
-			return err
+			return repaired, err
 		}
 		log.Warn("replaced damaged objects; check this disk", "objects", repaired)
 	}
-	return err
+	return repaired, err
 }

@@ -138,7 +138,9 @@ func (w *walker) visitChildren(ctx context.Context, parent *refInfo, asOf int64)
 func children(node *manifest.Node, parent manifest.Ref) iter.Seq[manifest.Ref] {
 	return func(yield func(manifest.Ref) bool) {
 		for ref := range node.Refs() {
-			ref.Stamp = cmp.Or(ref.Stamp, parent.Stamp)
+			if ref.File.IsZero() {
+				ref.Stamp = cmp.Or(ref.Stamp, parent.Stamp)
+			}
 			if !yield(ref) {
 				return
 			}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// An extent is a range of a pack. A search holds one for each live object in the packs that have
+// dead space: up to 16 MB for 2M objects.
+type extent struct{ from, to uint32 }
+
+// searchDeadSpace marks each pack that has a dead copy of a part of a newly shredded file.
+// The index knows nothing of those copies. The collector must be kept out.
+func (s *Store) searchDeadSpace(ctx context.Context) error {
+	s.mu.Lock()
+	if len(s.erasure.parts) == 0 {
+		s.mu.Unlock()
+		return nil
+	}
+	parts := s.erasure.parts
+	sizes := map[uint32]int64{}
+	for _, p := range s.packs.all() {
+		switch {
+		case p.Withdrawn || p.waste() == 0:
+		case s.erasure.partsUnknown:
+			p.markToErase()
+		default:
+			sizes[p.Number] = p.Size
+		}
+	}
+	s.mu.Unlock()
+	live, err := s.liveExtents(sizes)
+	if err != nil {
+		return err
+	}
+	for number, size := range sizes {
+		p := s.packs.get(number)
+		if p == nil {
+			continue // a checkpoint has deleted it
+		}
+		found, err := mayHoldAny(ctx, p, gaps(live[number], size), parts)
+		if err != nil {
+			return err
+		}
+		if found {
+			s.mu.Lock()
+			p.markToErase()
+			s.mu.Unlock()
+		}
+	}
+	s.mu.Lock()
+	s.erasure.endSearch()
+	s.mu.Unlock()
+	_ = s.checkpoint() // without it, a restart only searches again
+	return nil
+}
+
+// liveExtents returns the frames that the index points to in the given packs.
+func (s *Store) liveExtents(packs map[uint32]int64) (map[uint32][]extent, error) {
+	live := map[uint32][]extent{}
+	if len(packs) == 0 {
+		return live, nil
+	}
+	return live, s.index.Each(func(item index.Item) error {
+		if int64(item.Offset) < packs[item.Pack] {
+			live[item.Pack] = append(live[item.Pack], extent{item.Offset, item.Offset + item.Length})
+		}
+		return nil
+	})
+}
+
+// gaps returns what the live frames leave of a pack.
+func gaps(live []extent, size int64) (dead []extent) {
+	slices.SortFunc(live, func(a, b extent) int { return cmp.Compare(a.from, b.from) })
+	at := uint32(len(pack.Header))
+	for _, next := range append(live, extent{from: uint32(size)}) {
+		if at < next.from {
+			dead = append(dead, extent{at, next.from})
+		}
+		at = next.to
+	}
+	return dead
+}
+
+// mayHoldAny reports whether ranges of a pack have one of the objects, or bytes that can't be told from one.
+func mayHoldAny(ctx context.Context, p *packFile, ranges []extent, ids map[object.ID]struct{}) (bool, error) {
+	for _, r := range ranges {
+		found := false
+		intact, err := pack.Scan(p.file, p.Number, int64(r.from), int64(r.to), func(item pack.Item) error {
+			_, listed := ids[item.ID]
+			found = found || listed
+			return ctx.Err()
+		})
+		if disk.IsBusy(err) || ctx.Err() != nil {
+			return false, errors.Join(err, ctx.Err())
+		}
+		if found || !intact {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,357 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+)
+
+// A withdrawn file leaves the disk in three steps:
+//
+//  1. Shred: free its objects, but for those that another file needs, and mark their packs.
+//  2. Search the packs' dead space for copies that were freed or replaced earlier, and mark those
+//     packs too (deadspace.go).
+//  3. Compaction rewrites the marked packs.
+
+// erasure is the work left before step 3. It is under [Store.mu].
+type erasure struct {
+	// files are those not yet searched for. Each is true once it has been shredded.
+	files map[object.ID]bool
+	// parts are the objects of the shredded ones.
+	parts map[object.ID]struct{}
+	// partsUnknown says that a chunk list could not be read, so any dead frame may be a part.
+	partsUnknown bool
+}
+
+func (e *erasure) begin(file object.ID) {
+	if e.files == nil {
+		e.files = map[object.ID]bool{}
+		e.parts = map[object.ID]struct{}{}
+	}
+	e.files[file] = false
+}
+
+func (e *erasure) endSearch() {
+	maps.DeleteFunc(e.files, func(_ object.ID, shredded bool) bool { return shredded })
+	e.parts = map[object.ID]struct{}{}
+	e.partsUnknown = false
+}
+
+// Erase returns once no pack holds withdrawn bytes. It first frees any withdrawn
+// file that has arrived again, as in a publish that was refused.
+func (s *Store) Erase(ctx context.Context) error {
+	if err := s.recount(ctx); err != nil {
+		return err
+	}
+	return s.asCollector(func() error {
+		if err := s.shredWithdrawn(ctx); err != nil {
+			return err
+		}
+		if err := s.searchDeadSpace(ctx); err != nil || len(s.packsToErase()) == 0 {
+			return err
+		}
+		if err := s.compact(ctx); err != nil {
+			return err
+		}
+		if err := s.abandonRotten(s.packsToErase()); err != nil {
+			return err
+		}
+		if len(s.packsToErase()) > 0 {
+			return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced")
+		}
+		return nil
+	})
+}
+
+// markToErase has compaction retire a pack that holds withdrawn bytes. The caller holds mu.
+func (p *packFile) markToErase() {
+	p.Flawed = true
+	p.Withdrawn = true
+}
+
+func (s *Store) packsToErase() []*packFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(s.packs.all(), func(p *packFile) bool { return !p.Withdrawn })
+}
+
+// abandonRotten lets packs go that compaction has left only damaged objects in, which nobody may
+// have a copy of. Their entries stay flagged, and point to an empty pack. An object that can't be
+// read at all may yet be sound, and keeps its place.
+func (s *Store) abandonRotten(packs []*packFile) error {
+	if len(packs) == 0 {
+		return nil
+	}
+	var rotten []index.Item
+	err := s.index.Each(func(item index.Item) error {
+		if item.Damaged && slices.Contains(packs, s.packs.get(item.Pack)) && s.isRotten(item) {
+			rotten = append(rotten, item)
+		}
+		return nil
+	})
+	if err != nil || len(rotten) == 0 {
+		return err
+	}
+	var empty packWriter
+	if err := s.withReserve(func() error { return s.startPack(&empty) }); err != nil {
+		return wrapStep("start a pack", err)
+	}
+	s.mu.Lock()
+	for _, item := range rotten {
+		if now, err := s.index.Get(item.ID); err == nil && now.Place == item.Place && now.Damaged {
+			e := now.Entry
+			e.Place = pack.Place{Pack: empty.pack.Number}
+			e.Length = 0
+			s.set(now.Item, e)
+		}
+	}
+	empty.pack.open = false
+	s.mu.Unlock()
+	return s.removeDead()
+}
+
+// isRotten reports whether a frame can be read, and is wrong.
+func (s *Store) isRotten(item index.Item) bool {
+	frame := make([]byte, item.Length)
+	if _, err := s.packs.get(item.Pack).file.ReadAt(frame, int64(item.Offset)); err != nil {
+		return false
+	}
+	r, _, err := pack.Parse(frame, item.Place)
+	if err == nil {
+		_, err = r.Verify()
+	}
+	return err != nil
+}
+
+// Shred is Unpin for a tree that may hold withdrawn bytes. What only it used is
+// freed at once, and leaves the packs at the next [Store.Erase].
+func (s *Store) Shred(pin string) error {
+	return s.asCollector(func() error {
+		s.editing.Lock()
+		defer s.editing.Unlock()
+		tree := s.roots.pins[pin]
+		if err := s.unpin(pin, s.catalog.Set); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		err := s.uncountTree(tree)
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		return s.shred(context.Background(), []manifest.Ref{{ID: tree, Node: true}})
+	})
+}
+
+// asCollector runs work that frees objects, with no collection beside it.
+func (s *Store) asCollector(work func() error) error {
+	if err := s.beginChange(); err != nil {
+		return err
+	}
+	defer s.endChange()
+	s.collecting.Lock()
+	defer s.collecting.Unlock()
+	return work()
+}
+
+// banned returns what the entries of the files under an order in force point to. The collector
+// leaves those to be shredded.
+func (w withdrawals) banned() map[object.ID]bool {
+	ids := map[object.ID]bool{}
+	for file, one := range w {
+		for _, ref := range one.content(file) {
+			ids[ref.ID] = ids[ref.ID] || !one.Lifted
+		}
+	}
+	return ids
+}
+
+// content returns what a file's entries may point to.
+func (w withdrawal) content(file object.ID) []manifest.Ref {
+	refs := []manifest.Ref{{ID: file}}
+	for _, list := range w.Lists {
+		refs = append(refs, manifest.Ref{ID: list, Node: true})
+	}
+	return refs
+}
+
+// shredWithdrawn shreds the withdrawn files. One whose order is lifted is shredded only once,
+// since a publish may be bringing it back, and only when the counts can tell whether one has.
+// The collector must be kept out.
+func (s *Store) shredWithdrawn(ctx context.Context) error {
+	s.mu.Lock()
+	begun := maps.Clone(s.erasure.files)
+	s.mu.Unlock()
+	counted := len(s.uncounted()) == 0
+	var roots, fresh []manifest.Ref
+	for file, w := range s.withdrawals() {
+		shredded, pending := begun[file]
+		switch {
+		case w.Lifted && !counted:
+			delete(begun, file)
+		case pending && !shredded:
+			fresh = append(fresh, w.content(file)...)
+		case !w.Lifted:
+			roots = append(roots, w.content(file)...)
+		}
+	}
+	if err := s.noteParts(ctx, fresh); err != nil {
+		return err
+	}
+	if err := s.shred(ctx, append(roots, fresh...)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for file := range begun {
+		s.erasure.files[file] = true
+	}
+	return nil
+}
+
+// noteParts tells the search of dead space what to look for, while the chunk lists can be read.
+func (s *Store) noteParts(ctx context.Context, content []manifest.Ref) error {
+	parts := map[object.ID]struct{}{}
+	complete, err := s.walk(ctx, content, func(c child) bool {
+		parts[c.ID] = struct{}{}
+		return true
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.erasure.parts, parts)
+	s.erasure.partsUnknown = s.erasure.partsUnknown || (err == nil && !complete)
+	return err
+}
+
+// shred frees those of the roots that no held tree needs, and whatever that lets go, and marks
+// their packs to be rewritten. It heeds no lease: a writer that relied on one of them finds it
+// missing when it seals. The collector must be kept out.
+func (s *Store) shred(ctx context.Context, roots []manifest.Ref) error {
+	s.checkpointing.Lock() // so that no restart finds it half done
+	defer s.checkpointing.Unlock()
+	doomed := map[object.ID]bool{}
+	_, err := s.walk(ctx, roots, func(c child) bool {
+		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && slices.Contains(roots, c.ref)
+		if c.Exists() && !shared {
+			doomed[c.ID] = true
+		}
+		return !shared
+	})
+	if err == nil {
+		err = s.spareUncounted(ctx, doomed)
+	}
+	if err != nil {
+		return err
+	}
+	for _, root := range roots {
+		if err := s.shredDoomed(ctx, root, doomed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spareUncounted takes out of a set what the held trees need without counting it, as those do
+// that have lost objects. What lies beneath a lost node can't be seen, and is fetched after it.
+func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) error {
+	var trees []manifest.Ref
+	for _, tree := range s.uncounted() {
+		trees = append(trees, manifest.Ref{ID: tree, Node: true})
+	}
+	_, err := s.walk(ctx, trees, func(c child) bool {
+		delete(doomed, c.ID)
+		return !c.Sealed && len(doomed) > 0
+	})
+	return err
+}
+
+func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool) error {
+	if !doomed[ref.ID] {
+		return nil
+	}
+	found, err := s.index.Get(ref.ID)
+	if err != nil || !found.Exists() || (found.Refs > 0 && (found.Sealed || !ref.Node)) {
+		return err
+	}
+	var children []child
+	if ref.Node || found.Sealed {
+		children, err = s.storedChildren(ctx, ref.ID)
+		if errors.Is(err, fail.ErrCorrupt) && found.Sealed {
+			s.distrustCounts() // nothing says what it counts
+		}
+		if err != nil && (found.Sealed || !errors.Is(err, fail.ErrCorrupt)) {
+			return err
+		}
+	}
+	if err := s.freeNow(ref.ID, found.Sealed, distinct(slices.Clone(children))); err != nil {
+		return err
+	}
+	for _, c := range children {
+		if err := s.shredDoomed(ctx, c.ref, doomed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// freeNow frees an object that nothing counts, unless it has been sealed since it was read.
+func (s *Store) freeNow(id object.ID, wasSealed bool, children []child) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.miscounted {
+		return errMiscounted
+	}
+	found, err := s.index.Get(id)
+	if err != nil || !found.Exists() || found.Refs > 0 || found.Sealed != wasSealed {
+		return err
+	}
+	if !wasSealed {
+		children = nil
+	}
+	if err := s.delete(found.Item, children); err != nil {
+		return err
+	}
+	s.packs.get(found.Pack).markToErase()
+	return nil
+}
+
+// walk calls descend for references, and for those beneath each node for which it returns true.
+// It reads a node once, and reports whether it could read all that it was to.
+func (s *Store) walk(ctx context.Context, refs []manifest.Ref, descend func(child) bool) (complete bool, err error) {
+	var stack []child
+	for _, ref := range refs {
+		found, err := s.index.Get(ref.ID)
+		if err != nil {
+			return false, err
+		}
+		stack = append(stack, child{ref, found})
+	}
+	complete = true
+	read := map[object.ID]bool{}
+	for len(stack) > 0 && ctx.Err() == nil {
+		c := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if !descend(c) || !c.ref.Node || read[c.ID] {
+			continue
+		}
+		read[c.ID] = true
+		children, err := s.storedChildren(ctx, c.ID)
+		switch {
+		case s.index.Damaged():
+			return false, ErrIndexDamaged
+		case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
+			complete = false
+		case err != nil:
+			return false, err
+		}
+		stack = append(stack, children...)
+	}
+	return complete, ctx.Err()
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// onePack keeps a small test's objects together, so that compaction leaves a little dead space be.
+func onePack() setup { return setup{Options{FS: testfs.Wrap(vfs.NewMem())}, 64 << 20} }
+
+func TestCopiesThatWereFreedEarlierAreErased(t *testing.T) {
+	t.Parallel()
+	ballast := noise(9, 16<<20)
+	for name, file := range map[string][]byte{"small": noise(1, 3000), "large": noise(2, 1<<20+5000)} {
+		for _, then := range []string{"nothing", "published again", "a crash"} {
+			t.Run(name+", then "+then, func(t *testing.T) {
+				options, with := onePack(), build(t, files{"ballast": ballast, "file": file})
+				s := open(t, options)
+				publish(t, s, 1, with)
+				publish(t, s, 2, build(t, files{"ballast": ballast}))
+				check(t, errors.Join(s.Expire(1), s.Collect(ctx), s.Close()))
+				s = open(t, options)
+				if !packsHold(t, s, file[:64]) {
+					t.Fatal("compaction has left no dead copy to test with")
+				}
+				if then != "nothing" {
+					publish(t, s, 3, with)
+				}
+				check(t, s.Withdraw([]trust.Order{orderAgainst(t, file)}))
+				if then == "a crash" {
+					check(t, s.Collect(ctx)) // which retires the pack that has the chunk list
+					kill(s)
+					s = open(t, options)
+				}
+				defer kill(s)
+				check(t, s.Erase(ctx))
+				if packsHold(t, s, file[:64]) {
+					t.Fatal("a pack still holds withdrawn bytes")
+				}
+				wantSound(t, s)
+			})
+		}
+	}
+}
+
+func TestAContainedFileIsErasedWithItsContainer(t *testing.T) {
+	t.Parallel()
+	outer, inner := nested(t)
+	contained := orderAgainst(t, inner)
+	contained.Objects = nil
+	for name, remove := range map[string]func(*Store) error{
+		"taken down": func(s *Store) error { return s.Withdraw([]trust.Order{contained, orderAgainst(t, outer)}) },
+		"expired":    func(s *Store) error { return errors.Join(s.Expire(1), s.Collect(ctx)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ballast := open(t, onePack()), noise(9, 30<<20)
+			defer kill(s)
+			publish(t, s, 1, build(t, files{"ballast": ballast, "inner": inner, "outer": outer}))
+			publish(t, s, 2, build(t, files{"ballast": ballast, "inner": inner}))
+			check(t, errors.Join(s.Withdraw([]trust.Order{contained}), s.Erase(ctx)))
+			wantSound(t, s)
+			check(t, errors.Join(remove(s), s.Erase(ctx)))
+			if packsHold(t, s, inner) {
+				t.Fatal("a pack still holds withdrawn bytes")
+			}
+			wantSound(t, s)
+		})
+	}
+}
+
+func TestErasureDoesNotWaitForLostObjects(t *testing.T) {
+	t.Parallel()
+	fs, b := vfs.NewMem(), newBanned(t)
+	s, lost := open(t, roomy(fs)), noise(8, 10<<10)
+	tr := build(t, files{"0": lost, "large": b.large, "small": b.small, "sibling": b.sibling})
+	publish(t, s, 1, tr)
+	found, err := s.index.Get(object.Sum(lost))
+	check(t, errors.Join(err, s.Close(), fs.Remove(s.packDir.Join(pack.Name(found.Pack)))))
+
+	s = open(t, roomy(fs))
+	defer kill(s)
+	check(t, errors.Join(s.Withdraw(b.orders), s.Erase(ctx)))
+	if packsHold(t, s, b.small) || packsHold(t, s, b.large[len(b.large)-64:]) {
+		t.Fatal("a pack still holds withdrawn bytes")
+	}
+	if healed := heal(t, s, tr); healed != 1 {
+		t.Fatalf("asked for %d objects, want only the lost one", healed)
+	}
+	wantSound(t, s)
+}
+
+func TestDamageToAnAbandonedUploadGoesAtOnce(t *testing.T) {
+	t.Parallel()
+	s, upload := open(t, onePack()), object.New(noise(1, 1000))
+	defer kill(s)
+	check(t, errors.Join(s.Lease("upload"), s.Put(upload)))
+	corrupt(t, s, upload.ID)
+	check(t, errors.Join(s.scrub(ctx, unthrottled), s.Collect(ctx)))
+	wantOnly(t, s)
+}
