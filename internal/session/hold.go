@@ -14,11 +14,11 @@ import (
 
 // hold keeps a session's version from expiring while the session is in use.
 //
-// A version is owed its whole retention after the last moment at which it was
-// the newest, so for the first half of that the hold sends nothing. From then
-// on it names the version regularly, to the origin and to a mirror. A session
-// unused for a quarter of the retention stops doing so, and its next read first
-// asks whether the version is still there.
+// It names the version regularly, to the origin and to a mirror, unless the mirror
+// shows that it is still the newest. Signed times rest on clocks, so they only
+// decide whether the first renewal can wait its turn. A session unused for a
+// quarter of the retention stops renewing, and its next read first asks whether
+// the version is still there.
 type hold struct {
 	session *Session
 	period  time.Duration
@@ -38,16 +38,14 @@ func (h *hold) start(s *Session, newestAt time.Time) {
 	h.lastUsed = time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.timer = time.AfterFunc(h.quietFor(newestAt), h.tick)
-	if h.quietFor(newestAt) <= 0 {
+	h.timer = time.AfterFunc(retention.RenewEvery(h.period), h.tick)
+	if !young(newestAt, h.period) {
 		h.renew() // at once, or a short command would end before the timer ran
 	}
 }
 
-// quietFor is how much longer the version is safe without a hold.
-func (h *hold) quietFor(newestAt time.Time) time.Duration {
-	return h.period/2 - max(0, time.Since(newestAt))
-}
+// young reports whether a version that was the newest at some time has most of its retention left.
+func young(newestAt time.Time, period time.Duration) bool { return time.Since(newestAt) < period/2 }
 
 func (h *hold) release() {
 	h.mu.Lock()
@@ -111,7 +109,7 @@ func (h *hold) renew() <-chan struct{} {
 	started := time.Now()
 	h.renewal = renewal
 	if !h.session.reader.inBackground(func(ctx context.Context) {
-		newestAt, err := h.session.renewHold(ctx)
+		err := h.session.renewHold(ctx)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if h.err == nil {
@@ -119,7 +117,7 @@ func (h *hold) renew() <-chan struct{} {
 		}
 		if h.err == nil {
 			const shortestPause = 10 * time.Millisecond
-			h.timer.Reset(max(h.quietFor(newestAt), retention.RenewEvery(h.period)-time.Since(started), shortestPause))
+			h.timer.Reset(max(retention.RenewEvery(h.period)-time.Since(started), shortestPause))
 		}
 		h.lapsed = false
 		h.renewal = nil
@@ -132,42 +130,44 @@ func (h *hold) renew() <-chan struct{} {
 }
 
 // renewHold names the version to a mirror and to the origin, which holds it at
-// both. The origin is spared if the mirror proves the version still the newest,
-// as of the time returned. The only error is that the version has expired.
-func (s *Session) renewHold(ctx context.Context) (newestAt time.Time, err error) {
+// both. The origin is spared if the mirror proves the version still the newest.
+// The only error is that the version has expired.
+func (s *Session) renewHold(ctx context.Context) error {
 	r := s.reader
 	version := s.root.Version
 	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedgeDelay))
 	o, err := r.askHead(probe, s.holder, false)
 	cancel()
-	if err == nil && o.root.Version == version && s.hold.quietFor(o.newestAt()) > 0 {
-		return o.newestAt(), nil
+	if err == nil && o.root.Version == version && young(o.newestAt(), s.root.Retention) {
+		return nil
 	}
 
-	// Neither kind of server may delay the other's hold, nor the next renewal.
+	// Every origin node is told, since one that is cut off answers but can't pass the hold on.
+	// No server may delay another's hold, nor the next renewal.
 	mirrors := slices.DeleteFunc(slices.Clone(s.servers.mirrors), s.servers.isOrigin)
 	origins := append(slices.DeleteFunc(slices.Clone(s.servers.mirrors), func(c server) bool { return !s.servers.isOrigin(c) }), s.servers.origins...)
-	results := make(chan error, 2)
-	for _, servers := range [][]server{mirrors, origins} {
+	groups := append(slices.Collect(slices.Chunk(origins, 1)), mirrors)
+	results := make(chan error, len(groups))
+	for _, servers := range groups {
 		if !r.inBackground(func(ctx context.Context) {
 			_, _, err := first(ctx, growing(servers, 1), r.askRoot(version))
 			results <- err
 		}) {
-			return time.Time{}, nil
+			return nil
 		}
 	}
 	var all refusals
 	for range cap(results) {
 		said, ok := errors.AsType[refusals](<-results)
 		if !ok {
-			return time.Time{}, nil
+			return nil
 		}
 		all = append(all, said...)
 	}
 	if s.servers.expired(all) {
-		return time.Time{}, errExpired(version)
+		return errExpired(version)
 	}
-	return time.Time{}, nil
+	return nil
 }
 
 func errExpired(version uint64) error {

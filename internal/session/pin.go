@@ -215,18 +215,16 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	})
 }
 
-// CheckHeld returns nil if one of some servers still has a version. Otherwise the
-// error is fail.ErrExpired if any says so. It asks none about a version that this
-// client knows to be too young to have expired.
+// CheckHeld returns nil if one of some servers still has a version, or if none answers
+// and it seems too young to have expired. The error is fail.ErrExpired if any says so.
 func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
-	root, err := r.floor.saved(version)
-	if err == nil && time.Since(offer{root: root}.newestAt()) < root.Retention/2 {
-		return nil
-	}
-	_, _, err = first(ctx, growing(r.servers(urls), 1), r.askRoot(version))
+	_, _, err := first(ctx, growing(r.servers(urls), 1), r.askRoot(version))
 	said, _ := errors.AsType[refusals](err)
 	if slices.ContainsFunc(said, func(r reply[struct{}]) bool { return errors.Is(r.err, fail.ErrExpired) }) {
 		return errExpired(version)
+	}
+	if root, unsaved := r.floor.saved(version); unsaved == nil && young(offer{root: root}.newestAt(), root.Retention) {
+		return nil
 	}
 	return err
 }
