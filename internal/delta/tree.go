@@ -30,8 +30,7 @@ func OpenTree(ctx context.Context, objects object.Getter, tree object.ID) (io.Re
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := ChunksOf(ctx, nodes, file)
-	return &chunkReader{ctx: ctx, objects: objects, chunks: chunks}, err
+	return &chunkReader{ctx: ctx, objects: objects, nodes: nodes, file: file}, nil
 }
 
 // ChunksOf lists all of a file's chunks, as for a [Pair].
@@ -45,24 +44,34 @@ func ChunksOf(ctx context.Context, nodes manifest.Loader, file manifest.Entry) (
 	return chunks, nil
 }
 
+// A chunkReader looks up each chunk when it needs it: a few small nodes can list billions.
 type chunkReader struct {
 	ctx     context.Context
 	objects object.Getter
-	chunks  []manifest.Chunk
+	nodes   manifest.Loader
+	file    manifest.Entry
+	offset  uint64 // of the next chunk
 	unread  []byte
 }
 
 func (r *chunkReader) Read(p []byte) (n int, err error) {
 	if len(r.unread) == 0 {
-		if len(r.chunks) == 0 {
-			return 0, io.EOF
-		}
-		if r.unread, err = manifest.ReadChunk(r.ctx, r.objects, r.chunks[0]); err != nil {
+		if r.unread, err = r.nextChunk(); err != nil {
 			return 0, err
 		}
-		r.chunks = r.chunks[1:]
+		r.offset += uint64(len(r.unread))
 	}
 	n = copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
+}
+
+func (r *chunkReader) nextChunk() ([]byte, error) {
+	for chunk, err := range manifest.Chunks(r.ctx, r.nodes, r.file, r.offset) {
+		if err != nil {
+			return nil, err
+		}
+		return manifest.ReadChunk(r.ctx, r.objects, chunk)
+	}
+	return nil, io.EOF
 }
