@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -166,12 +167,10 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	for _, address := range repo.Origins {
 		ask(address)
 	}
-	var fullLinks []string
+	problems := map[string][]string{}              // by node
 	for heard := 0; heard != len(asked); heard++ { // asked grows
 		a := <-answers
-		if a.LinkFull && !a.fromLeader() {
-			fullLinks = append(fullLinks, "the link of "+a.Name+" is full, so its readers are being slowed")
-		}
+		problems[a.Name] = a.Problems
 		switch {
 		case best.fromLeader():
 		case a.fromLeader():
@@ -192,8 +191,20 @@ func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 			}
 		}
 	}
-	best.Problems = append(best.Problems, fullLinks...)
+	best.addProblems(problems)
 	return best, err
+}
+
+// addProblems adds what the other nodes say of themselves. With no leader they mostly say the same.
+func (s *Status) addProblems(byNode map[string][]string) {
+	delete(byNode, s.Name)
+	for _, node := range slices.Sorted(maps.Keys(byNode)) {
+		for _, problem := range byNode[node] {
+			if s.fromLeader() || !slices.Contains(s.Problems, problem) {
+				s.Problems = append(s.Problems, node+" says: "+problem)
+			}
+		}
+	}
 }
 
 func askNode(ctx context.Context, url string) (s Status, err error) {

@@ -23,7 +23,11 @@ func TestStatusNamesAFollowerWhoseLinkIsFull(t *testing.T) {
 				defer close(followerAnswered)
 			}
 			members := []wire.Member{{Address: r.Host, Leader: leads, Healthy: true}}
-			_ = json.NewEncoder(w).Encode(wire.Status{Role: "origin", Name: r.Host, Members: members, LinkFull: !leads})
+			status := wire.Status{Role: "origin", Name: r.Host, Members: members, LinkFull: !leads}
+			if status.LinkFull {
+				status.Problems = []string{"the link is full"}
+			}
+			_ = json.NewEncoder(w).Encode(status)
 		}))
 		t.Cleanup(server.Close)
 		return server.Listener.Addr().String()

@@ -73,6 +73,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 		return &RetryError{Reason: err.Error(), Proposed: connected.Load()}
 	}
 	a.answered = true
+	if len(reply) > maxReply {
+		return fmt.Errorf("the reply of %s to %s is over the limit of %d bytes", a.node, path, maxReply)
+	}
 	if status == http.StatusOK {
 		return json.Unmarshal(reply, out)
 	}
@@ -96,6 +99,6 @@ func (a *attempt) exchange(request *http.Request, silent *time.Timer) (status in
 	}
 	defer response.Body.Close()
 	silent.Reset(5 * a.replyTimeout)
-	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
+	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply+1))
 	return response.StatusCode, reply, err
 }

@@ -211,10 +211,17 @@ func FuzzBodies(f *testing.F) {
 		}
 		return Outcome{}, err
 	})
-	HandleMissing(mux, func(_ context.Context, _ Caller, _ string, ids []object.ID) ([]bool, error) {
+	HandleMissing(mux, func(_ context.Context, _ Caller, _ string, read func() ([]object.ID, error)) ([]bool, error) {
+		ids, err := read()
+		if err != nil {
+			return nil, err
+		}
 		return make([]bool, len(ids)), nil
 	})
-	HandleLeafHints(mux, func(context.Context, Caller, string, []Leaf) error { return nil })
+	HandleLeafHints(mux, func(_ context.Context, _ Caller, _ string, read func() ([]Leaf, error)) error {
+		_, err := read()
+		return err
+	})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, path := range []string{publishPath, missingPath, leafHintsPath} {
 			reply := httptest.NewRecorder()

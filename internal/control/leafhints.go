@@ -36,17 +36,15 @@ func (c *Client) HintLeaves(ctx context.Context, request string, leaves []Leaf) 
 	return nil
 }
 
-// HandleLeafHints serves [Client.HintLeaves].
-func HandleLeafHints(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, leaves []Leaf) error) {
+// HandleLeafHints serves [Client.HintLeaves]. The function reads the leaves when it is ready for them.
+func HandleLeafHints(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, read func() ([]Leaf, error)) error) {
 	handle(mux, leafHintsPath, func(r *http.Request, from Caller) (any, error) {
-		ids, err := readIDs(r.Body, 2)
-		if err != nil {
-			return nil, err
-		}
-		var leaves []Leaf
-		for pair := range slices.Chunk(ids, 2) {
-			leaves = append(leaves, Leaf{ID: pair[0], Before: pair[1]})
-		}
-		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), leaves)
+		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), func() (leaves []Leaf, _ error) {
+			ids, err := readIDs(r.Body, 2)
+			for pair := range slices.Chunk(ids, 2) {
+				leaves = append(leaves, Leaf{ID: pair[0], Before: pair[1]})
+			}
+			return leaves, err
+		})
 	})
 }

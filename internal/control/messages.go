@@ -83,6 +83,8 @@ type Request struct {
 	Seen []byte `json:"seen,omitempty"`
 	// KeyList is a signed key list of the latest recovery that the publisher knows of.
 	KeyList []byte `json:"key_list,omitempty"`
+	// Sent is what the publisher's clock showed. [Client.Publish] sets it.
+	Sent time.Time `json:"sent,omitzero"`
 }
 
 // An Outcome is what a publish that landed did.

@@ -43,14 +43,11 @@ func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) (
 }
 
 // HandleMissing serves [Client.Missing]. The function says whether each object is held.
-func HandleMissing(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, ids []object.ID) (held []bool, err error)) {
+// It reads the IDs when it is ready for them, so a call that waits its turn holds none.
+func HandleMissing(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, read func() ([]object.ID, error)) (held []bool, err error)) {
 	handle(mux, missingPath, func(r *http.Request, from Caller) (any, error) {
-		ids, err := readIDs(r.Body, 1)
-		if err != nil {
-			return nil, err
-		}
-		held, err := serve(r.Context(), from, r.URL.Query().Get("id"), ids)
-		bits := make([]byte, (len(ids)+7)/8)
+		held, err := serve(r.Context(), from, r.URL.Query().Get("id"), func() ([]object.ID, error) { return readIDs(r.Body, 1) })
+		bits := make([]byte, (len(held)+7)/8)
 		for i, has := range held {
 			if !has {
 				bits[i/8] |= 1 << (i % 8)
@@ -76,11 +73,12 @@ func (c *Client) Upload(ctx context.Context, request string, records []object.Re
 // each is valid only until the next.
 func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, records iter.Seq2[object.Record, error]) error) {
 	handle(mux, uploadPath, func(r *http.Request, from Caller) (any, error) {
-		body := bufio.NewReaderSize(http.MaxBytesReader(nil, r.Body, MaxUpload), 64<<10)
-		buffer := object.BorrowBuffer()
-		defer buffer.Return()
-		read := func(in *bufio.Reader) (object.Record, error) { return object.ReadRecordInto(in, buffer[:]) }
-		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), Stream(body, read))
+		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), func(yield func(object.Record, error) bool) {
+			body := bufio.NewReaderSize(http.MaxBytesReader(nil, r.Body, MaxUpload), 64<<10)
+			buffer := object.BorrowBuffer()
+			defer buffer.Return()
+			Stream(body, func(in *bufio.Reader) (object.Record, error) { return object.ReadRecordInto(in, buffer[:]) })(yield)
+		})
 	})
 }
 

@@ -70,16 +70,17 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	if !utf8.ValidString(request.Name) { // JSON would make different names equal
 		return Outcome{}, fail.As(fail.ErrUsage, "the publish's id %q is not UTF-8 text", request.Name)
 	}
-	line, err := json.Marshal(request)
-	if err != nil {
-		return Outcome{}, err
-	}
 	path := publishPath
 	if request.Sync || request.KeepTimes || request.Folding != nil {
 		path = publish2Path
 	}
 	var outcome Outcome
-	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+	err := c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		request.Sent = time.Now().UTC()
+		line, err := json.Marshal(request)
+		if err != nil {
+			return err
+		}
 		r, w := io.Pipe()
 		written := make(chan error, 1)
 		go func() {
@@ -87,7 +88,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			written <- err
 			w.CloseWithError(err)
 		}()
-		err := try.post(path, r, &outcome)
+		err = try.post(path, r, &outcome)
 		r.Close()
 		writeErr := <-written
 		if source, ok := errors.AsType[sourceError](writeErr); ok {

@@ -15,6 +15,8 @@ type Act struct {
 	Action Action    `json:"action"`
 	// Version is the one that the act made, if any.
 	Version uint64 `json:"version,omitempty"`
+	// ID is the [Request.Name] of the publish that made it, if it had one.
+	ID string `json:"id,omitempty"`
 	// Subject is the grant, version, order or key list that was acted on.
 	Subject string `json:"subject,omitempty"`
 	// Message is a publisher's message or a takedown's reason.
@@ -48,6 +50,8 @@ type RecordQuery struct {
 	Path Path `json:"path,omitempty"`
 	// Name, unless empty, keeps the acts by that key, and its grants and revocations.
 	Name string `json:"name,omitempty"`
+	// ID, unless empty, keeps the acts with that ID. It is for the origin's own use.
+	ID string `json:"-"`
 	// Next is from the page before, or 0 for the first.
 	Next uint64 `json:"next,omitempty"`
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -63,6 +64,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 	defer cancel()
 	stalled := time.AfterFunc(timeout, cancel)
 	defer stalled.Stop()
+	refusedSince := map[string]time.Time{} // by node
 	for ctx.Err() == nil {
 		node := c.leader.Load()
 		if node == nil {
@@ -72,14 +74,23 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
 		err := call(try)
-		if _, again := errors.AsType[*RetryError](err); !again || c.peer {
+		retry, again := errors.AsType[*RetryError](err)
+		if !again || c.peer {
 			return err
 		}
-		if ctx.Err() == nil {
-			c.leader.CompareAndSwap(node, nil)
-			s.noteFailure(try, err)
-			s.pause(ctx)
+		if ctx.Err() != nil {
+			break
 		}
+		c.leader.CompareAndSwap(node, nil)
+		s.noteFailure(try, err)
+		// Work that a node ends again and again with a refusal, and no other node to try, is no progress.
+		if try.answered && retry.Leader == "" && !retry.Proposed {
+			refusedSince[node.node] = cmp.Or(refusedSince[node.node], time.Now())
+			if time.Since(refusedSince[node.node]) >= timeout {
+				break
+			}
+		}
+		s.pause(ctx)
 	}
 	if parent.Err() != nil {
 		return parent.Err()

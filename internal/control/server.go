@@ -21,6 +21,9 @@ const (
 	progressHeader = "Slipway-Progress"
 	// bodyStall is how long a request's body may stop arriving.
 	bodyStall = time.Minute
+	// maxPublisherMessage takes the place of MaxMessage for a publisher. Its calls name
+	// an ID or two, and a thousand of them may be arriving at once.
+	maxPublisherMessage = 16 << 10
 )
 
 // A Caller is the other end of a call.
@@ -41,7 +44,11 @@ func (c Caller) WaitsOnlyDuring(term context.Context) { c.term.Store(&term) }
 func (c Call[In, Out]) Handle(mux *http.ServeMux, serve func(context.Context, Caller, In) (Out, error)) {
 	handle(mux, string(c), func(r *http.Request, from Caller) (any, error) {
 		var in In
-		if err := json.NewDecoder(io.LimitReader(r.Body, MaxMessage)).Decode(&in); err != nil {
+		limit := int64(MaxMessage)
+		if from.Role == credential.Publisher {
+			limit = maxPublisherMessage
+		}
+		if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&in); err != nil {
 			return nil, malformed(err)
 		}
 		// The server notices a client's departure only once the body is drained.

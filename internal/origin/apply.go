@@ -56,7 +56,7 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 	tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: head.Tree}
 	var renames control.HashRenames
 	options := manifest.ApplyOptions{
-		Stamp: state.NextStamp(head.Root, time.Now().Unix()), Base: p.base, Overwrite: p.Overwrite,
+		Stamp: state.NextStamp(head.Root, p.gateway.clock.now(p.sent).Unix()), Base: p.base, Overwrite: p.Overwrite,
 		Admit: func(c manifest.Change) error {
 			p.newBytes += c.New.Size
 			renames.Note(c)
@@ -83,6 +83,9 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 			if len(p.newNodes) < fetch.MaxBatch {
 				p.newNodes = append(p.newNodes, node.ID)
 			}
+			if err := p.chargeNode(node); err != nil {
+				return err
+			}
 			return writer.put(node)
 		}
 	}
@@ -108,6 +111,17 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 		Stamp: options.Stamp, Retention: time.Duration(p.config.Retention), Message: p.Message,
 	}
 	return verdict, nil
+}
+
+// chargeNode counts a manifest node against the publisher's share of the disk, since a fold
+// or a revert makes any number from a short request. The first few always fit, so that a
+// publish which only deletes gets a hearing on a full disk.
+func (p *publication) chargeNode(node object.Object) error {
+	p.replica.leases.Charge(p.upload.name, node.Size)
+	if len(p.newNodes) < fetch.MaxBatch {
+		return nil
+	}
+	return p.replica.leases.CheckQuota(p.upload.name)
 }
 
 // A retainedLoader loads the nodes of retained versions. One that can't be read is this

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,9 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -20,9 +23,20 @@ const catchUp = "catch-up"
 
 // keepPrefetched pins a tree that the leader is about to propose, so that its
 // entry finds nothing left to sync but itself.
-func (r *replica) keepPrefetched(tree object.ID) error {
-	r.patches.Prepare(r.head().Tree, tree)
-	return r.pins.pinUntil(0, tree)
+func (r *replica) keepPrefetched(request replication.Request) error {
+	if request.Upload != archiving {
+		r.patches.Prepare(r.head().Tree, request.Tree)
+	}
+	return r.pins.pinUntil(0, request.Tree)
+}
+
+// noteFetch records how a job's fetch ended. On a full disk the job gives up what it has
+// stored, since its lease also keeps all that has expired or been abandoned since it began.
+func (r *replica) noteFetch(job string, err error) {
+	r.disk.NoteFetch(err)
+	if errors.Is(err, store.ErrFull) {
+		r.leases.Evict(job)
+	}
 }
 
 // FetchEntry makes the tree that an entry names whole and durable. The log calls it on a
@@ -46,7 +60,7 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	upload := lease.UploadName(command.By, command.Publish.ID)
 	defer r.leases.Use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
-	r.disk.NoteFetch(err)
+	r.noteFetch(upload, err)
 	if err != nil {
 		return err
 	}
@@ -80,10 +94,12 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 		return nil
 	}
 	defer r.leases.Use(catchUp)()
-	if err := r.fetchHistory(ctx, lacking); err != nil {
-		return err
+	err := r.fetchHistory(ctx, lacking)
+	if err == nil {
+		err = r.pins.pinUntil(until, treesOf(lacking)...)
 	}
-	if err := r.pins.pinUntil(until, treesOf(lacking)...); err != nil {
+	r.noteFetch(catchUp, err)
+	if err != nil {
 		return err
 	}
 	r.leases.Drop(catchUp)

@@ -29,6 +29,7 @@ type gateway struct {
 	raft    *consensus.Node
 	replica *replica
 	fence   *fence
+	clock   *clock
 	running context.Context // ends when the node stops
 
 	leader   atomic.Pointer[leaderState] // nil unless this node leads
@@ -108,7 +109,7 @@ func (g *gateway) propose(command state.Command) state.Result {
 	if err := g.fence.check(); err != nil {
 		return state.Result{Err: err}
 	}
-	command.Time = time.Now().UTC().Truncate(time.Second)
+	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
 	data, err := command.Encode()
 	if err != nil {
 		return state.Result{Err: err}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -22,13 +23,15 @@ type Host struct {
 	// Dial connects to other servers.
 	Dial peer.Dial
 	Listeners
+	// Now is its clock, which may be wrong.
+	Now    func() time.Time
 	Logger *slog.Logger
 }
 
 // LocalHost returns this machine, with a node's data in dir.
 func LocalHost(dir string, listeners Listeners, log *slog.Logger) Host {
 	dialer := &net.Dialer{Timeout: peer.Timeout}
-	return Host{Dir: dir, FS: store.OS, Dial: dialer.DialContext, Listeners: listeners, Logger: log}
+	return Host{Dir: dir, FS: store.OS, Dial: dialer.DialContext, Listeners: listeners, Now: time.Now, Logger: log}
 }
 
 // Listeners are a node's two ports.

@@ -1,14 +1,12 @@
 package origin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/filecheck"
@@ -23,6 +21,7 @@ type leaderState struct {
 	register  *fleet.Register
 	announcer *announcer
 	uploads   *activeUploads
+	fruitless fruitlessLimit
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.
@@ -84,6 +83,8 @@ func (l *leadership) lead(ctx context.Context) {
 	if !l.initialize(ctx) {
 		return
 	}
+	clock := l.gateway.clock
+	clock.readOthers(ctx)
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:       ctx,
@@ -99,6 +100,7 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
 	duties.Go(func() { l.awaitUpgrade(ctx) })
+	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
 	duties.Go(func() { every(ctx, time.Minute, func() { leader.uploads.prune() }) })
 	warn := warnOnce(l.replica.log, "can't sign the heartbeat or the mirror list")
@@ -145,55 +147,5 @@ func (l *leadership) tryInitialize(ctx context.Context) error {
 func (l *leadership) awaitUpgrade(ctx context.Context) {
 	for ctx.Err() == nil && l.gateway.requireUpgraded(ctx, l.probe) != nil {
 		delay.For(ctx, announceEvery)
-	}
-}
-
-// syncCall exchanges what is not worth a log entry. It gives the leader a follower's holds.
-const syncCall control.Call[[]uint64, leaderNews] = "/v1/peer/relay"
-
-// leaderNews is the reply to a syncCall.
-type leaderNews struct {
-	Heartbeat []byte `json:"heartbeat,omitempty"`
-	Mirrors   []byte `json:"mirrors,omitempty"`
-	// Uploads are those under way, whose forwarded objects are still wanted.
-	Uploads []string `json:"uploads,omitempty"`
-}
-
-// serveSync answers a follower's syncCall.
-func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint64) (leaderNews, error) {
-	leader := l.gateway.leader.Load()
-	if leader == nil {
-		return leaderNews{}, errNotLeader
-	}
-	for _, version := range holds {
-		l.expirer.hold(version)
-	}
-	posted := l.replica.board.State()
-	return leaderNews{Heartbeat: posted.HeartbeatNote, Mirrors: posted.MirrorsNote, Uploads: leader.uploads.prune()}, nil
-}
-
-// syncWithLeader makes a syncCall now and then while another node leads, until ctx ends.
-func (l *leadership) syncWithLeader(ctx context.Context) {
-	board := l.replica.board
-	for delay.For(ctx, min(l.expirer.tickEvery()/2, announceEvery)) {
-		leader, remote := l.members.RemoteLeader()
-		if !remote {
-			continue
-		}
-		holds := l.expirer.holds.take()
-		news, err := syncCall.Do(ctx, l.replica.peers.Control(leader), holds)
-		if err != nil { // /status shows a leader that can't be reached
-			l.expirer.holds.add(holds...)
-			continue
-		}
-		l.replica.leases.Renew(news.Uploads)
-		// Either note is refused if this node has yet to apply a rotation, and comes again.
-		posted := board.State()
-		if !bytes.Equal(news.Heartbeat, posted.HeartbeatNote) {
-			_ = board.PostHeartbeat(news.Heartbeat)
-		}
-		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
-			_ = board.PostMirrors(news.Mirrors)
-		}
 	}
 }

@@ -17,7 +17,8 @@ import (
 const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedowns"
 
 type memberProgress struct {
-	Erased uint64 `json:"erased"` // see [bulletin.State]
+	Erased uint64 `json:"erased"`           // see [bulletin.State]
+	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
 }
 
 // A memberProbe makes and answers the progressCall.
@@ -28,7 +29,8 @@ type memberProbe struct {
 }
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
-	return memberProgress{Erased: p.board.State().Erased}, nil
+	posted := p.board.State()
+	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial}, nil
 }
 
 // memberAnswer is the outcome of a progressCall.

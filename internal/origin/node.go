@@ -16,6 +16,8 @@
 //	fence           stops a node that a recovery has left behind
 //	gateway         admits callers on the leader, and proposes their commands
 //	succession      gives up the lead when another node would do better
+//	clock           holds the leader's time against the other members'
+//	orderWatcher    takes takedown orders from any member, ahead of the log
 //	uploadService   stores a publisher's objects
 //	publishService  turns a publisher's changes into a version
 //	adminService    keys, grants, members, takedowns and searches of the record
@@ -44,6 +46,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
@@ -81,6 +84,7 @@ type node struct {
 	expirer     *expirer
 	leadership  *leadership
 	housekeeper *housekeeper
+	orders      *orderWatcher
 
 	public  *serve.Server
 	toPeers *serve.Server // the other nodes' own reader, which the public can't crowd
@@ -104,25 +108,27 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 
-	objects, err := openStore(host.Dir, host.FS, host.Logger)
+	health := disk.New(host.FS, host.Dir)
+	objects, err := openStore(host.Dir, health.FS(), host.Logger)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, objects.Close()) }()
 	peers := peer.NewClients(c.ID, asClient, host.Dial, host.Logger)
 	defer peers.Close()
-	r, err := newReplica(c, objects, disk.New(host.FS, host.Dir), peers, host.Logger)
+	r, err := newReplica(c, objects, health, peers, host.Logger)
 	if err != nil {
 		return err
 	}
 	defer r.patches.Close()
+	defer func() { _ = r.leases.SaveUsage() }() // a disk that refuses loses only the last few seconds of it
 	raft, err := startLog(c, host, r)
 	if err != nil {
 		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	n := newNode(ctx, c, host.Dir, r, raft)
+	n := newNode(ctx, c, host, r, raft)
 	defer n.background.Wait()
 
 	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
@@ -141,6 +147,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
 		n.fence.watch,
+		n.orders.run,
+		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
 		r.enforceTakedowns,
 		func(ctx context.Context) { transfer.Repair(ctx, objects, peers.Pool, host.Logger) },
@@ -158,31 +166,34 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 }
 
 // newNode connects a node's parts. running ends when the node stops.
-func newNode(running context.Context, c Config, dir string, r *replica, raft *consensus.Node) *node {
+func newNode(running context.Context, c Config, host Host, r *replica, raft *consensus.Node) *node {
 	members := peer.NewMembership(raft, r.peers)
 	n := &node{config: c, log: r.log, raft: raft, members: members, peers: r.peers, replica: r}
 	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
 	checker := filecheck.New(r.store)
 	probe := &memberProbe{board: r.board, members: members, peers: r.peers}
+	replicator := &replication.Leader{Members: members, Clients: r.peers, Go: n.background.Go}
 
 	n.fence = newFence(r, members)
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, headLock: make(chan struct{}, 1)}
 	n.activity = &activity{disk: r.disk, head: r.head}
 	n.expirer = &expirer{
 		retention: time.Duration(c.Retention), replica: r, gateway: n.gateway,
-		archiver: &archiver{replica: r, gateway: n.gateway},
+		archiver: &archiver{replica: r, gateway: n.gateway, replicator: replicator},
 	}
 	n.succession = &succession{
 		raft: raft, members: members, peers: r.peers, gateway: n.gateway, running: running, log: r.log,
-		store: r.store, disk: r.disk, leases: r.leases, tickEvery: n.expirer.tickEvery,
+		disk: r.disk, leases: r.leases, tickEvery: n.expirer.tickEvery,
 	}
+	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
+	n.orders = &orderWatcher{probe: probe, fetcher: r.fetcher}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
 		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
-		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce},
+		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
 	}
 	n.publishes = &publishService{
-		config: c, spoolDir: dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
+		config: c, spoolDir: host.Dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
 		replica: r, members: members, checker: checker, compressors: compressors, calls: perPublisher{limit: publishesAtOnce},
 	}
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe}
@@ -190,7 +201,7 @@ func newNode(running context.Context, c Config, dir string, r *replica, raft *co
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
-		replicator: &replication.Leader{Members: members, Clients: r.peers, Go: n.background.Go},
+		replicator: replicator,
 	}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 

@@ -26,6 +26,8 @@ type publication struct {
 	by     credential.Identity
 	grant  control.Grant
 	upload *activeUpload
+	leader *leaderState
+	sent   reading // of the publisher's clock
 
 	// openChanges sets these two.
 	changes func(context.Context) changeSeq // each call starts from the first change
@@ -43,6 +45,9 @@ type publication struct {
 // other publishes, and commit does the rest one publish at a time.
 func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 	if result, decided := p.earlierResult(); decided {
+		if errors.Is(result.Err, control.ErrForgotten) && p.Name != "" {
+			return p.recall(ctx, result)
+		}
 		return result
 	}
 	if err := p.openChanges(ctx, body); err != nil {
@@ -55,6 +60,9 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
 		verdict, err = p.prepare(ctx)
 	}
+	if err == nil && verdict.Next == nil {
+		err = p.leader.fruitless.wait(ctx, p.by)
+	}
 	if err != nil {
 		return state.Result{Err: err}
 	}
@@ -66,6 +74,27 @@ func (p *publication) earlierResult() (state.Result, bool) {
 	p.replica.mu.RLock()
 	defer p.replica.mu.RUnlock()
 	return p.replica.state.Decision(p.by, p.ID, p.Name)
+}
+
+// recall looks in the permanent record for a named request that the state has forgotten.
+func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
+	defer p.activity.begin()()
+	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
+	for {
+		page, err := p.replica.searchRecord(ctx, query)
+		switch {
+		case err != nil:
+			return state.Result{Err: err}
+		case len(page.Acts) > 0:
+			version := page.Acts[0].Version
+			root, _ := p.replica.root(version)
+			outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
+			return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
+		case page.Next == 0:
+			return forgotten
+		}
+		query.Next = page.Next
+	}
 }
 
 // prepare checks the files' hashes. Meanwhile it builds the tree on the present
@@ -88,7 +117,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		p.replica.patches.Prepare(p.replica.head().Tree, verdict.Next.Tree)
 		group.Go(func() error { return p.pin(verdict) })
 		// Not groupCtx, so that the slower followers carry on after the majority is done.
-		return p.replicate(ctx, verdict.Next.Tree)
+		return p.replicate(ctx, verdict)
 	})
 	err = group.Wait()
 	if verdict.Refusal != nil && errors.Is(verdict.Refusal.Err(), fail.ErrTakenDown) {
@@ -97,16 +126,17 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 	return verdict, err
 }
 
-// replicate has the followers prefetch a tree. It is usually no error if too few
-// do, since each fetches what it lacks when the entry arrives.
-func (p *publication) replicate(ctx context.Context, tree object.ID) error {
+// replicate has a quorum fetch a tree, without which its entry would hold up the log.
+func (p *publication) replicate(ctx context.Context, verdict state.Publish) error {
+	if verdict.Next == nil {
+		return nil
+	}
 	defer p.activity.begin()()
-	onMajority := p.upload.forwarder.SendTree(ctx, tree, p.newNodes, p.replica.takedowns().Serial)
-	if !onMajority && p.replica.store.Stats().Damaged > 0 {
-		// The damage may be to the only copy, and the entry would then hold up the log.
+	err := p.upload.forwarder.SendTree(ctx, verdict.Next.Tree, p.newNodes, verdict.Takedowns)
+	if err != nil && p.replica.store.Stats().Damaged > 0 { // the damage may be to the only copy
 		return filecheck.Incomplete(errors.New("its disk has damaged some"))
 	}
-	return nil
+	return err
 }
 
 // fetchMissing reports whether the other nodes could supply what this one lacks
@@ -162,7 +192,10 @@ func (p *publication) refresh(ctx context.Context, verdict state.Publish) (state
 	if err != nil {
 		return verdict, err
 	}
-	return verdict, p.pin(verdict)
+	var storing errgroup.Group
+	storing.Go(func() error { return p.pin(verdict) })
+	storing.Go(func() error { return p.replicate(ctx, verdict) })
+	return verdict, storing.Wait()
 }
 
 // pin makes the verdict's tree durable on this node, and keeps it until the publish ends.

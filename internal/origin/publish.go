@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -54,6 +55,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, _ contr
 // publish serves [control.Client.Publish]. The body is the stream of changes, and
 // the objects that they name have been uploaded. [publication.run] does the work.
 func (s *publishService) publish(ctx context.Context, from control.Caller, request control.Request, body io.Reader) (control.Outcome, error) {
+	sent := reading{request.Sent, time.Now()}
 	s.fence.observe(request.KeyList)
 	leader, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
 	if err != nil {
@@ -80,7 +82,10 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	defer pause()
 	defer leader.uploads.remove(upload)
 
-	p := &publication{publishService: s, Request: request, by: from.Identity, grant: grant, upload: leader.uploads.get(upload)}
+	p := &publication{
+		publishService: s, Request: request, by: from.Identity, grant: grant,
+		upload: leader.uploads.get(upload), leader: leader, sent: sent,
+	}
 	defer p.close()
 	result := p.run(ctx, body)
 
@@ -88,7 +93,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	_, redirected := errors.AsType[*control.RetryError](result.Err)
 	deposed := leader.ctx.Err() != nil
 	switch {
-	case result.Landed || refused || request.DryRun: // no retry will want the upload
+	case result.Landed || refused || (request.DryRun && !disk.IsFault(result.Err)): // no retry will want the upload
 		s.replica.leases.Drop(upload)
 	case result.Err != nil && !redirected && deposed:
 		result.Err = s.gateway.redirect(errors.New("this node no longer leads"))

@@ -2,14 +2,17 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -49,6 +52,21 @@ func (r *replica) record() state.Record {
 	return record
 }
 
+// searchRecord returns a page of the record.
+func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (control.RecordPage, error) {
+	current := r.record()
+	release, err := r.pins.pinAll([]object.ID{current.Tree}, 0)
+	defer release()
+	if err != nil {
+		return control.RecordPage{}, err
+	}
+	page, err := record.Search(ctx, r.store, current, q)
+	if errors.Is(err, fail.ErrCorrupt) {
+		err = awaitRepair(err)
+	}
+	return page, err
+}
+
 // archiveDue reports whether the pending acts are many, or one of them is a version
 // whose changes could soon no longer be worked out.
 func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool {
@@ -61,15 +79,16 @@ func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool 
 	}
 	// The version before it is the first of those needed to expire.
 	needed := s.Chain().Latest().Before(pending[first].Version)
-	ledger := retention.Ledger{Now: s.Ledger.Now, Terms: slices.Clone(s.Ledger.Terms)}
+	ledger := copyLedger(s)
 	ledger.Advance(2 * tick)
 	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= needed })
 }
 
 // The archiver moves acts from the state, which every snapshot copies, to the permanent record's tree.
 type archiver struct {
-	replica *replica
-	gateway *gateway
+	replica    *replica
+	gateway    *gateway
+	replicator *replication.Leader
 }
 
 // archive moves the pending acts to the record's tree, if that is due. The leader
@@ -105,6 +124,11 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	release, err := a.replica.pins.pin(tree, 0)
 	defer release()
 	if err != nil {
+		return err
+	}
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	if err := a.replicator.NewForwarder(ctx, sending, archiving).SendTree(sending, tree, nil, 0); err != nil {
 		return err
 	}
 	archive := state.Archive{Tree: tree, Segment: current.Segments + 1, Through: current.Pending[count-1].Index}

@@ -58,14 +58,15 @@ func (p *openPublish) finish() error {
 	return <-p.result
 }
 
-func takeDown(t *testing.T, c *cluster, path control.Path) (order uint64) {
-	return testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "malware"})).ID
+// takeDownBad takes down the file named "bad".
+func takeDownBad(t *testing.T, c *cluster) (order uint64) {
+	return testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "malware"})).ID
 }
 
 func TestAFalseHashNeverLandsThoughItsRefusalGoesStale(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		head := c.Publish(files{"bad": "malware"})
-		order := takeDown(t, c, "bad")
+		order := takeDownBad(t, c)
 		client := c.Client(c.AdminKey)
 		p, changes := startPublish(t, client, files{"c": "malware", "d": noise(1, 900_000)})
 		p.send(changes[0])
@@ -83,7 +84,7 @@ func TestAFalseHashNeverLandsThoughItsRefusalGoesStale(t *testing.T) {
 func TestARefusedStreamThatStaysOpenHoldsUpNobody(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"bad": "malware"})
-		takeDown(t, c, "bad")
+		takeDownBad(t, c)
 		p, changes := startPublish(t, c.Client(c.AdminKey), files{"c": "malware"})
 		p.send(changes[0])
 		c.Publish(files{"c": "in the way"})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
@@ -171,13 +172,30 @@ func TestALeaderThatLostAnUnacknowledgedUploadBlocksNobody(t *testing.T) {
 				version := c.Publish(files{"f": "one"})
 				leader, client := c.Leader(), c.Client(c.AdminKey)
 				doomed := change{Request: request{ID: begin(t, client)}, Files: files{"g": content}}
+				backups := map[*testcluster.Node]string{}
 				for _, n := range otherNodes(c, leader) {
 					n.AwaitVersion(version)
-					n.Reboot()
+					synctest.Wait()
+					backups[n] = t.TempDir()
+					check(t, os.CopyFS(backups[n], os.DirFS(filepath.Join(n.Dir, store.DirName))))
 				}
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-				defer cancel()
-				if _, err := doomed.Send(ctx, client); err == nil {
+				// This holds the head for a second, in which the followers fetch the tree and die.
+				_, err := control.ReadKeys.Do(t.Context(), client, control.None{})
+				check(t, err)
+				sent := make(chan error)
+				go func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+					defer cancel()
+					_, err := doomed.Send(ctx, client)
+					sent <- err
+				}()
+				time.Sleep(900 * time.Millisecond)
+				for n, backup := range backups { // and their stores lose it
+					n.Reboot()
+					dir := filepath.Join(n.Dir, store.DirName)
+					check(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
+				}
+				if <-sent == nil {
 					t.Fatal("a leader alone acknowledged a publish")
 				}
 				leader.Reboot()

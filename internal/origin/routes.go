@@ -62,6 +62,8 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	roomCall.Handle(calls, n.succession.serveRoom)
 	progressCall.Handle(calls, n.admin.probe.serveProgress)
 	fitCall.Handle(calls, n.succession.serveFit)
+	fastCall.Handle(calls, n.succession.serveFast)
+	clockCall.Handle(calls, n.gateway.clock.serve)
 	fleetCall.Handle(calls, n.registrar.serveView)
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
 		id, isNode := peerID(r)

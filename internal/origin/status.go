@@ -22,6 +22,8 @@ func (n *node) Ready() error {
 		return fail.As(fail.ErrUnavailable, "this node is no longer a member of the origin")
 	case !status.Proven:
 		return fail.As(fail.ErrUnavailable, "this origin node is not yet proven current: %s", cmp.Or(status.Waiting, "starting"))
+	case !n.orders.asked.Load():
+		return fail.As(fail.ErrUnavailable, "this origin node has just started, and is asking the others for takedowns")
 	}
 	return nil
 }
@@ -61,7 +63,11 @@ func (n *node) Status() wire.Status {
 	if behind != nil {
 		status.Problems = append(status.Problems, behind.Error())
 	}
+	if err := n.replica.disk.Problem(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	for _, m := range cluster.Members {
+		self := m.ID == n.members.Self
 		address := peer.ToPublic(m.Member).Address
 		member := wire.Member{Name: NodeName(m.ID), Address: address, Leader: m.ID == cluster.Leader.ID}
 		switch {
@@ -69,7 +75,7 @@ func (n *node) Status() wire.Status {
 			member.State = "unreachable"
 		case !m.Voter:
 			member.State = "joining"
-		case !m.Proven:
+		case !m.Proven, m.CatchingUp, self && !n.orders.asked.Load():
 			member.State = "catching up"
 		}
 		member.Healthy = member.State == ""

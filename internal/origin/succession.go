@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/store"
 )
 
 const (
@@ -18,6 +18,8 @@ const (
 	roomCall control.Call[control.None, uint64] = "/v1/peer/room"
 	// fitCall asks a member whether it has room, and is in touch with a majority that has.
 	fitCall control.Call[control.None, bool] = "/v1/peer/fit"
+	// fastCall asks a member whether it has room on a disk that answers promptly.
+	fastCall control.Call[control.None, bool] = "/v1/peer/fast"
 
 	reviewEvery = 250 * time.Millisecond
 	// reviewTimeout is how long a review waits for any one round of answers.
@@ -29,8 +31,8 @@ const (
 // succession moves the lead away from a node that can't take publishes.
 //
 // Raft is content with any leader that a majority hears, but publishing needs a
-// majority with room on working disks. A leader steps down if its own disk fails
-// or hangs, or if it is in touch with no such majority. It does so only when others
+// majority with room on working disks. A leader steps down if its own disk fails,
+// hangs or crawls, or if it is in touch with no such majority. It does so only when others
 // say that they would do better, so the lead doesn't go round and round.
 type succession struct {
 	raft    *consensus.Node
@@ -40,40 +42,50 @@ type succession struct {
 	running context.Context // ends when the node stops
 	log     *slog.Logger
 
-	store     *store.Store
 	disk      *disk.Health
 	leases    *lease.Table
 	tickEvery func() time.Duration // see [expirer.tickEvery]
 }
 
-// watchDisk steps down while the disk is hung, until ctx ends.
+// watchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
+// every node, since one whose store hangs can be elected and never take up the leader's duties.
 func (s *succession) watchDisk(ctx context.Context) {
-	s.disk.Watch(ctx, s.store, s.leases.InUse, func(ctx context.Context) { s.stepDown(ctx, disk.ErrHung, 0) })
+	every(ctx, reviewEvery, func() {
+		switch problem := s.disk.Problem(); {
+		case errors.Is(problem, disk.ErrSlow):
+			s.stepDown(ctx, problem, agrees(fastCall))
+		case problem != nil:
+			s.stepDown(ctx, problem, roomFor(0))
+		}
+	})
 }
 
 // onUploadError returns what to tell the caller after a call for the named upload ended with
 // err. If that is the disk's fault and other members could do the work, it sends the caller to them.
 func (s *succession) onUploadError(ctx context.Context, upload string, err error) error {
+	if disk.IsDamagedIndex(err) { // if the rebuild is long or fails, watchDisk steps down
+		return awaitRepair(err)
+	}
 	if !disk.IsFault(err) {
 		return err
 	}
 	s.disk.NoteUploadFailure()
 	_, received := s.leases.Charged(upload)
 	s.leases.Evict(upload)
-	if s.stepDown(ctx, err, received) {
+	// So an upload that fits nowhere is refused, and deposes nobody.
+	if s.stepDown(ctx, err, roomFor(received)) {
 		return s.gateway.redirect(err)
 	}
 	return err
 }
 
-// stepDown gives up the lead if the other members are a majority with room for
-// more than this node received, and reports whether it no longer leads. So an
-// upload that fits nowhere is refused, and deposes nobody.
-func (s *succession) stepDown(ctx context.Context, why error, received uint64) bool {
-	if !s.raft.Status().Leading {
+// stepDown gives up the lead if a majority, without this node, say that they would
+// do better. It reports whether this node no longer leads.
+func (s *succession) stepDown(ctx context.Context, why error, better question) bool {
+	if s.raft.Status().Leader.ID != s.members.Self {
 		return true
 	}
-	if !s.poll(ctx, peer.Timeout, s.members.Majority(), roomFor(received)) {
+	if !s.poll(ctx, peer.Timeout, s.members.Majority(), better) {
 		return false
 	}
 	s.log.Warn("giving up the lead, as this disk can't take publishes and the others' can", "error", why)
@@ -84,7 +96,7 @@ func (s *succession) stepDown(ctx context.Context, why error, received uint64) b
 // review gives up the lead if the members that this node is in touch with can't
 // take publishes, and those of another node can.
 func (s *succession) review(ctx context.Context) {
-	if s.majorityHasRoom(ctx) || !s.poll(ctx, reviewTimeout, 1, isFit) {
+	if s.majorityHasRoom(ctx) || !s.poll(ctx, reviewTimeout, 1, agrees(fitCall)) {
 		return
 	}
 	// A disk or a link may have come back while the others were asked.
@@ -103,6 +115,11 @@ func (s *succession) serveRoom(context.Context, control.Caller, control.None) (u
 // serveFit answers a fitCall.
 func (s *succession) serveFit(ctx context.Context, _ control.Caller, _ control.None) (bool, error) {
 	return s.hasRoom() && s.majorityHasRoom(ctx), nil
+}
+
+// serveFast answers a fastCall.
+func (s *succession) serveFast(context.Context, control.Caller, control.None) (bool, error) {
+	return s.hasRoom() && s.disk.Fast(), nil
 }
 
 // room is 0 for two ticks after a failed upload. So if every disk is bad, the lead
@@ -134,9 +151,12 @@ func roomFor(bytes uint64) question {
 	}
 }
 
-func isFit(ctx context.Context, member *control.Client) bool {
-	fit, err := fitCall.Do(ctx, member, control.None{})
-	return err == nil && fit
+// agrees returns the question that a call puts.
+func agrees(call control.Call[control.None, bool]) question {
+	return func(ctx context.Context, member *control.Client) bool {
+		yes, err := call.Do(ctx, member, control.None{})
+		return err == nil && yes
+	}
 }
 
 // poll asks the other proven voters, and reports whether the needed number say

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
@@ -20,6 +18,7 @@ import (
 // An upload's call holds about 2 MiB, and a publish up to 100. A publisher's further calls wait.
 const (
 	uploadsAtOnce   = 64
+	hintsAtOnce     = 16
 	publishesAtOnce = 8
 )
 
@@ -40,6 +39,7 @@ type uploadService struct {
 	leases      *lease.Table
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
+	hints       perPublisher // which are of use only if they overtake the uploads
 }
 
 // admit lets one call of an upload in, and keeps the objects that it stores or finds until end is called.
@@ -63,17 +63,23 @@ func (s *uploadService) admit(ctx context.Context, from control.Caller, request 
 }
 
 // has serves [control.Client.Missing]. The lease keeps what it finds, so the answer stays true.
-func (s *uploadService) has(ctx context.Context, from control.Caller, request string, ids []object.ID) ([]bool, error) {
+func (s *uploadService) has(ctx context.Context, from control.Caller, request string, read func() ([]object.ID, error)) ([]bool, error) {
 	_, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
+	ids, err := read()
+	if err != nil {
+		return nil, err
+	}
+	name := lease.UploadName(from.Identity, request)
+	s.leases.NoteObjects(name, ids...)
 	held := make([]bool, len(ids))
 	for i, id := range ids {
 		held[i], err = s.store.Has(id)
 		if err != nil {
-			return nil, err
+			return nil, s.succession.onUploadError(ctx, name, err)
 		}
 		from.Progress.Add(1)
 	}
@@ -123,6 +129,7 @@ func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Rec
 		if err != nil {
 			return err
 		}
+		s.leases.NoteObjects(upload, record.ID)
 		if err := w.Put(verified); err != nil {
 			return err
 		}
@@ -137,8 +144,17 @@ func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Rec
 }
 
 // hintLeaves serves [control.Client.HintLeaves].
-func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, request string, leaves []control.Leaf) error {
+func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, request string, read func() ([]control.Leaf, error)) error {
 	leader, _, err := s.gateway.admit(ctx, from, credential.Publisher)
+	if err != nil {
+		return err
+	}
+	release, err := s.hints.acquire(ctx, from.Identity)
+	if err != nil {
+		return err
+	}
+	defer release()
+	leaves, err := read()
 	if err != nil {
 		return err
 	}
@@ -152,30 +168,17 @@ func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, req
 
 // settle serves [control.Settle].
 func (s *uploadService) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
-	_, end, err := s.admit(ctx, from, request)
+	leader, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return control.Settlement{}, err
 	}
 	defer end()
+	if err := leader.fruitless.wait(ctx, from.Identity); err != nil {
+		return control.Settlement{}, err
+	}
 	result := s.gateway.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
 		s.leases.Drop(lease.UploadName(from.Identity, request))
 	}
 	return result.Settlement, result.Err
-}
-
-// perPublisher limits how many calls of one kind each publisher has under way,
-// so that one that runs wild holds up only itself.
-type perPublisher struct {
-	limit  int64
-	byName sync.Map // of *semaphore.Weighted
-}
-
-func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
-	found, _ := p.byName.LoadOrStore(by.Name, semaphore.NewWeighted(p.limit))
-	own := found.(*semaphore.Weighted)
-	if err := own.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	return func() { own.Release(1) }, nil
 }

@@ -1,6 +1,10 @@
 package origin
 
-import "github.com/harborline/slipway/internal/trust"
+import (
+	"slices"
+
+	"github.com/harborline/slipway/internal/trust"
+)
 
 // These run for every entry that is applied or replayed, on lists of thousands
 // of versions, so they neither copy roots nor build maps. Lists are oldest first.
@@ -51,4 +55,25 @@ func lastExpired(roots []trust.SignedRoot) uint64 {
 		i--
 	}
 	return roots[i].Version - 1
+}
+
+// versionRanges are runs of consecutive numbers, in order, each as its first and last.
+type versionRanges [][2]uint64
+
+func rangesOf(roots []trust.SignedRoot) (ranges versionRanges) {
+	for i := range roots {
+		version := roots[i].Version
+		if last := len(ranges) - 1; last >= 0 && ranges[last][1] == version-1 {
+			ranges[last][1] = version
+		} else {
+			ranges = append(ranges, [2]uint64{version, version})
+		}
+	}
+	return ranges
+}
+
+// skips reports whether a number is in no range, though a later one is.
+func (v versionRanges) skips(version uint64) bool {
+	next := slices.IndexFunc(v, func(r [2]uint64) bool { return r[1] >= version })
+	return next >= 0 && v[next][0] > version
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +33,8 @@ type Node struct {
 	Dir        string // its disk
 	MarkDir    string // what a restart of its machine would erase
 	FS         vfs.FS // under its store; nil for the real one
+	// ClockError is how many nanoseconds its clock is ahead.
+	ClockError atomic.Int64
 
 	cluster *Cluster
 	stop    func(cause error)
@@ -64,6 +67,7 @@ func (n *Node) Start() {
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
 	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	host.Now = func() time.Time { return time.Now().Add(time.Duration(n.ClockError.Load())) }
 	host.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancelCause(context.Background())

@@ -1,5 +1,5 @@
 // Package disk watches the health of the disk under an origin node's store:
-// whether it has room, has lately failed, or has stopped answering. The origin
+// whether it has room, has lately failed, is slow or has stopped answering. The origin
 // uses that to move the lead to a node that can take publishes.
 package disk
 
@@ -21,39 +21,69 @@ const (
 	// A disk is stalled once a probe has taken stalledAfter, and hung at hungAfter.
 	stalledAfter = 2 * time.Second
 	hungAfter    = 10 * time.Second
+	// A disk is slow once each of the last few probes has taken slowFrom, at which a publish
+	// takes about 5 s. It is fast while each has taken less than fastBelow.
+	slowFrom     = 750 * time.Millisecond
+	fastBelow    = slowFrom / 4
+	recentProbes = 4
 	// fetchFailureLasts is longer than the log waits to try an entry's fetch again.
 	fetchFailureLasts = 1500 * time.Millisecond
 )
 
-// ErrHung describes a disk that has not answered a probe.
-var ErrHung = fmt.Errorf("one write to the store has taken over %v", hungAfter)
+var (
+	// ErrHung describes a disk that has not answered a probe.
+	ErrHung = fmt.Errorf("one read or write of the store has taken over %v", hungAfter)
+	// ErrSlow describes one that is late with every answer.
+	ErrSlow = fmt.Errorf("each write to the store takes over %v", slowFrom)
+)
 
 // IsFault reports whether err comes from a full or failing disk.
 func IsFault(err error) bool {
-	faults := []error{store.ErrFull, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
-	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
+	return IsDamagedIndex(err) || isAny(err, store.ErrFull, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS)
+}
+
+// IsDamagedIndex reports whether err is a fault that the store mends by itself, if its disk works.
+func IsDamagedIndex(err error) bool { return isAny(err, store.ErrIndexDamaged, store.ErrRebuilding) }
+
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
 
 // Health is what a node knows of its disk. It is safe for concurrent use.
 type Health struct {
-	fs  store.FS
+	fs  *watchedFS
 	dir string
 
 	probeBegan   atomic.Pointer[time.Time] // nil unless a probe is under way
+	probes       atomic.Pointer[probes]
 	uploadFailed atomic.Pointer[time.Time] // when the disk last failed an upload
 	fetchFailed  atomic.Pointer[time.Time] // when it failed a log entry's fetch; nil once one succeeds
 }
 
+// probes are the results of those that have ended.
+type probes struct {
+	took [recentProbes]time.Duration // the latest first
+	err  error                       // of the latest, unless the disk was merely full
+}
+
 // New returns the health of the disk that holds dir.
-func New(fs store.FS, dir string) *Health { return &Health{fs: fs, dir: dir} }
+func New(fs store.FS, dir string) *Health {
+	h := &Health{fs: newWatchedFS(fs), dir: dir}
+	h.probes.Store(new(probes))
+	return h
+}
+
+// FS returns the file system for the store, through which Health sees its reads.
+func (h *Health) FS() store.FS { return h.fs }
 
 // Free returns the bytes that the file system has left.
 func (h *Health) Free() (uint64, error) { return h.fs.Free(h.dir) }
 
-// Room is Free for a disk that works. It is 0 for one that is stalled, can't
-// store a log entry's objects, or has failed an upload within backoff.
+// Room is Free for a disk that works. It is 0 for one that is stalled or failing,
+// can't store a log entry's objects, or has failed an upload within backoff.
 func (h *Health) Room(backoff time.Duration) (uint64, error) {
-	if h.Stalled() || within(backoff, h.uploadFailed.Load()) || within(fetchFailureLasts, h.fetchFailed.Load()) {
+	failing := h.Stalled() || h.probes.Load().err != nil
+	if failing || within(backoff, h.uploadFailed.Load()) || within(fetchFailureLasts, h.fetchFailed.Load()) {
 		return 0, nil
 	}
 	return h.Free()
@@ -74,33 +104,53 @@ func (h *Health) NoteFetch(err error) {
 }
 
 // Stalled reports whether the disk has stopped working, as opposed to having much to do.
-func (h *Health) Stalled() bool {
-	began := h.probeBegan.Load()
-	return began != nil && time.Since(*began) > stalledAfter
+func (h *Health) Stalled() bool { return h.probingFor() > stalledAfter }
+
+func (h *Health) probingFor() time.Duration {
+	if began := h.probeBegan.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
 }
 
-// Watch probes the disk with a small durable write now and then, until ctx ends.
-// A large sync shows no sign of life until it is over, but a probe beside it does.
-//
-// It probes only while inUse reports true. While the disk is hung it calls onHung
-// again and again, with a context that ends when the disk answers.
-func (h *Health) Watch(ctx context.Context, s *store.Store, inUse func() bool, onHung func(context.Context)) {
+// Fast reports whether the disk has lately answered every probe promptly.
+func (h *Health) Fast() bool {
+	return max(h.probingFor(), slices.Max(h.probes.Load().took[:])) < fastBelow
+}
+
+// Problem returns nil, or says that the disk is hung, failing or slow.
+func (h *Health) Problem() error {
+	last := h.probes.Load()
+	switch {
+	case h.probingFor() >= hungAfter:
+		return ErrHung
+	case last.err != nil:
+		return last.err
+	case slices.Min(last.took[:]) >= slowFrom:
+		return ErrSlow
+	}
+	return nil
+}
+
+// Watch probes the disk now and then, until ctx ends. A probe is a small durable write, and
+// a wait for the reads under way. A large sync shows no sign of life until it is over, but a
+// probe beside it does.
+func (h *Health) Watch(ctx context.Context, s *store.Store) {
 	for delay.For(ctx, probeEvery) {
-		if inUse() {
-			h.probe(ctx, s, onHung)
-		}
+		h.probe(s)
 	}
 }
 
-func (h *Health) probe(ctx context.Context, s *store.Store, onHung func(context.Context)) {
-	h.probeBegan.Store(new(time.Now()))
+func (h *Health) probe(s *store.Store) {
+	began := time.Now()
+	h.probeBegan.Store(&began)
 	defer h.probeBegan.Store(nil)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for wait := hungAfter; delay.For(ctx, wait); wait = probeEvery {
-			onHung(ctx)
-		}
-	}()
-	_ = s.SetMeta("probe", fmt.Append(nil, time.Now().Unix())) // a failure is an answer too
+	var result probes
+	if err := s.SetMeta("probe", fmt.Append(nil, began.Unix())); !errors.Is(err, store.ErrFull) {
+		result.err = err
+	}
+	h.fs.awaitReads()
+	result.took[0] = time.Since(began)
+	copy(result.took[1:], h.probes.Load().took[:])
+	h.probes.Store(&result)
 }

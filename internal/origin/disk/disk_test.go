@@ -36,7 +36,7 @@ func TestASlowDiskIsNotTakenForAStalledOne(t *testing.T) {
 		defer watching.Wait()
 		defer perWrite.Store(0)
 		defer stop()
-		watching.Go(func() { health.Watch(ctx, s, func() bool { return true }, func(context.Context) {}) })
+		watching.Go(func() { health.Watch(ctx, s) })
 		stallsAt := func(write time.Duration) bool {
 			perWrite.Store(int64(write))
 			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {

@@ -8,15 +8,19 @@
 // Opening a store lease costs an fsync, so each piece of work (a "job") shares the
 // one that is open when it starts. [Table.Rotate] opens the next, and releases
 // those whose jobs have finished or been abandoned. So an upload's bytes stay for
-// as long as any older job does.
+// as long as any older job does. On a full disk the older jobs move to the new lease,
+// and take their objects with them as far as [Table.NoteObjects] has listed those.
 package lease
 
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"maps"
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 )
 
@@ -26,6 +30,8 @@ const (
 	followerTimeout = 30 * time.Second
 	// With more than manyJobs, every idle job ends after followerTimeout.
 	manyJobs = 10_000
+	// maxNoted bounds the objects that are listed for one publisher's uploads, at 8 MiB of IDs.
+	maxNoted = 1 << 18
 )
 
 // A Table records which jobs need which of a store's leases. It is safe for concurrent use.
@@ -34,11 +40,15 @@ type Table struct {
 	free        func() (uint64, error) // the bytes left on the store's disk
 	idleTimeout time.Duration          // after which a job counts as abandoned
 
+	saving sync.Mutex
+	saved  map[string]uint64 // see [Table.SaveUsage]
+
 	mu      sync.Mutex
 	current string            // the lease that new jobs get
 	jobs    map[string]*job   // by name
 	usage   map[string]*usage // by lease
 	refused map[string]bool   // the publishers that have found no room since the last rotation
+	noted   map[string]int    // how many objects each publisher's jobs list
 }
 
 // A job is an upload or a fetch. It may be made of many calls, with pauses between them.
@@ -50,6 +60,9 @@ type job struct {
 	lastUsed time.Time
 	done     bool
 	bytes    uint64 // received so far
+
+	objects  []object.ID // see [Table.NoteObjects]
+	unlisted bool        // it has had too many to list
 }
 
 // Open returns the table for a store. Jobs may idle for a quarter of the
@@ -62,11 +75,16 @@ func Open(s *store.Store, retention time.Duration, free func() (uint64, error)) 
 		jobs:        map[string]*job{},
 		usage:       map[string]*usage{},
 		refused:     map[string]bool{},
+		noted:       map[string]int{},
+	}
+	if err := t.loadUsage(); err != nil {
+		return nil, fmt.Errorf("read what the publishers hold: %w", err)
 	}
 	for _, name := range s.Leases() { // a job that a restart cut off may be resumed
 		t.jobs[name] = &job{own: true, lease: name, began: time.Now(), lastUsed: time.Now()}
 		t.current = name
 		t.usage[name] = newUsage()
+		maps.Copy(t.usage[name].bytes, t.saved)
 	}
 	if t.current == "" {
 		return t, t.Rotate(time.Now())
@@ -108,6 +126,30 @@ func (t *Table) begin(name string, own bool) (pause func()) {
 	}
 }
 
+// NoteObjects lists objects that an upload which is in use is about to store or look for.
+func (t *Table) NoteObjects(upload string, ids ...object.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	j := t.jobs[upload]
+	publisher := publisherOf(upload)
+	if j.unlisted {
+		return
+	}
+	if t.noted[publisher]+len(ids) > maxNoted {
+		t.unlist(upload, j)
+		return
+	}
+	j.objects = append(j.objects, ids...)
+	t.noted[publisher] += len(ids)
+}
+
+// unlist gives up a job's list of objects. It needs mu.
+func (t *Table) unlist(name string, j *job) {
+	t.noted[publisherOf(name)] -= len(j.objects)
+	j.objects = nil
+	j.unlisted = true
+}
+
 // Unfinished reports whether the named job is this node's own, and may go on.
 func (t *Table) Unfinished(name string) bool {
 	t.mu.Lock()
@@ -127,18 +169,6 @@ func (t *Table) Renew(names []string) {
 	}
 }
 
-// InUse reports whether any job has a call under way.
-func (t *Table) InUse() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, j := range t.jobs {
-		if j.calls > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // Drop ends the named job, once its calls under way have ended.
 func (t *Table) Drop(name string) {
 	t.mu.Lock()
@@ -153,8 +183,9 @@ func (t *Table) Drop(name string) {
 func (t *Table) Evict(upload string) {
 	t.Drop(upload)
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.refused[publisherOf(upload)] = true
+	t.mu.Unlock()
+	_ = t.SaveUsage() // the next rotation tries again, and reports
 }
 
 // Rotate opens a new lease, and releases the others that no job needs. Calls
@@ -168,44 +199,64 @@ func (t *Table) Rotate(now time.Time) error {
 		t.current = next
 		t.usage[next] = newUsage()
 	}
-	needed := t.expireJobs(now)
+	needed, moved := t.expireJobs(now)
 	t.expireUsage(needed, now)
 	clear(t.refused)
 	t.mu.Unlock()
 
+	for _, id := range moved {
+		_, _ = t.store.Has(id) // which puts it under the new lease; if it is lost, its publish says so
+	}
 	for _, name := range t.store.Leases() {
 		if !needed[name] {
 			err = errors.Join(err, t.store.Release(name))
 		}
 	}
-	return err
+	return errors.Join(err, t.SaveUsage())
 }
 
-// expireJobs forgets the jobs that are over, and returns the leases that the rest need. It needs mu.
-func (t *Table) expireJobs(now time.Time) (needed map[string]bool) {
+// expireJobs forgets the jobs that are over. It returns the leases that the rest
+// need, and the objects that must move to the current one. It needs mu.
+func (t *Table) expireJobs(now time.Time) (needed map[string]bool, moved []object.ID) {
 	needed = map[string]bool{t.current: true}
 	diskFull := len(t.refused) > 0
+	var mostRefused uint64
+	for publisher := range t.refused {
+		mostRefused = max(mostRefused, t.held(publisher))
+	}
 	for name, j := range t.jobs {
-		// On a full disk, the refused publisher's jobs and the old ones move to the new
-		// lease, and so lose what they have stored. That costs only time, since a tree
-		// that lacks an object can't be pinned.
+		publisher := publisherOf(name)
+		idle := now.Sub(j.lastUsed)
 		old := now.Sub(j.began) > t.idleTimeout
-		if t.refused[publisherOf(name)] || (diskFull && old) {
+		timeout := t.idleTimeout
+		if !j.own || len(t.jobs) > manyJobs {
+			timeout = min(timeout, followerTimeout)
+		}
+		switch {
+		case !diskFull:
+		case !t.refused[publisher] && len(j.objects) > 0 && t.held(publisher) < mostRefused:
+			// Another publisher filled the disk, so this one loses nothing.
+			if j.lease != t.current && (old || j.calls == 0) && !j.done {
+				j.lease = t.current
+				j.began = now
+				t.usage[t.current].bytes[publisher] += j.bytes
+				moved = append(moved, j.objects...)
+			}
+		case t.refused[publisher] || old:
+			// The job loses what it has stored. A tree that lacks an object can't be pinned.
 			j.lease = t.current
 			j.began = now
 			j.done = j.done || j.calls == 0
-		}
-
-		timeout := t.idleTimeout
-		if !j.own || diskFull || len(t.jobs) > manyJobs {
+		default:
 			timeout = min(timeout, followerTimeout)
 		}
-		abandoned := now.Sub(j.lastUsed) > timeout
-		if j.calls == 0 && (j.done || abandoned) {
+
+		if j.calls == 0 && (j.done || idle > timeout) {
+			t.unlist(name, j)
 			delete(t.jobs, name)
 		} else {
 			needed[j.lease] = true
 		}
 	}
-	return needed
+	return needed, moved
 }

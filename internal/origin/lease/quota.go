@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"encoding/json"
 	"fmt"
+	"maps"
 	"net/url"
 	"strings"
 	"time"
@@ -58,10 +60,15 @@ func (t *Table) Charge(upload string, bytes int) {
 func (t *Table) Charged(upload string) (own, publisher uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.jobs[upload].bytes, t.held(publisherOf(upload))
+}
+
+// held is the second result of [Table.Charged]. It needs mu.
+func (t *Table) held(publisher string) (bytes uint64) {
 	for _, u := range t.usage {
-		publisher = max(publisher, u.bytes[publisherOf(upload)])
+		bytes = max(bytes, u.bytes[publisher])
 	}
-	return t.jobs[upload].bytes, publisher
+	return bytes
 }
 
 // CheckQuota refuses more of an upload whose publisher has had its share of the disk.
@@ -100,4 +107,44 @@ func (t *Table) expireUsage(needed map[string]bool, now time.Time) {
 			delete(t.usage, lease)
 		}
 	}
+}
+
+// usageKey is the store's key for the bytes that the open leases keep, by publisher.
+const usageKey = "leases/usage"
+
+// SaveUsage stores what the publishers hold, so that a restart gives none a new share.
+// It leaves out those that hold little, and so seldom has anything to write.
+func (t *Table) SaveUsage() error {
+	t.saving.Lock()
+	defer t.saving.Unlock()
+	large := map[string]uint64{}
+	t.mu.Lock()
+	for _, u := range t.usage {
+		for publisher, bytes := range u.bytes {
+			if u.released.IsZero() && bytes >= smallUpload {
+				large[publisher] = max(large[publisher], bytes)
+			}
+		}
+	}
+	t.mu.Unlock()
+	if maps.Equal(large, t.saved) {
+		return nil
+	}
+	data, err := json.Marshal(large)
+	if err == nil {
+		err = t.store.SetMeta(usageKey, data)
+	}
+	if err == nil {
+		t.saved = large
+	}
+	return err
+}
+
+// loadUsage undoes SaveUsage.
+func (t *Table) loadUsage() error {
+	data, err := t.store.Meta(usageKey)
+	if err != nil || data == nil {
+		return err
+	}
+	return json.Unmarshal(data, &t.saved)
 }

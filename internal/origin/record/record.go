@@ -32,6 +32,8 @@ const (
 	// A page ends after the segment that brings it to pageActs acts or pageBytes read.
 	pageActs  = 500
 	pageBytes = 32 << 20
+	// It ends within a segment, if need be, to keep its JSON below replyBytes.
+	replyBytes = 8 << 20
 	// maxLine is far above an act's JSON.
 	maxLine = 1 << 20
 	// stamp is on every entry of the tree. It is later than any takedown's.
@@ -107,30 +109,54 @@ func pathsOf(ctx context.Context, nodes manifest.Loader, entry state.Entry) iter
 	}
 }
 
+// A cursor is the place in the record before which a page begins: the end of a
+// segment or, if acts is not 0, the end of its first so many acts.
+type cursor struct{ segment, acts uint64 }
+
+// segmentBits are those of [control.RecordPage.Next] that hold the segment.
+const segmentBits = 32
+
+func parseCursor(next uint64) cursor { return cursor{next & (1<<segmentBits - 1), next >> segmentBits} }
+
+func (c cursor) encode() uint64 { return c.acts<<segmentBits | c.segment }
+
 // Search returns a page of acts. The pending ones, which the first page begins
 // with, are read as the segment that they will become.
 func Search(ctx context.Context, s *store.Store, record state.Record, q control.RecordQuery) (page control.RecordPage, err error) {
-	page.Next = min(q.Next, record.Segments)
-	if q.Next == 0 {
-		page.Next = record.Segments
-		page.Acts, err = searchSegment(q, func(w io.Writer) error { return write(ctx, w, s.Nodes(), record.Pending) })
-		if err != nil {
-			return page, err
-		}
+	pending := record.Segments + 1
+	at := parseCursor(q.Next)
+	if at.segment == 0 || at.segment > pending {
+		at = cursor{segment: pending}
 	}
 	tree := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}
-	for read := uint64(0); page.Next > 0 && len(page.Acts) < pageActs && read < pageBytes; page.Next-- {
-		file, err := tree.Lookup(ctx, segmentName(page.Next))
-		if err != nil {
-			return page, err
+	room := replyBytes
+	for read := uint64(0); at.segment > 0 && len(page.Acts) < pageActs && read < pageBytes; {
+		produce := func(w io.Writer) error { return write(ctx, w, s.Nodes(), record.Pending) }
+		if at.segment < pending {
+			file, err := tree.Lookup(ctx, segmentName(at.segment))
+			if err != nil {
+				return page, err
+			}
+			produce = func(w io.Writer) error { return copyFile(ctx, w, s, file) }
+			read += file.Size
 		}
-		acts, err := searchSegment(q, func(w io.Writer) error { return copyFile(ctx, w, s, file) })
+		found, err := searchSegment(q, at.acts, room, produce)
 		if err != nil {
-			return page, fmt.Errorf("segment %d of the record: %w", page.Next, err)
+			return page, fmt.Errorf("segment %d of the record: %w", at.segment, err)
 		}
-		page.Acts = append(page.Acts, acts...)
-		read += file.Size
+		if found.scanned < at.acts && at.segment < pending { // they were pending, and went into more than one segment
+			at = cursor{at.segment + 1, at.acts - found.scanned}
+			continue
+		}
+		page.Acts = append(page.Acts, found.acts...)
+		room = found.room
+		if found.leftOut > 0 {
+			at.acts = found.leftOut
+			break
+		}
+		at = cursor{segment: at.segment - 1}
 	}
+	page.Next = at.encode()
 	return page, nil
 }
 
@@ -150,30 +176,64 @@ func copyFile(ctx context.Context, w io.Writer, s *store.Store, file manifest.En
 	return nil
 }
 
-// searchSegment returns the matching acts of the segment that produce writes, newest first.
-func searchSegment(q control.RecordQuery, produce func(io.Writer) error) (acts []control.Act, err error) {
+// findings are what searchSegment found.
+type findings struct {
+	acts    []control.Act // newest first
+	room    int           // what they left of it
+	scanned uint64        // acts, matching or not
+	leftOut uint64        // how many of the first acts are still to be searched
+}
+
+// searchSegment returns the newest matching acts that fit in room, of the segment
+// that produce writes. Unless limit is 0, it looks at only the first so many.
+func searchSegment(q control.RecordQuery, limit uint64, room int, produce func(io.Writer) error) (findings, error) {
 	segment := pipe(produce)
 	defer segment.Close()
 	lines := bufio.NewScanner(segment)
 	lines.Buffer(nil, maxLine)
+	type match struct {
+		control.Act
+		place uint64 // from 1
+	}
+	var kept []match
 	var act control.Act
-	for lines.Scan() {
+	found := findings{room: room}
+	for (limit == 0 || found.scanned < limit) && lines.Scan() {
 		if text, isPath := bytes.CutPrefix(lines.Bytes(), []byte(" ")); isPath {
 			if err := notePath(&act, q, text); err != nil {
-				return nil, err
+				return found, err
 			}
 			continue
 		}
 		if err := json.Unmarshal(lines.Bytes(), &act); err != nil {
-			return nil, err
+			return found, err
 		}
+		found.scanned++
 		if matches(act, q) {
-			acts = append(acts, act)
+			kept = append(kept, match{act, found.scanned})
+			found.room -= replySize(act)
+		}
+		for found.room < 0 {
+			found.room += replySize(kept[0].Act)
+			found.leftOut = kept[0].place
+			kept = kept[1:]
 		}
 		act = control.Act{}
 	}
-	slices.Reverse(acts)
-	return acts, lines.Err()
+	for _, m := range slices.Backward(kept) {
+		found.acts = append(found.acts, m.Act)
+	}
+	return found, lines.Err()
+}
+
+// replySize is at least the size of an act's JSON, in which one byte can become six.
+func replySize(act control.Act) int {
+	const fields = 256
+	text := len(act.By) + len(act.ID) + len(act.Subject) + len(act.Message)
+	for _, path := range act.Paths {
+		text += len(path) + 1
+	}
+	return fields + 6*text
 }
 
 func notePath(act *control.Act, q control.RecordQuery, text []byte) error {
@@ -193,6 +253,9 @@ func notePath(act *control.Act, q control.RecordQuery, text []byte) error {
 
 // matches keeps an act whose paths are unknown, since it may be the one that is sought.
 func matches(act control.Act, q control.RecordQuery) bool {
+	if q.ID != "" && act.ID != q.ID {
+		return false
+	}
 	if q.Path != "" && act.PathCount == 0 && !act.PathsUnknown {
 		return false
 	}

@@ -19,8 +19,8 @@ type Follower struct {
 	Members *peer.Membership
 	Fetcher *Fetcher
 	Leases  *lease.Table
-	// Keep is given each tree that has become whole, and makes it durable.
-	Keep func(tree object.ID) error
+	// Keep is given each request whose tree has become whole, and makes that durable.
+	Keep func(Request) error
 }
 
 // Prefetch carries out the leader's request.
@@ -73,7 +73,7 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
 		return err
 	}
-	return f.Keep(request.Tree)
+	return f.Keep(request)
 }
 
 func (f *Follower) fetchObjects(ctx context.Context, ids []object.ID, pool *fetch.Pool) error {

@@ -2,12 +2,14 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -61,6 +63,23 @@ func (l *Leader) chain() (chain []consensus.Member) {
 		}
 	}
 	return chain
+}
+
+// quorum returns the followers that may count for an entry, and how many of them must. With
+// no proven majority in touch, the log needs every voter.
+func (l *Leader) quorum() (followers []consensus.Member, needed int) {
+	followers = l.chain()
+	needed = l.Members.Majority() - 1
+	if len(followers) >= needed {
+		return followers, needed
+	}
+	followers = nil
+	for _, m := range l.Members.Status().Members {
+		if m.ID != l.Members.Self && m.Voter {
+			followers = append(followers, m.Member)
+		}
+	}
+	return followers, len(followers)
 }
 
 // send returns nil once a follower has carried out a request.
@@ -192,25 +211,37 @@ func (f *Forwarder) window(follower uint64) *window {
 // SendTree has the followers fetch what they still lack of a tree. newNodes are
 // manifest nodes that the leader made for it, and takedowns is [Request.Takedowns].
 //
-// It returns true once enough followers for a majority hold the tree. The others
+// It returns nil once enough followers for a quorum hold the tree. The others
 // go on for a little after ctx ends.
-func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) bool {
+func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
-	chain := f.leader.chain()
+	chain, needed := f.leader.quorum()
 	objects := append(f.stopBatches(), newNodes...)
 
 	results := make(chan bool, len(chain))
+	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
 		request := Request{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: takedowns}
 		from = []uint64{m.ID, leader}
 		go func() {
 			f.awaitBatches(sending, m.ID)
-			results <- f.leader.send(sending, m, request) == nil
+			err := f.leader.send(sending, m, request)
+			if err != nil {
+				failures <- err
+			}
+			results <- err == nil
 		}()
 	}
-	return peer.AwaitQuorum(ctx, results, len(chain), f.leader.Members.Majority()-1)
+	if peer.AwaitQuorum(ctx, results, len(chain), needed) {
+		return nil
+	}
+	reason := "too few origin nodes can store it"
+	for range len(failures) {
+		reason += fmt.Sprint("; ", <-failures)
+	}
+	return &control.RetryError{Reason: reason} // the followers' errors are not this node's disk's
 }
 
 // stopBatches returns the objects that are in no batch yet. The backlog gets a moment

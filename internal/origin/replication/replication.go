@@ -10,8 +10,9 @@
 //  3. When the entry arrives ([Fetcher.Tree]). The follower doesn't store or
 //     acknowledge the entry until it holds the whole tree.
 //
-// Safety rests on the third alone. The first two are prefetches, and may fail or
-// be skipped at any point. journal/replication.md has what each of them gains.
+// Safety rests on the third alone. The first may fail or be skipped at any point. If the
+// second fails on too many followers, nothing is proposed: the entry would block the log,
+// and with it the expiry that could make room. journal/replication.md has what each gains.
 //
 // Both prefetches use chain replication: the leader sends each follower a
 // [Request] to fetch from the follower before it, so the leader's link carries

@@ -1,0 +1,134 @@
+package origin_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// withShortRetention is onDisks for three nodes whose versions last ten seconds.
+func withShortRetention(t *testing.T, test func(*testing.T, *cluster)) {
+	t.Parallel()
+	options := withDisks(3)
+	options.Retention = 10 * time.Second
+	testcluster.Simulate(t, options, test)
+}
+
+// stuckFollower returns a follower that holds the head, and from now on can store no objects.
+func stuckFollower(c *cluster) *testcluster.Node {
+	stuck := follower(c)
+	stuck.AwaitVersion(c.Publish(nil))
+	diskOf(stuck).noNewPacks.Store(true)
+	return stuck
+}
+
+func TestAFollowerThatIsStuckOnAnEntryTakesTakedowns(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"bad": "malware"})
+		stuck := stuckFollower(c)
+		c.Publish(files{"g": "g"})
+		takeDownBad(t, c)
+		time.Sleep(3 * time.Second)
+		if status, _ := get(stuck.URL + "/v/1/bad"); status != http.StatusUnavailableForLegalReasons {
+			t.Errorf("it answers %d", status)
+		}
+	})
+}
+
+func TestANodeThatWasDownDuringATakedownNeverGivesTheFile(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"bad": "malware"})
+		absent := follower(c)
+		absent.AwaitVersion(version)
+		absent.Stop()
+		takeDownBad(t, c)
+		absent.Throttle(20_000)
+		absent.Start()
+		testcluster.Eventually(t, func() error {
+			status, _ := get(absent.URL + "/v/1/bad")
+			if status == http.StatusOK {
+				t.Fatal("it gives the file")
+			}
+			if status != http.StatusUnavailableForLegalReasons {
+				return fmt.Errorf("it answers %d", status)
+			}
+			return nil
+		})
+	})
+}
+
+func TestAFollowerThatIsStuckOnAnEntryFreesWhatHasExpired(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		for _, content := range []string{"one", "two", "three"} {
+			c.Publish(files{"f": content})
+		}
+		stuck := stuckFollower(c)
+		head := c.Publish(files{"f": "four"})
+		for range 15 { // past the retention, with version 1 held by a reader of the leader
+			time.Sleep(time.Second)
+			wantFiles(t, c.Leader(), 1, files{"f": "one"})
+		}
+		for path, want := range map[string]int{"/v/1/f": http.StatusOK, "/v/2/f": http.StatusGone, "/v/3/f": http.StatusOK} {
+			if status, _ := get(stuck.URL + path); status != want {
+				t.Errorf("%s gives %d, not %d", path, status, want)
+			}
+		}
+		awaitStatus(t, stuck.URL+"/v/1/f", http.StatusGone)
+		diskOf(stuck).noNewPacks.Store(false)
+		wantFiles(t, stuck, head, files{"f": "four"})
+	})
+}
+
+func TestStatusShowsAStuckFollower(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "two"})
+		time.Sleep(time.Second)
+		status := testrepo.Must(admin.ReadStatus(t.Context(), c.Repo, time.Second))
+		if !slices.ContainsFunc(status.Problems, func(p string) bool { return strings.HasPrefix(p, stuck.Address) && strings.Contains(p, "no space") }) {
+			t.Errorf("the problems are %q", status.Problems)
+		}
+		for _, m := range status.Members {
+			if m.Healthy == (m.Address == stuck.Address) {
+				t.Errorf("%+v", m)
+			}
+		}
+	})
+}
+
+func TestAPublishThatNoMajorityCanStoreBlocksNothing(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"f": "two"})
+		leader, stuck := c.Leader(), stuckFollower(c)
+		for _, n := range otherNodes(c, leader) {
+			if n != stuck {
+				n.Stop()
+			}
+		}
+		stuck.Throttle(100_000) // so that each try shows progress before it fails
+		impatient := testrepo.Must(control.Open(c.Repo, c.AdminKey, 5*time.Second))
+		defer impatient.Close()
+		_, err := change{Files: files{"g": noise(1, 600_000)}}.Send(t.Context(), impatient)
+		if !errors.Is(err, fail.ErrUnavailable) || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+			t.Errorf("got %v", err)
+		}
+		// The record is due too, and fits no better.
+		awaitStatus(t, leader.URL+"/roots/1", http.StatusGone)
+		testrepo.Must(leader.Reader().Head(t.Context(), true))
+		diskOf(stuck).noNewPacks.Store(false)
+		c.Publish(files{"g": "small"})
+	})
+}

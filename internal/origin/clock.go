@@ -1,0 +1,75 @@
+package origin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+)
+
+const (
+	// clockCall asks a member what its clock shows.
+	clockCall control.Call[control.None, time.Time] = "/v1/peer/clock"
+	// clockTolerance is how far the leader's clock may be from the others' and still be believed.
+	clockTolerance  = time.Minute
+	readClocksEvery = 5 * time.Second
+)
+
+// A clock gives the time for stamps. Stamps never fall, so one from the future
+// would put all later ones there too. No single machine's word is enough for that.
+type clock struct {
+	own        func() time.Time
+	succession *succession
+
+	mu     sync.Mutex
+	others map[*control.Client]reading
+}
+
+// A reading is what another machine's clock showed at a moment. It is carried forward
+// on the monotonic clock, which setting this machine's time doesn't move.
+type reading struct{ showed, at time.Time }
+
+func (r reading) now() time.Time { return r.showed.Add(time.Since(r.at)) }
+
+// serve answers a clockCall.
+func (c *clock) serve(context.Context, control.Caller, control.None) (time.Time, error) {
+	return c.own(), nil
+}
+
+// readOthers asks the other members, and returns once a majority have answered.
+func (c *clock) readOthers(ctx context.Context) {
+	c.succession.poll(ctx, reviewTimeout, c.succession.members.Majority()-1, func(ctx context.Context, member *control.Client) bool {
+		showed, err := clockCall.Do(ctx, member, control.None{})
+		if err != nil {
+			return false
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.others[member] = reading{showed, time.Now()}
+		return true
+	})
+}
+
+// now returns this machine's time, unless that is far from the median of the members'. Of two
+// it takes the earlier. The caller's clock, if it gave one, counts only where no member's does.
+func (c *clock) now(caller reading) time.Time {
+	c.mu.Lock()
+	readings := slices.Collect(maps.Values(c.others))
+	c.mu.Unlock()
+	if len(readings) == 0 && !caller.showed.IsZero() {
+		readings = append(readings, caller)
+	}
+	own := c.own().Round(0)
+	times := []time.Time{own}
+	for _, r := range readings {
+		times = append(times, r.now())
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	if median := times[(len(times)-1)/2]; median.Sub(own).Abs() > clockTolerance {
+		return median
+	}
+	return own
+}

@@ -1,0 +1,43 @@
+package origin_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func TestOneWrongClockMovesNoStamp(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for _, d := range []struct {
+		nodes int
+		wrong func(*cluster) *testcluster.Node
+		by    time.Duration
+	}{
+		{1, (*cluster).Leader, year},
+		{3, (*cluster).Leader, year},
+		{3, (*cluster).Leader, -year},
+		{3, follower, year},
+		{3, follower, -year},
+	} {
+		t.Run(fmt.Sprint(d.nodes, " nodes, ", d.by), func(t *testing.T) {
+			simulate(t, d.nodes, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "one"})
+				d.wrong(c).ClockError.Store(int64(d.by))
+				time.Sleep(20 * time.Second)
+				version := c.Publish(files{"f": "two"})
+				response, err := http.Head(fmt.Sprintf("%s/v/%d/f", c.Leader().URL, version))
+				check(t, err)
+				defer response.Body.Close()
+				stamp := testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
+				if off := time.Since(stamp); off.Abs() > 5*time.Second {
+					t.Errorf("the stamp is off by %v", -off)
+				}
+			})
+		})
+	}
+}

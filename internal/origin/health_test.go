@@ -1,0 +1,114 @@
+package origin_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func awaitAnotherLeader(t *testing.T, c *cluster, not *testcluster.Node) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		for _, n := range otherNodes(c, not) {
+			status, err := n.Reader().Status(t.Context())
+			for _, m := range status.Members {
+				if err == nil && m.Leader && m.Address == n.Address {
+					return nil
+				}
+			}
+		}
+		return errors.New("it still leads")
+	})
+}
+
+func TestAnIdleLeaderWhoseDiskFailsGivesWayAndSaysSo(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		patient := c.Leader()
+		diskOf(patient).onWrite(func() error { return syscall.EIO })
+		defer diskOf(patient).mend()
+		awaitAnotherLeader(t, c, patient)
+		awaitProblem(t, patient, syscall.EIO.Error())
+	})
+}
+
+func TestAPublishOutlastsDamageToTheLeadersIndex(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		node.Shutdown() // which writes the index out
+		node.Start()
+		node.AwaitVersion(1)
+		client := c.Client(c.AdminKey)
+		id := begin(t, client)
+		runs := testrepo.Must(filepath.Glob(filepath.Join(node.Dir, store.DirName, "index", "*.run")))
+		if len(runs) == 0 {
+			t.Fatal("the index is not on the disk")
+		}
+		for _, run := range runs {
+			file := testrepo.Must(os.OpenFile(run, os.O_WRONLY, 0))
+			_, err := file.Write(make([]byte, 64))
+			check(t, errors.Join(err, file.Close()))
+		}
+		missing, err := client.Missing(t.Context(), id, []object.ID{object.Sum([]byte("one"))})
+		if err != nil || len(missing) > 0 {
+			t.Errorf("got %v, %v", missing, err)
+		}
+	})
+}
+
+// These disks wait under the store's locks, and so need real timers.
+func TestALeaderWhoseDiskIsLateGivesWay(t *testing.T) {
+	t.Parallel()
+	for name, d := range map[string]struct {
+		ops    []errorfs.OpKind
+		suffix string
+		delay  time.Duration
+	}{
+		"hung writes": {[]errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}, "", time.Hour},
+		"slow writes": {[]errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}, "", time.Second},
+		"hung reads":  {[]errorfs.OpKind{errorfs.OpFileReadAt}, ".pack", time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var late atomic.Pointer[string] // the folder of the node whose disk is
+			injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+				dir := late.Load()
+				if dir != nil && strings.HasPrefix(op.Path, *dir) && strings.HasSuffix(op.Path, d.suffix) && slices.Contains(d.ops, op.Kind) {
+					delay.For(t.Context(), d.delay)
+				}
+				return nil
+			})
+			// In memory, the other disks are fast however busy the machine's is.
+			c := testcluster.Start(t, testcluster.Options{Nodes: 3, FS: func() vfs.FS { return errorfs.Wrap(roomyMemory{vfs.NewMem()}, injector) }})
+			version := c.Publish(files{"f": "one"})
+			patient := c.Leader()
+			late.Store(&patient.Dir)
+			go get(fmt.Sprintf("%s/v/%d/f", patient.URL, version))
+			awaitAnotherLeader(t, c, patient)
+			c.Publish(files{"f": "two"})
+		})
+	}
+}
+
+type roomyMemory struct{ vfs.FS }
+
+func (roomyMemory) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
+}

@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// syncCall exchanges what is not worth a log entry, or must not wait behind one.
+// It gives the leader a follower's holds.
+const syncCall control.Call[[]uint64, leaderNews] = "/v1/peer/relay"
+
+// leaderNews is the reply to a syncCall.
+type leaderNews struct {
+	Heartbeat []byte `json:"heartbeat,omitempty"`
+	Mirrors   []byte `json:"mirrors,omitempty"`
+	// Uploads are those under way, whose forwarded objects are still wanted.
+	Uploads []string `json:"uploads,omitempty"`
+	// Retained are the versions in the leader's state. Release 0.4.0 gives none.
+	Retained versionRanges `json:"retained,omitempty"`
+}
+
+// serveSync answers a follower's syncCall.
+func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint64) (leaderNews, error) {
+	leader := l.gateway.leader.Load()
+	if leader == nil {
+		return leaderNews{}, errNotLeader
+	}
+	for _, version := range holds {
+		l.expirer.hold(version)
+	}
+	posted := l.replica.board.State()
+	return leaderNews{
+		Heartbeat: posted.HeartbeatNote,
+		Mirrors:   posted.MirrorsNote,
+		Uploads:   leader.uploads.prune(),
+		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
+	}, nil
+}
+
+// syncWithLeader makes a syncCall now and then while another node leads, until ctx ends.
+func (l *leadership) syncWithLeader(ctx context.Context) {
+	board := l.replica.board
+	warn := warnOnce(l.replica.log, "can't free the versions that have expired")
+	for delay.For(ctx, min(l.expirer.tickEvery()/2, announceEvery)) {
+		leader, remote := l.members.RemoteLeader()
+		if !remote {
+			continue
+		}
+		holds := l.expirer.holds.take()
+		news, err := syncCall.Do(ctx, l.replica.peers.Control(leader), holds)
+		if err != nil { // /status shows a leader that can't be reached
+			l.expirer.holds.add(holds...)
+			continue
+		}
+		l.replica.leases.Renew(news.Uploads)
+		// Either note is refused if this node has yet to apply a rotation, and comes again.
+		posted := board.State()
+		if !bytes.Equal(news.Heartbeat, posted.HeartbeatNote) {
+			_ = board.PostHeartbeat(news.Heartbeat)
+		}
+		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
+			_ = board.PostMirrors(news.Mirrors)
+		}
+		warn(ctx, l.replica.expireAhead(news.Retained, l.raft.Unapplied))
+	}
+}

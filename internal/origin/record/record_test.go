@@ -1,0 +1,54 @@
+package record
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func TestLongActsComeInPagesThatFitAReply(t *testing.T) {
+	t.Parallel()
+	const acts = 60
+	paths := slices.Repeat([]control.Path{control.Path(strings.Repeat("&", 4000))}, shownPaths)
+	var entries []state.Entry
+	var want []uint64
+	for version := uint64(1); version <= acts; version++ {
+		entries = append(entries, state.Entry{Act: control.Act{Version: version, Paths: paths}})
+		want = slices.Insert(want, 0, version)
+	}
+	// Those that are pending at the first page are archived before the second, in segments of these sizes.
+	for name, segments := range map[string][]int{"pending": nil, "archived": {acts}, "split": {5, 20, 30}} {
+		t.Run(name, func(t *testing.T) {
+			s := testrepo.Must(store.Open(t.TempDir(), store.Options{}))
+			defer s.Close()
+			record := state.Record{Pending: entries}
+			var got []uint64
+			for q := (control.RecordQuery{}); ; {
+				page := testrepo.Must(Search(t.Context(), s, record, q))
+				if size := len(testrepo.Must(json.Marshal(page))); size > 16<<20 {
+					t.Fatalf("a page has %d bytes", size)
+				}
+				for _, act := range page.Acts {
+					got = append(got, act.Version)
+				}
+				if q.Next = page.Next; q.Next == 0 {
+					break
+				}
+				for _, size := range segments[record.Segments:] {
+					record.Tree = testrepo.Must(Append(t.Context(), s, record, record.Pending[:size]))
+					record.Segments++
+					record.Pending = record.Pending[size:]
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("got the versions %v", got)
+			}
+		})
+	}
+}
