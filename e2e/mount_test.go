@@ -1,9 +1,17 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,29 +34,15 @@ func newMountSite(t *testing.T) *site {
 
 // Some releases of rsync open the module's path again for each file. A shell
 // under rsync's name plays one, whichever is installed.
-func TestLatestStaysPutForAnRsyncProcessOnly(t *testing.T) {
+func TestLatestStaysPutForRsyncButNotForAServer(t *testing.T) {
 	s := newMountSite(t)
 	s.serve("slipway mount mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
-	s.sh("cp /bin/sh rsync; cp /bin/sh server")
-	var resume []func()
-	for _, name := range []string{"rsync", "server"} {
-		cmd := s.command(t.Context(), fmt.Sprintf(`exec ./%s -c 'for step in 1 2; do read f <mnt/latest/f; echo "read $f"; read _; done; true' >%[1]s.out`, name))
-		input := must(cmd.StdinPipe())
-		must(cmd, cmd.Start())
-		s.awaitOutput("read 1", "cat %s.out", name)
-		resume = append(resume, func() {
-			must(io.WriteString(input, "\n\n"))
-			must(cmd, cmd.Wait())
-		})
-	}
+	rsync, server := s.pausedReader("rsync"), s.pausedReader("server")
 	s.sh("echo 2 >tree/f")
 	s.publish()
 	s.awaitOutput("2", "./rsync -c 'read f <mnt/latest/f; echo $f'")
-	for _, r := range resume {
-		r()
-	}
-	if got := s.sh("echo $(cat rsync.out server.out)"); got != "read 1 read 1 read 1 read 2" {
+	if got := rsync() + ", " + server(); got != "1 1, 1 2" {
 		t.Errorf("rsync and then another program said: %s", got)
 	}
 }
@@ -82,4 +76,86 @@ func TestAMountOutlivesAHangupAndStartsAgainAfterAKill(t *testing.T) {
 	s.awaitOutput("1", "cat mnt/latest/f")
 	stop()
 	s.sh("rmdir mnt") // nothing is left mounted
+}
+
+// pausedReader starts a shell under a program's name, which reads latest/f now and again on resume.
+func (s *site) pausedReader(name string) (resume func() string) {
+	s.sh("cp /bin/sh %s", name)
+	cmd := s.command(s.t.Context(), fmt.Sprintf(`exec ./%s -c 'for step in 1 2; do read f <mnt/latest/f || f=failed; echo "$f"; read _; done; true' >%[1]s.out`, name))
+	input := must(cmd.StdinPipe())
+	must(cmd, cmd.Start())
+	s.awaitOutput("1", "cat %s.out", name)
+	return func() string {
+		must(io.WriteString(input, "\n\n"))
+		must(cmd, cmd.Wait())
+		return s.sh("echo $(cat %s.out)", name)
+	}
+}
+
+func TestLatestStaysPutForOtherCopiers(t *testing.T) {
+	s := newMountSite(t)
+	s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	resume := s.pausedReader("cp")
+	s.sh("echo 2 >tree/f")
+	s.publish()
+	s.awaitOutput("2", "cat mnt/latest/f")
+	if got := resume(); got != "1 1" {
+		t.Errorf("it read %s", got)
+	}
+}
+
+func TestANewMountRefusesLatestToACopyThatBeganUnderTheOld(t *testing.T) {
+	s := newMountSite(t)
+	stop := s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	resume := s.pausedReader("rsync")
+	s.sh("echo 2 >tree/f")
+	s.publish()
+	stop()
+	s.serve("slipway mount mnt")
+	s.awaitOutput("2", "./rsync -c 'read f <mnt/latest/f; echo $f'")
+	if got := resume(); got != "1 failed" {
+		t.Errorf("it read %s", got)
+	}
+}
+
+// The server holds back the sixteenth file, whose read also makes the mount fetch its neighbours and it.
+func TestAMountThatIsKilledDuringACopyEnds(t *testing.T) {
+	s := newMountSite(t)
+	for i := range 2000 {
+		s.write(fmt.Sprintf("tree/pool/%d/%d", i/200, i), fmt.Sprint("package ", i))
+	}
+	s.publish()
+	var requests atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(s.origin.Repo.OriginURLs()[0])))
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	var holding atomic.Bool
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body := must(io.ReadAll(r.Body))
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if holding.Load() && r.Method == http.MethodPost && len(body) == sha256.Size && requests.Add(1) >= 16 {
+			<-r.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	mount := s.command(t.Context(), "exec slipway mount mnt --mirror "+front.URL)
+	must(mount, mount.Start())
+	defer func() { _, _ = s.try("umount -f mnt || fusermount3 -uz mnt") }() // which frees a mount that is stuck
+	s.awaitOutput("1", "cat mnt/latest/f")
+	s.sh("ls -lR mnt/v/2/")
+	holding.Store(true)
+	copying := s.command(t.Context(), "exec cat mnt/v/2/pool/*/*")
+	must(copying, copying.Start())
+	copied := make(chan error, 1)
+	go func() { copied <- copying.Wait() }()
+	s.eventually("a read was held back", func() bool { return requests.Load() >= 16 || len(copied) > 0 })
+	time.Sleep(300 * time.Millisecond) // for the mount's own fetches to come in
+
+	must(mount, mount.Process.Kill())
+	ended := make(chan error, 1)
+	go func() { ended <- mount.Wait() }()
+	s.eventually("the mount and the copy ended", func() bool { return len(ended) > 0 && len(copied) > 0 })
 }

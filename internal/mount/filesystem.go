@@ -47,7 +47,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
 	versions *versions
-	rsyncs   rsyncs
+	copiers  copiers
 	contents *contents
 	warmer   *warmer
 	lister   *lister
@@ -60,6 +60,7 @@ func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           ctx,
 		versions:      v,
+		copiers:       copiers{since: ticksSinceBoot()},
 		contents:      newContents(),
 		warmer:        newWarmer(),
 		lister:        l,
@@ -199,7 +200,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 		case "v":
 			return f.describe(out, versionsInode, f.fixed(versionsInode))
 		case "latest":
-			version, err := f.rsyncs.latest(in.Pid, func() (uint64, error) { return f.versions.latest(f.ctx) })
+			version, err := f.copiers.latest(in.Pid, func() (uint64, error) { return f.versions.latest(f.ctx) })
 			if err != nil {
 				return f.status(err)
 			}

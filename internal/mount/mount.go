@@ -4,7 +4,7 @@
 //	latest    a symlink to the newest version on offer
 //
 // Whoever resolves latest once reads one whole version, and so does an rsync
-// process however often it resolves it. A failure is never reported as a missing
+// or cp process however often it resolves it. A failure is never reported as a missing
 // file, since rsync --delete would act on that.
 //
 // An inode number is a version's slot and an entry's rank in that version, so
