@@ -110,7 +110,8 @@ type StateMachine interface {
 	// for this node's own proposals, and perhaps for entries that never commit.
 	FetchEntry(ctx context.Context, from Member, index uint64, data []byte) error
 	// FetchSnapshot is FetchEntry for all that a snapshot retains. If some of that
-	// has since expired it should fail, and is then given a newer snapshot.
+	// has since expired it should fail, and is then given a newer snapshot. It
+	// fails with ErrForked if the applied state can't have led to the snapshot's.
 	FetchSnapshot(ctx context.Context, from Member, index uint64, snapshot []byte) error
 	// FetchRetained returns nil once this node holds the objects of every version
 	// that the applied state retains. A node is not proven before. The peers are
@@ -127,6 +128,8 @@ var (
 	ErrStopped = fail.As(fail.ErrUnavailable, "node has stopped")
 	// ErrLost is how a [StateMachine] says that an entry's objects are gone for good.
 	ErrLost = replica.ErrLost
+	// ErrForked is how it says that this node has another history than its leader.
+	ErrForked = replica.ErrForked
 	// ErrOtherCluster is returned by Start when Dir belongs to another cluster or
 	// node, as the disks that Recover left behind do.
 	ErrOtherCluster = errors.New("log belongs to another cluster or node")

@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,11 +24,14 @@ import (
 // A stream is one POST whose body is envelopes, each after its length. Its
 // response is a byte now and then, which shows that the body is being read.
 const (
-	maxEnvelope       = 256 << 20 // bounds a snapshot
+	maxEnvelope       = math.MaxInt32 // bounds a snapshot, as protocol buffers do
 	keepaliveInterval = 250 * time.Millisecond
 	streamTimeout     = 3 * time.Second
-	redialDelay       = 50 * time.Millisecond
-	queueDepth        = 1024
+	// snapshotTimeout takes its place for a snapshot, whose receiver stops reading
+	// whenever it has to find more memory.
+	snapshotTimeout = 30 * time.Second
+	redialDelay     = 50 * time.Millisecond
+	queueDepth      = 1024
 )
 
 // A queueKey names a queue of envelopes, which one stream empties. Snapshots have
@@ -85,23 +90,27 @@ func isRefusal(err error) bool {
 	return distrusted || errors.Is(err, errRefused)
 }
 
-// stream sends envelopes until the peer stops reading them.
+// stream sends envelopes until the peer stops reading them. A snapshot is sent alone,
+// and is encoded first, since that can take longer than the peer would wait.
 func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.Envelope) error {
 	ctx, cancel := context.WithCancel(n.ctx)
-	watchdog := time.AfterFunc(streamTimeout, cancel)
+	if isSnapshot(first) {
+		defer cancel()
+		return n.post(ctx, cancel, to, bytes.NewReader(appendFrame(nil, first)), snapshotTimeout)
+	}
 	body, pipe := io.Pipe()
 	context.AfterFunc(ctx, func() { body.CloseWithError(ctx.Err()) })
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		writeEnvelopes(ctx, pipe, first, queue)
-	}()
-	defer func() {
-		watchdog.Stop()
-		cancel()
-		<-written
-	}()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer cancel()
+	writing.Go(func() { writeEnvelopes(ctx, pipe, first, queue) })
+	return n.post(ctx, cancel, to, body, streamTimeout)
+}
 
+// post sends a stream's body, and calls cancel if the peer reads none for timeout.
+func (n *Node) post(ctx context.Context, cancel func(), to Member, body io.Reader, timeout time.Duration) error {
+	watchdog := time.AfterFunc(timeout, cancel)
+	defer watchdog.Stop()
 	query := url.Values{"cluster": {n.cluster}, "to": {fmt.Sprint(to.ID)}}
 	var impostor atomic.Bool
 	checked := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -132,7 +141,7 @@ func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.En
 		return fmt.Errorf("%w: %s: %q", errRefused, resp.Status, bytes.TrimSpace(reason))
 	}
 	for keepalive := make([]byte, 64); err == nil; {
-		watchdog.Reset(streamTimeout)
+		watchdog.Reset(timeout)
 		_, err = resp.Body.Read(keepalive)
 	}
 	return err
@@ -141,9 +150,7 @@ func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.En
 func writeEnvelopes(ctx context.Context, w io.Writer, e replica.Envelope, queue <-chan replica.Envelope) {
 	var batch []byte
 	for {
-		start := len(batch)
-		batch = e.Append(append(batch, 0, 0, 0, 0))
-		binary.LittleEndian.PutUint32(batch[start:], uint32(len(batch)-start-4))
+		batch = appendFrame(batch, e)
 		if len(queue) == 0 || len(batch) >= 64<<10 {
 			if _, err := w.Write(batch); err != nil {
 				return
@@ -158,6 +165,16 @@ func writeEnvelopes(ctx context.Context, w io.Writer, e replica.Envelope, queue 
 	}
 }
 
+// appendFrame appends an envelope after its length.
+func appendFrame(dst []byte, e replica.Envelope) []byte {
+	start := len(dst)
+	dst = e.Append(append(dst, 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst
+}
+
+var errOversized = errors.New("envelope is over the limit")
+
 // readEnvelope takes memory only as bytes arrive.
 func readEnvelope(r io.Reader, buffer *bytes.Buffer) (replica.Envelope, error) {
 	var size uint32
@@ -165,7 +182,7 @@ func readEnvelope(r io.Reader, buffer *bytes.Buffer) (replica.Envelope, error) {
 		return replica.Envelope{}, err
 	}
 	if size > maxEnvelope {
-		return replica.Envelope{}, fmt.Errorf("envelope of %d bytes is over the limit of %d", size, maxEnvelope)
+		return replica.Envelope{}, fmt.Errorf("%w: it has %d bytes, of at most %d", errOversized, size, maxEnvelope)
 	}
 	buffer.Reset()
 	if _, err := io.CopyN(buffer, r, int64(size)); err != nil {
@@ -204,6 +221,9 @@ func (n *Node) receive(from uint64, r io.Reader) {
 	var carriesHeartbeats bool
 	for {
 		e, err := readEnvelope(r, &buffer)
+		if errors.Is(err, errOversized) {
+			n.logger.Warn("can't take a peer's snapshot; shorten the retention", "peer", from, "error", err)
+		}
 		if err != nil || e.From != from || !n.do(func(r *replica.Replica) { r.Receive(e) }) {
 			break
 		}

@@ -3,13 +3,16 @@ package consensus
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -101,6 +104,36 @@ func TestOversizedEnvelopeIsRefusedUnread(t *testing.T) {
 	}
 }
 
+func TestASnapshotOfHundredsOfMegabytesIsRead(t *testing.T) {
+	const size = 600 << 20
+	stream := bytes.NewReader(append(binary.LittleEndian.AppendUint32(nil, size), make([]byte, 1<<20)...))
+	var buffer bytes.Buffer
+	if _, err := readEnvelope(stream, &buffer); !errors.Is(err, io.EOF) || buffer.Len() != 1<<20 {
+		t.Errorf("got %v after %d bytes, want it to read on to the stream's end", err, buffer.Len())
+	}
+}
+
+func TestASnapshotOutlastsAReceiverThatStalls(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		var received replica.Envelope
+		server := &httptest.Server{Listener: c.listen(), Config: &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			time.Sleep(3 * streamTimeout)
+			var err error
+			if received, err = readEnvelope(r.Body, new(bytes.Buffer)); err != nil {
+				t.Error(err)
+			}
+		})}}
+		server.StartTLS()
+		snapshot := &pb.Snapshot{Data: make([]byte, 8<<20)}
+		n := &Node{ctx: t.Context(), client: c.config(c.machines[0]).Client}
+		err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{Message: &pb.Message{Snapshot: snapshot}}, nil)
+		server.Close()
+		if !errors.Is(err, io.EOF) || !proto.Equal(received.Message.GetSnapshot(), snapshot) {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
+}
+
 func FuzzParseEnvelope(f *testing.F) {
 	greeting := replica.Envelope{Header: replica.Header{From: 1, FromBoot: 7, Proven: true}, Addr: "a:1"}
 	f.Add(greeting.Append(nil))
@@ -112,7 +145,7 @@ func FuzzParseEnvelope(f *testing.F) {
 			return
 		}
 		again, err := replica.ParseEnvelope(e.Append(nil))
-		if err != nil || again.Header != e.Header || again.Addr != e.Addr || !proto.Equal(again.Message, e.Message) {
+		if err != nil || again.Header != e.Header || again.Addr != e.Addr || again.Sample != e.Sample || !proto.Equal(again.Message, e.Message) {
 			t.Errorf("%+v came back as %+v, %v", e, again, err)
 		}
 	})

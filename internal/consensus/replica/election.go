@@ -70,6 +70,9 @@ func (r *Replica) awaitVotes() {
 }
 
 func (r *Replica) tickElection() {
+	if r.proof.doubt.Forked {
+		return
+	}
 	if r.now-r.election.contact >= silenceTicks {
 		r.suspect(r.leader, "it has been silent too long")
 	}
@@ -95,7 +98,7 @@ func (r *Replica) tickElection() {
 // member whose removal it holds. Raft takes a commit index only from a heartbeat.
 func (r *Replica) learnCommits() {
 	for _, p := range r.peers {
-		if p.last.Commit > r.hard.Commit && r.holds(p.last.Commit, p.last.CommitTerm) {
+		if !p.forked && p.last.Commit > r.hard.Commit && r.holds(p.last.Commit, p.last.CommitTerm) {
 			// The term goes with it, so that no leader from before that commit is followed.
 			term := max(p.last.Term, r.hard.Term)
 			must(r.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(p.id), To: new(r.id), Term: &term, Commit: new(p.last.Commit)}))
@@ -117,7 +120,7 @@ func (r *Replica) listening() bool {
 
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskError() != nil {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskError() != nil || r.proof.doubt.Forked {
 		return false
 	}
 	must(r.raft.Campaign())

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -14,8 +16,16 @@ import (
 type Envelope struct {
 	Header
 	Addr    string // the sender's, for a receiver whose log doesn't name it yet
+	Sample  Sample // of the sender's history
 	Message *pb.Message
 }
+
+// The header has no room to spare, so the sample is a field of the message that earlier
+// releases skip. A greeting has a stand-in message for it, which 0.4.0 takes for none.
+const (
+	sampleField protowire.Number = 100
+	standInType                  = pb.MsgUnreachable // raft never sends it
+)
 
 // A Header says which boots an envelope is between, and how its sender stands.
 type Header struct {
@@ -38,10 +48,10 @@ type Header struct {
 func (e Envelope) Append(dst []byte) []byte {
 	dst = value(binary.Append(dst, binary.LittleEndian, e.Header))
 	dst = appendField(dst, []byte(e.Addr))
-	if e.Message == nil {
-		return dst
-	}
-	return value(proto.MarshalOptions{}.MarshalAppend(dst, e.Message))
+	m := cmp.Or(e.Message, &pb.Message{Type: standInType.Enum(), From: &e.From, Context: []byte("null")})
+	dst = protowire.AppendTag(dst, sampleField, protowire.BytesType)
+	dst = protowire.AppendBytes(dst, value(binary.Append(nil, binary.LittleEndian, e.Sample)))
+	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
 }
 
 // ParseEnvelope decodes what Append made. The result does not refer to b.
@@ -59,12 +69,25 @@ func ParseEnvelope(b []byte) (Envelope, error) {
 	if len(b) == 0 {
 		return e, nil
 	}
+	if field, _, n := protowire.ConsumeTag(b); field == sampleField {
+		sample, rest, err := cutField(b[n:])
+		if err == nil {
+			_, err = binary.Decode(sample, binary.LittleEndian, &e.Sample)
+		}
+		if err != nil {
+			return e, fmt.Errorf("envelope sample: %w", err)
+		}
+		b = rest
+	}
 	e.Message = new(pb.Message)
 	if err := proto.Unmarshal(b, e.Message); err != nil {
 		return e, fmt.Errorf("envelope message: %w", err)
 	}
 	if e.Message.GetFrom() != e.From {
 		return e, errors.New("envelope and message name different senders")
+	}
+	if e.Message.GetType() == standInType {
+		e.Message = nil
 	}
 	return e, nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -154,6 +155,9 @@ func (r *Replica) runGate() {
 			return
 		}
 		if !g.end(r.now, err) {
+			if errors.Is(err, ErrForked) {
+				r.stopAsFork()
+			}
 			if f.Kind == FetchSnapshot {
 				g.held = nil // its objects may have expired: the leader will send its newest
 			}

@@ -74,6 +74,9 @@ func (im Image) Append(dst []byte) []byte {
 		m.LogTerm = &im.Doubt.Former.Term
 		m.Index = &im.Doubt.Former.Index
 	}
+	if im.Doubt.Forked {
+		m.RejectHint = new(uint64(1))
+	}
 	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
 }
 
@@ -85,7 +88,7 @@ func ParseImage(b []byte) (Image, error) {
 		HardState: HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()},
 		Snapshot:  m.Snapshot,
 		Entries:   m.Entries,
-		Doubt:     Doubt{Altered: m.GetReject(), Former: LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()}},
+		Doubt:     Doubt{Altered: m.GetReject(), Former: LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()}, Forked: m.GetRejectHint() != 0},
 	}, err
 }
 

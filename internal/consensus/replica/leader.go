@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -25,7 +27,8 @@ type leaderState struct {
 	// caughtUp says that it has applied an entry of its own term, and so all that
 	// earlier leaders committed.
 	caughtUp bool
-	// pendingChange is the index of the last change of membership that it proposed.
+	// pendingChange is the index of the last change of membership that it proposed,
+	// and until then the end of the log that it was elected with.
 	pendingChange uint64
 	followers     map[uint64]*follower
 }
@@ -41,6 +44,11 @@ type follower struct {
 	replied  int64 // when, to anything
 	answered bool  // it has replied at all
 	named    bool  // an entry that names this boot has been proposed
+
+	// It is level with the log while it reaches each goal, the commit index as of when
+	// it reached the last, before levelUntil.
+	goal       uint64
+	levelUntil int64
 
 	snapshotBusy int64 // when it was last sent, or seen to work on, a snapshot
 	snapshotDue  int64 // when a newer snapshot may interrupt it
@@ -82,6 +90,10 @@ func (r *Replica) countReply(wasProven bool, m *pb.Message) {
 		f.upTo = max(f.upTo, m.GetIndex())
 		m.Index = new(min(m.GetIndex(), r.countable(f)))
 		f.passed = max(f.passed, m.GetIndex())
+	}
+	if f.upTo >= cmp.Or(f.goal, r.hard.Commit) {
+		f.goal = r.hard.Commit
+		f.levelUntil = r.now + silenceTicks
 	}
 	r.step(m)
 	r.releaseClaims()
@@ -247,7 +259,7 @@ func (r *Replica) checkSnapshots() {
 // proposeUpkeep makes the next of the leader's own proposals, if one is due: the
 // founding membership, a name for a boot, a vote for a new member.
 func (r *Replica) proposeUpkeep() bool {
-	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil {
+	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil || r.proof.doubt.Forked {
 		return false
 	}
 	if !r.membership.founded() {
@@ -259,7 +271,7 @@ func (r *Replica) proposeUpkeep() bool {
 			f.named = r.propose(newBootEntry(s.ID, boot), nil) == nil
 			return f.named
 		}
-		if !s.Voter && r.leading() && r.readyToVote(f) {
+		if !s.Voter && r.leading() && r.readyToVote(f) && (!s.Guarded || r.everyVoterHasMembership()) {
 			promoted := r.membership.with(member{Member: s.Member, Voter: true})
 			if r.proposeMembers(promoted, r.membership.Removed, nil) == nil {
 				return true
@@ -288,3 +300,12 @@ func (r *Replica) bootToName(id uint64, f *follower) (boot uint64, due bool) {
 func (r *Replica) readyToVote(f *follower) bool {
 	return f.proven && r.now-f.replied <= 1 && f.upTo+r.keepEntries/8 >= r.hard.Commit
 }
+
+func (r *Replica) everyVoterHasMembership() bool {
+	return !slices.ContainsFunc(r.members(), func(s member) bool {
+		return s.Voter && r.leaderState.follower(s.ID).upTo < r.leaderState.pendingChange
+	})
+}
+
+// isLevel reports whether a follower is keeping up with the log.
+func (r *Replica) isLevel(p *peer) bool { return r.now < r.leaderState.follower(p.id).levelUntil }

@@ -41,7 +41,7 @@ func (r *Replica) superseded(node uint64, l Lineage) bool {
 		return false
 	}
 	current := lineageOf(r.membership.Boots[node]).ID == l.ID
-	for _, e := range r.entriesFrom(max(r.machine.applied, r.machine.snapshotIndex) + 1) {
+	for _, e := range r.entriesFrom(r.membershipIndex() + 1) {
 		id, boot, namesBoot := parseBootEntry(e)
 		switch {
 		case !namesBoot || id != node:

@@ -32,10 +32,13 @@ type Doubt struct {
 	Altered bool
 	// Former is the end that the log used to have, if a start found it behind that.
 	Former LogEnd
+	// Forked says that the log has another history than the cluster's. Nothing ends that.
+	Forked bool
 }
 
 func (d Doubt) and(other Doubt) Doubt {
 	d.Altered = d.Altered || other.Altered
+	d.Forked = d.Forked || other.Forked
 	if d.Former.before(other.Former) {
 		d.Former = other.Former
 	}

@@ -36,6 +36,10 @@ func (m Member) Check() error {
 type member struct {
 	Member
 	Voter bool `json:"voter"`
+	// Guarded says that this learner gets its vote only when every voter has stored the
+	// membership before. So the voters can tell, with no word from two such learners,
+	// that they have not both been promoted: see membershipInDoubt.
+	Guarded bool `json:"guarded,omitempty"`
 }
 
 func (s member) addition() pb.ConfChangeType {
@@ -52,12 +56,13 @@ type membership struct {
 	Members []member          `json:"seats"` // in order of ID; none before the cluster is founded
 	Removed []uint64          `json:"removed,omitempty"`
 	Boots   map[uint64]uint64 `json:"boots,omitempty"` // the last that an entry named, by node
+	Record  bootRecord        `json:"boot_record,omitzero"`
 }
 
 func foundingMembers(members []Member) []member {
 	var ms membership
 	for _, m := range members {
-		ms.Members = ms.with(member{m, true})
+		ms.Members = ms.with(member{Member: m, Voter: true})
 	}
 	return ms.Members
 }
@@ -91,7 +96,7 @@ func (ms membership) after(e *pb.Entry) membership {
 	case e.GetType() == pb.EntryConfChange:
 		var change pb.ConfChange
 		must(proto.Unmarshal(e.Data, &change))
-		next := membership{Boots: ms.Boots}
+		next := membership{Boots: ms.Boots, Record: ms.Record}
 		must(json.Unmarshal(change.Context, &next))
 		return next
 	case namesBoot:
@@ -99,6 +104,7 @@ func (ms membership) after(e *pb.Entry) membership {
 		maps.Copy(boots, ms.Boots)
 		boots[id] = boot
 		ms.Boots = boots
+		ms.Record = ms.Record.with(bootName{Index: e.GetIndex(), Boot: boot})
 	}
 	return ms
 }
@@ -129,6 +135,9 @@ func decodeSnapshot(s *pb.Snapshot) (ms membership, state []byte, err error) {
 	}
 	if err != nil {
 		return ms, nil, fmt.Errorf("snapshot's membership: %w", err)
+	}
+	if len(ms.Record.Names) == 0 { // release 0.4.0 keeps none
+		ms.Record.Since = s.GetMetadata().GetIndex()
 	}
 	return ms, state, nil
 }
@@ -220,7 +229,28 @@ func (r *Replica) AddMember(m Member, done func(any, error)) error {
 			return fail.As(fail.ErrUsage, "node %d is already a member, at %s", s.ID, s.Addr)
 		}
 	}
-	return r.proposeMembers(r.membership.with(member{m, r.isVoter(m.ID)}), r.membership.Removed, done)
+	added, _ := r.membership.member(m.ID)
+	added.Member = m
+	return r.proposeMembers(r.guardLearners(r.membership.with(added)), r.membership.Removed, done)
+}
+
+// guardLearners guards the learners if there are several. It doesn't while a voter is
+// missing, which would keep them from their votes, or runs 0.4.0, which would not.
+func (r *Replica) guardLearners(members []member) []member {
+	var learners int
+	for _, s := range members {
+		p := r.peer(s.ID)
+		switch {
+		case !s.Voter:
+			learners++
+		case p != nil && (!p.sendsSamples || !r.isLevel(p)):
+			return members
+		}
+	}
+	for i, s := range members {
+		members[i].Guarded = s.Guarded || (!s.Voter && learners > 1)
+	}
+	return members
 }
 
 // RemoveMember proposes to take a node out for good. It returns and calls done
@@ -239,18 +269,8 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 		removed = append(slices.Clip(removed), id)
 	}
 	members := r.membership.without(id)
-	var voters, able int
-	for _, s := range members {
-		if !s.Voter {
-			continue
-		}
-		voters++
-		if r.memberStatus(s).Proven {
-			able++
-		}
-	}
-	if able <= voters/2 {
-		return fail.As(fail.ErrUsage, "without node %d there would be no quorum: %d of the other %d voters are up and proven", id, able, voters)
+	if err := r.checkQuorumWithout(id, members); err != nil {
+		return err
 	}
 	if id == r.id {
 		r.election.restUntil = r.now + 2*silenceTicks
@@ -269,4 +289,34 @@ func (r *Replica) RemoveMember(id uint64, done func(any, error)) error {
 			done(nil, fail.As(fail.ErrUnknownOutcome, "%w", errLeadershipLost))
 		}
 	})
+}
+
+// checkQuorumWithout refuses a removal unless the members that remain could commit
+// now. If they couldn't, nothing could undo it.
+func (r *Replica) checkQuorumWithout(id uint64, remaining []member) error {
+	var voters, able, level int
+	for _, s := range remaining {
+		if !s.Voter {
+			continue
+		}
+		voters++
+		p := r.peer(s.ID)
+		switch {
+		case p == nil: // this node
+			able++
+			level++
+		case r.memberStatus(s).Proven && !p.last.DiskFailing && !p.last.FetchFailing:
+			able++
+			if r.isLevel(p) {
+				level++
+			}
+		}
+	}
+	switch {
+	case able < majorityOf(voters):
+		return fail.As(fail.ErrUsage, "without node %d there would be no quorum: %d of the other %d voters are up, proven and able to store entries", id, able, voters)
+	case level < majorityOf(voters):
+		return fail.As(fail.ErrUnavailable, "without node %d there would be no quorum: %d of the other %d voters are keeping up with the log", id, level, voters)
+	}
+	return nil
 }

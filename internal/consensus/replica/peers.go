@@ -29,9 +29,11 @@ type peer struct {
 	// saysProven is its own word, and once true stays so. It counts unless this
 	// node's log shows that its mark has been superseded.
 	saysProven, superseded bool
+	forked                 bool // it has another history: see fork.go
+	sendsSamples           bool // which release 0.4.0 doesn't
 }
 
-func (p *peer) proven() bool { return p.saysProven && !p.superseded }
+func (p *peer) proven() bool { return p.saysProven && !p.superseded && !p.forked }
 
 func (r *Replica) peer(id uint64) *peer {
 	for _, p := range r.peers {
@@ -92,6 +94,7 @@ func (r *Replica) admit(e Envelope) *peer {
 		reply := r.envelope(p, e.FromBoot, nil)
 		reply.Echo = e.Challenge
 		reply.Removed = removed
+		reply.Sample = r.sample(e.Commit) // p may be of an earlier boot
 		r.host.Send(r.locate(p.id), reply)
 		if !accept {
 			return nil
@@ -99,8 +102,15 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p.heard = r.now
 	p.last = e.Header
+	p.sendsSamples = p.sendsSamples || e.Sample != Sample{}
 	p.saysProven = p.saysProven || e.Proven
 	p.superseded = r.superseded(p.id, lineageOf(p.boot))
+	if !p.forked && r.contradicts(e) {
+		r.noteFork(p)
+	}
+	if p.forked || r.proof.doubt.Forked {
+		return nil
+	}
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}
@@ -120,8 +130,11 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 }
 
 // Disconnected reports that a peer's stream has ended, as it does at once when
-// its process dies. It only hastens an election; a false alarm does no harm.
+// its process dies. A false alarm does no harm.
 func (r *Replica) Disconnected(id uint64) {
+	if r.leaderState != nil {
+		r.leaderState.follower(id).levelUntil = 0
+	}
 	r.suspect(id, "its connection closed")
 	r.advance()
 }
@@ -156,7 +169,9 @@ func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 	h.ToBoot = boot
 	h.Challenge = to.challenge
 	h.Echo = to.last.Challenge
-	return Envelope{Header: h, Addr: r.locate(r.id).Addr, Message: m}
+	sample := r.sample(to.last.Commit)
+	sample.Differs = to.forked
+	return Envelope{Header: h, Addr: r.locate(r.id).Addr, Sample: sample, Message: m}
 }
 
 // header returns the part of a header that is the same for every receiver.

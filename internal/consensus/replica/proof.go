@@ -29,7 +29,7 @@ var ErrLost = errors.New("no member has its objects")
 //
 // All of the booleans but superseded only ever go from false to true.
 type proof struct {
-	doubt   Doubt // zero once the log is current
+	doubt   Doubt // none once the log is current, unless it has forked
 	lineage Lineage
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
@@ -53,7 +53,7 @@ type proof struct {
 
 func newProof(disk Image, evidence Evidence, boot uint64) proof {
 	p := proof{lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked}
-	if !evidence.Marked {
+	if !evidence.Marked || disk.Doubt.Forked {
 		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
 	}
 	for _, e := range disk.Entries {
@@ -65,12 +65,13 @@ func newProof(disk Image, evidence Evidence, boot uint64) proof {
 }
 
 func (r *Replica) proven() bool {
-	return r.proof.logCurrent && r.proof.marked && r.proof.storeWhole && !r.proof.superseded
+	p := &r.proof
+	return p.logCurrent && p.marked && p.storeWhole && !p.superseded && !p.doubt.Forked
 }
 
 // trustLog records that the log is current, and has the mark say so.
 func (r *Replica) trustLog() {
-	if r.proof.logCurrent {
+	if r.proof.logCurrent || r.proof.doubt.Forked {
 		return
 	}
 	r.proof.logCurrent = true
@@ -95,6 +96,8 @@ func (r *Replica) noteMembership(applied membership) {
 func (r *Replica) Vouch() error {
 	defer r.advance()
 	switch {
+	case r.proof.doubt.Forked:
+		return fail.As(fail.ErrUsage, "%s", r.forkProblem())
 	case r.proof.superseded:
 		return fail.As(fail.ErrUsage, "this node has run on another machine since it last ran here, so this disk may lack acknowledged publishes")
 	case r.proof.doubt.Altered:

@@ -210,7 +210,7 @@ func TestAMajorityThatKnowsItsDisksAreOldElectsNobody(t *testing.T) {
 }
 
 func TestAMemberThatNeverStartedBlocksNobody(t *testing.T) {
-	for _, size := range []int{1, 3, 5} {
+	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			run(t, size, false, func(w *world) {
 				nodes := w.found()

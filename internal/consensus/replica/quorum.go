@@ -3,6 +3,8 @@ package replica
 import (
 	"math"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A claim is how far one voter has gone along with something: the index that it
@@ -47,14 +49,14 @@ func majorityOf(voters int) int { return voters/2 + 1 }
 //
 // An old disk also has an old membership, perhaps this node alone. So no node
 // without a vote may know of a commit that this log lacks, and those that the
-// operator lists are waited for if their silence could hide a later membership.
+// operator or the log names are waited for if their silence could hide a later membership.
 func (r *Replica) awaitedNonVoters() (ids []uint64) {
 	waitForListed := r.now < silenceTicks || r.membershipInDoubt()
 	for _, p := range r.peers {
 		if r.isVoter(p.id) || r.membership.isRemoved(p.id) {
 			continue
 		}
-		awaited := waitForListed && p.boot == 0 && r.isListed(p.id)
+		awaited := waitForListed && p.boot == 0 && r.expected(p.id)
 		if awaited || !r.holds(p.last.Commit, p.last.CommitTerm) {
 			ids = append(ids, p.id)
 		}
@@ -68,19 +70,32 @@ func (r *Replica) awaitedNonVoters() (ids []uint64) {
 // The first change after this log's membership was stored by a majority of its
 // voters. For none to remember, all of those must have been rolled back, and
 // they must be a minority of the cluster as it then became. One more node, such
-// as one that was added and never started, is too few for that. A voter that is
-// no longer listed may have left, and then its disk vouches for nothing.
+// as one that was added and never started, is too few for that. Where the newcomers
+// are guarded, every voter must have been rolled back.
+//
+// A voter that is no longer listed may have left, and then its disk vouches for
+// nothing. Nor does a sole voter's, which nobody else can correct.
 func (r *Replica) membershipInDoubt() bool {
-	voters := 0
+	var voters, guarded int
 	for _, s := range r.members() {
-		if !s.Voter {
-			continue
-		}
-		if !r.isListed(s.ID) {
+		switch {
+		case s.Voter && !r.isListed(s.ID):
 			return true
+		case s.Voter:
+			voters++
+		case s.Guarded && r.isListed(s.ID):
+			guarded++
 		}
-		voters++
 	}
 	listed := len(r.listed)
-	return majorityOf(voters) <= listed-majorityOf(listed)
+	mustForget := majorityOf(voters)
+	if voters+guarded == listed && !r.membershipPending() {
+		mustForget = voters
+	}
+	return voters == 1 || mustForget <= listed-majorityOf(listed)
+}
+
+// membershipPending reports whether the log has a change of membership that is not yet applied.
+func (r *Replica) membershipPending() bool {
+	return slices.ContainsFunc(r.entriesFrom(r.membershipIndex()+1), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
 }

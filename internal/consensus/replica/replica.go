@@ -244,7 +244,7 @@ func (r *Replica) changeRole() {
 		r.abandonProposals(r.hard.Commit, errLeadershipLost)
 	}
 	if r.role == raft.StateLeader {
-		r.leaderState = &leaderState{began: r.now, lastAble: r.now, lastFetchable: r.now, followers: map[uint64]*follower{}}
+		r.leaderState = &leaderState{began: r.now, lastAble: r.now, lastFetchable: r.now, pendingChange: r.lastIndex(), followers: map[uint64]*follower{}}
 	}
 }
 

@@ -75,6 +75,9 @@ func (n *node) hadQuorum(index uint64, members []member) bool {
 // check holds a replica against the history, after each call into it.
 func (n *node) check(membersBefore []member) {
 	r := n.replica
+	if problem := r.forkProblem(); problem != "" && !n.stock {
+		violated("node %d says: %s", n.ID, problem)
+	}
 	for n.checked = max(n.checked, r.firstIndex()-1); n.checked < r.hard.Commit; n.checked++ {
 		if index := n.checked + 1; !agree(n.terms, index, value(r.log.Term(index))) {
 			violated("lost: node %d commits another entry %d", n.ID, index)

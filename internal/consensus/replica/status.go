@@ -81,6 +81,9 @@ func (r *Replica) waiting(s Status) string {
 	if s.Removed {
 		return "this node has been removed from the cluster"
 	}
+	if problem := r.forkProblem(); problem != "" {
+		return problem
+	}
 	if err := r.localError(); err != nil {
 		return fmt.Sprintf("this node can't %v", err)
 	}
@@ -163,7 +166,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 		knownOld := r.proof.doubt.Altered || r.proof.superseded
 		if p := r.peer(m.ID); p != nil {
 			h = p.last
-			knownOld = h.Commit == 0 || p.superseded
+			knownOld = h.Commit == 0 || p.superseded || p.forked
 		}
 		// Fetching a snapshot's objects can take hours.
 		if !m.Reachable || h.DiskFailing || h.Snapshot != 0 {
