@@ -74,7 +74,7 @@ func (c *Checker) knows(through object.ID) bool {
 }
 
 // CheckFiles checks each file that the changes add. It fails with
-// [control.ErrIncomplete] if the store lacks part of one.
+// [control.ErrIncomplete] if the store lacks part of one, or has it damaged.
 func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Change, error]) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce())
@@ -82,7 +82,7 @@ func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Cha
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		if change.New.Kind == manifest.File && !change.New.Tree.IsZero() {
+		if change.New.Kind == manifest.File {
 			group.Go(func() error {
 				if err := c.checkFile(ctx, change.New); err != nil {
 					return fmt.Errorf("%q: %w", change.Path, err)
@@ -95,6 +95,9 @@ func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Cha
 }
 
 func (c *Checker) checkFile(ctx context.Context, file manifest.Entry) error {
+	if err := c.objects.readBack(ctx, file); err != nil || file.Tree.IsZero() {
+		return err
+	}
 	sum, err := c.hash(ctx, c.objects.appendChunk, object.ID{}, leaves(ctx, c.objects, file))
 	switch {
 	case errors.Is(err, fail.ErrNotFound):

@@ -1,0 +1,46 @@
+package filecheck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// readBack reads every object of a file from the store, past all caches. The publisher didn't
+// send those that the store had, and they may have rotted since. It reads on after damage, so
+// that the store notes it all and one more upload heals it.
+//
+// It fails only with [control.ErrIncomplete]. What is absent or malformed is for the hash and the
+// seal to report.
+func (r Uploaded) readBack(ctx context.Context, file manifest.Entry) error {
+	frame := object.BorrowBuffer()
+	defer frame.Return()
+	var damage error
+	read := func(id object.ID) {
+		if _, err := r.Record(id, frame[:]); errors.Is(err, fail.ErrCorrupt) {
+			damage = cmp.Or(damage, Incomplete(err))
+		}
+	}
+	for chunk, err := range manifest.Chunks(ctx, observedLoader{r, read}, file, 0) {
+		if err != nil || ctx.Err() != nil {
+			break
+		}
+		read(chunk.ID)
+	}
+	return damage
+}
+
+// An observedLoader tells of each node before it loads it.
+type observedLoader struct {
+	manifest.Loader
+	observe func(object.ID)
+}
+
+func (l observedLoader) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	l.observe(id)
+	return l.Loader.Load(ctx, id)
+}
