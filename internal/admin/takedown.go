@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,12 +15,24 @@ import (
 
 const compliancePoll = 250 * time.Millisecond
 
-// TakeDown withdraws a file's bytes. Asked again, it returns the same order.
+// TakeDown withdraws a file's bytes. Asked again about the same version, it returns the same order.
 func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
 	if err := a.fenceOldCluster(ctx); err != nil {
 		return trust.Order{}, err
 	}
-	return control.TakeDown.Do(ctx, a.origin, request)
+	// A call whose reply is lost is made again, and by then the path may have a mended file.
+	if request.Version == 0 {
+		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
+		if err != nil {
+			return trust.Order{}, err
+		}
+		request.Version = report.Head
+	}
+	order, err := control.TakeDown.Do(ctx, a.origin, request)
+	if request.Version != 0 && (errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome)) {
+		err = fmt.Errorf("%w; the order may be in force, so to try again add --version %d", err, request.Version)
+	}
+	return order, err
 }
 
 // Lift lets an order's bytes be published again.

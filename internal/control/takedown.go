@@ -12,7 +12,7 @@ const (
 // A Takedown names the file to withdraw.
 type Takedown struct {
 	Path    Path   `json:"path"`
-	Version uint64 `json:"version,omitempty"` // 0 for the newest
+	Version uint64 `json:"version,omitempty"` // 0 for the newest, which makes the call unsafe to repeat
 	Reason  string `json:"reason"`
 }
 
@@ -20,6 +20,8 @@ type Takedown struct {
 type Compliance struct {
 	Orders  []trust.Order      `json:"orders"`
 	Servers []ServerCompliance `json:"servers"`
+	// Head is the newest version. Release 0.4.0 doesn't say.
+	Head uint64 `json:"head,omitempty"`
 }
 
 // ServerCompliance is an origin node's or a mirror's own word.

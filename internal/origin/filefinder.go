@@ -62,8 +62,15 @@ func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, version uint6
 		return ctx.Err()
 	}
 	f.visited[ref.ID] = struct{}{}
-	node, err := retainedLoader{f.store.NodesLessWithdrawn()}.Load(ctx, ref.ID)
-	if err != nil {
+	node, err := f.store.NodesLessWithdrawn().Load(ctx, ref.ID)
+	switch {
+	case errors.Is(err, store.ErrIndexDamaged):
+		return awaitRepair(err)
+	case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
+		// It may be beyond repair, so the order can't wait. The version may have added the file there.
+		f.versions = slices.Compact(append(f.versions, version))
+		return nil
+	case err != nil:
 		return err
 	}
 	for _, link := range node.Links {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -34,7 +35,7 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	if err := s.gateway.requireUpgraded(ctx, s.probe); err != nil {
 		return trust.Order{}, err
 	}
-	file, err := s.findFile(ctx, string(request.Path), request.Version)
+	path, file, err := s.findFile(ctx, string(request.Path), request.Version)
 	if err != nil {
 		return trust.Order{}, err
 	}
@@ -53,7 +54,7 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 		if err != nil {
 			return trust.Order{}, err
 		}
-		takedown := state.Takedown{Order: finder.order(request.Reason), Path: request.Path, Head: head}
+		takedown := state.Takedown{Order: finder.order(request.Reason), Path: control.Path(path), Head: head}
 		err = s.gateway.propose(state.Command{By: from.Identity, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
 			order, _ := s.replica.takedowns().Latest(file.Sum)
@@ -62,28 +63,31 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 }
 
-// findFile returns the file that a path leads to in a version, or in the newest.
-func (s *adminService) findFile(ctx context.Context, path string, version uint64) (manifest.Entry, error) {
+// findFile returns the file that a path leads to in a version, or in the newest, and its real path.
+func (s *adminService) findFile(ctx context.Context, path string, version uint64) (resolved string, file manifest.Entry, err error) {
 	head := s.replica.head().Version
 	version = cmp.Or(version, head)
 	if version == 0 || version > head {
-		return manifest.Entry{}, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head)
+		return "", file, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head)
 	}
 	root, release, err := s.replica.store.Acquire(version)
+	if _, retained := s.replica.root(version); retained && errors.Is(err, store.ErrNotHeld) {
+		err = &control.RetryError{Reason: fmt.Sprint("the leader is still storing version ", version)}
+	}
 	if err != nil {
-		return manifest.Entry{}, err
+		return "", file, err
 	}
 	defer release()
-	_, file, err := manifest.Tree{Nodes: retainedLoader{s.replica.store.Nodes()}, Root: root.Tree}.Resolve(ctx, path)
+	resolved, file, err = manifest.Tree{Nodes: retainedLoader{s.replica.store.Nodes()}, Root: root.Tree}.Resolve(ctx, path)
 	switch {
 	case err != nil:
-		return file, fmt.Errorf("version %d: %w", version, err)
+		err = fmt.Errorf("version %d: %w", version, err)
 	case file.Kind != manifest.File:
-		return file, fail.As(fail.ErrUsage, "%q is a folder: take its files down one at a time", path)
+		err = fail.As(fail.ErrUsage, "%q is a folder: take its files down one at a time", path)
 	case file.Size == 0:
-		return file, fail.As(fail.ErrUsage, "%q is empty, so it has no bytes to withdraw: publish its deletion", path)
+		err = fail.As(fail.ErrUsage, "%q is empty, so it has no bytes to withdraw: publish its deletion", path)
 	}
-	return file, nil
+	return resolved, file, err
 }
 
 // readTakedowns reports the orders, and who has complied with them.
@@ -96,6 +100,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		return control.Compliance{}, err
 	}
 	orders := s.replica.takedowns()
+	head := s.replica.head().Version
 	stateOf := func(answered, tooOld bool, erased uint64) control.ComplianceState {
 		switch {
 		case erased >= orders.Serial:
@@ -107,7 +112,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		}
 		return control.Pending
 	}
-	report := control.Compliance{Orders: orders.Orders}
+	report := control.Compliance{Orders: orders.Orders, Head: head}
 	for _, m := range s.probe.askAll(ctx) {
 		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, m.tooOld, m.Erased)})
 	}
