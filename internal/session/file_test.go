@@ -169,3 +169,25 @@ func TestACopyThatWaitsOnItsWriterHoldsUpNoRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamReadsOnAfterItsShareOfReadAheadShrinks(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		const step = 64 << 10
+		want := testrepo.Binary(1, 24<<20)
+		repo.Publish(files{"big": want})
+		s := pin(t, open(t, repo), 1)
+		file := s.Open(t.Context(), must(s.Resolve(t.Context(), "big")))
+		defer file.Close()
+		file.MaxAhead = 8 << 20
+		got := make([]byte, len(want))
+		for at := 0; at < len(got); at += step {
+			if at == 4<<20 {
+				file.MaxAhead = minAhead // as when other goroutines begin to read the file
+			}
+			must(file.ReadAt(got[at:at+step], int64(at)))
+		}
+		if string(got) != want {
+			t.Error("the bytes differ")
+		}
+	})
+}

@@ -178,6 +178,9 @@ func takeFirst(queue *[]*arrival) *arrival {
 
 // extend starts to fetch the chunks from the window's end up to an offset.
 func (st *stream) extend(to uint64) error {
+	if to <= st.next { // its share of read-ahead has shrunk
+		return nil
+	}
 	s := st.session
 	ctx := st.fetching
 	if to > st.listed {

@@ -1,0 +1,18 @@
+# 66. One mirror's URL wedges every client's pinned list
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** A mirror advertised `/v/999999`. Every later `pin --write` exited 6, also after its revocation.
+
+**Cause** A list's version was the first `/v/N/` in the file.
+
+**Fix** It is the number that every line names, which also frees lists that are wedged already. A listed mirror whose address has `/v/N` is left out
+of new lists.
+
+**Test** `TestAServersAddressCantChooseTheListsVersion`. Seen to fail without the fix. The case pin-list-wedged-by-mirror-url passes.
+
+**Cost** None.
+
+**For the changelog** A mirror's address could stop `pin --write` for good. Such a list mends itself at the next pin.

@@ -1,0 +1,20 @@
+# An rsync connection mixes versions across a restart of the mount
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0, while the known bugs were being fixed.
+
+**How it showed** A daemon that doesn't chroot exited 0 with files of two versions.
+
+**Cause** Each rsync process's version was kept only in the mount's memory.
+
+**Fix** A mount refuses `latest`, with `ESTALE`, to a copier that began before it did. `cp`, `tar` and a few other programs that end with their one
+walk now count as copiers too, which mends the case walker-of-latest-mixes: a request to the mount does name a process. A script that runs many
+commands, and a daemon that the mount can't see, still need `realpath`.
+
+**Test** `TestANewMountRefusesLatestToACopyThatBeganUnderTheOld`, `TestLatestStaysPutForOtherCopiers`. Seen to fail without the fix. The tester's
+script passes.
+
+**Cost** Such a copy fails, and must be run again.
+
+**For the changelog** `cp`, `tar` and `find` on the mount's `latest` get one version, and an rsync that outlives a mount fails rather than mixing two.
