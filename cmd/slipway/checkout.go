@@ -80,12 +80,12 @@ func checkout(cmd *cobra.Command, flags *readFlags, o workcopy.Options, discard 
 
 // settleInterrupted asks the origin whether an interrupted publish landed. It is the one case
 // in which a checkout needs a credential.
-func settleInterrupted(ctx context.Context, request string) (bool, error) {
+func settleInterrupted(ctx context.Context, request, publisher string) (bool, error) {
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return false, fmt.Errorf("an interrupted publish of this working copy must be settled first: %w", err)
 	}
 	defer closePublisher()
-	_, applied, err := p.Settle(ctx, request)
+	_, applied, err := p.Settle(ctx, request, publisher)
 	return applied, err
 }

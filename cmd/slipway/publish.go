@@ -82,7 +82,7 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 	case o.request.Sync && !given("base"):
 		return fail.As(fail.ErrUsage, "--sync needs --base N, the version that the source is to replace")
 	case deletes && hasTree && !given("base"):
-		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or give --base N")
+		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or leave TREE out and give --prefix and --base N")
 	case deletes && !given("base") && !o.request.Overwrite:
 		return fail.As(fail.ErrUsage, "--delete needs --base N, the version in which you saw the path")
 	}

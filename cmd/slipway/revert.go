@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/publish"
 )
 
@@ -60,11 +59,8 @@ func (o *revertOptions) run(cmd *cobra.Command, args []string) error {
 	} else {
 		o.request.Message = cmp.Or(o.request.Message, fmt.Sprint("revert ", r.Version))
 	}
-	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) (err error) {
+	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
-		if p.Exclude, err = pathlist.NewRules(nil); err != nil {
-			return err
-		}
 		return p.Revert(ctx, r)
 	})
 }

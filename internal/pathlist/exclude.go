@@ -42,6 +42,12 @@ func NewRules(commandLine []string) (*Rules, error) {
 	return r, nil
 }
 
+// DefaultRules returns the rules of an empty command line.
+func DefaultRules() *Rules {
+	rules, _ := NewRules(nil) // only the command line can be at fault
+	return rules
+}
+
 // CommandLine returns just the rules that no ignore file can override.
 func (r *Rules) CommandLine() *Rules {
 	if r == nil {
@@ -108,14 +114,23 @@ type Filter struct {
 type level struct {
 	dir      string
 	rules    *Rules
-	excluded bool
+	excluded string // the outermost directory that is left out, at or above dir
 }
 
 // Excludes reports whether the rules leave out p or a directory above it.
 func (f *Filter) Excludes(p string, isDir bool) (bool, error) {
+	outermost, err := f.Outermost(p, isDir)
+	return outermost != "", err
+}
+
+// Outermost returns the first path on the way to p that the rules leave out, or "".
+func (f *Filter) Outermost(p string, isDir bool) (string, error) {
 	dir, name := path.Split(p)
 	parent, err := f.level(strings.TrimSuffix(dir, "/"))
-	return parent.excluded || parent.rules.Excludes(parent.dir, name, isDir), err
+	if parent.excluded == "" && parent.rules.Excludes(parent.dir, name, isDir) {
+		return p, err
+	}
+	return parent.excluded, err
 }
 
 // level makes the trail end at dir, and returns that end.
@@ -128,12 +143,12 @@ func (f *Filter) level(dir string) (_ level, err error) {
 	}
 	next := level{dir: dir, rules: f.Rules}
 	if dir != "" {
-		if next.excluded, err = f.Excludes(dir, true); err != nil {
+		if next.excluded, err = f.Outermost(dir, true); err != nil {
 			return level{}, err
 		}
 		next.rules = f.trail[len(f.trail)-1].rules
 	}
-	if !next.excluded && f.Enter != nil {
+	if next.excluded == "" && f.Enter != nil {
 		if next.rules, err = f.Enter(dir, next.rules); err != nil {
 			return level{}, err
 		}

@@ -51,7 +51,9 @@ func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *wor
 	}
 	amendments := wc.NewEdits()
 	defer amendments.Close()
-	if err := wc.Scan(ctx, u.newScan(in.newSink, amendments)); err != nil {
+	scan := u.newScan(in.newSink, amendments)
+	scan.Exclude = nil // the ignore files are for the trees that they came from
+	if err := wc.Scan(ctx, scan); err != nil {
 		return err
 	}
 	return addAll(in.edits, u.AmendIn, amendments.Changes(""))

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/control"
@@ -13,9 +14,7 @@ import (
 type copySource struct {
 	*Publisher
 	outbox *copyOutbox
-	tree   string
-	only   *workcopy.Edits // the listed paths, or nil
-	added  uint64          // the files and symlinks that the last read found new
+	tree   treeSource
 	// guessed says that a read has skipped the objects of a copied directory, on the guess that
 	// the origin has them. A second read means that the guess may have been wrong, so that one
 	// offers every object.
@@ -27,8 +26,7 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	var example atomic.Pointer[string]
 	copies := new(workcopy.Copies)
 	err := s.scanAndCheck(ctx, s.tree, in, func(scan workcopy.Scan) error {
-		scan.Only = s.only
-		if s.only == nil && wc.Recorded() && !s.guessed && scan.Into == in.edits {
+		if scan.Only == nil && wc.Recorded() && !s.guessed && scan.Into == in.edits {
 			scan.Copies = copies
 		}
 		scan.Unknown = func(path string) error {
@@ -43,7 +41,6 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	if path := example.Load(); path != nil {
 		s.Logger.Warn("listed paths are neither in the tree nor in its record", "example", *path)
 	}
-	s.added = in.edits.Added()
 	if !s.Request.AllowMassDelete {
 		if err := wc.GuardMassDelete(in.edits); err != nil {
 			return err
@@ -63,55 +60,99 @@ func (s *copySource) read(ctx context.Context, in input) error {
 		}
 	}
 
+	if err := s.refuseUnknownDeletions(ctx, in, ticket); err != nil {
+		return err
+	}
+
 	// A recovery may have lost what the record takes as published.
 	recoveries, err := wc.Recoveries(ticket.Version)
 	if err != nil || recoveries <= 0 {
 		return err
 	}
 	s.outbox.comparedWith = ticket.Version
-	return s.refuseDrift(ctx, in, func(manifest.Change) bool { return true },
-		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them")
+	return s.refuseDrift(ctx, in, ticket.Version, anyChange,
+		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, ticket.Version)
 }
+
+const eitherSide = "to publish every file of this tree give --base %d, or to take the repository's run checkout"
+
+func anyChange(manifest.Change) bool { return true }
 
 func (s *copySource) readToOverwrite(ctx context.Context, in input) error {
 	if err := s.read(ctx, in); err != nil {
 		return err
 	}
-	return s.refuseDrift(ctx, in, takesAway,
-		"nothing was published, because --overwrite would mix this tree's changes with other people's, who have also deleted or changed these paths")
-}
-
-// refuseDrift names the paths at which the head would differ from the tree even after this publish.
-func (s *copySource) refuseDrift(ctx context.Context, in input, matters func(manifest.Change) bool, why string) error {
 	ticket, err := in.ticket()
 	if err != nil {
 		return err
 	}
-	head, err := s.Reader.At(ctx, ticket.Version)
-	if err != nil {
-		return err
-	}
-	defer head.Close()
-	drift, err := s.outbox.Drift(ctx, head, s.Exclude)
+	return s.refuseDrift(ctx, in, ticket.Version, takesAway,
+		"nothing was published, because --overwrite would mix this tree's changes with other people's, who have also deleted or changed these paths; "+eitherSide, ticket.Version)
+}
+
+// refuseDrift names the paths at which a version would differ from the tree even after this publish.
+func (s *copySource) refuseDrift(ctx context.Context, in input, version uint64, matters func(manifest.Change) bool, advice string, args ...any) error {
+	drift, err := s.drift(ctx, s.outbox.Copy, version)
 	if err != nil {
 		return err
 	}
 	defer drift.Close()
-	return workcopy.Refuse(drift.Without(in.edits), matters,
-		"%s; to publish every file of this tree give --base %d, or to take the repository's run checkout", why, ticket.Version)
+	return workcopy.Refuse(drift.Without(in.edits), matters, advice, args...)
 }
 
-// warnIfPublishedBefore is for a tree with no record. If the repository turns
-// out to hold some of its files, it has probably been moved or copied, and its
-// user may be counting on deletions.
-func (s *copySource) warnIfPublishedBefore() {
-	report := s.Report
-	s.Report = func(outcome control.Outcome) error {
-		if !outcome.Repeated && outcome.Added+outcome.Changed < s.added {
-			s.Logger.Warn("this tree has no record of an earlier publish, so it deletes nothing; to delete what it lacks, give --sync --base N")
-		}
-		return report(outcome)
+// drift returns the changes from a copy's record to a version.
+func (p *Publisher) drift(ctx context.Context, wc *workcopy.Copy, version uint64) (*workcopy.Edits, error) {
+	if version == 0 {
+		return wc.NewEdits(), nil
 	}
+	head, err := p.Reader.At(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer head.Close()
+	return wc.Drift(ctx, head, p.Exclude)
+}
+
+// refuseUnknownDeletions is for a whole tree that no record has ever described. If the repository holds
+// some of its files, it has been moved or copied, and whatever else is there may have been deleted from it.
+func (s *copySource) refuseUnknownDeletions(ctx context.Context, in input, ticket control.Ticket) error {
+	partial, err := s.outbox.Partial()
+	if err != nil || !partial || s.tree.only != nil || !in.edits.Changed() {
+		return err
+	}
+	if shares, err := s.sharesFiles(ctx, ticket.Version, in.edits); err != nil || !shares {
+		return err
+	}
+	if repeated, err := s.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+		return err
+	}
+	unrecorded := func(c manifest.Change) bool { return c.Old.Kind == manifest.Absent }
+	return s.refuseDrift(ctx, in, ticket.Version, unrecorded,
+		"nothing was published, because this tree has no record, though the repository has some of its files, and it lacks these paths; "+
+			"to delete them give --sync --base %d, to keep them give --base %[1]d, or to fetch them run checkout", ticket.Version)
+}
+
+// sharesFiles reports whether a version already holds one of the files that some edits add.
+func (p *Publisher) sharesFiles(ctx context.Context, version uint64, edits *workcopy.Edits) (bool, error) {
+	if version == 0 || edits.Added() == 0 {
+		return false, nil
+	}
+	head, err := p.Reader.At(ctx, version)
+	if err != nil {
+		return false, err
+	}
+	defer head.Close()
+	found := errors.New("found")
+	err = lookUpAll(ctx, head.Tree(), edits.Changes(*p.Prefix), func(c manifest.Change) error {
+		if c.New.Kind == manifest.File && c.Old.Same(c.New) {
+			return found
+		}
+		return nil
+	})
+	if errors.Is(err, found) {
+		return true, nil
+	}
+	return false, err
 }
 
 // copyOutbox keeps a request with the working copy that it came from.
@@ -119,15 +160,16 @@ type copyOutbox struct {
 	*workcopy.Copy
 	earlier *control.Outcome // of an interrupted run that turned out to have landed
 	named   bool
+	listed  bool // the edits are only those to listed paths
 	saved   bool
 	// comparedWith is the version, from after a recovery, that the record agrees with once the edits land.
 	comparedWith uint64
 }
 
 func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	box.saved = !edits.Empty()
+	box.saved = !edits.Empty() || !box.Remembered() // even an empty tree has a prefix to keep too
 	if box.saved {
-		if err := box.Sending(ticket, edits); err != nil {
+		if err := box.Sending(ticket, edits, box.listed || !edits.Changed()); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +188,7 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 	}
 	box.saved = false
 	if err == nil && applied && box.comparedWith != 0 {
-		return box.SetEpoch(box.comparedWith)
+		return box.Compared(box.comparedWith)
 	}
 	return err
 }

@@ -10,6 +10,14 @@ import (
 
 // changes yields what a request sends: the edits, and the deletions asked for.
 func (p *Publisher) changes(edits *workcopy.Edits) changes {
+	if p.kept.Empty() {
+		return p.ownChanges(edits)
+	}
+	return edits.With(p.kept, string(p.Request.Scope)) // Sync has no deletions
+}
+
+// ownChanges is changes without what a request with Sync names only to keep it.
+func (p *Publisher) ownChanges(edits *workcopy.Edits) changes {
 	prefix := string(p.Request.Scope)
 	var deletions []string
 	for _, path := range p.Delete {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 var seeds = flag.Uint64("histories", 8, "how many random histories to run")
@@ -123,6 +124,8 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 	_, err := users[0].tar(makeTar(t, "x="))
 	check(t, err)
 	head["x"] = file("")
+	// A copy has no record at first, and a partial one until it has been published whole.
+	recorded, partial := []bool{false, false}, []bool{true, true}
 	never := func(string) bool { return false }
 
 	for step := range 50 {
@@ -136,18 +139,28 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 		if random.IntN(2) == 0 {
 			var next tree
 			next, ok = merge(record, disk, head, never, func(parent string) bool { return head[parent] == "" })
-			if err = u.publishAtRandom(random, differences(record, disk)); ok {
+			changed, whole := differences(record, disk), random.IntN(2) == 0
+			if whole && partial[who] && mayDropDeletions(record, disk, head) {
+				ok = false
+			}
+			if err = u.publishAtRandom(random, changed, whole); ok {
 				head, records[who] = next, disk
+				recorded[who], partial[who] = true, partial[who] && (!whole || len(changed) == 0)
 			}
 		} else {
-			if len(disk) == 0 {
-				record, records[who] = tree{}, tree{}
+			adopting := len(disk) == 0 || !recorded[who]
+			if adopting {
+				record = tree{}
 			}
 			discard := [][]string{nil, nil, {""}, {randomPath(random)}}[random.IntN(4)]
 			var next tree
 			next, ok = merge(record, head, disk, func(p string) bool { return discard != nil && manifest.Within(p, discard[0]) }, func(string) bool { return true })
+			for p := range next {
+				ok = ok && (!adopting || head[p] != "" || (discard != nil && manifest.Within(p, discard[0])))
+			}
 			if err = u.checkoutAtRandom(random, discard); ok {
 				disk, records[who] = next, head
+				recorded[who], partial[who] = true, partial[who] && !adopting
 			}
 		}
 		if ok && err != nil || !ok && !errors.Is(err, fail.ErrConflict) {
@@ -159,15 +172,30 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 	}
 }
 
-func (u *user) publishAtRandom(random *rand.Rand, changed []string) error {
+// mayDropDeletions reports whether the disk brings a file that the head has already, and lacks a path that no record explains.
+func mayDropDeletions(record, disk, head tree) bool {
+	var adds, shares, lacks bool
+	for _, p := range differences(record, disk) {
+		adds = adds || (record[p] == "" && disk[p] != dir)
+		shares = shares || (strings.HasPrefix(disk[p], "file") && disk[p] == head[p])
+	}
+	for p := range head {
+		lacks = lacks || (record[p] == "" && disk[p] == "")
+	}
+	return adds && shares && lacks
+}
+
+func (u *user) publishAtRandom(random *rand.Rand, changed []string, whole bool) error {
 	options := []option{func(p *Publisher) { p.Request.AllowMassDelete = true }}
 	var listed []string
-	if random.IntN(2) == 0 {
+	if !whole {
 		listed = append([]string{}, changed...)
 		random.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
 	}
 	if fault := fault(random.IntN(8)); fault == loseReply || fault == loseRequest {
-		if _, err := u.publish(listed, append(options, failing(fault))...); !errors.Is(err, fail.ErrUnknownOutcome) {
+		if _, err := u.publish(listed, append(options, failing(fault))...); errors.Is(err, workcopy.ErrRefused) {
+			return err // before anything was sent
+		} else if !errors.Is(err, fail.ErrUnknownOutcome) {
 			return fmt.Errorf("a lost message gave %v", err) //nolint:errorlint // it must match nothing
 		}
 	} else if fault == loseUploads {

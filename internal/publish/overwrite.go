@@ -22,14 +22,25 @@ func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, b
 		return p.run(ctx, first, box)
 	}
 	p.Request.Overwrite = false
-	err := p.run(ctx, first, box)
+	if err := p.run(ctx, first, box); !opposed(err) {
+		return err
+	}
+	return p.runUntilUnopposed(ctx, p.basedOnHead(second), box)
+}
+
+// runUntilUnopposed repeats a source that takes the head as its base.
+func (p *Publisher) runUntilUnopposed(ctx context.Context, read source, box outbox) (err error) {
 	for range maxAttempts {
-		if !errors.Is(err, fail.ErrConflict) || errors.Is(err, workcopy.ErrRefused) {
+		if err = p.run(ctx, read, box); !opposed(err) {
 			break
 		}
-		err = p.run(ctx, p.basedOnHead(second), box)
 	}
 	return err
+}
+
+// opposed reports whether the origin found a conflict.
+func opposed(err error) bool {
+	return errors.Is(err, fail.ErrConflict) && !errors.Is(err, workcopy.ErrRefused)
 }
 
 // basedOnHead makes the ticket's version the base of a source's changes.

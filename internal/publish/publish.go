@@ -87,8 +87,12 @@ type Publisher struct {
 
 	// intent, if set, is how a retry recognises this request. Other requests are
 	// known by their changes, but a revert's differ once it has landed.
-	intent string
+	intent   string
+	reversal *Reversal // nil unless this is a revert
+	// syncsOverHead says that a request with Sync is to win conflicts.
+	syncsOverHead bool
 	// Of the attempt under way.
+	kept   *workcopy.Edits // the base's excluded entries, which Sync must name
 	bases  *baseCache
 	opaque *opaqueIndexes
 }
@@ -154,6 +158,8 @@ func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error 
 	defer cancel()
 	edits := workcopy.NewEdits(p.StateDir)
 	defer edits.Close()
+	p.kept = workcopy.NewEdits(p.StateDir)
+	defer p.kept.Close()
 	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -40,7 +41,12 @@ func TestARetryAppliesOnceThoughUndoneSince(t *testing.T) {
 			if err != nil { // a working copy has nothing left to upload
 				got, err = send(u)
 			}
-			if err != nil || got.Version != 1 || len(u.head()) != 0 {
+			// A tar may be meant anew, so it must not succeed either.
+			answered := err == nil && got.Version == 1
+			if name == "tar" {
+				answered = err != nil && strings.Contains(err.Error(), "as version 1")
+			}
+			if !answered || len(u.head()) != 0 {
 				t.Fatalf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
 			}
 		})

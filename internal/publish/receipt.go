@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -28,6 +30,10 @@ type receipt struct {
 	Format  int       `json:"format"`
 	Request string    `json:"request"`
 	Changes object.ID `json:"changes"`
+	// Release 0.4.0 left these three out.
+	Repository string `json:"repository,omitempty"` // a hash of its root key
+	Publisher  string `json:"publisher,omitempty"`
+	Revert     bool   `json:"revert,omitempty"`
 	// Landed is set by a later run with other changes, for the retry yet to come.
 	Landed *control.Outcome `json:"landed,omitempty"`
 }
@@ -38,6 +44,8 @@ type receiptOutbox struct {
 	own *flock.Flock
 	// adopted marks an earlier run's receipt, which stays until its outcome is reported.
 	adopted bool
+	// superseded are the receipts of the same changes with no id, which go once this request has landed.
+	superseded []string
 }
 
 // runOnce publishes a source that has no record.
@@ -47,7 +55,7 @@ func (p *Publisher) runOnce(ctx context.Context, read source) error {
 		return err
 	}
 	defer box.unlock()
-	return p.run(ctx, read, box)
+	return p.runSync(ctx, read, box)
 }
 
 func (p *Publisher) newReceiptOutbox() (*receiptOutbox, error) {
@@ -55,7 +63,7 @@ func (p *Publisher) newReceiptOutbox() (*receiptOutbox, error) {
 }
 
 func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	digest, err := box.digest(edits)
+	digests, err := box.digests(edits)
 	if err != nil {
 		return nil, err
 	}
@@ -69,27 +77,57 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	defer turn.Close()
-	if earlier, err := box.settleOrphans(ctx, dir, digest); earlier != nil || err != nil {
-		return earlier, err
+	earlier, err := box.settleOrphans(ctx, dir, digests)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil {
+		return earlier, box.checkRetry(ctx, ticket, edits, *earlier)
 	}
 	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
-	if err := durable.WriteJSON(path, receipt{Format: receiptFormat, Request: ticket.ID, Changes: digest}); err != nil {
+	r := receipt{
+		Format: receiptFormat, Request: ticket.ID, Changes: digests.own,
+		Repository: workcopy.ShortHash(box.Repo.RootKey), Publisher: ticket.Publisher, Revert: box.reversal != nil,
+	}
+	if err := durable.WriteJSON(path, r); err != nil {
 		return nil, err
 	}
 	box.own = flock.New(path)
 	return nil, box.own.Lock()
 }
 
+// requestDigests are what the receipts of one request may hold.
+type requestDigests struct {
+	own object.ID
+	// withKept is what release 0.4.0 wrote, and unnamed is own for a request with no id.
+	withKept, unnamed object.ID
+}
+
+func (d requestDigests) match(r receipt) bool { return r.Changes == d.own || r.Changes == d.withKept }
+
+func (box *receiptOutbox) digests(edits *workcopy.Edits) (d requestDigests, err error) {
+	d.own, err = box.digest(box.Request.Name, box.ownChanges(edits))
+	d.withKept = d.own
+	d.unnamed = d.own
+	if err == nil && !box.kept.Empty() {
+		d.withKept, err = box.digest(box.Request.Name, box.changes(edits))
+	}
+	if err == nil && box.Request.Name != "" {
+		d.unnamed, err = box.digest("", box.ownChanges(edits))
+	}
+	return d, err
+}
+
 // digest leaves out the message, the base and the files' times, which a script
 // works out afresh when it retries.
-func (box *receiptOutbox) digest(edits *workcopy.Edits) (object.ID, error) {
+func (box *receiptOutbox) digest(name string, all changes) (object.ID, error) {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.intent, "0"), box.Request.Name)
+	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.intent, "0"), name)
 	if box.Request.Sync {
 		fmt.Fprintf(hash, "sync %q\n", box.Request.Scope)
 	}
 	var encoded []byte
-	for change, err := range box.changes(edits) {
+	for change, err := range all {
 		if err != nil {
 			return object.ID{}, err
 		}
@@ -100,57 +138,78 @@ func (box *receiptOutbox) digest(edits *workcopy.Edits) (object.ID, error) {
 	return object.ID(hash.Sum(nil)), nil
 }
 
-// settleOrphans settles the receipts whose runs are gone. If one with the given
-// digest has landed, it adopts that receipt and returns its outcome.
-func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digest object.ID) (*control.Outcome, error) {
-	files, err := os.ReadDir(dir)
+// settleOrphans settles the receipts in dir whose runs are gone. If one of this request
+// has landed, it adopts that receipt and returns its outcome. It also reads the
+// receipts of this machine's other keys, which it can't settle.
+func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests requestDigests) (*control.Outcome, error) {
+	box.superseded = nil
+	requests := filepath.Dir(dir)
+	files, err := fs.Glob(os.DirFS(requests), "*/*.json")
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".json" {
-			continue
-		}
-		lock := flock.New(filepath.Join(dir, file.Name()), flock.SetFlag(os.O_RDONLY))
+		lock := flock.New(filepath.Join(requests, file), flock.SetFlag(os.O_RDONLY))
 		var r receipt
 		orphan, err := lock.TryLock()
-		if orphan {
-			r, err = box.settleReceipt(ctx, lock.Path(), digest)
+		if orphan && filepath.Dir(lock.Path()) == dir {
+			r, err = box.settleReceipt(ctx, lock.Path(), digests)
+		} else if orphan {
+			r, err = box.readOtherKeysReceipt(lock.Path(), digests)
 		}
-		if err == nil && r.Landed != nil && r.Changes == digest {
-			box.Logger.Warn("an interrupted run had already published these changes; to publish them anew, run this again", "version", r.Landed.Version)
+		if err == nil && r.Landed != nil && digests.match(r) {
 			box.own = lock
 			box.adopted = true
 			return r.Landed, nil
 		}
 		_ = lock.Close()
+		if err == nil {
+			err = box.refuseUndoingOwnRevert(r)
+		}
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
 			return nil, err
+		}
+		if r.Changes == digests.unnamed {
+			box.superseded = append(box.superseded, lock.Path())
 		}
 	}
 	return nil, nil
 }
 
-func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digest object.ID) (r receipt, _ error) {
+const publishAnew = "to publish them anew, give a new --id"
+
+// settleReceipt returns the zero receipt for one that it has removed.
+func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digests requestDigests) (r receipt, _ error) {
 	if err := durable.ReadJSON(path, &r); err != nil || r.Landed != nil {
 		return r, err
 	} else if r.Format != receiptFormat {
 		return r, fmt.Errorf("%s has format %d, which this slipway cannot read", path, r.Format)
 	}
-	outcome, applied, err := box.Settle(ctx, r.Request)
+	outcome, applied, err := box.Settle(ctx, r.Request, "")
 	switch {
-	case errors.Is(err, control.ErrForgotten) && r.Changes == digest:
-		return r, errors.Join(errors.New(`these changes may have been published long ago; check "slipway log", and run this again to publish them anew`), os.Remove(path))
-	case err != nil && !errors.Is(err, control.ErrForgotten):
+	case errors.Is(err, control.ErrForgotten) && digests.match(r):
+		return r, errors.New(`these changes may have been published long ago; check "slipway log", and ` + publishAnew)
+	case errors.Is(err, control.ErrForgotten):
+		return receipt{}, os.Remove(path)
+	case err != nil:
 		return r, err
 	case !applied:
-		return r, os.Remove(path)
+		return receipt{}, os.Remove(path)
 	}
 	r.Landed = &outcome
-	if r.Changes == digest {
-		return r, nil
-	}
 	return r, durable.WriteJSON(path, r)
+}
+
+// readOtherKeysReceipt returns the zero receipt for one of another repository.
+func (box *receiptOutbox) readOtherKeysReceipt(path string, digests requestDigests) (r receipt, _ error) {
+	if err := durable.ReadJSON(path, &r); err != nil || r.Repository != workcopy.ShortHash(box.Repo.RootKey) {
+		return receipt{}, err
+	}
+	if r.Landed == nil && digests.match(r) {
+		return r, fmt.Errorf(`an interrupted run with the key of %q may have published these changes; run this with that key, or check "slipway log", and %s`,
+			r.Publisher, publishAnew)
+	}
+	return r, nil
 }
 
 func (box *receiptOutbox) remove(_ *workcopy.Edits, applied bool) error {
@@ -158,7 +217,16 @@ func (box *receiptOutbox) remove(_ *workcopy.Edits, applied bool) error {
 	if box.own == nil || (box.adopted && !applied) {
 		return nil
 	}
-	return errors.Join(os.Remove(box.own.Path()), durable.SyncDir(filepath.Dir(box.own.Path())))
+	paths := []string{box.own.Path()}
+	if applied {
+		paths = slices.Concat(box.superseded, paths)
+	}
+	for _, path := range paths {
+		if err := errors.Join(os.RemoveAll(path), durable.SyncDir(filepath.Dir(path))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (box *receiptOutbox) unlock() {

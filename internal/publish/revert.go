@@ -27,6 +27,7 @@ type Reversal struct {
 // Revert undoes changes in a new version.
 func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	p.Request.AllowMassDelete = true // a revert names what it undoes, so it is no accident
+	p.reversal = &r
 	p.intent = strconv.FormatUint(r.Version, 10)
 	p.Request.Undoes = "of " + p.intent
 	if r.Since {
@@ -123,25 +124,26 @@ func (u *undoing) read(ctx context.Context, in input) error {
 }
 
 // idHasLanded asks whether an earlier request with this one's name has landed.
-// Working that revert out again would only meet its own changes as conflicts.
-func (u *undoing) idHasLanded(ctx context.Context, id string) (bool, error) {
-	if u.Request.Name == "" {
+// Working that one out again would only meet its own changes as conflicts.
+func (p *Publisher) idHasLanded(ctx context.Context, id string) (bool, error) {
+	if p.Request.Name == "" {
 		return false, nil
 	}
-	outcome, err := u.Origin.Publish(ctx, control.Request{ID: id, Name: u.Request.Name, DryRun: true}, nil)
+	outcome, err := p.Origin.Publish(ctx, control.Request{ID: id, Name: p.Request.Name, DryRun: true}, nil)
 	return outcome.Repeated, err
 }
 
 // diff adds the changes between two trees that lie beneath the prefix.
-func (u *undoing) diff(ctx context.Context, s *session.Session, from, to object.ID, into *workcopy.Edits) error {
+func (p *Publisher) diff(ctx context.Context, s *session.Session, from, to object.ID, into *workcopy.Edits) error {
+	prefix := string(p.Request.Scope)
 	var folders [2]object.ID
 	for i, root := range []object.ID{from, to} {
-		entry, err := manifest.Tree{Nodes: s, Root: root}.Find(ctx, u.prefix)
+		entry, err := manifest.Tree{Nodes: s, Root: root}.Find(ctx, prefix)
 		if err != nil {
 			return err
 		}
 		if entry.Kind != manifest.Dir && entry.Kind != manifest.Absent {
-			return fail.As(fail.ErrUsage, "the prefix %q is a %s, not a folder", u.prefix, entry.Kind)
+			return fail.As(fail.ErrUsage, "the prefix %q is a %s, not a folder", prefix, entry.Kind)
 		}
 		folders[i] = entry.Tree
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -33,9 +34,11 @@ func TestARetriedRevertUndoesNothingMore(t *testing.T) {
 				t.Fatal(err)
 			}
 			publish("f=4")
-			got, err := revert()
-			if err != nil || got.Version != 3 || !maps.Equal(u.head(), tree{"f": file("4")}) {
-				t.Errorf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
+			for range 2 {
+				got, err := revert()
+				if err == nil || !strings.Contains(err.Error(), "as version 3") || !maps.Equal(u.head(), tree{"f": file("4")}) {
+					t.Errorf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
+				}
 			}
 		})
 	}

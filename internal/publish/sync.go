@@ -8,6 +8,18 @@ import (
 	"github.com/harborline/slipway/internal/pathlist"
 )
 
+// runSync is run for a source that may have Sync. That names the excluded paths as they are in its
+// base, so forcing it would undo what others publish there meanwhile. To overwrite, it takes the
+// head as its base instead, until that doesn't conflict.
+func (p *Publisher) runSync(ctx context.Context, read source, box outbox) (err error) {
+	if !p.Request.Sync || !p.Request.Overwrite {
+		return p.run(ctx, read, box)
+	}
+	p.Request.Overwrite = false
+	p.syncsOverHead = true
+	return p.runUntilUnopposed(ctx, read, box)
+}
+
 // completeSync adds what a request with Sync must name besides its source: the
 // prefix itself, and the excluded paths that are published already, which stay.
 func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist.Filter) error {
@@ -20,14 +32,14 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 			return err
 		}
 	}
-	version := p.Request.Base
-	if p.Request.Overwrite {
-		ticket, err := in.ticket()
+	if p.syncsOverHead {
+		head, err := p.Origin.Begin(ctx) // the ticket's is from before the source was read
 		if err != nil {
 			return err
 		}
-		version = ticket.Version
+		p.Request.Base = head.Version
 	}
+	version := p.Request.Base
 	if version == 0 {
 		return nil
 	}
@@ -46,7 +58,7 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 		}
 		excluded, err := filter.Excludes(c.Path, c.New.Kind == manifest.Dir)
 		if err == nil && excluded {
-			err = in.edits.Add(c)
+			err = p.kept.Add(c)
 		}
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ import (
 // Tree publishes what has changed in a working copy. Unless paths is nil, it
 // looks only at those paths and what lies beneath them.
 func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[string, error]) error {
-	only, err := p.collect(tree, paths)
+	only, err := p.collect(paths)
 	if err != nil {
 		return err
 	}
@@ -32,32 +32,47 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 	defer wc.Close()
-
-	box := &copyOutbox{Copy: wc, named: p.Request.Name != ""}
-	// If an earlier run was interrupted, learn its outcome before comparing the tree with the record.
-	settle := func(ctx context.Context, request string) (bool, error) {
-		outcome, applied, err := p.Settle(ctx, request)
-		if applied && outcome.Made {
-			box.earlier = &outcome
-		}
-		return applied, err
-	}
-	if err := wc.Resume(ctx, settle); err != nil {
+	p.Prefix = &wc.Prefix
+	if err := wc.Follow(ctx); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, outbox: box, tree: tree, only: only}
+
+	box := &copyOutbox{Copy: wc, named: p.Request.Name != "", listed: only != nil}
+	if box.earlier, err = p.resume(ctx, wc); err != nil {
+		return err
+	}
+	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only}}
 	if wc.Recorded() {
 		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
-	}
-	if paths == nil {
-		s.warnIfPublishedBefore()
 	}
 	return p.run(ctx, s.read, box)
 }
 
-// Settle decides an earlier run's request, and reports whether its changes applied.
-func (p *Publisher) Settle(ctx context.Context, request string) (control.Outcome, bool, error) {
+// resume finishes an interrupted run's work on a copy, and returns the outcome if that made a version.
+func (p *Publisher) resume(ctx context.Context, wc *workcopy.Copy) (earlier *control.Outcome, _ error) {
+	err := wc.Resume(ctx, func(ctx context.Context, request, publisher string) (bool, error) {
+		outcome, applied, err := p.Settle(ctx, request, publisher)
+		if applied && outcome.Made {
+			earlier = &outcome
+		}
+		return applied, err
+	})
+	return earlier, err
+}
+
+// Settle decides an earlier run's request, and reports whether its changes applied. The
+// publisher is the one that sent it, or "" for this one.
+func (p *Publisher) Settle(ctx context.Context, request, publisher string) (control.Outcome, bool, error) {
 	outcome, landed, err := p.Origin.Settle(ctx, request)
+	if err == nil && !landed && publisher != "" {
+		// The origin has looked only among this publisher's requests.
+		var ticket control.Ticket
+		ticket, err = p.Origin.Begin(ctx)
+		if err == nil && ticket.Publisher != publisher {
+			p.Logger.Warn("an interrupted publish used another key, so this one can't learn whether it was saved", "publisher", publisher)
+			return outcome, false, control.ErrForgotten
+		}
+	}
 	switch {
 	case errors.Is(err, control.ErrForgotten):
 		p.Logger.Warn("the origin no longer knows whether an interrupted publish was saved")
@@ -73,27 +88,11 @@ func (p *Publisher) Settle(ctx context.Context, request string) (control.Outcome
 	return outcome, landed && !outcome.Repeated, err
 }
 
-// Overlay publishes every file of a tree over the request's base, with no use
-// of a record. Of the paths given, if any, those that the tree lacks are deleted.
-func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[string, error]) error {
-	only, err := p.collect(tree, paths)
-	if err != nil {
-		return err
-	}
-	if only != nil {
-		defer only.Close()
-	}
-	return p.runOnce(ctx, func(ctx context.Context, in input) error {
-		err := p.scanAndCheck(ctx, tree, in, func(scan workcopy.Scan) error {
-			scan.Only = only
-			scan.Unknown = func(path string) error { return deleteUnknown(tree, path, scan.Into) }
-			return scan.Unrecorded(ctx, tree)
-		})
-		if err != nil {
-			return err
-		}
-		return p.completeSync(ctx, in, workcopy.Filter(tree, p.Exclude))
-	})
+// A treeSource is a directory to scan.
+type treeSource struct {
+	name string          // as the user gave it
+	dir  string          // its real path, which is resolved once
+	only *workcopy.Edits // the listed paths, or nil
 }
 
 func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
@@ -105,16 +104,21 @@ func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) 
 
 // scanAndCheck scans a tree and runs the check in it. It then scans again, so
 // that what passed the check is what is published.
-func (p *Publisher) scanAndCheck(ctx context.Context, tree string, in input, scan func(workcopy.Scan) error) error {
-	if err := scan(p.newScan(in.newSink, in.edits)); err != nil || p.Check == nil {
+func (p *Publisher) scanAndCheck(ctx context.Context, tree treeSource, in input, scan func(workcopy.Scan) error) error {
+	listed := func(newSink func() manifest.Sink, into *workcopy.Edits) error {
+		s := p.newScan(newSink, into)
+		s.Only = tree.only
+		return scan(s)
+	}
+	if err := listed(in.newSink, in.edits); err != nil || p.Check == nil {
 		return err
 	}
-	if err := p.check(ctx, tree); err != nil {
+	if err := p.check(ctx, tree.dir); err != nil {
 		return err
 	}
 	again := workcopy.NewEdits(p.StateDir)
 	defer again.Close()
-	if err := scan(p.newScan(discard, again)); err != nil {
+	if err := listed(discard, again); err != nil {
 		return err
 	}
 	changed, err := workcopy.FirstDifference(in.edits, again)
@@ -137,8 +141,8 @@ func (p *Publisher) check(ctx context.Context, dir string) error {
 // deleteUnknown takes a listed path that is neither on disk nor in a record for
 // a deletion. If the repository has it, and no base says that the publisher knew
 // so, that is a conflict and not a deletion left out.
-func deleteUnknown(tree, path string, into *workcopy.Edits) error {
-	if err := checkSpelling(tree, path); err != nil {
+func deleteUnknown(tree treeSource, path string, into *workcopy.Edits) error {
+	if err := checkSpelling(tree.name, path); err != nil {
 		return err
 	}
 	return into.Add(manifest.Change{Path: path})
@@ -148,12 +152,10 @@ func (p *Publisher) copyAt(tree string) workcopy.Options {
 	return workcopy.Options{Repo: p.Repo, StateDir: p.StateDir, Tree: tree, Prefix: p.Prefix, Patience: p.Patience}
 }
 
-// collect settles the tree's prefix, and sorts its list of paths.
-func (p *Publisher) collect(tree string, paths iter.Seq2[string, error]) (*workcopy.Edits, error) {
-	prefix, err := workcopy.Prefix(p.copyAt(tree))
-	p.Prefix = &prefix
-	if err != nil || paths == nil {
-		return nil, err
+// collect sorts a list of paths, if there is one.
+func (p *Publisher) collect(paths iter.Seq2[string, error]) (*workcopy.Edits, error) {
+	if paths == nil {
+		return nil, nil
 	}
 	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"os"
 
-	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -21,6 +20,7 @@ type Version interface {
 	Root() trust.SignedRoot
 	Tree() manifest.Tree
 	DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error]
+	Open(ctx context.Context, file manifest.Item) *session.File
 	Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks session.Hooks) error
 }
 
@@ -28,35 +28,45 @@ type Version interface {
 // is in the way it changes nothing and returns a [fail.ErrConflict]. At and
 // beneath the paths to discard, the copy becomes exactly what the version holds.
 func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally *Tally) error {
-	top, err := v.Tree().Lookup(ctx, c.prefix)
+	top, err := v.Tree().Lookup(ctx, c.Prefix)
 	if err != nil {
 		return err
 	} else if top.Kind != manifest.Dir {
-		return fail.As(fail.ErrNotFound, "%q is a %s in version %d, not a folder", c.prefix, top.Kind, v.Root().Version)
-	}
-	if err := c.forgetIfEmptied(); err != nil {
-		return err
+		return fail.As(fail.ErrNotFound, "%q is a %s in version %d, not a folder", c.Prefix, top.Kind, v.Root().Version)
 	}
 	version := v.Root().Version
+	wiped, err := c.wiped()
+	if err != nil {
+		return err
+	}
 	recoveries, err := c.Recoveries(version)
 	if err != nil {
 		return err
 	}
-	steps, err := c.plan(ctx, v, top.Tree, discard, tally)
+	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, adopting: wiped || !c.Recorded(), tally: tally}
+	steps, err := p.plan(ctx)
 	if err != nil {
 		return err
 	}
 	defer steps.Close()
-	if recoveries > 0 {
-		if err := refuseToRemoveFiles(steps.all, discard); err != nil {
+	if recoveries > 0 && !wiped {
+		if err := refuseDifferences(steps.all, discard); err != nil {
 			return err
 		}
 	}
-	if err := c.begin(version); err != nil {
+	if err := c.begin(version, false); err != nil {
+		return err
+	}
+	if err := p.saveSpared(); err != nil {
 		return err
 	}
 	if err := c.save(pending{Stage: writing}, steps); err != nil {
 		return err
+	}
+	if wiped {
+		if err := c.forget(version); err != nil {
+			return err
+		}
 	}
 	results := c.NewEdits()
 	defer results.Close()
@@ -64,57 +74,75 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.write(ctx, v, steps, results, tally); err != nil {
 		return err
 	}
-	if err := c.recordEdits(results, &base{version, top.Tree}); err != nil || recoveries == 0 {
+	if err := c.recordEdits(results, &base{version, top.Tree}); err != nil {
 		return err
 	}
-	return c.SetEpoch(version)
+	if err := os.RemoveAll(c.file(sparedName)); err != nil || recoveries == 0 {
+		return err
+	}
+	return c.Compared(version)
 }
 
-// forgetIfEmptied drops the record of a tree that has been wiped, which is a
+// wiped reports whether a recorded tree is empty, which to a checkout is a
 // fresh start and not a deletion of every file.
-func (c *Copy) forgetIfEmptied() error {
-	root, err := openRoot(c.tree)
+func (c *Copy) wiped() (bool, error) {
+	root, err := openRoot(c.Tree)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer root.release()
-	if names, err := root.names(make([]byte, 4<<10)); err != nil || len(names) > 0 || !exists(c.file(recordName)) {
-		return err
-	}
+	names, err := root.names(make([]byte, 4<<10))
+	return len(names) == 0 && c.Recorded(), err
+}
+
+// forget drops the record, so that it begins again with a version.
+func (c *Copy) forget(version uint64) error {
 	trash := c.file("trash")
 	if err := errors.Join(os.RemoveAll(trash), os.Rename(c.file(recordName), trash)); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(c.dir), os.RemoveAll(trash))
+	return errors.Join(c.Compared(version), os.RemoveAll(trash))
+}
+
+// A planner works out one checkout.
+type planner struct {
+	*Copy
+	version Version
+	top     object.ID // the version's folder for the prefix
+	discard []string
+	// adopting says that there is no record to tell a local addition from a file that has been deleted since.
+	adopting bool
+	tally    *Tally
+
+	ignored ignoredFiles
 }
 
 // plan returns the steps from what the disk holds, as Old, to what it should.
-func (c *Copy) plan(ctx context.Context, v Version, tree object.ID, discard []string, tally *Tally) (*Edits, error) {
-	rec, err := readRecord(c.file(recordName))
+func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
+	var rec record
+	scanned := []string{""}
+	if !p.adopting {
+		scanned = p.discard
+		if rec, err = readRecord(p.file(recordName)); err != nil {
+			return nil, err
+		}
+		defer rec.close()
+	}
+	incoming, err := p.incoming(ctx, rec, p.version, p.top)
 	if err != nil {
 		return nil, err
-	}
-	defer rec.close()
-	incoming, err := c.incoming(ctx, rec, v, tree)
-	if err != nil {
-		return nil, err
-	}
-	local, err := c.localEdits(ctx, rec, incoming, discard, tally)
-	if err == nil && local.Empty() {
-		return incoming, nil
 	}
 	defer incoming.Close()
+	local, err := p.localEdits(ctx, rec, incoming, scanned, p.tally)
 	if err != nil {
 		return nil, err
 	}
 	defer local.Close()
-	rules, err := pathlist.NewRules(nil)
-	if err != nil {
+	if err := p.findIgnored(ctx, align(incoming, local)); err != nil {
 		return nil, err
 	}
-	steps := c.NewEdits()
-	pairs := withoutLocalExcluded(align(incoming, local), Filter(c.tree, rules))
-	if err := reconcile(pairs, discard, steps.add); err != nil {
+	steps := p.NewEdits()
+	if err := p.reconcile(align(incoming, local), steps.add); err != nil {
 		steps.Close()
 		return nil, err
 	}
@@ -214,14 +242,29 @@ func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.E
 func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more []string, tally *Tally) (*Edits, error) {
 	only := c.NewEdits()
 	defer only.Close()
+	rules := pathlist.DefaultRules()
+	filter := Filter(c.Tree, rules)
+	wanted := map[string]bool{}
 	outer := ""
 	for e, err := range around.all {
-		if err == nil && (outer == "" || !manifest.Within(e.Path, outer)) {
-			outer = e.Path
-			err = only.Add(manifest.Change{Path: e.Path})
-		}
 		if err != nil {
 			return nil, err
+		}
+		// The disk may hold either kind there, whatever the edit does.
+		for _, isDir := range []bool{false, true} {
+			excluded, err := filter.Excludes(e.Path, isDir)
+			if err != nil {
+				return nil, err
+			}
+			if excluded {
+				wanted[e.Path] = true
+			}
+		}
+		if outer == "" || !manifest.Within(e.Path, outer) {
+			outer = e.Path
+			if err := only.Add(manifest.Change{Path: e.Path}); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, path := range more {
@@ -230,7 +273,8 @@ func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more [
 		}
 	}
 	local := c.NewEdits()
-	if err := (Scan{Only: only, Into: local, Tally: tally, obstacles: true}).run(ctx, c.tree, rec); err != nil {
+	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: tally, obstacles: true, wanted: wanted}
+	if err := scan.run(ctx, c.Tree, rec); err != nil {
 		local.Close()
 		return nil, fmt.Errorf("look for local edits: %w", err)
 	}

@@ -102,8 +102,9 @@ func (d *sizedDir) measure(parent *folder, name string) (sample []fileState) {
 			return sample
 		}
 		for _, name := range names {
-			e, skip, err := dir.examine(&fileState{Entry: manifest.Entry{Name: name}})
-			if skip || err != nil {
+			e, statErr := dir.stat(name)
+			excluded, err := dir.excludes(name, e.Kind)
+			if excluded || err != nil || statErr != nil {
 				continue
 			}
 			d.count++

@@ -11,9 +11,12 @@
 //     [Copy.Resume] finishes that before anything else reads the record.
 //   - A file is taken as unchanged only on a fingerprint that was settled
 //     before the file was read.
-//   - After a recovery the disk may hold the only copy of a published file, so
-//     the first checkout replaces and deletes only what it is told to discard.
-//   - A record belongs to a directory, and follows a symlink that is repointed.
+//   - After a recovery the disk may be the only trace of a published change, so
+//     the first checkout changes only what it is told to discard.
+//   - A record describes one directory under one prefix. Only a publish through
+//     a repointed symlink moves it.
+//   - A publish leaves an excluded path as it is in the repository, and a
+//     checkout never removes an ignored one from the disk.
 //   - No symlink in the tree is followed.
 package workcopy
 
@@ -24,6 +27,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -35,7 +39,6 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // The state folder has copies/TREE/PREFIX/, each named by a hash, holding these.
@@ -45,16 +48,8 @@ const (
 	recordName    = "record"
 	draftName     = "draft"
 	pendingName   = "pending.json"
+	sparedName    = "spared.json"
 )
-
-type label struct {
-	Format int          `json:"format"`
-	Tree   control.Path `json:"tree"`
-	Prefix control.Path `json:"prefix"`
-	// Epoch is the one in which the record was begun, or last compared with a version. A later
-	// recovery may have lost changes that the record takes as published.
-	Epoch uint64 `json:"epoch,omitempty"`
-}
 
 // Options say which working copy to open.
 type Options struct {
@@ -62,7 +57,7 @@ type Options struct {
 	StateDir string
 	Tree     string
 	// Prefix is the folder of the repository that Tree stands for. Nil means the
-	// one that Tree was used with before, or else the root.
+	// one that Tree was used with before, or the root if there is none.
 	Prefix *string
 	// Patience is how long to wait for another process to finish with the copy.
 	Patience time.Duration
@@ -70,74 +65,65 @@ type Options struct {
 
 // A Copy is an open working copy. It need not have a record yet.
 type Copy struct {
-	tree, prefix string
-	dir          string
-	lock         *flock.Flock
-	draft        *draft // nil unless one is being written
+	Place
+	options Options
+	dir     string
+	locks   []*flock.Flock
+	draft   *draft // nil unless one is being written
+	// sentWhole says that the saved request is of the whole tree.
+	sentWhole bool
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.
-func Open(ctx context.Context, o Options) (*Copy, error) {
-	tree, home, err := locate(o)
+func Open(ctx context.Context, o Options) (_ *Copy, err error) {
+	if err := checkTree(o); err != nil {
+		return nil, err
+	}
+	name, err := absoluteName(o.Tree)
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.MkdirAll(home, 0o700); err != nil {
+	c := &Copy{options: o}
+	defer func() {
+		if err != nil {
+			c.Close()
+		}
+	}()
+	// The name is resolved under its lock, so a run that has waited can't go back to an earlier target.
+	if err := c.lock(ctx, o.stateFor("links", name)+".lock"); err != nil {
 		return nil, err
 	}
-	c := &Copy{tree: tree}
-	if c.lock, err = Lock(ctx, filepath.Join(home, "lock"), o.Patience); err != nil {
-		return nil, fmt.Errorf("working copy %q: %w", o.Tree, err)
+	if c.Place, err = Locate(o); err != nil {
+		return nil, err
 	}
-	err = followName(ctx, o, tree, home)
-	if err == nil {
-		c.prefix, err = choosePrefix(home, o)
+	c.dir = o.recordDir(c.Tree, c.Prefix)
+	return c, c.lock(ctx, filepath.Join(filepath.Dir(c.dir), "lock"))
+}
+
+func (c *Copy) lock(ctx context.Context, path string) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
 	}
+	lock, err := Lock(ctx, path, c.options.Patience)
 	if err != nil {
-		c.Close()
-		return nil, err
+		return fmt.Errorf("working copy %q: %w", c.options.Tree, err)
 	}
-	c.dir = filepath.Join(home, ShortHash(c.prefix))
-	return c, nil
+	c.locks = append(c.locks, lock)
+	return nil
 }
 
 // Close lets the next process in.
 func (c *Copy) Close() {
 	c.stopDraft()
-	_ = c.lock.Close() // exiting unlocks it too
+	for _, lock := range slices.Backward(c.locks) {
+		_ = lock.Close() // exiting unlocks it too
+	}
 }
 
 // Recorded reports whether the copy has been published or checked out before.
 func (c *Copy) Recorded() bool { return exists(c.file(recordName)) }
 
 func (c *Copy) file(name string) string { return filepath.Join(c.dir, name) }
-
-// SetEpoch marks the record as belonging to the epoch of a version.
-func (c *Copy) SetEpoch(version uint64) error {
-	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
-		return err
-	}
-	return durable.WriteJSON(c.file(labelName), label{formatVersion, control.Path(c.tree), control.Path(c.prefix), trust.Epoch(version)})
-}
-
-// begin labels a copy that is about to get its first record.
-func (c *Copy) begin(version uint64) error {
-	if c.Recorded() {
-		return nil
-	}
-	return c.SetEpoch(version)
-}
-
-// Recoveries counts the origin's recoveries from the copy's last checkout to a
-// version. It is negative for a version from before one.
-func (c *Copy) Recoveries(version uint64) (int, error) {
-	if !c.Recorded() {
-		return 0, nil
-	}
-	var l label
-	err := durable.ReadJSON(c.file(labelName), &l)
-	return int(trust.Epoch(version)) - int(l.Epoch), err
-}
 
 // NewEdits returns an empty set that overflows into the state folder.
 func (c *Copy) NewEdits() *Edits { return NewEdits(filepath.Dir(c.dir)) }
@@ -188,5 +174,5 @@ func (c *Copy) GuardMassDelete(edits *Edits) error {
 		}
 	}
 	return errors.Join(cursor.close(), fail.As(control.ErrMassDelete,
-		"this would delete %d of the %d files in %q; give --allow-mass-delete if that is meant", deleted, files, c.tree))
+		"this would delete %d of the %d files in %q; give --allow-mass-delete if that is meant", deleted, files, c.Tree))
 }

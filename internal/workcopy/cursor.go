@@ -146,11 +146,16 @@ func (c *cursor) hasMoreThan(dir string, n int) bool {
 }
 
 // entries yields the whole record in tree order. The cursor has no other use meanwhile.
-func (c *cursor) entries(yield func(string, fileState) bool) {
-	root := []byte{0}
-	for valid := c.it != nil && c.at(c.it.SeekGE(root), root); valid; valid = c.at(c.it.Next(), root) {
-		if !yield(KeyPath(c.it.Key()), c.value()) {
-			return
+func (c *cursor) entries(yield func(string, fileState) bool) { c.beneath("")(yield) }
+
+// beneath is entries for what one directory holds, at any depth.
+func (c *cursor) beneath(dir string) iter.Seq2[string, fileState] {
+	return func(yield func(string, fileState) bool) {
+		start := append(AppendKey(nil, dir), 0)
+		for valid := c.it != nil && c.at(c.it.SeekGE(start), start); valid; valid = c.at(c.it.Next(), start) {
+			if !yield(KeyPath(c.it.Key()), c.value()) {
+				return
+			}
 		}
 	}
 }

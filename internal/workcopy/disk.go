@@ -16,7 +16,8 @@ import (
 
 // A fingerprint is a file's change time, modification time, inode and size.
 // No user can set the change time, so a file whose fingerprint is the same
-// holds the same bytes, provided that the fingerprint had [fingerprint.settle]d.
+// holds the same bytes, provided that the fingerprint had [fingerprint.settle]d
+// and the file's pages were then clean. [fileState.provesUnchanged] has the exceptions.
 // The zero fingerprint vouches for nothing.
 type fingerprint [4]uint64
 
@@ -59,6 +60,7 @@ type folder struct {
 	root       string // the tree, for messages
 	path       string
 	fd         int // negative for a folder that is not on disk, which holds nothing
+	fileSystem fileSystem
 	users      atomic.Int32
 	exclusions exclusions
 	// In a scan, isNew says that the record lacks the folder, and original names
@@ -72,7 +74,7 @@ func openRoot(root string) (*folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %q: %w", root, err)
 	}
-	return (&folder{root: root, fd: fd}).retain(), nil
+	return (&folder{root: root, fd: fd, fileSystem: fileSystemOf(fd)}).retain(), nil
 }
 
 func (f *folder) retain() *folder { f.users.Add(1); return f }
@@ -97,6 +99,7 @@ func (f *folder) open(name string) (_ *folder, err error) {
 	if sub.fd, err = unix.Openat(f.fd, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err != nil {
 		return nil, f.errorf(name, "cannot be read: %w", err)
 	}
+	sub.fileSystem = fileSystemOf(sub.fd)
 	return sub.retain(), nil
 }
 
@@ -167,6 +170,7 @@ func (f *folder) stat(name string) (fileState, error) {
 		k.Exec = st.Mode&0o100 != 0
 		k.Size = uint64(st.Size)
 		k.seen = fingerprintOf(&st)
+		k.untracked = !f.fileSystem.tracksWrites()
 	}
 	if err != nil {
 		return k, f.errorf(name, "cannot be read: %w", err)
@@ -180,6 +184,10 @@ const OnlyKinds = "a tree holds only files, symlinks and directories"
 
 // provesUnchanged reports whether k's fingerprint proves that a file, as stat has just
 // described it, still holds k's content.
+//
+// A change time in whole seconds proves nothing. Images and object stores make theirs up,
+// and two reproducible images agree in every part of a fingerprint.
 func (k fileState) provesUnchanged(file fileState) bool {
-	return k.Kind == manifest.File && k.seen == file.seen && k.seen != fingerprint{} && k.Exec == file.Exec
+	wholeSeconds := k.seen[0]%uint64(time.Second) == 0
+	return k.Kind == manifest.File && k.seen == file.seen && k.Exec == file.Exec && !wholeSeconds && !file.untracked
 }

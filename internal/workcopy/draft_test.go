@@ -14,7 +14,7 @@ func TestADraftBecomesTheRecordOnlyIfItsRequestLands(t *testing.T) {
 			<-c.draft.done
 			check(t, c.draft.err)
 			c.draft = nil
-			return c.Resume(t.Context(), func(context.Context, string) (bool, error) { return landed, nil })
+			return c.Resume(t.Context(), func(context.Context, string, string) (bool, error) { return landed, nil })
 		}
 	}
 	for name, test := range map[string]struct {
@@ -33,7 +33,7 @@ func TestADraftBecomesTheRecordOnlyIfItsRequestLands(t *testing.T) {
 			}
 			edits, err := scan(t, c, Scan{})
 			check(t, err)
-			check(t, c.Sending(control.Ticket{ID: "id", Version: 1}, edits))
+			check(t, c.Sending(control.Ticket{ID: "id", Version: 1}, edits, false))
 			check(t, test.end(c, edits))
 			again, err := scan(t, c, Scan{})
 			check(t, err)

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -12,8 +13,8 @@ import (
 
 // Drift returns the changes from the record to a version, but for excluded
 // paths. They are what others have done since, or what a recovery has lost.
-func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (_ *Edits, err error) {
-	top, err := v.Tree().Folder(ctx, c.prefix)
+func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Edits, error) {
+	top, err := v.Tree().Folder(ctx, c.Prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +30,7 @@ func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (_
 	defer incoming.Close()
 
 	drift := c.NewEdits()
-	filter := Filter(c.tree, exclude)
+	filter := Filter(c.Tree, exclude)
 	for e, err := range incoming.all {
 		excluded := false
 		if err == nil {
@@ -48,18 +49,42 @@ func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (_
 
 // Without yields the changes whose paths the other set doesn't change.
 func (s *Edits) Without(other *Edits) iter.Seq2[manifest.Change, error] {
+	return s.against(other, false)
+}
+
+func (s *Edits) against(other *Edits, shared bool) iter.Seq2[manifest.Change, error] {
 	return func(yield func(manifest.Change, error) bool) {
 		for pair, err := range align(s, other) {
 			if err != nil {
 				yield(manifest.Change{}, err)
 				return
 			}
-			if pair.left.changes() && !pair.right.changes() && !yield(pair.left.Change, nil) {
+			if pair.left.changes() && pair.right.changes() == shared && !yield(pair.left.Change, nil) {
 				return
 			}
 		}
 	}
 }
+
+// With yields the changes of both sets. Where they share a path, this set's counts.
+func (s *Edits) With(other *Edits, prefix string) iter.Seq2[manifest.Change, error] {
+	return func(yield func(manifest.Change, error) bool) {
+		for pair, err := range align(s, other) {
+			if err != nil {
+				yield(manifest.Change{}, err)
+				return
+			}
+			e := cmp.Or(pair.left, pair.right)
+			e.Path = manifest.Join(prefix, e.Path)
+			if e.changes() && !yield(e.Change, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Shared yields the changes whose paths the other set changes too.
+func (s *Edits) Shared(other *Edits) iter.Seq2[manifest.Change, error] { return s.against(other, true) }
 
 // changes reports whether there is an edit, and one for the origin to take.
 func (e *Edit) changes() bool { return e != nil && !e.fingerprintOnly() }

@@ -145,6 +145,8 @@ type fileState struct {
 	seen fingerprint
 	// modified is the Unix time that stat gave. The record doesn't keep it.
 	modified int64
+	// untracked says that the file system may let a write go without a new change time.
+	untracked bool
 }
 
 func appendState(dst []byte, e manifest.Entry, seen fingerprint) []byte {

@@ -3,8 +3,8 @@ package workcopy
 import (
 	"cmp"
 	"errors"
-	"iter"
 	"os"
+	"path"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -15,16 +15,24 @@ import (
 
 // enter opens a subdirectory for a scan.
 func (f *folder) enter(name string) (*folder, error) {
-	outer, err := f.rules()
-	if err != nil {
-		return nil, err
-	}
 	sub, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
-	sub.exclusions.rules = outer
+	if err := f.passRules(sub); err != nil {
+		sub.release()
+		return nil, err
+	}
 	return sub, nil
+}
+
+// passRules gives a subdirectory, on disk or not, the rules that hold above it.
+func (f *folder) passRules(sub *folder) (err error) {
+	if sub.exclusions.all, err = f.excludes(path.Base(sub.path), manifest.Dir); err != nil || sub.exclusions.all {
+		return err
+	}
+	sub.exclusions.rules, err = f.rules()
+	return err
 }
 
 // exclusions are a folder's rules. Until read is done they lack its own ignore
@@ -33,6 +41,50 @@ type exclusions struct {
 	read  sync.Once
 	rules *pathlist.Rules
 	err   error
+	// all says that the folder itself is excluded.
+	all bool
+	// staying, in a folder that has left the disk, holds the recorded directories at and
+	// beneath it that hold something excluded.
+	staying map[string]bool
+}
+
+func (f *folder) excludes(name string, kind manifest.Kind) (bool, error) {
+	rules, err := f.rules()
+	return f.exclusions.all || rules.Excludes(f.path, name, kind == manifest.Dir), err
+}
+
+// stays reports whether a folder that has left the disk must stay published.
+func (f *folder) stays() bool { return f.exclusions.staying[f.path] }
+
+// enterGone stands in for a recorded directory whose place is now empty, or taken by a file or symlink.
+func (w *worker) enterGone(dir *folder, now fileState) (*folder, error) {
+	gone := dir.missing(now.Name)
+	if err := dir.passRules(gone); err != nil || w.Exclude == nil || w.wanted != nil {
+		return gone, err
+	}
+	gone.exclusions.staying = dir.exclusions.staying
+	if gone.exclusions.staying == nil {
+		gone.exclusions.staying = w.findStaying(gone)
+	}
+	if gone.stays() && now.Kind != manifest.Absent {
+		return nil, dir.errorf(now.Name, "is now a %s, but is published as a folder with excluded paths, which would be lost; "+
+			"remove that folder with publish --delete PATH --base N, with no TREE, and run checkout", now.Kind)
+	}
+	return gone, nil
+}
+
+func (w *worker) findStaying(gone *folder) map[string]bool {
+	staying := map[string]bool{}
+	for recorded, e := range w.record.beneath(gone.path) {
+		dir := path.Dir(recorded)
+		if !gone.exclusions.all && !gone.exclusions.rules.Excludes(dir, path.Base(recorded), e.Kind == manifest.Dir) {
+			continue
+		}
+		for ; manifest.Within(dir, gone.path) && !staying[dir]; dir = path.Dir(dir) {
+			staying[dir] = true
+		}
+	}
+	return staying
 }
 
 func (f *folder) rules() (*pathlist.Rules, error) {
@@ -62,20 +114,30 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 
 // examine is stat for a scan, given the name's record. It reports whether the
 // name needs no more attention, since it is unchanged or is left out.
-func (f *folder) examine(old *fileState) (now fileState, skip bool, _ error) {
-	now, statErr := f.stat(old.Name)
+func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool, _ error) {
+	now, statErr := dir.stat(old.Name)
 	if statErr == nil && old.provesUnchanged(now) {
 		return now, true, nil
 	}
-	rules, err := f.rules()
-	if err != nil {
-		return now, false, err
+	excluded, err := dir.excludes(now.Name, cmp.Or(now.Kind, old.Kind))
+	if err != nil || !excluded {
+		return now, false, cmp.Or(err, statErr)
 	}
-	kind := cmp.Or(now.Kind, old.Kind)
-	if rules.Excludes(f.path, now.Name, kind == manifest.Dir) {
+	if w.wanted == nil {
 		return now, true, nil
 	}
-	return now, false, statErr
+	name := manifest.Join(dir.path, now.Name)
+	if old.Kind != manifest.Absent || w.wanted[name] {
+		return now, false, statErr
+	}
+	if now.Kind == manifest.Absent && statErr == nil {
+		return now, true, nil
+	}
+	unread := unknownFile
+	if now.Kind == manifest.Dir {
+		unread = manifest.Entry{Kind: manifest.Dir}
+	}
+	return now, true, w.Into.Add(manifest.Change{Path: name, New: unread})
 }
 
 // Filter returns what a scan of a tree leaves out, whether or not it is on disk.
@@ -93,22 +155,4 @@ func Filter(tree string, rules *pathlist.Rules) *pathlist.Filter {
 		defer dir.release()
 		return dir.readIgnoreFile(rules)
 	}}
-}
-
-// withoutLocalExcluded hides from a checkout the excluded paths that exist only on
-// disk, so that it never discards them: nothing else has a copy.
-func withoutLocalExcluded(pairs iter.Seq2[pairing, error], filter *pathlist.Filter) iter.Seq2[pairing, error] {
-	return func(yield func(pairing, error) bool) {
-		for pair, err := range pairs {
-			excluded := false
-			incoming := pair.left
-			local := pair.right
-			if err == nil && incoming == nil && local.Old.Kind == manifest.Absent {
-				excluded, err = filter.Excludes(local.Path, local.New.Kind == manifest.Dir)
-			}
-			if (err != nil || !excluded) && !yield(pair, err) {
-				return
-			}
-		}
-	}
 }

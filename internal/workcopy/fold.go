@@ -31,13 +31,13 @@ func (c *Copy) Fold(edits *Edits, copies *Copies) (err error) {
 	}
 	folding := new(control.Folding)
 	for _, f := range folds {
-		fold := control.Fold{Path: control.Path(manifest.Join(c.prefix, f.path))}
+		fold := control.Fold{Path: control.Path(manifest.Join(c.Prefix, f.path))}
 		if f.copyOf != "" {
-			fold.CopyOf = control.Path(manifest.Join(c.prefix, f.copyOf))
+			fold.CopyOf = control.Path(manifest.Join(c.Prefix, f.copyOf))
 		}
 		folding.Folds = append(folding.Folds, fold)
 	}
-	folding.Digest, err = control.DigestChanges(edits.Changes(c.prefix))
+	folding.Digest, err = control.DigestChanges(edits.Changes(c.Prefix))
 	edits.folding = folding
 	return err
 }
@@ -87,7 +87,7 @@ func (c *Copy) chooseFolds(edits *Edits, copies *Copies, record *cursor) ([]fold
 		}
 	}
 	folds = slices.DeleteFunc(folds, func(f fold) bool {
-		return f.lacking > 0 || len(c.prefix)+max(len(f.path), len(f.copyOf)) >= control.MaxFoldPath
+		return f.lacking > 0 || len(c.Prefix)+max(len(f.path), len(f.copyOf)) >= control.MaxFoldPath
 	})
 	return folds[:min(len(folds), control.MaxFolds)], nil
 }

@@ -58,7 +58,7 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 // adds the directory if that is new, and deletes it if it has left the disk and
 // all that it held is listed.
 func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted bool, _ error) {
-	now, skip, err := dir.examine(&old)
+	now, skip, err := w.examine(dir, &old)
 	switch {
 	case skip || err != nil: // no path leads through an unchanged file
 		return false, err
@@ -76,8 +76,15 @@ func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted 
 		return false, dir.errorf(old.Name, "is a symlink, so %q leaves the tree; list the symlink itself", list.head.Path)
 	}
 	sub := dir.missing(old.Name)
+	if err := dir.passRules(sub); err != nil {
+		return false, err
+	}
 	n, err := w.follow(list, sub)
 	if err != nil || n == 0 || now.Kind != manifest.Absent || w.record.hasMoreThan(sub.path, n) {
+		return false, err
+	}
+	gone, err := w.enterGone(dir, now)
+	if err != nil || gone.stays() {
 		return false, err
 	}
 	return true, w.addEdit(dir, old, now)
@@ -86,7 +93,7 @@ func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted 
 func (w *worker) visitListed(dir *folder, entries []fileState) error {
 	w.Tally.Paths.Add(uint64(len(entries)))
 	for _, old := range entries {
-		now, skip, err := dir.examine(&old)
+		now, skip, err := w.examine(dir, &old)
 		switch {
 		case skip || err != nil:
 		case old.Kind == manifest.Absent && now.Kind == manifest.Absent && w.Unknown != nil:

@@ -1,31 +1,61 @@
 package workcopy
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 
-	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
-// locate returns a tree's real path, and the folder for its records.
-func locate(o Options) (tree, home string, err error) {
+// A Place is what a tree's name stands for.
+type Place struct {
+	Tree   string // the real path
+	Prefix string
+	// Known says that the name or the directory has been opened as a working copy.
+	Known bool
+
+	name string
+	uses map[string]string // see usesOf
+}
+
+// Locate resolves a tree's name and chooses its prefix. It writes nothing.
+func Locate(o Options) (p Place, err error) {
+	if err := checkTree(o); err != nil {
+		return p, err
+	}
+	if p.name, err = absoluteName(o.Tree); err != nil {
+		return p, err
+	}
+	if p.Tree, err = realPath(o.Tree); err != nil {
+		return p, err
+	}
+	if p.uses, err = usesOf(o, p.name); err != nil {
+		return p, err
+	}
+	p.Known = len(p.uses) > 0 || exists(o.stateFor("copies", p.Tree))
+	p.Prefix, err = p.choosePrefix(o)
+	return p, err
+}
+
+func checkTree(o Options) error {
 	if info, err := os.Stat(o.Tree); err != nil {
-		return "", "", err
+		return err
 	} else if !info.IsDir() {
-		return "", "", fail.As(fail.ErrUsage, "%q is not a directory", o.Tree)
+		return fail.As(fail.ErrUsage, "%q is not a directory", o.Tree)
 	}
-	if err := CheckOutside(o.Tree, "the state folder", o.StateDir); err != nil {
-		return "", "", err
-	}
-	tree, err = realPath(o.Tree)
-	return tree, o.stateFor("copies", tree), err
+	return CheckOutside(o.Tree, "the state folder", o.StateDir)
+}
+
+// recordDir names the folder of a directory's record under a prefix.
+func (o Options) recordDir(tree, prefix string) string {
+	return filepath.Join(o.stateFor("copies", tree), ShortHash(prefix))
 }
 
 // stateFor names what a part of the state folder holds about a path.
@@ -57,60 +87,53 @@ func realPath(path string) (string, error) {
 	return filepath.Join(here, resolved), err
 }
 
-// Prefix checks a tree's place, and returns the folder that it stands for.
-func Prefix(o Options) (string, error) {
-	tree, home, err := locate(o)
-	if err != nil {
-		return "", err
-	}
-	used, err := usedPrefixes(home)
-	if err != nil {
-		return "", err
-	}
-	if len(used) == 0 {
-		_, former, err := formerTarget(o, tree)
-		if err != nil {
-			return "", err
-		}
-		home = o.stateFor("copies", former)
-	}
-	return choosePrefix(home, o)
-}
-
-// usedPrefixes returns the prefixes for which a tree has a record.
-func usedPrefixes(home string) (used []string, _ error) {
+// addLabels maps each prefix for which a directory has a label to that directory.
+func addLabels(uses map[string]string, o Options, tree string) error {
+	home := o.stateFor("copies", tree)
 	copies, err := os.ReadDir(home)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	for _, entry := range copies {
 		dir := filepath.Join(home, entry.Name())
-		if !exists(filepath.Join(dir, recordName)) && !exists(filepath.Join(dir, pendingName)) {
+		if !inUse(dir) && !exists(filepath.Join(dir, labelName)) {
 			continue
 		}
-		var l label
-		if err := durable.ReadJSON(filepath.Join(dir, labelName), &l); err != nil {
-			return nil, err
+		l, err := readLabel(dir)
+		if err != nil {
+			return err
 		}
-		if l.Format != formatVersion {
-			return nil, fmt.Errorf("the record in %s has format %d, which this slipway cannot read", dir, l.Format)
-		}
-		used = append(used, string(l.Prefix))
+		uses[string(l.Prefix)] = tree
 	}
-	return used, nil
+	return nil
 }
 
-func choosePrefix(home string, o Options) (string, error) {
-	used, err := usedPrefixes(home)
-	switch {
-	case err != nil:
-		return "", err
-	case o.Prefix != nil:
+// inUse reports whether a record's folder has a record, or work that may make one.
+func inUse(dir string) bool {
+	return exists(filepath.Join(dir, recordName)) || exists(filepath.Join(dir, pendingName))
+}
+
+// choosePrefix takes the prefix from the options, the name or the directory, in that order.
+func (p Place) choosePrefix(o Options) (string, error) {
+	if o.Prefix != nil {
 		return *o.Prefix, nil
-	case len(used) == 0 || slices.Contains(used, ""):
-		return "", nil
-	case len(used) == 1:
-		return used[0], nil
 	}
-	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, used)
+	uses := p.uses
+	if len(uses) == 0 {
+		uses = map[string]string{}
+		if err := addLabels(uses, o, p.Tree); err != nil || len(uses) == 0 {
+			return "", err
+		}
+	}
+	all := slices.Sorted(maps.Keys(uses))
+	if len(all) == 1 {
+		return all[0], nil
+	}
+	// A publish that was refused leaves a label and no record.
+	recorded := slices.DeleteFunc(slices.Clone(all), func(prefix string) bool { return !inUse(o.recordDir(uses[prefix], prefix)) })
+	if len(recorded) == 1 {
+		return recorded[0], nil
+	}
+	all[0] = cmp.Or(all[0], ".")
+	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, all)
 }

@@ -4,120 +4,136 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
 )
 
 // A tree is often published through a symlink, such as "current", that is then
 // pointed at the next snapshot. To its user that is one working copy, which has
-// changed. So the state folder notes in links/ where each such name last led,
-// and the record moves when the name does.
+// changed. So the state folder notes in links/ where each such name last led under
+// each prefix, and a publish takes that prefix's record along.
 
 type link struct {
+	// Target is all that release 0.4.0 reads and writes.
 	Target control.Path `json:"target"`
+	Uses   []linkUse    `json:"uses,omitempty"`
 }
 
-// formerTarget returns the absolute name by which a tree was given, and the real
-// path that the name last stood for.
-func formerTarget(o Options, tree string) (name, target string, _ error) {
-	name, err := filepath.Abs(o.Tree)
-	if err != nil {
-		return "", "", err
+type linkUse struct {
+	Prefix control.Path `json:"prefix"`
+	Tree   control.Path `json:"tree"`
+}
+
+// absoluteName returns the name by which a tree was given, with its symlinks unresolved.
+func absoluteName(tree string) (string, error) {
+	name, err := filepath.Abs(tree)
+	if err != nil || !slices.Contains(strings.Split(tree, "/"), "..") {
+		return name, err
 	}
-	if resolved, _ := realPath(name); resolved != tree { // Abs drops "link/.." without following the link
-		name = tree
+	meant, err := realPath(tree)
+	if resolved, _ := realPath(name); resolved != meant { // Abs drops "link/.." without following the link
+		return meant, err
 	}
+	return name, err
+}
+
+// usesOf maps each prefix that a name has been used with to the real path that it then stood for.
+func usesOf(o Options, name string) (map[string]string, error) {
 	var l link
-	err = durable.ReadJSON(o.stateFor("links", name), &l)
-	if errors.Is(err, fs.ErrNotExist) {
-		return name, name, nil
+	if err := durable.ReadJSON(o.stateFor("links", name), &l); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	return name, string(l.Target), err
+	uses := map[string]string{}
+	if err := addLabels(uses, o, name); err != nil {
+		return nil, err
+	}
+	if l.Target != "" && len(l.Uses) == 0 {
+		return uses, addLabels(uses, o, string(l.Target))
+	}
+	for _, use := range l.Uses {
+		uses[string(use.Prefix)] = string(use.Tree)
+	}
+	return uses, nil
 }
 
-// followName gives a tree, whose home is locked, the records of the directory
-// that its name last stood for.
-func followName(ctx context.Context, o Options, tree, home string) error {
-	name, former, err := formerTarget(o, tree)
-	if err != nil || former == tree {
-		return err
+// remember notes that the copy's name stands for its directory under its prefix.
+func (c *Copy) remember() error {
+	firstUseOfDirectory := c.name == c.Tree && len(c.uses) == 0 // its label says as much
+	if c.uses[c.Prefix] == c.Tree || firstUseOfDirectory {
+		return nil
 	}
-	if formerHome := o.stateFor("copies", former); exists(formerHome) {
-		lock, err := Lock(ctx, filepath.Join(formerHome, "lock"), o.Patience)
+	c.uses[c.Prefix] = c.Tree
+	l := link{Target: control.Path(c.Tree)}
+	for _, prefix := range slices.Sorted(maps.Keys(c.uses)) {
+		l.Uses = append(l.Uses, linkUse{control.Path(prefix), control.Path(c.uses[prefix])})
+	}
+	return durable.WriteJSON(c.options.stateFor("links", c.name), l)
+}
+
+// Remembered reports whether the copy has a record, and its name is known to stand for it.
+func (c *Copy) Remembered() bool { return c.Recorded() && c.uses[c.Prefix] == c.Tree }
+
+// ErrTwoRecords says that a name has been pointed at a directory with an older record of its own.
+var ErrTwoRecords = fail.As(fail.ErrConflict, "two records")
+
+// Follow takes over the record of the directory that the copy's name last stood for. It is for a
+// publish, to which the new directory is the old one changed. A checkout would take all that the
+// new directory lacks for local edits.
+func (c *Copy) Follow(ctx context.Context) error {
+	former, used := c.uses[c.Prefix]
+	source := c.options.recordDir(former, c.Prefix)
+	if used && former != c.Tree && inUse(source) {
+		lock, err := Lock(ctx, filepath.Join(filepath.Dir(source), "lock"), c.options.Patience)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
-		if err := moveRecords(formerHome, home, tree); err != nil {
-			return err
+		if inUse(c.dir) && usedLater(source, c.dir) {
+			return fail.As(ErrTwoRecords, "nothing was published, because %q now leads to %q, a working copy that is older than %q, where it led before; "+
+				"to bring it up to date run checkout, or to make the repository equal to it give --sync --base N", c.options.Tree, c.Tree, former)
+		}
+		if !inUse(c.dir) && inUse(source) {
+			if err := c.takeRecord(source); err != nil {
+				return err
+			}
 		}
 	}
-	note := o.stateFor("links", name)
-	if err := durable.MkdirAll(filepath.Dir(note), 0o700); err != nil {
-		return err
+	if !inUse(c.dir) {
+		return nil
 	}
-	return durable.WriteJSON(note, link{control.Path(tree)})
-}
-
-// moveRecords moves every record to a tree that has none. A tree that is a
-// working copy already takes only those that are newer than its own for the same prefix.
-func moveRecords(from, to, tree string) error {
-	offered, err := usedPrefixes(from)
-	if err != nil {
-		return err
-	}
-	own, err := usedPrefixes(to)
-	if err != nil {
-		return err
-	}
-	for _, prefix := range offered {
-		source := filepath.Join(from, ShortHash(prefix))
-		destination := filepath.Join(to, ShortHash(prefix))
-		supersedes := slices.Contains(own, prefix) && usedLater(source, destination)
-		if len(own) > 0 && !supersedes {
-			continue
-		}
-		if err := moveRecord(source, destination, tree); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.remember()
 }
 
 // usedLater compares two records' folders, which change whenever their records do.
 func usedLater(a, b string) bool {
 	infoA, errA := os.Stat(a)
 	infoB, errB := os.Stat(b)
-	return errA == nil && errB == nil && infoA.ModTime().After(infoB.ModTime())
+	return errA == nil && errB == nil && !infoA.ModTime().Before(infoB.ModTime())
 }
 
-// moveRecord may be repeated after a crash: the rename comes last.
-func moveRecord(source, destination, tree string) error {
-	var l label
-	if err := durable.ReadJSON(filepath.Join(source, labelName), &l); err != nil {
+// takeRecord moves another directory's record here, in one step. That directory
+// keeps a label, and so its prefix.
+func (c *Copy) takeRecord(source string) error {
+	l, err := readLabel(source)
+	if err != nil {
 		return err
 	}
-	l.Tree = control.Path(tree)
-	if err := durable.WriteJSON(filepath.Join(source, labelName), l); err != nil {
+	if err := os.RemoveAll(c.dir); err != nil {
 		return err
 	}
-	// The record that is replaced goes in one step, since half of one is damage.
-	trash := filepath.Join(source, "trash")
-	if err := os.RemoveAll(trash); err != nil {
+	if err := os.Rename(source, c.dir); err != nil {
 		return err
 	}
-	if err := os.Rename(destination, trash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := errors.Join(durable.SyncDir(filepath.Dir(c.dir)), l.write(source)); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(trash); err != nil {
-		return err
-	}
-	if err := os.Rename(source, destination); err != nil {
-		return err
-	}
-	return errors.Join(durable.SyncDir(filepath.Dir(destination)), durable.SyncDir(filepath.Dir(source)))
+	l.Tree = control.Path(c.Tree)
+	return l.write(c.dir)
 }

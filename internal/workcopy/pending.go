@@ -27,13 +27,15 @@ const (
 )
 
 type pending struct {
-	Stage   stage  `json:"stage"`
-	Request string `json:"request,omitempty"` // when publishing
-	Base    *base  `json:"base,omitempty"`    // when recording a finished checkout
+	Stage     stage  `json:"stage"`
+	Request   string `json:"request,omitempty"`   // when publishing
+	Publisher string `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
+	Whole     bool   `json:"whole,omitempty"`     // the request is of a whole tree
+	Base      *base  `json:"base,omitempty"`      // when recording a finished checkout
 }
 
 // A Settler decides a request for good, and says whether it landed.
-type Settler func(ctx context.Context, request string) (landed bool, err error)
+type Settler func(ctx context.Context, request, publisher string) (landed bool, err error)
 
 // Resume finishes whatever an earlier run left pending.
 func (c *Copy) Resume(ctx context.Context, settle Settler) error {
@@ -54,23 +56,26 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 	case recording:
 		return c.finish(edits.all, p.Base)
 	}
-	switch landed, err := settle(ctx, p.Request); {
+	switch landed, err := settle(ctx, p.Request, p.Publisher); {
 	case errors.Is(err, control.ErrForgotten):
 		return c.finish(markUnknown(edits), nil)
 	case err != nil:
 		return err
 	case landed:
+		c.sentWhole = p.Whole
 		return c.Landed(edits)
 	}
 	return c.Abandon()
 }
 
 // Sending saves a request and its edits. It comes before the request is sent.
-func (c *Copy) Sending(ticket control.Ticket, edits *Edits) error {
-	if err := c.begin(ticket.Version); err != nil {
+// Partial says that they come from less than a whole tree.
+func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error {
+	if err := c.begin(ticket.Version, partial); err != nil {
 		return err
 	}
-	if err := c.save(pending{Stage: publishing, Request: ticket.ID}, edits); err != nil {
+	c.sentWhole = !partial
+	if err := c.save(pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial}, edits); err != nil {
 		return err
 	}
 	c.startDraft(edits.edits.Load())
@@ -79,6 +84,14 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits) error {
 
 // Landed enters the edits of the saved request in the record.
 func (c *Copy) Landed(edits *Edits) error {
+	l, err := readLabel(c.dir)
+	if err == nil && l.Partial && c.sentWhole {
+		l.Partial = false
+		err = l.write(c.dir)
+	}
+	if err != nil {
+		return err
+	}
 	if c.draft == nil {
 		return c.finish(edits.all, nil)
 	}
@@ -132,12 +145,14 @@ func (c *Copy) recordEdits(edits *Edits, newBase *base) error {
 	return c.finish(edits.all, newBase)
 }
 
-// markUnknown is for a request so old that the origin no longer knows whether it landed. It
-// records each changed path with content that no version has. The next publish then sends the
+// unknownFile has content that no version has.
+var unknownFile = manifest.Entry{Kind: manifest.File, Size: 1, Sum: object.ID{1}}
+
+// markUnknown is for a request of which the origin can't say whether it landed. It
+// records each changed path as an unknown file. The next publish then sends the
 // path again, which succeeds where the origin already agrees with the disk, and is a conflict
 // anywhere else.
 func markUnknown(edits *Edits) iter.Seq2[Edit, error] {
-	unknown := manifest.Entry{Kind: manifest.File, Size: 1, Sum: object.ID{1}}
 	return func(yield func(Edit, error) bool) {
 		for e, err := range edits.all {
 			switch {
@@ -147,7 +162,7 @@ func markUnknown(edits *Edits) iter.Seq2[Edit, error] {
 				e.seen = fingerprint{}
 			default:
 				e.Old = manifest.Entry{}
-				e.New = unknown
+				e.New = unknownFile
 				e.seen = fingerprint{}
 			}
 			if !yield(e, err) {

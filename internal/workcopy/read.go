@@ -60,6 +60,9 @@ func (h fileHasher) readOnce(ctx context.Context, dir *folder, file fileState) (
 		return fileState{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
 	}
 	defer unix.Close(fd)
+	if dir.fileSystem.cleanPages(fd) != nil {
+		settled = fingerprint{}
+	}
 	content := io.LimitReader(fileReader{ctx, dir, file.Name, fd, h.progress}, int64(file.Size))
 	e, err := h.build(manifest.Join(dir.path, file.Name), content, h.sink)
 	if err != nil {

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,9 +14,10 @@ import (
 // reconcile decides a checkout. It takes the incoming changes paired with the
 // local edits, both from the record, and emits steps from the disk's entry to
 // the wanted one. A step whose two entries are the same is only to be recorded.
-func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit) error) error {
+func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(Edit) error) error {
 	var (
-		blocked     conflicts
+		blocked, ignoredInTheWay, strays conflicts
+
 		obstacle    string // the last local file or symlink to be kept
 		replacedDir string // the last directory that a file or symlink is to replace
 	)
@@ -24,22 +26,24 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 		if err != nil {
 			return err
 		}
-		incoming := pair.left
-		local := pair.right
-		var step Edit
-		switch {
-		case local == nil:
-			step = *incoming
-		case incoming == nil:
-			step = Edit{manifest.Change{Path: local.Path, Old: local.New, New: local.Old}, local.seen}
-		default:
-			step = Edit{manifest.Change{Path: local.Path, Old: local.New, New: incoming.New}, local.seen}
+		incoming := pair.left != nil
+		step := stepOf(pair)
+		if step.removes() && p.ignored.covers(step.Path) {
+			if beneath(step.Path, replacedDir) {
+				ignoredInTheWay.addOutermost(step.Path)
+			}
+			if !incoming {
+				continue
+			}
+			step = Edit{Change: manifest.Change{Path: step.Path}} // only the record loses it
 		}
 
-		edited := local != nil && !local.fingerprintOnly() && !step.Old.Same(step.New)
-		if edited && !withinAny(step.Path, discard) {
-			if incoming != nil || (step.Old.Kind != manifest.Absent && beneath(step.Path, replacedDir)) {
+		edited := pair.right.changes() && !step.Old.Same(step.New)
+		if edited && !p.discards(step) {
+			if incoming || (step.Old.Kind != manifest.Absent && beneath(step.Path, replacedDir)) {
 				blocked.add(step.Path)
+			} else if p.adopting {
+				strays.addOutermost(step.Path)
 			}
 			if isLeaf(step.Old) {
 				obstacle = step.Path
@@ -56,22 +60,56 @@ func reconcile(pairs iter.Seq2[pairing, error], discard []string, emit func(Edit
 			return err
 		}
 	}
-	return blocked.err(inTheWay)
+	return errors.Join(
+		blocked.err(inTheWay),
+		ignoredInTheWay.err("these ignored paths are in the way, and are never discarded; move them aside"),
+		strays.err("the version lacks these paths, and no record says whether they are new or have been deleted since; move them aside, or give --discard PATH"),
+	)
 }
 
-// refuseToRemoveFiles refuses steps that would take a file or symlink off the disk,
-// other than those to discard.
-func refuseToRemoveFiles(steps iter.Seq2[Edit, error], discard []string) error {
-	var survivors conflicts
+// stepOf returns what would make the disk agree with the version at a path.
+func stepOf(pair pairing) Edit {
+	incoming := pair.left
+	local := pair.right
+	switch {
+	case local == nil:
+		return *incoming
+	case incoming == nil:
+		return Edit{manifest.Change{Path: local.Path, Old: local.New, New: local.Old}, local.seen}
+	}
+	return Edit{manifest.Change{Path: local.Path, Old: local.New, New: incoming.New}, local.seen}
+}
+
+func (e Edit) removes() bool { return e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent }
+
+// discards reports whether a local edit is to be thrown away. An ignored file's edit has no other
+// copy, and an ignore file's may be all that protects one, so those go only if they are named.
+func (p *planner) discards(step Edit) bool {
+	protected := p.ignored.covers(step.Path) || p.ignored.neededFiles[step.Path]
+	if !protected || step.Old.Kind == manifest.Absent {
+		return withinAny(step.Path, p.discard)
+	}
+	return slices.ContainsFunc(p.discard, func(named string) bool {
+		return named == step.Path || (manifest.Within(step.Path, named) && p.ignored.covers(named))
+	})
+}
+
+// refuseDifferences refuses steps that would change the disk, other than those to discard.
+func refuseDifferences(steps iter.Seq2[Edit, error], discard []string) error {
+	var differing conflicts
 	for step, err := range steps {
 		if err != nil {
 			return err
 		}
-		if isLeaf(step.Old) && !step.Old.Same(step.New) && !withinAny(step.Path, discard) {
-			survivors.add(step.Path)
+		// A folder that the version has is made on the way to what is discarded in it.
+		onTheWay := step.New.Kind == manifest.Dir && step.Old.Kind == manifest.Absent &&
+			slices.ContainsFunc(discard, func(named string) bool { return manifest.Within(named, step.Path) })
+		if !step.Old.Same(step.New) && !withinAny(step.Path, discard) && !onTheWay {
+			differing.add(step.Path)
 		}
 	}
-	return survivors.err(`the origin has been recovered, and this may be the only copy of these files; publish the tree again with --base, or give --discard PATH`)
+	return differing.err("the origin has been recovered, and may have lost what this tree has at these paths; " +
+		"to restore that publish the tree with --base N, and --sync for its deletions, or to take the origin's give --discard PATH")
 }
 
 func withinAny(path string, dirs []string) bool {
@@ -100,6 +138,13 @@ func (c *conflicts) add(path string) {
 	c.total++
 	if c.total <= maxListed {
 		fmt.Fprintf(&c.text, "\n  %q", path)
+	}
+}
+
+// addOutermost lets a directory stand for what it holds.
+func (c *conflicts) addOutermost(path string) {
+	if c.total == 0 || !manifest.Within(path, c.last) {
+		c.add(path)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestAFullDiskFailsTheUpdateAndTheNextRunFinishesIt(t *testing.T) {
 			write(t, "b")
 			edits, err := scan(t, c, Scan{})
 			check(t, err)
-			check(t, c.Sending(control.Ticket{ID: "id", Version: 1}, edits))
+			check(t, c.Sending(control.Ticket{ID: "id", Version: 1}, edits, false))
 
 			recordFS = errorfs.Wrap(recordFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpCreate && strings.Contains(filepath.Base(op.Path), file) {
@@ -42,7 +42,7 @@ func TestAFullDiskFailsTheUpdateAndTheNextRunFinishesIt(t *testing.T) {
 				t.Fatalf("got %v, want a full disk", err)
 			}
 			recordFS = restarted{vfs.Default}
-			check(t, c.Resume(t.Context(), func(context.Context, string) (bool, error) { return true, nil }))
+			check(t, c.Resume(t.Context(), func(context.Context, string, string) (bool, error) { return true, nil }))
 			commit(t, c, nil)
 		})
 	}

@@ -68,6 +68,9 @@ type Scan struct {
 
 	// obstacles has a non-directory above one of Only's paths scanned too.
 	obstacles bool
+	// wanted makes this a checkout's scan. That compares the excluded paths which are recorded
+	// or in this set, and adds the others as they stand, unread.
+	wanted map[string]bool
 }
 
 // Unrecorded scans a tree that has no record, so that everything in it is new.
@@ -80,7 +83,7 @@ func (c *Copy) Scan(ctx context.Context, s Scan) error {
 		return err
 	}
 	defer rec.close()
-	return s.run(ctx, c.tree, rec)
+	return s.run(ctx, c.Tree, rec)
 }
 
 // A workerPool is the workers of one scan. They take the tree in no order, so that
@@ -235,7 +238,7 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 }
 
 func (w *worker) visitName(dir *folder, old *pageEntry, beneath page) error {
-	now, skip, err := dir.examine(&old.fileState)
+	now, skip, err := w.examine(dir, &old.fileState)
 	if skip || err != nil {
 		return err
 	}
@@ -248,7 +251,16 @@ func (w *worker) visit(dir *folder, old, now fileState) error {
 }
 
 func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted bool) (err error) {
+	recorded := old.Kind == manifest.Dir
+	name := now.Name
+	var gone *folder
+	if recorded && now.Kind != manifest.Dir {
+		if gone, err = w.enterGone(dir, now); err != nil {
+			return err
+		}
+	}
 	switch {
+	case gone != nil && gone.stays():
 	case now.Kind != manifest.File:
 		err = w.addEdit(dir, old, now)
 	case now.Size < largeFile:
@@ -256,8 +268,6 @@ func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted 
 	default:
 		err = w.submitFile(dir, old, now)
 	}
-	recorded := old.Kind == manifest.Dir
-	name := now.Name
 	switch {
 	case err != nil:
 	case now.Kind == manifest.Dir:
@@ -276,7 +286,7 @@ func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted 
 			return w.scanFolder(sub, beneath, omitted)
 		})
 	case recorded:
-		return w.scanFolder(dir.missing(name), beneath, omitted)
+		return w.scanFolder(gone, beneath, omitted)
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 	if steps.Empty() {
 		return nil
 	}
-	root, err := openRoot(c.tree)
+	root, err := openRoot(c.Tree)
 	if err != nil {
 		return err
 	}
@@ -50,13 +50,13 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 		}
 	}
 	var newest fingerprint
-	err = v.Download(ctx, c.tree, items, session.Hooks{
+	err = v.Download(ctx, c.Tree, items, session.Hooks{
 		Before: func(item manifest.Item, dirfd int, name string) error {
 			step := Edit{Change: manifest.Change{Path: item.Path}}
 			if stored, ok := replacing.LoadAndDelete(item.Path); ok {
 				step = stored.(Edit)
 			}
-			return checkUnedited(ctx, &folder{root: c.tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
+			return checkUnedited(ctx, &folder{root: c.Tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
 		},
 		Done: func(item manifest.Item, st *unix.Stat_t) error {
 			result := Edit{Change: manifest.Change{Path: item.Path, New: item.Entry}}
@@ -114,7 +114,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer rec.close()
-	root, err := openRoot(c.tree)
+	root, err := openRoot(c.Tree)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,143 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// Overlay publishes every file of a tree over the request's base, whatever a record
+// says. Of the paths given, if any, those that the tree lacks are deleted. A tree that is a
+// working copy takes its turn, and its record takes what was published.
+func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[string, error]) error {
+	only, err := p.collect(paths)
+	if err != nil {
+		return err
+	}
+	if only != nil {
+		defer only.Close()
+	}
+	receipts, err := p.newReceiptOutbox()
+	if err != nil {
+		return err
+	}
+	defer receipts.unlock()
+	o := &overlay{receiptOutbox: receipts}
+	place, err := workcopy.Locate(p.copyAt(tree))
+	if err != nil {
+		return err
+	}
+	if place.Known {
+		wc, err := workcopy.Open(ctx, p.copyAt(tree))
+		if err != nil {
+			return err
+		}
+		defer wc.Close()
+		if err := wc.Follow(ctx); err != nil && !errors.Is(err, workcopy.ErrTwoRecords) { // its own will do
+			return err
+		}
+		if _, err := p.resume(ctx, wc); err != nil {
+			return err
+		}
+		if wc.Recorded() {
+			o.copy = &copyOutbox{Copy: wc, listed: only != nil}
+		}
+		place = wc.Place
+	}
+	p.Prefix = &place.Prefix
+	o.tree = treeSource{name: tree, dir: place.Tree, only: only}
+	defer o.dropRecordEdits()
+	return p.runSync(ctx, o.read, o)
+}
+
+// An overlay is both the source and the outbox of [Publisher.Overlay].
+type overlay struct {
+	*receiptOutbox
+	tree treeSource
+	// These are nil for a tree with no record.
+	copy        *copyOutbox
+	recordEdits *workcopy.Edits
+}
+
+func (o *overlay) read(ctx context.Context, in input) error {
+	err := o.scanAndCheck(ctx, o.tree, in, func(scan workcopy.Scan) error {
+		scan.Unknown = func(path string) error { return deleteUnknown(o.tree, path, scan.Into) }
+		return scan.Unrecorded(ctx, o.tree.dir)
+	})
+	if err != nil {
+		return err
+	}
+	filter := workcopy.Filter(o.tree.dir, o.Exclude)
+	if o.copy != nil {
+		if err := o.refuseRollback(ctx, in); err != nil {
+			return err
+		}
+		o.dropRecordEdits()
+		o.recordEdits, err = o.copy.AfterOverlay(in.edits, func(path string, isDir bool) (bool, error) {
+			if !o.Request.Sync {
+				return o.deletes(path), nil
+			}
+			excluded, err := filter.Excludes(path, isDir)
+			return !excluded, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return o.completeSync(ctx, in, filter)
+}
+
+func (o *overlay) deletes(path string) bool {
+	return slices.ContainsFunc(o.Delete, func(deleted string) bool { return manifest.Within(path, deleted) })
+}
+
+// refuseRollback is for a working copy that is given a base so as to delete a
+// path. Its other files would go over whatever others have published.
+func (o *overlay) refuseRollback(ctx context.Context, in input) error {
+	if len(o.Delete) == 0 || o.tree.only != nil {
+		return nil
+	}
+	ticket, err := in.ticket()
+	if err != nil {
+		return err
+	}
+	if repeated, err := o.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+		return err
+	}
+	drift, err := o.drift(ctx, o.copy.Copy, ticket.Version)
+	if err != nil {
+		return err
+	}
+	defer drift.Close()
+	return workcopy.Refuse(drift.Shared(in.edits), func(c manifest.Change) bool { return !o.deletes(c.Path) },
+		"nothing was published, because --base publishes every file of this working copy, which would undo other people's changes to these paths; "+
+			"to delete and do no more, leave the tree out and give --prefix")
+}
+
+func (o *overlay) save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+	earlier, err := o.receiptOutbox.save(ctx, ticket, edits)
+	if earlier != nil || err != nil || o.copy == nil {
+		return earlier, err
+	}
+	return o.copy.save(ctx, ticket, o.recordEdits)
+}
+
+func (o *overlay) remove(edits *workcopy.Edits, applied bool) error {
+	err := o.receiptOutbox.remove(edits, applied)
+	if o.copy == nil {
+		return err
+	}
+	return errors.Join(err, o.copy.remove(o.recordEdits, applied))
+}
+
+func (o *overlay) dropRecordEdits() {
+	if o.recordEdits != nil {
+		o.recordEdits.Close()
+		o.recordEdits = nil
+	}
+}

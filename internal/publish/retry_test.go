@@ -1,0 +1,150 @@
+package publish
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+func overwriting(p *Publisher) { p.Request.Overwrite = true }
+
+func named(id string) option { return func(p *Publisher) { p.Request.Name = id } }
+
+// syncing makes the root equal to the source, but for the folder contrib.
+func syncing(t *testing.T, base uint64) option {
+	rules, err := pathlist.NewRules([]string{"/contrib"})
+	check(t, err)
+	return func(p *Publisher) {
+		p.Request.Sync, p.Request.Base, p.Request.AllowMassDelete, p.Exclude = true, base, true, rules
+	}
+}
+
+// mustTar publishes members over whatever is there.
+func (u *user) mustTar(members ...string) uint64 {
+	u.t.Helper()
+	outcome, err := u.tar(makeTar(u.t, members...), overwriting)
+	check(u.t, err)
+	return outcome.Version
+}
+
+func wantUnknown(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, fail.ErrUnknownOutcome) {
+		t.Fatalf("got %v, want an unknown outcome", err)
+	}
+}
+
+func TestARetrySucceedsOnlyWhileTheHeadHasItsChanges(t *testing.T) {
+	t.Parallel()
+	for name, send := range map[string]func(*user, ...option) (control.Outcome, error){
+		"tar": func(u *user, o ...option) (control.Outcome, error) {
+			return u.tar(makeTar(u.t, "f=1"), append(o, overwriting)...)
+		},
+		"revert": func(u *user, o ...option) (control.Outcome, error) { return u.revert(2, append(o, overwriting)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			u, other := r.user(t), r.user(t)
+			other.mustTar("f=1")
+			other.mustTar("f=2")
+			_, err := send(u, failing(loseReply))
+			wantUnknown(t, err)
+			other.mustTar("unrelated=")
+			if got, err := send(u); err != nil || got.Version != 3 {
+				t.Fatalf("the retry gave version %d, %v", got.Version, err)
+			}
+
+			other.mustTar("f=2")
+			_, err = send(u, failing(loseReply))
+			wantUnknown(t, err)
+			other.mustTar("f=2")
+			for range 2 {
+				if _, err := send(u); err == nil || u.head()["f"] != file("2") {
+					t.Fatalf("got %v, and the head holds %q", err, u.head())
+				}
+			}
+			// An id says that it is meant anew, and ends the doubt.
+			for _, options := range [][]option{{named("again")}, nil} {
+				if _, err := send(u, options...); err != nil || u.head()["f"] != file("1") {
+					t.Fatalf("got %v, and the head holds %q", err, u.head())
+				}
+				other.mustTar("f=2")
+			}
+		})
+	}
+}
+
+func TestASyncIsKnownAgainThoughExcludedPathsHaveChanged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	archive := makeTar(t, "bad=")
+	_, err := u.tar(archive, syncing(t, other.mustTar("contrib/x=1")), failing(loseReply))
+	wantUnknown(t, err)
+	_, err = other.revert(2)
+	check(t, err)
+	if _, err := u.tar(archive, syncing(t, other.mustTar("contrib/x=2"))); err == nil || u.head()["bad"] != "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestARetryWithAnotherKeyDoesNotLandAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	r := &rig{c.Repo, c.Client(c.AdminKey)}
+	newKey := c.Client(c.Grant(credential.Publisher, "new"))
+	for name, send := range map[string]func(*user, ...option) (control.Outcome, error){
+		"tree": func(u *user, o ...option) (control.Outcome, error) { return u.publish(nil, o...) },
+		"tar":  func(u *user, o ...option) (control.Outcome, error) { return u.tar(makeTar(u.t, "bad=1"), o...) },
+	} {
+		u, other := r.user(t), r.user(t)
+		u.write("bad", "1")
+		before := other.mustTar(name + "=")
+		_, err := send(u, failing(loseReply))
+		wantUnknown(t, err)
+		_, err = other.revert(before + 1)
+		check(t, err)
+		if _, err := send(u, func(p *Publisher) { p.Origin = newKey }); err == nil || u.head()["bad"] != "" {
+			t.Errorf("%s: got %v, and the head holds %q", name, err, u.head())
+		}
+	}
+}
+
+func TestRevertingTheHeadAgainDoesNotUndoTheRevert(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("good=")
+	_, err := u.revert(u.mustTar("bad="), failing(loseReply))
+	wantUnknown(t, err)
+	if _, err := u.revert(3); err == nil || !strings.Contains(err.Error(), "itself the revert") || u.head()["bad"] != "" {
+		t.Fatalf("got %v, and the head holds %q", err, u.head())
+	}
+	if _, err := u.revert(3, named("meant")); err != nil || u.head()["bad"] == "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+// preceded lets another publish land just before a publisher's first request.
+func preceded(overtake func()) option {
+	return func(p *Publisher) { p.Origin = &overtaken{Origin: p.Origin, requests: 1, overtake: overtake} }
+}
+
+func TestAnOverwritingSyncKeepsWhatLandsInAnExcludedFolder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	base := other.mustTar("a=1", "contrib/x=1")
+	_, err := u.tar(makeTar(t, "a=mine"), syncing(t, base), overwriting,
+		preceded(func() { other.mustTar("a=theirs", "contrib/x=2", "contrib/y=2") }))
+	want := tree{"a": file("mine"), "contrib": dir, "contrib/x": file("2"), "contrib/y": file("2")}
+	if err != nil || !maps.Equal(u.head(), want) {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}

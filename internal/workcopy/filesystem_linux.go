@@ -1,0 +1,29 @@
+package workcopy
+
+import "golang.org/x/sys/unix"
+
+// syncFileSystem makes every write to fd's file system durable, at a fraction
+// of the cost of syncing each file.
+func syncFileSystem(fd int) error { return unix.Syncfs(fd) }
+
+// A fileSystem is the kind of one, as statfs numbers it.
+type fileSystem uint32
+
+func fileSystemOf(fd int) fileSystem {
+	var st unix.Statfs_t
+	_ = unix.Fstatfs(fd, &st) // zero is a kind like any other
+	return fileSystem(st.Type)
+}
+
+// tracksWrites is false where pages are never written back. The kernel then has no
+// reason to notice a write through a mapping.
+func (fs fileSystem) tracksWrites() bool { return fs != unix.TMPFS_MAGIC && fs != unix.RAMFS_MAGIC }
+
+// cleanPages starts writing back a file's dirty pages. A write through a mapping moves the change
+// time only if it finds its page clean, so from here on the first one does.
+func (fs fileSystem) cleanPages(fd int) error {
+	if fs == unix.OVERLAYFS_SUPER_MAGIC { // the pages are those of another file, which only this call reaches
+		return unix.Fdatasync(fd)
+	}
+	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+}

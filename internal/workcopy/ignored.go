@@ -1,0 +1,106 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// ignoredFiles are the ignored paths that a checkout would otherwise remove or replace. A path
+// counts if the ignore files on disk name it, or the version's, or if an interrupted checkout
+// spared it, since that may have changed the ignore files already.
+type ignoredFiles struct {
+	paths map[string]bool // each stands for all beneath it
+	// neededFiles are the ignore files above a path that only the disk's rules name.
+	neededFiles map[string]bool
+}
+
+func (f ignoredFiles) covers(p string) bool {
+	for ; p != "." && len(f.paths) > 0; p = path.Dir(p) {
+		if f.paths[p] {
+			return true
+		}
+	}
+	return false
+}
+
+// findIgnored looks at every step that would take something off the disk.
+func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, error]) error {
+	p.ignored = ignoredFiles{paths: map[string]bool{}, neededFiles: map[string]bool{}}
+	var earlier []control.Path
+	if err := durable.ReadJSON(p.file(sparedName), &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	onDisk := Filter(p.Tree, pathlist.DefaultRules())
+	inVersion := p.versionFilter(ctx)
+	for pair, err := range pairs {
+		if err != nil {
+			return err
+		}
+		step := stepOf(pair)
+		if step.Old.Kind == manifest.Absent || step.Old.Same(step.New) {
+			continue
+		}
+		isDir := step.Old.Kind == manifest.Dir
+		byDisk, diskErr := onDisk.Outermost(step.Path, isDir)
+		byVersion, versionErr := inVersion.Outermost(step.Path, isDir)
+		if err := errors.Join(diskErr, versionErr); err != nil {
+			return err
+		}
+		for _, outermost := range []string{byDisk, byVersion} {
+			if outermost != "" {
+				p.ignored.paths[outermost] = true
+			}
+		}
+		for dir := byDisk; byVersion == "" && dir != "" && dir != "."; {
+			dir = path.Dir(dir)
+			p.ignored.neededFiles[path.Join(dir, pathlist.IgnoreFile)] = true
+		}
+	}
+	for _, spared := range earlier {
+		p.ignored.paths[string(spared)] = true
+	}
+	return nil
+}
+
+// versionFilter returns what the version's own ignore files leave out.
+func (p *planner) versionFilter(ctx context.Context) *pathlist.Filter {
+	tree := manifest.Tree{Nodes: p.version.Tree().Nodes, Root: p.top}
+	return &pathlist.Filter{Rules: pathlist.DefaultRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
+		name := manifest.Join(dir, pathlist.IgnoreFile)
+		e, err := tree.Find(ctx, name)
+		if err != nil || e.Kind != manifest.File {
+			return rules, err
+		}
+		file := p.version.Open(ctx, manifest.Item{Path: manifest.Join(p.Prefix, name), Entry: e})
+		defer file.Close()
+		inside, err := rules.With(dir, io.NewSectionReader(file, 0, int64(e.Size)))
+		if errors.Is(err, fail.ErrUsage) || errors.Is(err, fail.ErrTakenDown) { // nobody can be obeying it
+			return rules, nil
+		}
+		return inside, err
+	}}
+}
+
+// saveSpared keeps the ignored paths for a run that resumes this one.
+func (p *planner) saveSpared() error {
+	if len(p.ignored.paths) == 0 {
+		return nil
+	}
+	var spared []control.Path
+	for _, name := range slices.Sorted(maps.Keys(p.ignored.paths)) {
+		spared = append(spared, control.Path(name))
+	}
+	return durable.WriteJSON(p.file(sparedName), spared)
+}
