@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -25,22 +24,35 @@ type Doubt struct {
 	KeySeq  uint64   `json:"key_seq"` // the leader's newest key list
 	Absent  []string `json:"absent"`  // the URLs of those members
 	Mirrors []string `json:"mirrors,omitempty"`
+	// Recent says that every member was in touch seconds ago.
+	Recent bool `json:"recent,omitempty"`
 }
 
-// askTimeout is how long servers have to tell of a recovery. Only a silent one
-// costs that much.
-const askTimeout = 500 * time.Millisecond
+// How long servers have to tell of a recovery. Only a silent one costs that much.
+const (
+	// askTimeout is what a leader gets for its first reply. So a recovered origin
+	// is heard over any link on which a publish would reach it at the first try.
+	askTimeout = firstReplyTimeout
+	// recentAskTimeout keeps the wait from adding to that for an election.
+	recentAskTimeout = 500 * time.Millisecond
+)
 
 // Ask returns the newest key list that the servers have and the leader lacks, or
 // nil. The chain supplies the root key.
 func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	timeout := askTimeout
+	if d.Recent {
+		timeout = recentAskTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	client := wire.Guard{Origins: d.Absent, Trusted: d.Absent}.Client()
+	defer client.CloseIdleConnections()
 	urls := slices.Concat(d.Absent, d.Mirrors)
 	notes := make([][]byte, len(urls))
 	var asking sync.WaitGroup
 	for i, url := range urls {
-		asking.Go(func() { notes[i] = wire.NewClient(url, http.DefaultClient).LastKeyList(ctx, chain, d.KeySeq) })
+		asking.Go(func() { notes[i] = wire.NewClient(url, client).LastKeyList(ctx, chain, d.KeySeq) })
 	}
 	asking.Wait()
 

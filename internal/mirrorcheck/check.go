@@ -45,7 +45,7 @@ type Checker struct {
 func (c Checker) Check(ctx context.Context, check fleet.Check) fleet.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	client := newClient(systemNetwork(), c.Origins())
+	client := wire.Guard{Origins: c.Origins()}.Client()
 	defer client.CloseIdleConnections()
 
 	outcome, err := c.check(ctx, client, check)
@@ -53,7 +53,7 @@ func (c Checker) Check(ctx context.Context, check fleet.Check) fleet.Outcome {
 		err = fmt.Errorf("%s gave no answer within %v", check.URL, timeout)
 	}
 	if err != nil {
-		return fleet.Outcome{Failure: err.Error(), WrongBytes: errors.Is(err, errWrongBytes), BadAddress: errors.Is(err, errBadAddress)}
+		return fleet.Outcome{Failure: err.Error(), WrongBytes: errors.Is(err, errWrongBytes), BadAddress: errors.Is(err, wire.ErrBadAddress)}
 	}
 	return outcome
 }

@@ -34,6 +34,8 @@ const (
 	askOtherwise   = 10 * time.Second
 	// mirrorsAsked is how many are picked for each round.
 	mirrorsAsked = 3
+	// recentAbsence is how long an absence counts as [control.Doubt.Recent]. It covers an election.
+	recentAbsence = 3 * time.Second
 )
 
 // A fence holds the key list of the latest recovery that a node has heard of.
@@ -43,6 +45,8 @@ type fence struct {
 
 	saving sync.Mutex
 	latest atomic.Pointer[recoveryProof]
+	// allInTouch is when no member was last seen to be absent, or nil.
+	allInTouch atomic.Pointer[time.Time]
 }
 
 type recoveryProof struct {
@@ -109,6 +113,9 @@ func (f *fence) watch(ctx context.Context) {
 	warn := warnOnce(f.replica.log, "this node has stopped working")
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
+		if !f.missesMember() {
+			f.allInTouch.Store(new(time.Now()))
+		}
 		if f.check() == nil && (f.missesMember() || time.Since(asked) >= askOtherwise) {
 			asked = time.Now()
 			f.askAround(ctx)
@@ -125,9 +132,11 @@ func (f *fence) askAround(ctx context.Context) {
 	defer cancel()
 	origins, mirrors := f.serversToAsk()
 	chain := f.replica.keys()
+	client := f.replica.peers.Public(f.memberURLs())
+	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
 	for _, url := range slices.Concat(origins, mirrors) {
-		asking.Go(func() { f.observe(wire.NewClient(url, f.replica.peers.Public).LastKeyList(ctx, chain, chain.Seq())) })
+		asking.Go(func() { f.observe(wire.NewClient(url, client).LastKeyList(ctx, chain, chain.Seq())) })
 	}
 	asking.Wait()
 }
@@ -159,6 +168,13 @@ func (f *fence) serversToAsk() (origins, mirrors []string) {
 	return origins, mirrors
 }
 
+func (f *fence) memberURLs() (urls []string) {
+	for _, m := range f.members.Status().Members {
+		urls = append(urls, "http://"+peer.ToPublic(m.Member).Address)
+	}
+	return urls
+}
+
 func (f *fence) missesMember() bool {
 	for _, m := range f.members.Status().Members {
 		if !m.Reachable {
@@ -175,5 +191,7 @@ func (f *fence) doubt() *control.Doubt {
 	if len(origins) == 0 {
 		return nil
 	}
-	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors}
+	last := f.allInTouch.Load()
+	recent := last != nil && time.Since(*last) < recentAbsence
+	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Recent: recent}
 }

@@ -53,8 +53,6 @@ type Clients struct {
 	// Transport and HTTP reach the other nodes' TLS ports, with this node's credential.
 	Transport *http.Transport
 	HTTP      *http.Client
-	// Public reaches the public port of any server. It keeps no connections, as few are asked twice.
-	Public *http.Client
 	// Pool fetches objects from all the other nodes, the leader first.
 	Pool *fetch.Pool
 
@@ -80,11 +78,16 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 	return &Clients{
 		Transport: transport,
 		HTTP:      &http.Client{Transport: transport},
-		Public:    &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
 		Pool:      fetch.NewPool(fetch.PoolOptions{Logger: log}),
 		self:      self,
 		control:   map[string]*control.Client{},
 	}
+}
+
+// Public returns a new client for the public port of any server, mirrors included.
+// The caller closes its idle connections.
+func (c *Clients) Public(origins []string) *http.Client {
+	return wire.Guard{Origins: origins, Dial: c.Transport.DialContext}.Client()
 }
 
 // Prefer makes these members the first that Pool asks, even if they have failed before.

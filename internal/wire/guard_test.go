@@ -1,4 +1,4 @@
-package mirrorcheck
+package wire
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -52,7 +51,7 @@ func TestAMirrorsAddressIsNoNarrowerThanTheOrigins(t *testing.T) {
 		"127.0.0.1": loopback, "localhost": loopback, "itself.test": private, "private.test": private, "public.test": public, "unknown.test": public,
 	} {
 		var dialed []string
-		client := newClient(pretend(t, http.NotFoundHandler(), &dialed), []string{"http://" + origin + ":8000"})
+		client := Guard{Origins: []string{"http://" + origin + ":8000"}}.clientOn(pretend(t, http.NotFoundHandler(), &dialed))
 		for s, hosts := range hosts {
 			for _, host := range hosts {
 				dialed = nil
@@ -71,7 +70,7 @@ func TestAMirrorsAddressIsNoNarrowerThanTheOrigins(t *testing.T) {
 func TestARedirectIsHeldToTheSameRule(t *testing.T) {
 	var dialed []string
 	redirect := http.RedirectHandler("http://private.test/", http.StatusFound)
-	response, err := newClient(pretend(t, redirect, &dialed), []string{"http://192.0.2.9"}).Get("http://public.test/")
+	response, err := Guard{Origins: []string{"http://192.0.2.9"}}.clientOn(pretend(t, redirect, &dialed)).Get("http://public.test/")
 	if err == nil {
 		response.Body.Close()
 	}
@@ -80,13 +79,15 @@ func TestARedirectIsHeldToTheSameRule(t *testing.T) {
 	}
 }
 
-func TestABadAddressIsToldFromOtherFailures(t *testing.T) {
+func TestATrustedHostIsReachedButNotWhereItRedirects(t *testing.T) {
 	var dialed []string
-	client := newClient(pretend(t, http.NotFoundHandler(), &dialed), []string{"http://192.0.2.9"})
-	for url, bad := range map[string]bool{"http://private.test": true, "http://public.test": false} {
-		_, err := Checker{}.check(t.Context(), client, fleet.Check{URL: url, Version: 1})
-		if err == nil || errors.Is(err, errBadAddress) != bad {
-			t.Errorf("%s gave %v", url, err)
-		}
+	guard := Guard{Origins: []string{"http://192.0.2.9"}, Trusted: []string{"http://127.0.0.1:81/prefix"}}
+	redirect := http.RedirectHandler("http://127.0.0.1:82/", http.StatusFound)
+	response, err := guard.clientOn(pretend(t, redirect, &dialed)).Get("http://127.0.0.1:81/")
+	if err == nil {
+		response.Body.Close()
+	}
+	if !errors.Is(err, ErrBadAddress) || len(dialed) != 1 {
+		t.Errorf("got %v after dialling %v", err, dialed)
 	}
 }

@@ -1,4 +1,4 @@
-package mirrorcheck
+package wire
 
 import (
 	"context"
@@ -8,13 +8,15 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 )
 
 // connectTimeout leaves time to try a host's other addresses.
 const connectTimeout = 7 * time.Second
 
-var errBadAddress = errors.New("which others can't reach")
+// ErrBadAddress is an address that a [Guard] refused.
+var ErrBadAddress = errors.New("which others can't reach")
 
 // A scope is who can reach an address. A mirror's may be no narrower than the
 // origin's: others would take it for a host of their own, and send requests there.
@@ -53,27 +55,65 @@ func scopeOf(address netip.Addr) scope {
 	return public
 }
 
-// network is how the checker finds and reaches hosts.
+// A Guard makes the HTTP client for addresses that a mirror chose, in the signed list or
+// by a redirect. It connects only within the origin's scope, whatever names resolve to,
+// and bounds a reply's headers. It uses no proxy, which would do the resolving itself.
+type Guard struct {
+	// Origins are the origin nodes' URLs. Where they are decides which addresses are allowed.
+	Origins []string
+	// Trusted are URLs that the user chose. Their hosts are reached as by any client,
+	// but a redirect to another is held to the rule.
+	Trusted []string
+	// Dial is the default transport's if nil.
+	Dial dialFunc
+}
+
+// Client returns a new client, whose idle connections the caller closes.
+func (g Guard) Client() *http.Client {
+	n := network{net.DefaultResolver.LookupNetIP, g.Dial}
+	if g.Dial == nil {
+		n.dial = http.DefaultTransport.(*http.Transport).DialContext
+	}
+	return g.clientOn(n)
+}
+
+func (g Guard) clientOn(n network) *http.Client {
+	direct := &http.Transport{DialContext: n.dial, MaxResponseHeaderBytes: 32 << 10, MaxIdleConnsPerHost: 16}
+	t := &guardedTransport{guarded: direct.Clone(), plain: direct}
+	t.guarded.DisableCompression = true
+	t.plain.Proxy = http.ProxyFromEnvironment
+	t.guarded.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return n.dialWithin(ctx, g.Origins, address)
+	}
+	for _, trusted := range g.Trusted {
+		if parsed, err := url.Parse(trusted); err == nil {
+			t.trusted = append(t.trusted, parsed.Host)
+		}
+	}
+	return &http.Client{Transport: t}
+}
+
+type guardedTransport struct {
+	guarded, plain *http.Transport
+	trusted        []string // the hosts, with any port, that plain is for
+}
+
+func (t *guardedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if slices.Contains(t.trusted, r.URL.Host) {
+		return t.plain.RoundTrip(r)
+	}
+	return t.guarded.RoundTrip(r)
+}
+
+func (t *guardedTransport) CloseIdleConnections() {
+	t.guarded.CloseIdleConnections()
+	t.plain.CloseIdleConnections()
+}
+
+// network is how a guard finds and reaches hosts.
 type network struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	dial   func(ctx context.Context, network, address string) (net.Conn, error)
-}
-
-func systemNetwork() network {
-	return network{net.DefaultResolver.LookupNetIP, http.DefaultTransport.(*http.Transport).DialContext}
-}
-
-// newClient returns a client that connects only within the origins' scope,
-// whatever names resolve to and wherever redirects lead. It uses no proxy,
-// which would do the resolving itself.
-func newClient(n network, origins []string) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return n.dialWithin(ctx, origins, address)
-		},
-		DisableCompression:     true,
-		MaxResponseHeaderBytes: 32 << 10,
-	}}
+	dial   dialFunc
 }
 
 func (n network) dialWithin(ctx context.Context, origins []string, hostPort string) (conn net.Conn, err error) {
@@ -87,7 +127,7 @@ func (n network) dialWithin(ctx context.Context, origins []string, hostPort stri
 	}
 	for _, address := range addresses { // a client might use any of them
 		if s := scopeOf(address); s != public && s < n.scopeOfOrigin(ctx, origins) {
-			return nil, fmt.Errorf("%s is a %v address, %w", address.Unmap(), s, errBadAddress)
+			return nil, fmt.Errorf("%s is a %v address, %w", address.Unmap(), s, ErrBadAddress)
 		}
 	}
 	for _, address := range addresses {
