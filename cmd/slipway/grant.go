@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 )
 
 func init() { register(newGrantCommand) }
@@ -34,6 +35,37 @@ func newGrantCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: the whole tree)")
 	cmd.Flags().StringVarP(&file, "output", "o", "", "the new `file` for the key")
 	_ = cmd.MarkFlagRequired("output")
+	cmd.AddCommand(newResumeCommand())
+	return cmd
+}
+
+func newResumeCommand() *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "resume NAME...|--all",
+		Short: "Put the keys that a recovery suspended into force again",
+		Long: `A recovery suspends every key, since its disk may have missed a revocation.
+"slipway grants" lists them. This puts them into force again, but for those that
+"slipway revoke" has noted in admin.key.revoked, which stay revoked.
+
+If keys were also revoked with another copy of admin.key, first add that copy's
+notes to this one's, or name the keys to resume.`,
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, names []string) error {
+			if all == (len(names) > 0) {
+				return fail.As(fail.ErrUsage, "give either names or --all")
+			}
+			done, err := a.Resume(cmd.Context(), names)
+			if err != nil {
+				return err
+			}
+			text := fmt.Sprintf("keys resumed: %d", len(done.Resumed))
+			if len(done.Revoked) > 0 {
+				text += fmt.Sprintf("; still revoked: %q", done.Revoked)
+			}
+			return printResult(cmd, done, text)
+		}),
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "resume every suspended key")
 	return cmd
 }
 

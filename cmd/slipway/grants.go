@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,16 +16,21 @@ func init() { register(newGrantsCommand) }
 func newGrantsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "grants",
-		Short: "List the publishers' and mirrors' keys that are in force",
+		Short: "List the publishers' and mirrors' keys that are in force or suspended",
 		Args:  cobra.NoArgs,
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
 			grants, err := a.Grants(cmd.Context())
 			if err != nil {
 				return err
 			}
+			suspended, err := a.Suspended(cmd.Context())
+			if err != nil {
+				return err
+			}
 			return list(cmd, false, func(l *lister) error {
-				for _, grant := range grants {
-					if err := l.row(func() any { return grant }, func() string { return describeGrant(l, grant) }); err != nil {
+				for i, grant := range slices.Concat(grants, suspended) {
+					row := grantRow{grant, i >= len(grants)}
+					if err := l.row(func() any { return row }, func() string { return describeGrant(l, row) }); err != nil {
 						return err
 					}
 				}
@@ -34,8 +40,16 @@ func newGrantsCommand() *cobra.Command {
 	}
 }
 
-func describeGrant(l *lister, grant control.Grant) string {
+type grantRow struct {
+	control.Grant
+	Suspended bool `json:"suspended,omitempty"`
+}
+
+func describeGrant(l *lister, grant grantRow) string {
 	text := fmt.Sprintf("%-9s  %s", grant.Role, grant.Name)
+	if grant.Suspended {
+		text += "  (suspended)"
+	}
 	if grant.Role == credential.Publisher && len(grant.Prefixes) == 0 {
 		return text + "  (the whole tree)"
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/session"
 )
 
 func init() { register(newRecoverCommand) }
@@ -22,10 +23,15 @@ Stop this node, and leave any other survivors running.
 This compares the survivors' logs and fetches every later version that a survivor
 or a mirror has. It then retires the online keys, publishes the newest content in a
 fresh range of version numbers, and rewrites FILE as a cluster of one. Start the
-node, and grow it with "slipway member add".`,
+node, run "slipway grant resume --all", and grow it with "slipway member add".
+
+If a server that may hold more doesn't answer, or something can't be had whole, it
+changes nothing and names the flag that gives that up.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
+			recovery.RepoFile, _ = repoPath() // it is optional
+			recovery.Acknowledged = savedRoot()
 			recovery.Logger = newLogger()
 			done, err := recovery.Run(cmd.Context())
 			if err != nil {
@@ -38,7 +44,21 @@ node, and grow it with "slipway member add".`,
 	cmd.Flags().StringVar(&recovery.RootKeyFile, "root-key", "", "the offline key's `file` (default: root.key beside --config)")
 	cmd.Flags().StringArrayVar(&recovery.Mirrors, "mirror", nil, "also take versions from this `URL`, and the mirrors that it lists (repeatable)")
 	cmd.Flags().Uint64Var(&recovery.UpTo, "up-to", 0, "give up every version above `N`, as when a stolen key signed them")
+	cmd.Flags().StringArrayVar(&recovery.Without, "without", nil, "give up `WHAT` an earlier run named: a server, or something that none had whole (repeatable)")
+	cmd.Flags().StringArrayVar(&recovery.KeepOrders, "keep-takedown", nil, "keep a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
+	cmd.Flags().StringArrayVar(&recovery.DropOrders, "drop-takedown", nil, "drop a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
+	addAbandonFlag(cmd, &recovery.AbandonList)
 	return cmd
+}
+
+// savedRoot returns the newest signed root in the state folder, or nil.
+func savedRoot() (note []byte) {
+	_ = new(readFlags).withReader(func(r *session.Reader) error { // a machine need have neither repo.toml nor that folder
+		root, err := r.Floor()
+		note = root.Note
+		return err
+	})
+	return note
 }
 
 func recoveryReport(done admin.Recovered) string {
@@ -55,7 +75,13 @@ func recoveryReport(done admin.Recovered) string {
 		line("Versions that the log lacked, and that were taken from servers: %d.", done.Adopted)
 	}
 	if len(done.Unreadable) > 0 {
-		line("No server had all of these earlier versions, so they have expired: %v.", done.Unreadable)
+		line("These earlier versions could not be kept, so they have expired: %v.", done.Unreadable)
+	}
+	if done.Renumbered > 0 {
+		line("Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", done.Renumbered)
+	}
+	for _, order := range done.Takedowns {
+		line("Takedown %d, of SHA-256 %s, was taken from a server: %q.", order.ID, order.File, order.Reason)
 	}
 	if done.Forked > 0 {
 		line("Version %d was published twice, with different contents, and only one of the two histories is in the new head: "+
@@ -67,6 +93,9 @@ func recoveryReport(done admin.Recovered) string {
 	case done.Answered == 0:
 		line("No other server answered, so it is not known whether later versions were lost.")
 	}
-	text.WriteString(`Start this node, repeat any grant or revocation that it may have missed, and add members with "slipway member add".`)
+	if done.Suspended > 0 {
+		line(`Keys suspended, in case a revocation was missed: %d. Once the node runs, restore them with "slipway grant resume --all".`, done.Suspended)
+	}
+	text.WriteString(`Start this node, repeat any grant that it may have missed, and add members with "slipway member add".`)
 	return text.String()
 }

@@ -14,6 +14,7 @@ func init() { register(newRotateCommand) }
 
 func newRotateCommand() *cobra.Command {
 	var rootKey string
+	var abandon uint64
 	cmd := &cobra.Command{
 		Use:   "rotate [--root-key FILE]",
 		Short: "Replace the online signing key",
@@ -22,7 +23,7 @@ to the head, and for nothing after it. Clients and mirrors follow by themselves.
 		Args: cobra.NoArgs,
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
 			key, _ := keyPath() // asAdmin has read it
-			list, err := a.Rotate(cmd.Context(), rootKeyBeside(key, rootKey))
+			list, err := a.RotateAbandoning(cmd.Context(), rootKeyBeside(key, rootKey), abandon)
 			if err != nil {
 				return err
 			}
@@ -32,7 +33,12 @@ to the head, and for nothing after it. Clients and mirrors follow by themselves.
 		}),
 	}
 	cmd.Flags().StringVar(&rootKey, "root-key", "", "the offline key's `file` (default: root.key beside --key)")
+	addAbandonFlag(cmd, &abandon)
 	return cmd
+}
+
+func addAbandonFlag(cmd *cobra.Command, list *uint64) {
+	cmd.Flags().Uint64Var(list, "abandon-list", 0, "forget key list `N`, of a recovery whose node was never started")
 }
 
 func rootKeyBeside(file, chosen string) string {

@@ -18,6 +18,7 @@ import (
 // An Admin acts on a running origin with admin.key.
 type Admin struct {
 	repoFile string
+	keyFile  string
 	repo     config.Repo
 	key      *credential.Credential
 	origin   *control.Client
@@ -37,7 +38,7 @@ func Open(repoFile, keyFile string, timeout time.Duration) (*Admin, error) {
 		return nil, fail.As(control.ErrDenied, "this needs %s, and %s is the key of %s %q", AdminKeyFile, keyFile, key.Role, key.Name)
 	}
 	client, err := control.Open(repo, keyFile, timeout)
-	return &Admin{repoFile: repoFile, repo: repo, key: key, origin: client}, err
+	return &Admin{repoFile: repoFile, keyFile: keyFile, repo: repo, key: key, origin: client}, err
 }
 
 // Close drops the connections to the origin.
@@ -91,6 +92,10 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 		return err
 	}
 	if err := a.fenceOldCluster(ctx); err != nil {
+		return err
+	}
+	// The note comes first, since a revocation may land without an answer.
+	if err := a.noteRevoked(ctx, name); err != nil {
 		return err
 	}
 	_, err := control.Revoke.Do(ctx, a.origin, name)

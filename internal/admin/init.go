@@ -106,7 +106,7 @@ func nodeConfig(authority *credential.Credential, repo config.Repo, cluster cont
 	}
 	node := origin.Config{
 		Format: origin.ConfigFormat, ID: id, Cluster: cluster.Name, Retention: units.Duration(cluster.Retention),
-		Credential: key.Encode(), Members: cluster.Members, Repo: repo,
+		Credential: key.Encode(), Members: cluster.Members, Repo: forNodes(repo),
 	}
 	return node, node.Validate()
 }

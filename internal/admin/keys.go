@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ type listsFile struct {
 
 const listsFormat = 1
 
+// recoveryRoom is the part of a key list, in bytes, that rotations may not use: about 70 keys.
+const recoveryRoom = 8 << 10
+
 func loadRootKey(file string, repo config.Repo) (rootKey, error) {
 	signer, err := credential.LoadSigner(file)
 	if err == nil && signer.Public() != repo.RootKey {
@@ -55,8 +59,9 @@ func (k rootKey) saveLists(chain *trust.Chain) error {
 	return durable.WriteJSON(k.listsFile, listsFile{listsFormat, state.Lists(chain)})
 }
 
-// loadLists extends chain with the lists that were remembered.
-func (k rootKey) loadLists(chain *trust.Chain) (*trust.Chain, error) {
+// loadLists extends chain with the lists that were remembered, short of list
+// abandon unless that is 0.
+func (k rootKey) loadLists(chain *trust.Chain, abandon uint64) (*trust.Chain, error) {
 	var file listsFile
 	err := durable.ReadJSON(k.listsFile, &file)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -64,6 +69,10 @@ func (k rootKey) loadLists(chain *trust.Chain) (*trust.Chain, error) {
 	}
 	if err == nil && file.Format != listsFormat {
 		err = fmt.Errorf("unknown format %d", file.Format)
+	}
+	if err == nil && abandon > 0 && abandon <= uint64(len(file.Lists)) {
+		err = checkUnused(chain, file.Lists[abandon-1:])
+		file.Lists = file.Lists[:abandon-1]
 	}
 	if err == nil {
 		chain, err = state.Extend(chain, file.Lists)
@@ -74,15 +83,46 @@ func (k rootKey) loadLists(chain *trust.Chain) (*trust.Chain, error) {
 	return chain, nil
 }
 
+// checkUnused refuses to forget a list that has been in force: one in chain, or a rotation's.
+func checkUnused(chain *trust.Chain, notes [][]byte) error {
+	for _, note := range notes {
+		list, err := chain.OpenKeyList(note)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(chain.Note(list.Seq), note) {
+			return fail.As(fail.ErrUsage, "key list %d can't be abandoned, since a server or this data folder has it", list.Seq)
+		}
+		if !isRecovery(list.Keys, list.Seq) {
+			return fail.As(fail.ErrUsage, "key list %d can't be abandoned, since a rotation put it into force", list.Seq)
+		}
+	}
+	return nil
+}
+
+// isRecovery reports whether list seq, which added the seq'th of the keys, opened a fresh range.
+func isRecovery(keys []trust.OnlineKey, seq uint64) bool {
+	return seq > 1 && trust.Epoch(keys[seq-1].First) > trust.Epoch(keys[seq-2].First)
+}
+
 // Rotate replaces the online key, and returns the new key list. The old key is
 // closed at the head, in the step that retires it.
 func (a *Admin) Rotate(ctx context.Context, rootKeyFile string) (trust.KeyList, error) {
+	return a.RotateAbandoning(ctx, rootKeyFile, 0)
+}
+
+// RotateAbandoning is Rotate that forgets the key lists from number abandon on,
+// which recoveries made whose nodes were never started.
+func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abandon uint64) (trust.KeyList, error) {
 	root, err := loadRootKey(rootKeyFile, a.repo)
 	if err != nil {
 		return trust.KeyList{}, err
 	}
+	if err := errors.Join(checkWritable(root.listsFile), a.fenceOldCluster(ctx)); err != nil {
+		return trust.KeyList{}, err
+	}
 	for {
-		chain, err := a.rotateOnce(ctx, root)
+		chain, err := a.rotateOnce(ctx, root, abandon)
 		if errors.Is(err, control.ErrHeadMoved) {
 			continue
 		}
@@ -96,21 +136,31 @@ func (a *Admin) Rotate(ctx context.Context, rootKeyFile string) (trust.KeyList, 
 	}
 }
 
-func (a *Admin) rotateOnce(ctx context.Context, root rootKey) (*trust.Chain, error) {
+func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*trust.Chain, error) {
 	chain, err := a.repo.Chain()
 	if err != nil {
 		return nil, err
 	}
-	keys, err := control.ReadKeys.Do(ctx, a.origin, control.None{})
+	keys := control.Keys{More: true}
+	for keys.More {
+		if keys, err = control.ReadKeys.Do(ctx, a.origin, control.KeysQuery{After: chain.Seq()}); err != nil {
+			return nil, err
+		}
+		if chain, err = state.Extend(chain, keys.Lists); err != nil {
+			return nil, err
+		}
+	}
+	if len(chain.Note(chain.Seq())) > trust.MaxKeyListNote-recoveryRoom {
+		return nil, fmt.Errorf("key list %d is nearly as long as readers accept, and the rest is kept for recoveries", chain.Seq())
+	}
+	known, err := root.loadLists(chain, abandon)
 	if err != nil {
 		return nil, err
 	}
-	if chain, err = state.Extend(chain, keys.Lists); err != nil {
-		return nil, err
-	}
-	if known, err := root.loadLists(chain); err != nil {
-		return nil, err
-	} else if known.Seq() > chain.Seq() {
+	if next := chain.Seq() + 1; next <= known.Seq() && isRecovery(known.Latest().Keys, next) {
+		return nil, fmt.Errorf("the origin lacks key list %d, which a recovery made: if that was a rehearsal, and its node was never started, "+
+			"add --abandon-list %[1]d; otherwise this is not the recovered origin, or it has lost data and needs slipway recover", next)
+	} else if next <= known.Seq() {
 		return nil, fmt.Errorf("the origin lacks key list %d, so it has lost data or been replaced: run slipway recover", known.Seq())
 	}
 	current := chain.Latest()

@@ -96,7 +96,12 @@ func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
 func (a *Admin) repoOf(cluster control.Cluster) config.Repo {
 	repo := a.repo
 	repo.Origins = addresses(cluster.Members)
-	for _, id := range cluster.Removed {
+	return withoutNodes(repo, cluster.Removed)
+}
+
+// withoutNodes voids origin nodes' credentials.
+func withoutNodes(repo config.Repo, ids []uint64) config.Repo {
+	for _, id := range ids {
 		repo.Authority = credential.WithoutNode(repo.Authority, origin.NodeName(id))
 	}
 	return repo
@@ -110,10 +115,11 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	files, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
 	for _, name := range files {
 		file := filepath.Join(dir, name)
-		node, unreadable := origin.LoadConfig(file)
+		node, unreadable := readNodeConfig(file)
 		node.Members = cluster.Members
-		if unreadable == nil && node.Cluster == cluster.Name && node.Address() != "" {
-			node.Repo = repo
+		if unreadable == nil && node.Repo.RootKey == repo.RootKey && node.Address() != "" {
+			node.Cluster = cluster.Name // this may be a copy that a recovery didn't rewrite
+			node.Repo = forNodes(repo)
 			node.OnlineKey = "" // only needed to found the cluster
 			err = errors.Join(err, node.Save(file))
 		}
@@ -126,6 +132,22 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	}
 	a.repo = repo
 	return nil
+}
+
+// readNodeConfig is [origin.LoadConfig] for a config that will be saved again. It leaves relative paths as they are.
+func readNodeConfig(file string) (node origin.Config, err error) {
+	if _, err := origin.LoadConfig(file); err != nil {
+		return node, err
+	}
+	err = config.Decode(file, &node)
+	return node, err
+}
+
+// forNodes leaves out the settings that are only for readers. Release 0.3.0 would refuse them.
+func forNodes(repo config.Repo) config.Repo {
+	repo.Mirrors = nil
+	repo.PublicURLs = nil
+	return repo
 }
 
 func addresses(members []control.Member) (all []string) {

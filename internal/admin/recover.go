@@ -1,15 +1,23 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
-	"time"
+	"strings"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -17,11 +25,18 @@ import (
 // that its disk, another survivor or a mirror still has.
 type Recovery struct {
 	ConfigFile, DataDir, RootKeyFile string
+	// RepoFile is the newest repo.toml at hand. If it is empty, one beside the config or
+	// the root key is read. Only one beside the config is rewritten, since the config may be a
+	// copy on which a recovery is being rehearsed.
+	RepoFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
-	// UpTo, unless 0, gives up the versions above it.
-	UpTo   uint64
-	Logger *slog.Logger
+	// Acknowledged, unless nil, is a signed root that a publisher or client has saved.
+	Acknowledged []byte
+	origin.Decisions
+	// AbandonList, unless 0, is the key list of an earlier recovery whose node was never started.
+	AbandonList uint64
+	Logger      *slog.Logger
 }
 
 // Recovered says what a recovery kept and lost.
@@ -33,96 +48,263 @@ type Recovered struct {
 	Answered int    `json:"answered"` // how many servers were heard
 	// Adopted counts the versions that no log had, and that servers supplied.
 	Adopted int `json:"adopted"`
-	// Unreadable are versions before From that no server had whole.
+	// Unreadable are versions before From that could not be kept.
 	Unreadable []uint64 `json:"unreadable,omitempty"`
+	// Renumbered, unless 0, is the first of the versions up to From that nothing showed
+	// to be committed. Their changes are kept, but not their numbers.
+	Renumbered uint64 `json:"renumbered,omitempty"`
 	// Forked, unless 0, is the first number known to have two different contents.
 	Forked uint64 `json:"forked,omitempty"`
-	// Compared and Unheard are the other members, by whether they gave a log.
+	// Compared and Unheard are the other origin nodes, by whether they gave a log.
 	Compared []string `json:"compared,omitempty"`
 	Unheard  []string `json:"unheard,omitempty"`
+	// Takedowns are the orders that the log lacked, and that servers supplied.
+	Takedowns []trust.Order `json:"takedowns,omitempty"`
+	// Suspended counts the keys that wait for [Admin.Resume].
+	Suspended int `json:"suspended"`
+}
+
+// A recoveryRun holds the state of one [Recovery.Run].
+type recoveryRun struct {
+	Recovery
+	node    origin.Config
+	repo    config.Repo // the newest that is known
+	root    rootKey
+	servers *survey
+	chain   *trust.Chain // the one to continue, and after rekey with the new list
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
 // the node's config as that of a cluster of one.
 func (r Recovery) Run(ctx context.Context) (Recovered, error) {
-	node, err := origin.LoadConfig(r.ConfigFile)
+	run, err := r.load()
 	if err != nil {
 		return Recovered{}, err
 	}
-	root, err := loadRootKey(r.RootKeyFile, node.Repo)
+	defer run.servers.close()
+	done, err := origin.Recovery{
+		Config: run.node, Dir: r.DataDir, Decisions: run.Decisions, Logger: r.Logger,
+		Meet:   func(disk origin.Disk) (consensus.Survivors, error) { return run.meet(ctx, disk) },
+		Search: func(log origin.Survivor) (origin.Found, error) { return run.search(ctx, log) },
+		Rekey:  func(last uint64) (*trust.Chain, string, error) { return run.rekey(ctx, last) },
+	}.Run(ctx)
 	if err != nil {
 		return Recovered{}, err
 	}
-	others, err := findSurvivors(node)
-	if err != nil {
-		return Recovered{}, err
+	// Nobody can see the new key list until a node is fenced or the new config is used.
+	if err := run.root.saveLists(run.chain); err != nil {
+		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
-	defer others.transport.CloseIdleConnections()
-
-	var servers *survey
-	var surveyedAt time.Time
-	var proof []byte
-	recovery := origin.Recovery{Config: node, Dir: r.DataDir, Logs: others.copyLogs(ctx, r.Logger), UpTo: r.UpTo, Logger: r.Logger}
-	recovery.Search = func(known origin.Survivor) (found origin.Found, err error) {
-		others.add(known.Mirrors.Origins)
-		chain, err := root.loadLists(known.Chain)
-		if err != nil {
-			return found, err
-		}
-		servers = newSurvey(chain)
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return others.refuseIfWorking(ctx) })
-		group.Go(func() (err error) {
-			found, err = servers.run(ctx, slices.Concat(others.urls(), r.Mirrors, urlsIn(known.Mirrors)), known.Committed)
-			return err
-		})
-		err = group.Wait()
-		surveyedAt = time.Now()
-		return found, err
+	run.servers.fence(ctx, run.chain.Note(run.chain.Seq()))
+	if err := run.saveConfigs(done); err != nil {
+		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
-	recovery.Rekey = func(last uint64) (*trust.Chain, string, error) {
-		// Fetching may have taken long enough for a lost node to come back.
-		if time.Since(surveyedAt) > time.Second {
-			if err := others.refuseIfWorking(ctx); err != nil {
-				return nil, "", err
-			}
-		}
-		current := servers.chain.Latest()
-		chain, secret, err := root.appendKeyList(servers.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
-		if err != nil {
-			return nil, "", err
-		}
-		proof = chain.Note(chain.Seq())
-		return chain, secret, root.saveLists(chain)
-	}
-	done, err := recovery.Run(ctx)
-	if err != nil {
-		return Recovered{}, err
-	}
-	others.fence(ctx, proof)
-	if err := done.Config.Save(r.ConfigFile); err != nil {
-		return Recovered{}, fmt.Errorf("%w; run the recovery again once the config can be written", err)
-	}
-	return describeRecovery(node, done, len(servers.servers)), nil
+	return run.describe(done), nil
 }
 
-func describeRecovery(before origin.Config, done origin.Recovered, answered int) Recovered {
+func (r Recovery) load() (run *recoveryRun, err error) {
+	run = &recoveryRun{Recovery: r}
+	run.Without = nil
+	for _, name := range r.Without {
+		run.Without = append(run.Without, strings.TrimRight(name, "/"))
+	}
+	if run.node, err = readNodeConfig(r.ConfigFile); err != nil {
+		return nil, err
+	}
+	if run.root, err = loadRootKey(r.RootKeyFile, run.node.Repo); err != nil {
+		return nil, err
+	}
+	if run.repo, err = run.loadRepo(); err != nil {
+		return nil, err
+	}
+	if credential.IsRemoved(run.repo.Authority, origin.NodeName(run.node.ID)) {
+		return nil, run.errRemoved("repo.toml")
+	}
+	first, err := run.repo.Chain()
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := newNodeClient(run.node, run.repo.Authority)
+	if err != nil {
+		return nil, err
+	}
+	origins := slices.Concat(addresses(run.node.Members), run.node.Repo.Origins, run.repo.Origins)
+	run.servers = newSurvey(run.node.Address(), config.Repo{Origins: origins}.OriginURLs(), nodes, first)
+	run.servers.addNodes(origins...)
+	for _, url := range r.Mirrors {
+		if err := trust.CheckURL(url); err != nil {
+			return nil, fail.As(fail.ErrUsage, "--mirror: %w", err)
+		}
+		run.servers.add(url, true).named = true
+	}
+	for _, url := range slices.Concat(run.repo.Mirrors, run.node.Repo.Mirrors) {
+		run.servers.add(url, false)
+	}
+	return run, nil
+}
+
+// loadRepo returns the repo.toml at hand, or else the copy in the node's config.
+func (r *recoveryRun) loadRepo() (config.Repo, error) {
+	if r.RepoFile != "" {
+		repo, err := config.LoadRepo(r.RepoFile)
+		if err == nil && repo.RootKey != r.node.Repo.RootKey {
+			err = fail.As(fail.ErrUsage, "%s and %s are of different repositories", r.RepoFile, r.ConfigFile)
+		}
+		return repo, err
+	}
+	for _, file := range []string{r.ConfigFile, r.RootKeyFile} {
+		if repo, found, err := r.repoBeside(file); found || err != nil {
+			return repo, err
+		}
+	}
+	return r.node.Repo, nil
+}
+
+func (r *recoveryRun) repoBeside(file string) (_ config.Repo, found bool, err error) {
+	file = filepath.Join(filepath.Dir(file), RepoFile)
+	if _, err := os.Stat(file); errors.Is(err, fs.ErrNotExist) {
+		return config.Repo{}, false, nil
+	}
+	repo, err := config.LoadRepo(file)
+	return repo, err == nil && repo.RootKey == r.node.Repo.RootKey, err
+}
+
+func (r *recoveryRun) errRemoved(source string) error {
+	return fail.As(fail.ErrUsage, "%s says that the node of %s has been removed, so publishers would refuse it: "+
+		"give --config the config of a present member, which may be used with this data folder", source, r.ConfigFile)
+}
+
+// meet finds every server, and refuses unless each has answered or been given up.
+func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus.Survivors, err error) {
+	s := r.servers
+	s.chain = disk.Chain
+	s.addListed(disk.Mirrors)
+	s.addMembers(disk.Log)
+	if err := s.discover(ctx); err != nil {
+		return old, err
+	}
+	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.news.KeySeq == 0 })
+	if err := refuseIfWorking(ctx, answered, r.Decisions); err != nil {
+		return old, err
+	}
+	old = s.survivors(disk)
+	for _, log := range append([]consensus.Log{disk.Log}, old.Logs...) {
+		if log.Cluster == old.Cluster && slices.Contains(log.Removed, r.node.ID) {
+			return old, r.errRemoved("the log")
+		}
+	}
+	return old, r.Refuse(append(s.unheard(), s.unknownAddress()...))
+}
+
+// search settles which key lists count, and takes the servers' roots.
+func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found origin.Found, err error) {
+	s := r.servers
+	announced := s.chain
+	if r.chain, err = state.Extend(announced, state.Lists(log.Chain)); err != nil {
+		return found, fmt.Errorf("the log's key lists are not the servers': %w", err)
+	}
+	if r.chain, err = r.root.loadLists(r.chain, r.AbandonList); err != nil {
+		return found, err
+	}
+	if err := r.refuseIfCutOff(announced, log); err != nil {
+		return found, err
+	}
+	s.chain = r.chain
+	if err := s.listVersions(ctx, log.Committed, r.UpTo); err != nil {
+		return found, err
+	}
+	found = s.found(r.chain)
+	// It may show that the log's last entries were committed.
+	if root, err := r.chain.OpenRoot(r.Acknowledged); err == nil && root.Version <= log.Head {
+		found.Roots = append(found.Roots, root)
+	}
+	return found, r.Refuse(s.unheard())
+}
+
+// refuseIfCutOff fails if a recovery that no server has announced would cost a version.
+// Only the operator knows whether that recovery was rehearsed, or lost with its node.
+func (r *recoveryRun) refuseIfCutOff(announced *trust.Chain, log origin.Survivor) error {
+	keys := r.chain.Latest().Keys // list N added the N'th
+	for seq := announced.Seq() + 1; seq <= r.chain.Seq(); seq++ {
+		if !isRecovery(keys, seq) {
+			continue
+		}
+		closed := keys[seq-2]
+		for _, version := range []uint64{r.servers.newest(), log.Head} {
+			wanted := min(version, cmp.Or(r.UpTo, version))
+			if wanted > closed.Last && trust.Epoch(wanted) == trust.Epoch(closed.First) {
+				return fail.As(fail.ErrUsage, "nothing has changed, because there is a version %d, and an earlier recovery (key list %d) went on without all above %d; "+
+					"no server knows of that recovery, so if its node was never started, add --abandon-list %[2]d; otherwise give them up with --up-to %[3]d",
+					version, seq, closed.Last)
+			}
+		}
+	}
+	return nil
+}
+
+// rekey signs the key list that opens a fresh range.
+func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, secret string, err error) {
+	// Fetching may have taken long enough for a lost node to come back.
+	if err := refuseIfWorking(ctx, r.servers.originNodes(), r.Decisions); err != nil {
+		return nil, "", err
+	}
+	if err := errors.Join(checkWritable(r.root.listsFile), checkWritable(r.ConfigFile)); err != nil {
+		return nil, "", err
+	}
+	current := r.chain.Latest()
+	r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
+	return r.chain, secret, err
+}
+
+// checkWritable finds out early that a file can't be replaced.
+func checkWritable(file string) error {
+	probe, err := os.CreateTemp(filepath.Dir(file), ".slipway-*")
+	if err != nil {
+		return fmt.Errorf("%s must be written: %w", file, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// saveConfigs voids the credentials of the nodes that are left behind, and last writes
+// the config without which the node can't start.
+func (r *recoveryRun) saveConfigs(done origin.Recovered) error {
+	recovered := func(repo config.Repo) config.Repo {
+		repo.Origins = addresses(done.Config.Members)
+		return withoutNodes(repo, done.Choice.LeftBehind)
+	}
+	repo, found, err := r.repoBeside(r.ConfigFile)
+	if found {
+		err = recovered(repo).Save(filepath.Join(filepath.Dir(r.ConfigFile), RepoFile))
+	}
+	if err != nil {
+		return err
+	}
+	done.Config.Repo = recovered(done.Config.Repo)
+	return done.Config.Save(r.ConfigFile)
+}
+
+func (r *recoveryRun) describe(done origin.Recovered) Recovered {
 	report := Recovered{
-		Version: done.Head, From: done.Plan.Content.Version, Seen: done.Seen, Answered: answered,
-		Unreadable: done.Lost, Forked: done.Plan.Forked,
+		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest()),
+		Unreadable: done.Lost, Forked: done.Plan.Forked, Takedowns: done.Orders, Suspended: len(done.Suspended),
+	}
+	if len(done.Plan.Adopted) == 0 && done.Plan.Certain < report.From {
+		report.Renumbered = done.Plan.Certain + 1
 	}
 	for _, root := range done.Plan.Adopted {
 		if !slices.Contains(done.Lost, root.Version) {
 			report.Adopted++
 		}
 	}
-	for _, m := range before.Members {
+	for _, server := range r.servers.all() {
+		if server.news.KeySeq > 0 {
+			report.Answered++
+		}
 		switch {
-		case m.ID == before.ID:
-		case slices.Contains(done.Choice.Compared, m.ID):
-			report.Compared = append(report.Compared, m.Address)
-		default:
-			report.Unheard = append(report.Unheard, m.Address)
+		case server.log != nil:
+			report.Compared = append(report.Compared, server.address)
+		case server.address != "" && server.address != r.node.Address():
+			report.Unheard = append(report.Unheard, server.address)
 		}
 	}
 	return report

@@ -4,181 +4,321 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
 	// surveyTimeout is how long one server has for one answer.
-	surveyTimeout = 5 * time.Second
-	// listingTimeout is how long it has to give the roots of all its versions.
-	listingTimeout = 2 * time.Minute
+	surveyTimeout = 8 * time.Second
+	// A server that says that it is busy is asked surveyTries times.
+	surveyTries = 4
+	surveyPause = 500 * time.Millisecond
 
 	serversAtOnce = 128
-	rootsAtOnce   = 16 // from each server
 )
 
-// A survey learns the key lists and the versions that other servers have. It
-// believes nothing that doesn't verify.
+// A survey learns what every server that can be found has: key lists, takedowns, logs and
+// roots. It believes nothing that doesn't verify, and takes no failure for an absence.
 type survey struct {
+	self    string   // the recovered node's address
+	origins []string // the origin's URLs, for [wire.Guard]
+	nodes   *nodeClient
+
 	mu      sync.Mutex
-	chain   *trust.Chain
+	chain   *trust.Chain // as far as any server has announced it
+	servers map[string]*server
 	roots   map[uint64][]trust.SignedRoot // by version; several only after a fork
-	servers []*surveyedServer             // those that answered
-	named   []string                      // the URLs in their mirror lists
+	orders  map[object.ID]trust.Takedowns // by the hash of their note
 }
 
-// surveyedServer is one server, and the newest version that it claims to hold whole.
-type surveyedServer struct {
+// A server is an origin node or a mirror, and what it has said.
+type server struct {
 	*wire.Client
-	whole uint64
+	http    *http.Client
+	address string // of an origin node; empty for a mirror
+	named   bool   // by --mirror
+
+	asked    bool
+	news     wire.Announcement
+	list     trust.MirrorList
+	err      error // why it wasn't heard in full
+	log      *consensus.Log
+	logErr   error
+	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
+	listErr  error
 }
 
-func newSurvey(chain *trust.Chain) *survey {
-	return &survey{chain: chain, roots: map[uint64][]trust.SignedRoot{}}
+func newSurvey(self string, origins []string, nodes *nodeClient, chain *trust.Chain) *survey {
+	return &survey{
+		self: self, origins: origins, nodes: nodes, chain: chain,
+		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
+	}
 }
 
-// run asks the servers, and any that their mirror lists name, for the versions
-// above after.
-func (s *survey) run(ctx context.Context, urls []string, after uint64) (origin.Found, error) {
-	asked := map[string]bool{}
-	for len(urls) > 0 {
-		var group errgroup.Group
-		group.SetLimit(serversAtOnce)
-		for _, url := range urls {
-			if !asked[url] {
-				asked[url] = true
-				group.Go(func() error { s.query(ctx, wire.NewClient(url, http.DefaultClient)); return nil })
-			}
+func (s *survey) close() {
+	for _, server := range s.servers {
+		server.http.CloseIdleConnections()
+	}
+}
+
+// add returns the server at url. Its address is trusted unless a mirror chose it.
+func (s *survey) add(url string, trusted bool) *server {
+	url = strings.TrimRight(url, "/")
+	if s.servers[url] == nil {
+		guard := wire.Guard{Origins: s.origins}
+		if trusted {
+			guard.Trusted = []string{url}
 		}
-		_ = group.Wait() // none fails
-		urls = s.named
-		s.named = nil
+		client := guard.Client()
+		s.servers[url] = &server{Client: wire.NewClient(url, client), http: client}
 	}
+	return s.servers[url]
+}
 
-	// No server can hold a version above the newest that verifies.
-	var newest uint64
-	for version := range s.roots {
-		newest = max(newest, version)
+func (s *survey) addNodes(addresses ...string) {
+	for _, address := range addresses {
+		s.add("http://"+address, true).address = address
 	}
+}
+
+func (s *survey) addMembers(log consensus.Log) {
+	for _, m := range log.Members {
+		s.addNodes(peer.ToPublic(m).Address)
+	}
+}
+
+func (s *survey) addListed(list trust.MirrorList) {
+	for _, url := range list.Origins {
+		s.addNodes(strings.TrimPrefix(url, "http://"))
+	}
+	for _, m := range list.Mirrors {
+		s.add(m.URL, false)
+	}
+}
+
+// all returns the servers in the order of their URLs.
+func (s *survey) all() []*server {
+	return slices.SortedFunc(maps.Values(s.servers), func(a, b *server) int { return cmp.Compare(a.String(), b.String()) })
+}
+
+// eachOf calls ask for all the servers at once.
+func eachOf(servers []*server, ask func(*server)) {
 	var group errgroup.Group
 	group.SetLimit(serversAtOnce)
-	for _, server := range s.servers {
-		group.Go(func() error { s.list(ctx, server, after, min(server.whole, newest)); return nil })
+	for _, server := range servers {
+		group.Go(func() error { ask(server); return nil })
 	}
 	_ = group.Wait() // none fails
-
-	found := origin.Found{Roots: slices.Concat(slices.Collect(maps.Values(s.roots))...)}
-	// A server that was asked later may have shown that a root's key is retired.
-	found.Roots = slices.DeleteFunc(found.Roots, func(root trust.SignedRoot) bool {
-		_, err := s.chain.OpenRoot(root.Note)
-		return err != nil
-	})
-	slices.SortStableFunc(s.servers, func(a, b *surveyedServer) int { return cmp.Compare(b.whole, a.whole) })
-	for _, server := range s.servers {
-		found.Sources = append(found.Sources, server.Client)
-	}
-	return found, ctx.Err()
 }
 
-// query takes a server's key lists, its newest root and its mirror list.
-func (s *survey) query(ctx context.Context, server *wire.Client) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	news, err := server.Watch(ctx, wire.Watch{Wait: time.Millisecond})
-	if err != nil {
-		return
+// discover asks the servers, and then any others that their lists and logs name.
+func (s *survey) discover(ctx context.Context) error {
+	lacksLog := func(server *server) bool { return server.address != "" && server.log == nil && server.logErr == nil }
+	for {
+		round := slices.DeleteFunc(s.all(), func(server *server) bool { return server.asked && !lacksLog(server) })
+		if len(round) == 0 {
+			return ctx.Err()
+		}
+		eachOf(round, func(server *server) {
+			var copying sync.WaitGroup
+			defer copying.Wait()
+			if lacksLog(server) {
+				copying.Go(func() { server.log, server.logErr = s.nodes.copyLog(ctx, server.address) })
+			}
+			if !server.asked {
+				server.asked = true
+				server.err = s.query(ctx, server)
+			}
+		})
+		for _, server := range round {
+			s.addListed(server.list)
+			if server.log != nil {
+				s.addMembers(*server.log)
+			}
+		}
 	}
-	s.mu.Lock()
-	chain := s.chain
-	s.mu.Unlock()
-	for chain.Seq() < news.KeySeq {
-		note, err := server.KeyList(ctx, chain.Seq()+1)
+}
+
+// patiently makes a request, and makes it again while the server is busy.
+func patiently[T any](ctx context.Context, request func(context.Context) (T, error)) (T, error) {
+	for try := 1; ; try++ {
+		limited, cancel := context.WithTimeout(ctx, surveyTimeout)
+		reply, err := request(limited)
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = fmt.Errorf("no answer within %v", surveyTimeout)
+		}
+		if !errors.Is(err, wire.ErrBusy) || try == surveyTries || !delay.For(ctx, surveyPause) {
+			return reply, err
+		}
+	}
+}
+
+// query takes a server's key lists, newest root, mirror list and takedowns.
+func (s *survey) query(ctx context.Context, server *server) (err error) {
+	server.news, err = patiently(ctx, func(ctx context.Context) (wire.Announcement, error) {
+		return server.Watch(ctx, wire.Watch{Wait: time.Millisecond})
+	})
+	if err != nil {
+		return err
+	}
+	chain, err := s.takeKeyLists(ctx, server)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	if len(server.news.Root) > 0 {
+		failures = append(failures, s.addRoot(chain, server.news.Root))
+	}
+	if !server.news.MirrorsAt.IsZero() {
+		note, err := patiently(ctx, server.Mirrors)
+		if err == nil {
+			server.list, err = chain.OpenMirrors(note)
+		}
+		failures = append(failures, err)
+	}
+	if server.news.Takedowns > 0 {
+		failures = append(failures, s.takeOrders(ctx, server, chain))
+	}
+	return cmp.Or(failures...)
+}
+
+// takeKeyLists extends the survey's chain by the server's, and returns the latter.
+func (s *survey) takeKeyLists(ctx context.Context, server *server) (*trust.Chain, error) {
+	for {
+		s.mu.Lock()
+		chain := s.chain
+		s.mu.Unlock()
+		if chain.Seq() >= server.news.KeySeq {
+			return chain.Through(server.news.KeySeq), nil
+		}
+		note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.KeyList(ctx, chain.Seq()+1) })
 		if err != nil {
-			break
+			return nil, err
 		}
 		longer, err := chain.Extend(note)
 		if err != nil {
-			break
+			return nil, err
 		}
-		chain = longer
+		s.mu.Lock()
+		if longer.Seq() > s.chain.Seq() {
+			s.chain = longer
+		}
+		s.mu.Unlock()
 	}
-	s.addRoot(chain, news.Root)
-	note, _ := server.Mirrors(ctx)
-	list, _ := chain.OpenMirrors(note) // empty unless it verifies
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if chain.Seq() > s.chain.Seq() {
-		s.chain = chain
-	}
-	s.servers = append(s.servers, &surveyedServer{server, news.Whole})
-	s.named = append(s.named, urlsIn(list)...)
 }
 
-func urlsIn(list trust.MirrorList) []string {
-	urls := slices.Clone(list.Origins)
-	for _, m := range list.Mirrors {
-		urls = append(urls, m.URL)
-	}
-	return urls
-}
-
-// list takes the roots of a server's versions, from newest down to just above
-// after. It skips those that another server has given, and stops at a failure.
-func (s *survey) list(ctx context.Context, server *surveyedServer, after, newest uint64) {
-	if newest <= after {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	status, err := server.Status(ctx)
+func (s *survey) takeOrders(ctx context.Context, server *server, chain *trust.Chain) error {
+	note, err := patiently(ctx, server.Takedowns)
 	if err != nil {
-		return
+		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(rootsAtOnce)
-	keys := s.chain.Latest()
-	for version := newest; version > after && version >= status.Oldest && ctx.Err() == nil; version = keys.Before(version) {
-		group.Go(func() error {
-			if s.hasRoot(version) {
-				return nil
-			}
-			note, err := server.Root(ctx, version)
-			if errors.Is(err, wire.ErrNotHeld) || errors.Is(err, fail.ErrExpired) {
-				return nil // a mirror skips versions
-			}
-			s.addRoot(s.chain, note)
-			return err
-		})
+	// A server keeps a retired key's orders until the new key's arrive.
+	orders, err := chain.Through(server.news.Takedowns >> 32).OpenTakedowns(note)
+	if err != nil {
+		return fmt.Errorf("its takedowns: %w", err)
 	}
-	_ = group.Wait() // what it didn't give, another server may
-}
-
-func (s *survey) hasRoot(version uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.roots[version]) > 0
+	s.orders[object.Sum(orders.Note)] = orders.Takedowns
+	return nil
 }
 
-func (s *survey) addRoot(chain *trust.Chain, note []byte) {
+// addRoot passes over a root that its key was no longer allowed to sign.
+func (s *survey) addRoot(chain *trust.Chain, note []byte) error {
 	root, err := chain.OpenRoot(note)
+	if errors.Is(err, trust.ErrAbandoned) || errors.Is(err, trust.ErrRetiredKey) {
+		return nil
+	}
 	if err != nil {
-		return
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !slices.ContainsFunc(s.roots[root.Version], func(known trust.SignedRoot) bool { return known.Root == root.Root }) {
 		s.roots[root.Version] = append(s.roots[root.Version], root)
 	}
+	return nil
+}
+
+// survivors returns the origin nodes' logs. Those of the latest recovery's cluster
+// count, which is a later one than this disk's if that is old enough.
+func (s *survey) survivors(disk origin.Disk) consensus.Survivors {
+	var old consensus.Survivors
+	if !disk.Log.Empty() {
+		old.Cluster = disk.Log.Cluster
+	}
+	latest := disk.Chain.Latest().Epoch()
+	for _, server := range s.all() {
+		if server.log == nil || server.log.Empty() {
+			continue
+		}
+		old.Logs = append(old.Logs, *server.log)
+		if epoch := s.epochOf(server); epoch > latest || old.Cluster == "" {
+			latest = epoch
+			old.Cluster = server.log.Cluster
+		}
+	}
+	return old
+}
+
+func (s *survey) epochOf(server *server) uint64 {
+	return s.chain.Through(max(1, server.news.KeySeq)).Latest().Epoch()
+}
+
+// unheard returns the servers that may hold something which they haven't given.
+func (s *survey) unheard() (missing []origin.Missing) {
+	for _, server := range s.all() {
+		name := server.String()
+		failure := server.err
+		if slices.ContainsFunc(server.unlisted, func(version uint64) bool { return len(s.roots[version]) == 0 }) {
+			failure = server.listErr
+		}
+		answered := server.news.KeySeq > 0
+		switch {
+		case server.address == s.self && !answered:
+		case server.address != "" && (failure != nil || server.logErr != nil):
+			why := fmt.Sprintf("origin node %s may have later versions: %v", server.address, cmp.Or(server.logErr, failure))
+			missing = append(missing, origin.Missing{Name: server.address, Why: why})
+		case failure != nil:
+			if !answered && !server.named {
+				name = origin.SilentMirrors
+			}
+			missing = append(missing, origin.Missing{Name: name, Why: fmt.Sprintf("mirror %s may have later versions or takedowns: %v", server, failure)})
+		}
+	}
+	return missing
+}
+
+// unknownAddress says so if the mirrors would look for the origin only at other addresses.
+func (s *survey) unknownAddress() []origin.Missing {
+	var known []string
+	for _, server := range s.all() {
+		if server.address == "" {
+			known = append(known, server.list.Origins...)
+		}
+	}
+	if len(known) == 0 || slices.Contains(known, "http://"+s.self) {
+		return nil
+	}
+	slices.Sort(known)
+	why := fmt.Sprintf("no mirror knows this node's address, so none would find the recovered origin until it is given a new repo.toml: "+
+		"recover at one of %s, with that member's config", strings.Join(slices.Compact(known), ", "))
+	return []origin.Missing{{Name: origin.KnownAddress, Why: why}}
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,23 +18,68 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
+// A Log is what one node's disk holds, as a recovery reads it.
+type Log struct {
+	Node    uint64
+	Cluster string
+	// Roster is the membership after the last entry, committed or not.
+	replica.Roster
+
+	image     replica.Image
+	committed replica.Roster
+	damaged   bool
+}
+
+// ParseLog reads what [Node.CopyLog] gave.
+func ParseLog(data []byte) (Log, error) {
+	contents, err := parseLog(data)
+	if err != nil {
+		return Log{}, err
+	}
+	return logOf(contents)
+}
+
+// ReadLog reads the log of the stopped node in dir. A missing one is empty.
+func ReadLog(dir string) (Log, error) {
+	data, err := os.ReadFile(filepath.Join(dir, "log"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Log{}, err
+	}
+	return ParseLog(data)
+}
+
+func logOf(contents logContents) (log Log, err error) {
+	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Doubt.Altered}
+	log.Node, log.Cluster = parseOwner(contents.owner)
+	if log.committed, err = log.image.RosterAt(log.image.Commit); err != nil {
+		return log, err
+	}
+	log.Roster, err = log.image.RosterAt(math.MaxUint64)
+	return log, err
+}
+
+// Empty reports whether the log has never had an entry.
+func (l Log) Empty() bool { return l.image.Position().LastIndex == 0 }
+
 // Survivors is what is left of a cluster that has lost its majority.
 type Survivors struct {
+	// Cluster is the one whose logs count. If it is empty, that is the recovered node's.
 	Cluster string
+	// Members are those of the node's config.
 	Members []Member
-	// Logs are what [Node.CopyLog] gave on the other nodes.
-	Logs [][]byte
+	// Logs are the other nodes'.
+	Logs []Log
 }
 
 // A Choice says which of the survivors' logs a recovery starts from.
 type Choice struct {
-	Chosen   uint64   // the node whose log it is
-	Compared []uint64 // the nodes whose logs had entries, in order
 	// Commit is the last index that is known to have been committed.
 	Commit uint64
 	// Elected says that the logs were a majority's. The chosen node could then
 	// have won an election, so no other entry was committed at any of its indexes.
 	Elected bool
+	// LeftBehind are all the other nodes that any log or the config names.
+	LeftBehind []uint64
 }
 
 // CopyLog writes out this node's log as it is on disk, for a recovery on another
@@ -64,14 +112,16 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	if own.owner == log.owner {
 		return fail.As(fail.ErrUsage, "%s already belongs to cluster %q: a recovered cluster needs a new name", log.path, cfg.Cluster)
 	}
-	best, choice := old.choose(cfg.ID, own)
-	var leftBehind []uint64
-	for _, m := range old.Members {
-		if !slices.ContainsFunc(cfg.Members, func(kept Member) bool { return kept.ID == m.ID }) {
-			leftBehind = append(leftBehind, m.ID)
-		}
+	ownLog, err := logOf(own)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", log.path, err)
 	}
-	image, err := replica.Refound(best, cfg.Members, leftBehind, sm, func() ([]byte, error) { return last(choice) })
+	logs := append([]Log{ownLog}, old.Logs...)
+	best, choice := choose(logs, cmp.Or(old.Cluster, ownLog.Cluster))
+	choice.LeftBehind = slices.DeleteFunc(everyNode(old.Members, logs), func(id uint64) bool {
+		return slices.ContainsFunc(cfg.Members, func(kept Member) bool { return kept.ID == id })
+	})
+	image, err := replica.Refound(best.image, cfg.Members, choice.LeftBehind, sm, func() ([]byte, error) { return last(choice) })
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", log.path, err)
 	}
@@ -80,42 +130,38 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 
 // choose picks among the logs of one cluster as an election would: by the last
 // entry's term, and then by its index.
-func (s Survivors) choose(self uint64, own logContents) (replica.Image, Choice) {
-	// A disk from before an earlier recovery belongs to an earlier cluster.
-	cluster := s.Cluster
-	if own.owner != "" {
-		_, cluster = parseOwner(own.owner)
-	}
-	best := own.image
-	choice := Choice{Chosen: self}
-	if best.Position().LastIndex > 0 {
-		choice.Compared = []uint64{self}
-	}
-	for _, data := range s.Logs {
-		other, err := parseLog(data)
-		id, itsCluster := parseOwner(other.owner)
-		at := other.image.Position()
-		if err != nil || itsCluster != cluster || at.LastIndex == 0 || slices.Contains(choice.Compared, id) {
+func choose(logs []Log, cluster string) (best Log, _ Choice) {
+	sound := map[uint64]bool{}
+	for _, log := range logs {
+		if log.Cluster != cluster || log.Empty() {
 			continue
 		}
-		choice.Compared = append(choice.Compared, id)
-		bestAt := best.Position()
-		if cmp.Or(cmp.Compare(at.LastTerm, bestAt.LastTerm), cmp.Compare(at.LastIndex, bestAt.LastIndex)) > 0 {
-			best = other.image
-			choice.Chosen = id
+		// A log that is damaged, or was found to be old, may have lost what its node promised, so it is no vote.
+		sound[log.Node] = sound[log.Node] || !log.damaged
+		at := log.image.Position()
+		bestAt := best.image.Position()
+		if cmp.Or(cmp.Compare(at.LastTerm, bestAt.LastTerm), cmp.Compare(at.LastIndex, bestAt.LastIndex), cmp.Compare(log.image.Commit, best.image.Commit)) > 0 {
+			best = log
 		}
 	}
-	slices.Sort(choice.Compared)
+	majorityOf := func(voters []uint64) bool {
+		missing := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return sound[id] })
+		return 2*len(missing) < len(voters)
+	}
+	return best, Choice{Commit: best.image.Commit, Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+}
 
-	votes := 0
-	for _, m := range s.Members {
-		if slices.Contains(choice.Compared, m.ID) {
-			votes++
-		}
+// everyNode returns the IDs of the members, and of the logs' present and former ones, in order.
+func everyNode(members []Member, logs []Log) (ids []uint64) {
+	for _, log := range logs {
+		members = slices.Concat(members, log.Members)
+		ids = append(ids, log.Removed...)
 	}
-	choice.Commit = best.Commit
-	choice.Elected = cluster == s.Cluster && votes > len(s.Members)/2
-	return best, choice
+	for _, m := range members {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // parseOwner reads the owner of a log. It returns zeros for any other text.

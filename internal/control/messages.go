@@ -117,8 +117,14 @@ type Grant struct {
 
 // Keys is what the holder of the root key needs to write the next key list.
 type Keys struct {
-	Lists [][]byte `json:"lists"` // the signed chain, from list 1
+	Lists [][]byte `json:"lists"`          // the signed chain, from the list after the query's
+	More  bool     `json:"more,omitempty"` // whether to ask again for later lists
 	Head  uint64   `json:"head"`
+}
+
+// A KeysQuery asks for the key lists above After. If that is 0, they all come in one reply.
+type KeysQuery struct {
+	After uint64 `json:"after,omitempty"`
 }
 
 // A Rotation replaces the online key, provided that the head has not moved.
@@ -154,7 +160,7 @@ const (
 	Settle       Call[string, Settlement] = "/v1/settle"
 	AddGrant     Call[Grant, None]        = "/v1/grant"
 	Revoke       Call[string, None]       = "/v1/revoke"
-	ReadKeys     Call[None, Keys]         = "/v1/keys"
+	ReadKeys     Call[KeysQuery, Keys]    = "/v1/keys"
 	Rotate       Call[Rotation, None]     = "/v1/rotate"
 	ReadCluster  Call[None, Cluster]      = "/v1/members"
 	AddMember    Call[Member, None]       = "/v1/members/add"

@@ -27,13 +27,14 @@ const removedNode = "SLIPWAY REMOVED NODE V1"
 
 // WithoutNode returns an authority under which the named origin node is a stranger.
 func WithoutNode(authority, name string) string {
-	if isRemoved(authority, name) {
+	if IsRemoved(authority, name) {
 		return authority
 	}
 	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: removedNode, Bytes: []byte(name)}))
 }
 
-func isRemoved(authority, name string) bool {
+// IsRemoved reports whether an authority names an origin node's credential as void.
+func IsRemoved(authority, name string) bool {
 	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == removedNode && string(block.Bytes) == name {
 			return true
@@ -49,7 +50,7 @@ func (c *Credential) ClientTLS(authority string) (*tls.Config, error) {
 		if server.Role != Origin {
 			return fmt.Errorf("the server is %s %q, not an origin node", server.Role, server.Name)
 		}
-		if isRemoved(authority, server.Name) {
+		if IsRemoved(authority, server.Name) {
 			return fmt.Errorf("the server is origin node %s, which has been removed", server.Name)
 		}
 		return nil

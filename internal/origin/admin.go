@@ -59,7 +59,7 @@ const rotationPause = time.Second
 
 // readKeys holds the head still for the rotation that follows, which a stream
 // of publishes would otherwise overtake every time.
-func (s *adminService) readKeys(ctx context.Context, from control.Caller, _ control.None) (control.Keys, error) {
+func (s *adminService) readKeys(ctx context.Context, from control.Caller, q control.KeysQuery) (control.Keys, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
 		return control.Keys{}, err
 	}
@@ -67,9 +67,14 @@ func (s *adminService) readKeys(ctx context.Context, from control.Caller, _ cont
 	if err != nil {
 		return control.Keys{}, err
 	}
+	keys := view(s.replica, func(s *state.State) control.Keys { return s.Keys(q) })
+	if keys.More {
+		unlock()
+		return keys, nil
+	}
 	s.unlockHead.Store(&unlock)
 	time.AfterFunc(rotationPause, unlock)
-	return view(s.replica, (*state.State).Keys), nil
+	return keys, nil
 }
 
 func (s *adminService) members() (members []control.Member) {
@@ -137,6 +142,13 @@ func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ co
 		return nil, err
 	}
 	return view(s.replica, (*state.State).GrantsInForce), nil
+}
+
+func (s *adminService) readSuspended(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return nil, err
+	}
+	return view(s.replica, (*state.State).SuspendedGrants), nil
 }
 
 // vouch is the one admin call that is for this node, and not for the leader.

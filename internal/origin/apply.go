@@ -63,6 +63,9 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 			if err := state.Permit(p.grant, c); err != nil {
 				return err
 			}
+			if err := p.refuseRedo(c); err != nil {
+				return err
+			}
 			if err := p.refuseTakenDown(orders, c); err != nil {
 				return err
 			}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -364,7 +362,7 @@ func TestRecoverFromAnOldDisk(t *testing.T) {
 		check(t, err)
 		c.Publish(files{"lost": "l"})
 		restore()
-		recovery := admin.Recovery{ConfigFile: survivor.ConfigFile, DataDir: survivor.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+		recovery := recoveryOf(c, survivor)
 		c.Publish(nil)
 		_, err = recovery.Run(ctx)
 		wantError(t, err, fail.ErrUsage) // the other two are still a quorum

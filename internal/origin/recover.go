@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -17,57 +17,66 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // A Recovery makes one stopped node the only member of a new cluster, with
 // every version that it or another server still has.
+//
+// Until it replaces the log it only adds objects to the store. By then it has read all
+// that it keeps, and the operator has given up by name whatever it could not get.
 type Recovery struct {
 	Config Config
 	Dir    string
-	// Logs are the other survivors', from [CopyLog].
-	Logs [][]byte
-	// UpTo, unless 0, gives up the versions above it.
-	UpTo uint64
-	// Search asks other servers for the versions that the best log may lack.
+	Decisions
+	// Meet, unless nil, finds the other servers, and returns the origin nodes' logs.
+	Meet func(Disk) (consensus.Survivors, error)
+	// Search asks those servers for what the best log may lack.
 	Search func(Survivor) (Found, error)
-	// Rekey extends the chain that was found with a list that ends the current
-	// key at version last and opens a fresh range. It returns the new key's secret.
+	// Rekey extends the chain that was found with a list that ends the current key at
+	// version last and opens a fresh range. It returns the new key's secret, and saves nothing.
 	Rekey  func(last uint64) (chain *trust.Chain, secret string, err error)
 	Logger *slog.Logger
 }
 
-// A Survivor is what the best log and the stopped node's disk know.
+// A Disk is what the stopped node's folder says of the origin.
+type Disk struct {
+	Chain   *trust.Chain // the key lists that the node has announced
+	Mirrors trust.MirrorList
+	Log     consensus.Log
+}
+
+// A Survivor is what the best log knows.
 type Survivor struct {
 	Chain     *trust.Chain
 	Head      uint64 // the last version in the log, committed or not
 	Committed uint64 // the last that the log marks as committed
-	Mirrors   trust.MirrorList
 }
 
-// Found is what other servers have.
+// Found is what other servers have. It has all been verified.
 type Found struct {
-	Roots   []trust.SignedRoot // verified
-	Sources []fetch.Source     // best first
+	Chain     *trust.Chain // nil if no longer than the log's
+	Roots     []trust.SignedRoot
+	Takedowns []trust.Takedowns
+	Sources   []fetch.Source // best first
 }
 
 // Recovered describes the cluster that a [Recovery] made.
 type Recovered struct {
-	Config Config
-	Choice consensus.Choice
-	Plan   state.Plan
-	Head   uint64   // the plan's content, under the first new number
-	Lost   []uint64 // earlier versions that no server had whole
-	Seen   uint64   // the highest number that any log or server knew
+	Config    Config
+	Choice    consensus.Choice
+	Plan      state.Plan
+	Head      uint64          // the plan's content, under the first new number
+	Lost      []uint64        // earlier versions that could not be kept
+	Seen      uint64          // the highest number that any log or server knew
+	Orders    []trust.Order   // the takedowns that the log lacked
+	Suspended []control.Grant // the keys that await the admin's word
 }
 
-// Run carries out the recovery. The node must then be started with the config
-// that it returns. Until its last step it only adds objects to the store.
+// Run carries out the recovery. The node must then be started with the config that it returns.
 func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	first, err := r.Config.Repo.Chain()
 	if err != nil {
@@ -85,40 +94,72 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	if err != nil {
 		return done, err
 	}
+	old, err := r.meet(board)
+	if err != nil {
+		return done, err
+	}
+	const lease = "recover"
+	if err := objects.Lease(lease); err != nil {
+		return done, err
+	}
+	defer func() { err = errors.Join(err, objects.Release(lease)) }()
 
 	done.Config = r.Config
 	done.Config.Cluster = NewClusterName(r.Config.Repo.Name)
 	done.Config.OnlineKey = ""
 	done.Config.Members = []control.Member{{ID: r.Config.ID, Address: r.Config.Address()}}
-	old := consensus.Survivors{Cluster: r.Config.Cluster, Members: r.Config.logConfig(r.Dir, r.Logger).Members, Logs: r.Logs}
 	replay := &offline{first: first, state: state.New(first)}
+	kept := newSalvage(objects, r.Logger)
 	err = consensus.Recover(done.Config.logConfig(r.Dir, r.Logger), old, replay, func(choice consensus.Choice) ([]byte, error) {
 		done.Choice = choice
-		command, err := r.prepare(ctx, objects, board, replay, &done)
+		command, err := r.prepare(ctx, kept, board, replay, &done)
 		if err != nil {
 			return nil, err
 		}
 		return state.Command{Recover: command, Time: time.Now().UTC().Truncate(time.Second)}.Encode()
 	})
+	if err != nil {
+		return done, err
+	}
 	done.Head = replay.state.Head().Version
-	return done, err
+	done.Suspended = replay.state.SuspendedGrants()
+	// The orders erase files, so they wait until nothing can be refused any more.
+	if err := errors.Join(board.AdoptTakedowns(replay.state.Takedowns()), kept.pinHoled()); err != nil {
+		return done, fmt.Errorf("%w; mend that and run the recovery again", err)
+	}
+	return done, nil
+}
+
+func (r Recovery) meet(board *bulletin.Board) (old consensus.Survivors, err error) {
+	settings := r.Config.logConfig(r.Dir, r.Logger)
+	if r.Meet != nil {
+		own, err := consensus.ReadLog(settings.Dir)
+		if err != nil {
+			return old, err
+		}
+		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own}); err != nil {
+			return old, err
+		}
+	}
+	old.Members = settings.Members
+	return old, nil
 }
 
 // prepare decides what to keep, fetches it, and has the new key list signed.
-func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bulletin.Board, replay *offline, done *Recovered) (*state.Recover, error) {
+func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Board, replay *offline, done *Recovered) (*state.Recover, error) {
 	log := replay.state
-	known := Survivor{Chain: log.Chain(), Head: log.Head().Version, Committed: replay.headAt(done.Choice.Commit), Mirrors: board.State().Mirrors}
-	if board.Chain().Seq() > known.Chain.Seq() {
-		known.Chain = board.Chain()
-	}
+	known := Survivor{Chain: log.Chain(), Head: log.Head().Version, Committed: replay.headAt(done.Choice.Commit)}
 	found, err := r.Search(known)
 	if err != nil {
 		return nil, err
 	}
-	signed := slices.Concat(objects.Versions(), found.Roots)
-	if newest := board.State().Newest; newest.Version > 0 {
-		signed = append(signed, newest)
+	keys := cmp.Or(found.Chain, known.Chain)
+	// A later key list may have closed a key's range below what this disk holds.
+	retired := func(root trust.SignedRoot) bool {
+		_, err := keys.OpenRoot(root.Note)
+		return err != nil
 	}
+	signed := slices.DeleteFunc(slices.Concat(found.Roots, kept.store.Versions(), []trust.SignedRoot{board.State().Newest}), retired)
 	done.Seen = known.Head
 	for _, root := range signed {
 		done.Seen = max(done.Seen, root.Version)
@@ -132,25 +173,35 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 		return nil, fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
 	}
 
-	witnesses := found.Sources
-	if r.UpTo > 0 {
-		witnesses = nil // a stolen key may have signed their orders
-	}
-	if err := gatherTakedowns(ctx, board, log, witnesses); err != nil {
-		return nil, err
-	}
-	pool := fetch.NewPool(fetch.PoolOptions{Logger: r.Logger})
-	pool.SetSources(found.Sources)
-	done.Lost, err = r.gather(ctx, objects, pool, done.Plan.Content, log.Kept(done.Plan))
+	notes := append(slices.Clip(found.Takedowns), board.State().Takedowns.Takedowns)
+	orders, err := r.chooseOrders(log.MergeOrders(notes, func(note trust.Takedowns) bool { return r.UpTo == 0 && note.Serial>>32 == keys.Seq() }))
 	if err != nil {
 		return nil, err
 	}
+	done.Orders = orders[len(log.Takedowns().Orders):]
 
-	_, err = r.gather(ctx, objects, pool, trust.SignedRoot{Root: trust.Root{Tree: log.Record.Tree}}, nil)
-	recordLost := errors.Is(err, fail.ErrUnavailable)
-	if recordLost {
-		r.Logger.Warn("no server that answered has the permanent record, so it begins again from its latest acts")
-	} else if err != nil {
+	var earlier []trust.SignedRoot
+	for _, root := range log.Kept(done.Plan) {
+		if retired(root) || kept.holdsAnother(root) {
+			done.Lost = append(done.Lost, root.Version)
+		} else {
+			earlier = append(earlier, root)
+		}
+	}
+	if err := kept.begin(ctx, found.Sources, orders, r.gaveUp(DamagedFiles)); err != nil {
+		return nil, err
+	}
+	if err := r.obtainContent(ctx, kept, done.Plan.Content.Root); err != nil {
+		return nil, err
+	}
+	incomplete, recordLost, err := r.obtainPast(ctx, kept, earlier, log.Record.Tree)
+	if err != nil {
+		return nil, err
+	}
+	done.Lost = append(done.Lost, incomplete...)
+	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
+	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
+	if err := allowForLosses(ctx, kept, command, earlier); err != nil {
 		return nil, err
 	}
 
@@ -163,120 +214,75 @@ func (r Recovery) prepare(ctx context.Context, objects *store.Store, board *bull
 	if err != nil {
 		return nil, err
 	}
-	return &state.Recover{
-		Lists: state.Lists(chain), Secret: secret, Plan: done.Plan, Lost: done.Lost, Takedowns: board.State().Takedowns.Orders,
-		Stamp: time.Now().Unix(), Retention: time.Duration(r.Config.Retention), RecordLost: recordLost,
-	}, nil
+	command.Lists = state.Lists(chain)
+	command.Secret = secret
+	return command, nil
 }
 
-// gatherTakedowns puts the newest orders that the log or any source has into force.
-func gatherTakedowns(ctx context.Context, board *bulletin.Board, log *state.State, sources []fetch.Source) error {
-	if err := board.AdoptTakedowns(log.Takedowns()); err != nil {
+// allowForLosses fills in the parts of the command that guard against what nobody could
+// supply: the files' later times, and the requests' names. The versions are those that are kept.
+func allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions []trust.SignedRoot) (err error) {
+	content := command.Plan.Content
+	command.Stamp = state.NextStamp(content.Root, time.Now().Unix()+1) // a lost version may be of this very second
+	for _, order := range command.Takedowns {                          // or what is published next would count as erased
+		command.Stamp = max(command.Stamp, order.Stamp+1)
+	}
+	if kept.damaged {
+		return nil // not every tree can be read, and no new one can be sealed
+	}
+	if command.Tree, err = kept.restamp(ctx, content.Tree, versions, command.Stamp); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, source := range sources {
-		if server, ok := source.(*wire.Client); ok {
-			asking.Go(func() { _ = board.FetchTakedowns(ctx, server) }) // most have none
-		}
+	var from object.ID
+	for len(versions) > 0 && versions[0].Version <= command.Plan.Certain {
+		from = versions[0].Tree
+		versions = versions[1:]
 	}
-	asking.Wait()
-	return nil
+	command.Undone, err = kept.undoneChanges(ctx, from, versions)
+	return err
 }
 
-// gather makes the content and the kept versions whole in the store. It can do
-// without any but the content, and returns those that it must.
-func (r Recovery) gather(ctx context.Context, objects *store.Store, pool *fetch.Pool, content trust.SignedRoot, kept []trust.SignedRoot) (lost []uint64, err error) {
-	const lease = "recover"
-	if err := objects.Lease(lease); err != nil {
-		return nil, err
+// obtainContent makes the version whole that the fresh range begins with.
+func (r Recovery) obtainContent(ctx context.Context, kept *salvage, content trust.Root) error {
+	err := kept.obtain(ctx, content.Tree)
+	if !errors.Is(err, errNotWhole) {
+		return err
 	}
-	defer func() { err = errors.Join(err, objects.Release(lease)) }()
-	// The pins last until the node has started and stored the versions.
-	obtain := func(root trust.SignedRoot) error {
-		if root.Tree.IsZero() {
-			return nil
-		}
-		if err := transfer.Sync(ctx, objects, pool, root.Tree, transfer.SyncOptions{}); err != nil {
-			return err
-		}
-		return objects.Pin(root.Tree.String(), root.Tree)
+	ways := "start the other survivors, or name more mirrors with --mirror"
+	if content.Version > 1 {
+		ways += fmt.Sprintf(", or give it up with --up-to %d", content.Version-1)
 	}
-	isLost := func(err error) bool {
-		return ctx.Err() == nil && (errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt))
+	if kept.sealed(content.Tree) {
+		ways += ", or keep it as it is, and then publish the files again that slipway verify finds, with --without " + DamagedFiles
 	}
+	return fail.As(fail.ErrUnavailable, "no server that answered has all of version %d (%v): %s", content.Version, err, ways)
+}
 
-	if err := obtain(content); isLost(err) {
-		return nil, fail.As(fail.ErrUnavailable, "no server that answered has all of version %d (%v): "+
-			"start the other survivors, name more mirrors with --mirror, or give it up with --up-to %d", content.Version, err, content.Version-1)
-	} else if err != nil {
-		return nil, fmt.Errorf("fetch version %d: %w", content.Version, err)
-	}
-	incomplete := objects.Incomplete()
-	for _, root := range kept {
-		if stored, release, err := objects.Acquire(root.Version); err == nil {
-			release()
-			if stored.Tree == root.Tree && !slices.Contains(incomplete, root.Version) {
-				continue
-			}
-		}
-		if err := obtain(root); isLost(err) {
+// obtainPast makes the earlier versions and the permanent record whole, and returns
+// what the operator has agreed to do without.
+func (r Recovery) obtainPast(ctx context.Context, kept *salvage, roots []trust.SignedRoot, record object.ID) (lost []uint64, recordLost bool, _ error) {
+	for _, root := range roots {
+		if err := kept.obtain(ctx, root.Tree); errors.Is(err, errNotWhole) {
 			lost = append(lost, root.Version)
 		} else if err != nil {
-			return nil, fmt.Errorf("fetch version %d: %w", root.Version, err)
+			return nil, false, fmt.Errorf("fetch version %d: %w", root.Version, err)
 		}
 	}
-	return lost, nil
+	err := kept.obtain(ctx, record)
+	recordLost = errors.Is(err, errNotWhole)
+	if err != nil && !recordLost {
+		return nil, false, fmt.Errorf("fetch the permanent record: %w", err)
+	}
+
+	var missing []Missing
+	if len(lost) > 0 {
+		missing = append(missing, Missing{IncompleteVersions, fmt.Sprintf("no server gave all of these earlier versions, which would expire: %v", lost)})
+	}
+	if recordLost {
+		missing = append(missing, Missing{PermanentRecord, "no server gave all of the permanent record, which would begin again from its latest acts"})
+	}
+	return lost, recordLost, r.Refuse(missing)
 }
 
 // NewClusterName returns a name that no other cluster of the repository has had.
 func NewClusterName(repository string) string { return repository + "-" + rand.Text()[:12] }
-
-// offline replays a log with no effect on the store, since the entries at its
-// end may never have been committed.
-type offline struct {
-	consensus.StateMachine // nothing is fetched
-	first                  *trust.Chain
-	state                  *state.State
-	heads                  []headAfter // in the log's order
-}
-
-// headAfter is the newest version once the log has been applied up to an index.
-type headAfter struct{ index, version uint64 }
-
-// headAt returns the version that was the newest at a log index.
-func (o *offline) headAt(index uint64) (version uint64) {
-	for _, head := range o.heads {
-		if head.index <= index {
-			version = head.version
-		}
-	}
-	return version
-}
-
-func (o *offline) Apply(index uint64, data []byte) (any, error) {
-	command, err := state.DecodeCommand(data)
-	if err != nil {
-		return nil, err
-	}
-	result := o.state.ApplyAt(index, command)
-	o.heads = append(o.heads, headAfter{index, o.state.Head().Version})
-	if command.Recover != nil {
-		return nil, result.Err
-	}
-	return nil, nil
-}
-
-func (o *offline) Snapshot() ([]byte, error) { return o.state.Snapshot() }
-
-func (o *offline) Restore(index uint64, snapshot []byte) error {
-	restored, err := state.Restore(o.first, snapshot)
-	if err != nil {
-		return err
-	}
-	o.state = restored
-	o.heads = append(o.heads, headAfter{index, restored.Head().Version})
-	return nil
-}

@@ -17,8 +17,13 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// recoveryOf gives up any other node that doesn't answer.
 func recoveryOf(c *cluster, n *testcluster.Node) admin.Recovery {
-	return admin.Recovery{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+	recovery := admin.Recovery{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+	for _, other := range othersThan(c, n) {
+		recovery.Without = append(recovery.Without, other.Address)
+	}
+	return recovery
 }
 
 func othersThan(c *cluster, n *testcluster.Node) []*testcluster.Node {
@@ -154,7 +159,10 @@ func TestAPublisherFencesOffNodesThatWereLeftBehind(t *testing.T) {
 			t.Fatalf("the old cluster gave %+v, %v", ticket, err)
 		}
 		client.SetOrigins(c.Repo.Origins)
-		outcome, err := origin.Publish(ctx, request{ID: ticket.ID}, nil)
+		// The recovered origin answers, and has the publisher begin again from its own head.
+		_, err = origin.Publish(ctx, request{ID: ticket.ID}, nil)
+		wantError(t, err, control.ErrIncomplete)
+		outcome, err := origin.Publish(ctx, request{ID: begin(t, client)}, nil)
 		if err != nil || outcome.Version != trust.EpochSize+1 {
 			t.Errorf("got %+v, %v; want the recovered origin's answer", outcome, err)
 		}

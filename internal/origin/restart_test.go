@@ -180,7 +180,7 @@ func TestALeaderThatLostAnUnacknowledgedUploadBlocksNobody(t *testing.T) {
 					check(t, os.CopyFS(backups[n], os.DirFS(filepath.Join(n.Dir, store.DirName))))
 				}
 				// This holds the head for a second, in which the followers fetch the tree and die.
-				_, err := control.ReadKeys.Do(t.Context(), client, control.None{})
+				_, err := control.ReadKeys.Do(t.Context(), client, control.KeysQuery{})
 				check(t, err)
 				sent := make(chan error)
 				go func() {

@@ -36,6 +36,7 @@ func (n *node) routes() http.Handler {
 	control.ReadTakedowns.Handle(mux, n.admin.readTakedowns)
 	control.SearchRecord.Handle(mux, n.admin.searchRecord)
 	control.ReadGrants.Handle(mux, n.admin.readGrants)
+	control.ReadSuspended.Handle(mux, n.admin.readSuspended)
 	control.ReadKeys.Handle(mux, n.admin.readKeys)
 	control.ReadCluster.Handle(mux, n.admin.readCluster)
 	control.AddMember.Handle(mux, n.admin.addMember)

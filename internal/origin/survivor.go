@@ -2,12 +2,14 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -30,22 +32,29 @@ func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
 
 // CopyLog returns the log of the running node at address, a public HOST:PORT.
 // The transport must show a member's credential.
-func CopyLog(ctx context.Context, transport http.RoundTripper, address string) ([]byte, error) {
+func CopyLog(ctx context.Context, transport http.RoundTripper, address string) (consensus.Log, error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+config.ControlAddr(address)+logPath, nil)
 	if err != nil {
-		return nil, err
+		return consensus.Log{}, err
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return consensus.Log{}, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("it answered %s", response.Status)
+	if response.StatusCode == http.StatusForbidden {
+		return consensus.Log{}, errors.New("it gives its log only to its own members, so recover on that node instead")
 	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLog))
+	if response.StatusCode != http.StatusOK {
+		return consensus.Log{}, fmt.Errorf("it answered %s", response.Status)
+	}
+	data, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLog))
+	if err != nil {
+		return consensus.Log{}, err
+	}
+	return consensus.ParseLog(data)
 }
 
 // newestInLog returns the last version in the log while there is no leader to say

@@ -77,6 +77,19 @@ func (c *Chain) Note(seq uint64) []byte {
 	return c.notes[seq-1]
 }
 
+// Through returns the chain as a server knows it whose newest key list is seq.
+func (c *Chain) Through(seq uint64) *Chain {
+	list, err := c.OpenKeyList(c.Note(seq))
+	if err != nil { // the chain doesn't reach that far
+		return c
+	}
+	earlier := *c
+	earlier.latest = list
+	earlier.notes = c.notes[:seq]
+	earlier.online = c.online[:seq]
+	return &earlier
+}
+
 // Latest returns the newest key list.
 func (c *Chain) Latest() KeyList {
 	list := c.latest

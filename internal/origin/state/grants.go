@@ -21,6 +21,9 @@ func (s *State) Authorize(by credential.Identity, role credential.Role) (control
 	if by.Role == credential.Admin {
 		return control.Grant{Name: by.Name, Role: role, Key: by.Key}, nil
 	}
+	if err := s.checkSuspended(by); err != nil && by.Role == role {
+		return control.Grant{}, err
+	}
 	g, known := s.Grants[by.Key]
 	switch {
 	case by.Role != role:
@@ -33,11 +36,16 @@ func (s *State) Authorize(by credential.Identity, role credential.Role) (control
 	return g.Grant, nil
 }
 
-// Granted returns the names that hold a key in a role.
+// Granted returns the names that hold a key in a role, be it suspended.
 func (s *State) Granted(role credential.Role) map[string]bool {
 	names := map[string]bool{}
 	for _, g := range s.Grants {
 		if g.Role == role && !g.Revoked {
+			names[g.Name] = true
+		}
+	}
+	for _, g := range s.Suspended {
+		if g.Role == role {
 			names[g.Name] = true
 		}
 	}
@@ -62,6 +70,7 @@ func (s *State) grant(by credential.Identity, g control.Grant) error {
 			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
 		}
 	}
+	s.endSuspension(g.Name)
 	s.Grants[g.Key] = grant{Grant: g}
 	return nil
 }
@@ -86,6 +95,7 @@ func (s *State) revoke(by credential.Identity, name string) error {
 	if _, err := s.Authorize(by, credential.Admin); err != nil {
 		return err
 	}
+	s.endSuspension(name)
 	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key", name)
 	for key, g := range s.Grants {
 		if g.Name == name {

@@ -20,9 +20,23 @@ func (s *State) Signer() trust.Signer { return s.signer }
 // Founded reports whether the state holds an online key.
 func (s *State) Founded() bool { return s.Secret != "" }
 
+// keysPage is about how many bytes of key lists make one reply. Each list repeats the keys
+// before it, so the chain grows with the square of its length.
+const keysPage = 4 << 20
+
 // Keys returns what a rotation starts from.
-func (s *State) Keys() control.Keys {
-	return control.Keys{Lists: Lists(s.chain), Head: s.Head().Version}
+func (s *State) Keys(q control.KeysQuery) control.Keys {
+	keys := control.Keys{Head: s.Head().Version}
+	size := 0
+	for seq := min(q.After, s.chain.Seq()) + 1; seq <= s.chain.Seq(); seq++ {
+		if q.After > 0 && size > keysPage {
+			keys.More = true
+			break
+		}
+		keys.Lists = append(keys.Lists, s.chain.Note(seq))
+		size += len(s.chain.Note(seq))
+	}
+	return keys
 }
 
 // Lists returns a chain's signed key lists, in order.

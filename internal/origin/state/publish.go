@@ -3,18 +3,31 @@ package state
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
 
 // NextStamp returns the stamp for a version made at Unix time now.
 func NextStamp(head trust.Root, now int64) int64 { return max(now, head.Stamp+1) }
 
-// Decision returns what became of a request, or of an earlier one with its
-// name. A request that it doesn't know is still open.
+// Decision is the leader's answer to a request that it need not work out: one that has been
+// decided, or one that was begun before a recovery. The latter was read against a head that may
+// be lost, and [control.ErrIncomplete] has its publisher settle it and begin again.
 func (s *State) Decision(by credential.Identity, id, name string) (_ Result, known bool) {
+	result, known := s.decision(by, id, name)
+	if !known && !strings.HasSuffix(id, s.epochSuffix()) {
+		return Result{Err: fail.As(control.ErrIncomplete, "the origin has been recovered since this publish began")}, true
+	}
+	return result, known
+}
+
+// decision returns what became of a request, or of an earlier one with its
+// name. A request that it doesn't know is still open.
+func (s *State) decision(by credential.Identity, id, name string) (_ Result, known bool) {
 	r, repeated, err := s.Requests.find(by.Name, id, name)
 	switch {
 	case err != nil:
@@ -36,7 +49,7 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 // changed since the leader looked: whether the request is decided, the head, and the
 // publisher's grant. Every outcome but [ErrStale] is recorded, so a retry gets the same one.
 func (s *State) publish(by credential.Identity, p Publish) Result {
-	if result, known := s.Decision(by, p.ID, p.Name); known {
+	if result, known := s.decision(by, p.ID, p.Name); known {
 		return result
 	}
 	if p.Head != s.Head().Version || p.Takedowns != s.takedowns.Serial {
@@ -55,7 +68,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 		return Result{Err: control.Decided{Err: err}}
 	}
 	s.Requests.land(by.Name, p.ID, p.Name, record{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts})
-	result, _ := s.Decision(by, p.ID, "")
+	result, _ := s.decision(by, p.ID, "")
 	return result
 }
 
@@ -74,7 +87,7 @@ var errWithdrawn = errors.New("the request was withdrawn by a later run")
 
 // settle returns a request's outcome, and refuses it for good if it has none yet.
 func (s *State) settle(by credential.Identity, id string) Result {
-	result, known := s.Decision(by, id, "")
+	result, known := s.decision(by, id, "")
 	if !known {
 		s.Requests.refuse(by.Name, id, errWithdrawn)
 	}

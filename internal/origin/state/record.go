@@ -107,12 +107,13 @@ func (s *State) describeOrder(act *control.Act, c Command) {
 	}
 }
 
-// countGrants counts those in force, if the command is one that may change them.
+// countGrants returns a number that rises with each grant and falls with each
+// revocation, if the command is one of those.
 func (s *State) countGrants(c Command) int {
 	if c.Grant == nil && c.Revoke == "" {
 		return 0
 	}
-	return len(s.GrantsInForce())
+	return 2*len(s.GrantsInForce()) + len(s.Suspended)
 }
 
 // GrantsInForce returns those that have not been revoked, by name.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -17,8 +18,12 @@ type Recover struct {
 	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
 	Secret string   `json:"secret"`
 	Plan   Plan     `json:"plan"`
-	// Takedowns are the newest orders that the log or any server had.
+	// Takedowns are the orders, of the log and of other servers, that are to stand.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
+	// Tree, unless zero, is the plan's content with later stamps on some entries.
+	Tree object.ID `json:"tree,omitzero"`
+	// Undone are the digests for [State.WasUndone].
+	Undone []string `json:"undone,omitempty"`
 	// RecordLost says that no server has the permanent record's tree.
 	RecordLost bool `json:"record_lost,omitempty"`
 	// Lost are the versions, of the log's or the plan's, that no server has whole.
@@ -77,12 +82,13 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 	}
 	for _, root := range signed {
 		plan.Forked = cmp.Or(plan.Forked, s.forkShownBy(root, plan.Certain))
-		if root.Version > max(plan.Certain, plan.Content.Version) {
-			plan.Adopted = append(plan.Adopted, root)
-			plan.Content = root
-		}
 	}
-	if len(plan.Adopted) > 0 {
+	later := slices.DeleteFunc(signed, func(root trust.SignedRoot) bool { return root.Version <= plan.Certain })
+	adopted, forked := oneHistory(later)
+	plan.Adopted = adopted
+	plan.Forked = cmp.Or(plan.Forked, forked)
+	if len(adopted) > 0 {
+		plan.Content = adopted[len(adopted)-1]
 		return plan
 	}
 
@@ -95,6 +101,27 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 		plan.Certain = plan.Content.Version
 	}
 	return plan
+}
+
+// oneHistory returns those of the roots, which are in order, that may have led to the
+// newest. It also returns the first number that they show to have had two contents, or 0.
+func oneHistory(roots []trust.SignedRoot) (history []trust.SignedRoot, forked uint64) {
+	var child trust.SignedRoot      // the oldest taken so far
+	foreign := map[object.ID]bool{} // the parents of roots of another history
+	for _, root := range slices.Backward(roots) {
+		id := root.ID()
+		switch {
+		case root.Root == child.Root:
+		case id == child.Parent, child.Version == 0, root.Version+1 < child.Version && !foreign[id]:
+			history = append(history, root)
+			child = root
+		default:
+			foreign[root.Parent] = true
+			forked = root.Version
+		}
+	}
+	slices.Reverse(history)
+	return history, forked
 }
 
 // forkShownBy returns the version, up to certain, that root proves to have had
@@ -138,24 +165,30 @@ func (s *State) recover(r Recover) error {
 	}
 	s.drop(doubtful)
 	for _, root := range r.Plan.Adopted {
-		s.Record.Pending = append(s.Record.Pending, VersionEntry(s.Head().Root, root.Root))
+		entry := VersionEntry(s.Head().Root, root.Root)
+		if !root.Parent.IsZero() && root.Parent != s.Head().ID() { // the difference would include other versions' changes
+			entry.To = entry.From
+			entry.PathsUnknown = true
+		}
+		// An entry of the log's with this number was never committed.
+		s.Record.Pending = slices.DeleteFunc(s.Record.Pending, func(e Entry) bool { return e.Version == root.Version })
+		s.Record.Pending = append(s.Record.Pending, entry)
 		s.roots = append(s.roots, root)
 		s.Ledger.Add(root.Version, root.Retention)
 	}
 	s.drop(r.Lost)
 	s.Halt = ""
+	s.suspendGrants()
+	s.noteUndone(r.Undone)
 	if r.RecordLost {
 		s.Record = Record{Pending: s.Record.Pending}
 	}
 
 	content := r.Plan.Content
 	draft := Draft{
-		Tree: content.Tree, Size: content.Size, Count: content.Count,
+		Tree: cmp.Or(r.Tree, content.Tree), Size: content.Size, Count: content.Count,
 		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
 		Message: fmt.Sprintf("recovered from version %d", content.Version),
-	}
-	for _, order := range r.Takedowns { // or what is published next would count as erased
-		draft.Stamp = max(draft.Stamp, order.Stamp+1)
 	}
 	if err := s.addVersion("recover", draft); err != nil {
 		return err

@@ -48,7 +48,16 @@ type record struct {
 
 // NewRequestID issues an id. It changes nothing.
 func (s *State) NewRequestID() string {
-	return strconv.FormatUint(s.Requests.Forgotten+uint64(len(s.Requests.Records)), 10) + "." + rand.Text()
+	return strconv.FormatUint(s.Requests.Forgotten+uint64(len(s.Requests.Records)), 10) + "." + rand.Text() + s.epochSuffix()
+}
+
+// epochSuffix ends each id that has been issued since the last recovery.
+func (s *State) epochSuffix() string {
+	epoch := s.chain.Latest().Epoch()
+	if epoch == 0 {
+		return ""
+	}
+	return "." + strconv.FormatUint(epoch, 10)
 }
 
 // issuedAt returns how many requests had been decided when id was issued.

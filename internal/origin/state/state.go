@@ -41,6 +41,10 @@ type stored struct {
 	Halt     string           `json:"halt,omitempty"` // why publishing has stopped
 	Record   Record           `json:"record,omitzero"`
 	Upgraded bool             `json:"upgraded,omitempty"` // every member has read the second format
+	// Suspended are the grants that a recovery took out of force. See suspended.go.
+	Suspended []control.Grant `json:"suspended,omitempty"`
+	// Undone is for [State.WasUndone], and sorted. Only the leader reads it.
+	Undone []string `json:"undone,omitempty"`
 }
 
 type snapshot struct {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
@@ -39,6 +40,9 @@ type drill struct {
 
 // upToAdvice is how "recover" says to go on without a version that nobody has whole.
 var upToAdvice = regexp.MustCompile(`give it up with --up-to (\d+)`)
+
+// withoutAdvice is how it says to go on without a server that is lost or cut off, or an earlier version.
+var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
 
 // errAbandoned ends a drill whose record already says what went wrong.
 var errAbandoned = errors.New("the drill was abandoned")
@@ -177,14 +181,17 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
 	output, err := command.Output(d.ctx)
 	// A version that was on its way to the mirrors has to be given up by name. That excuses
-	// nothing: the judge still asks for all up to kept.
-	for tries := 1; tries < maxGivenUp && cluster.ExitCode(err) == exitUnavailable; tries++ {
-		advice := upToAdvice.FindStringSubmatch(err.Error())
-		if advice == nil {
+	// nothing: the judge still asks for all up to kept. Nor does giving up a server.
+	for tries := 1; tries < maxGivenUp && cluster.ExitCode(err) == exitUnavailable; {
+		if advice := upToAdvice.FindStringSubmatch(err.Error()); advice != nil {
+			f.Detail = advice[0]
+			command.Args = append(command.Args, "--up-to", advice[1])
+			tries++
+		} else if advice := withoutAdvice.FindStringSubmatch(err.Error()); advice != nil {
+			command.Args = append(command.Args, strings.Fields(advice[1])...)
+		} else {
 			break
 		}
-		f.Detail = advice[0]
-		command.Args = append(command.Args, "--up-to", advice[1])
 		output, err = command.Output(d.ctx)
 	}
 	var result struct{ Version uint64 }
@@ -198,7 +205,13 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	f.Fresh = result.Version
 	f.Detail += output
 	d.members = []*node{n}
-	return f, n.Start()
+	if err := n.Start(); err != nil {
+		return f, err
+	}
+	if !d.administer("grant", "resume", "--all") {
+		return f, errAbandoned
+	}
+	return f, nil
 }
 
 // finishRecovery records a recovery that everyone can now hear of. Nodes that were

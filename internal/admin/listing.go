@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	rootsAtOnce = 16 // from each server
+	// maxListed is more numbers than lie between an honest server's oldest version and its newest.
+	maxListed = 1 << 20
+	// maxListingFailures in a row end the listing of a server.
+	maxListingFailures = 3
+)
+
+// newest returns the highest version whose root has been seen.
+func (s *survey) newest() (newest uint64) {
+	for version := range s.roots {
+		newest = max(newest, version)
+	}
+	return newest
+}
+
+// listVersions takes the roots of every server's versions above after, and up to
+// upTo unless that is 0.
+func (s *survey) listVersions(ctx context.Context, after, upTo uint64) error {
+	last := s.newest() // no server can hold a version above the newest that verifies
+	last = min(last, cmp.Or(upTo, last))
+	eachOf(s.all(), func(server *server) {
+		if newest := min(server.news.Whole, last); newest > after {
+			server.err = cmp.Or(server.err, s.list(ctx, server, after, newest))
+		}
+	})
+	return ctx.Err()
+}
+
+func (s *survey) list(ctx context.Context, server *server, after, newest uint64) error {
+	status, err := patiently(ctx, server.Status)
+	if err != nil {
+		return err
+	}
+	if status.Version == 0 && server.log != nil {
+		return nil // an origin node that isn't proven gives no roots, but they are in its log
+	}
+	var versions []uint64
+	keys := s.chain.Latest()
+	for version := keys.Before(newest + 1); version > after && version >= status.Oldest; version = keys.Before(version) {
+		if len(versions) == maxListed {
+			return fmt.Errorf("it has numbers from %d to %d, which are too many to ask for; if a stolen key signed the last, give --up-to", status.Oldest, newest)
+		}
+		versions = append(versions, version)
+	}
+
+	// At the first failure, which may be a limit on requests, go on with one at a time.
+	group, hurried := errgroup.WithContext(ctx)
+	group.SetLimit(rootsAtOnce)
+	settled := make([]bool, len(versions))
+	for i := 0; i < len(versions) && hurried.Err() == nil; i++ {
+		group.Go(func() error {
+			err := s.takeRoot(hurried, server, versions[i])
+			settled[i] = err == nil
+			return err
+		})
+	}
+	_ = group.Wait() // each that failed is asked again
+	failures := 0
+	for i, version := range versions {
+		if settled[i] {
+			continue
+		}
+		if failures < maxListingFailures {
+			err := s.takeRoot(ctx, server, version)
+			if err == nil {
+				failures = 0
+				continue
+			}
+			failures++
+			server.listErr = fmt.Errorf("version %d: %w", version, err)
+		}
+		server.unlisted = append(server.unlisted, version)
+	}
+	return nil
+}
+
+// takeRoot asks for a version's root, unless another server has given it.
+func (s *survey) takeRoot(ctx context.Context, server *server, version uint64) error {
+	s.mu.Lock()
+	known := len(s.roots[version]) > 0
+	s.mu.Unlock()
+	if known {
+		return nil
+	}
+	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.Root(ctx, version) })
+	if errors.Is(err, wire.ErrNotHeld) || errors.Is(err, fail.ErrExpired) {
+		return nil // a mirror skips versions
+	}
+	if err != nil {
+		return err
+	}
+	return s.addRoot(s.chain, note)
+}
+
+// found returns what the servers have, for a recovery that continues chain.
+func (s *survey) found(chain *trust.Chain) origin.Found {
+	found := origin.Found{Chain: chain, Roots: slices.Concat(slices.Collect(maps.Values(s.roots))...), Takedowns: slices.Collect(maps.Values(s.orders))}
+	servers := s.all()
+	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(b.news.Whole, a.news.Whole) })
+	for _, server := range servers {
+		if server.news.KeySeq > 0 {
+			found.Sources = append(found.Sources, server.Client)
+		}
+	}
+	return found
+}

@@ -1,0 +1,4 @@
+package control
+
+// ReadSuspended gives the grants that a recovery took out of force. [AddGrant] restores one.
+const ReadSuspended Call[None, []Grant] = "/v1/grants/suspended"

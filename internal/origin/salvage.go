@@ -1,0 +1,217 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// salvageNodes is how many manifest nodes are fetched together, and then their files.
+	salvageNodes = 512
+	// A fetch that some source didn't answer is given up after salvageTries that bring nothing.
+	salvageTries = 3
+	salvagePause = time.Second
+)
+
+// errNotWhole is a tree of which neither the store nor any source gave every object.
+var errNotWhole = errors.New("objects are missing or damaged")
+
+// A salvage makes trees whole in a stopped node's store, which holds a lease meanwhile. Unlike
+// transfer.Sync it takes no seal on trust, and it leaves out what takedowns name without
+// putting them into force.
+type salvage struct {
+	store *store.Store
+	pool  *fetch.Pool
+
+	sources     int
+	takenDown   func(manifest.Ref) bool
+	keepDamaged bool
+	damaged     bool               // whether a damaged tree was kept
+	whole       map[object.ID]bool // nodes with all that lies beneath them
+	lacked      map[object.ID]bool // objects that no source gave
+	holed       []object.ID        // trees that can't be sealed until the orders are in force
+}
+
+func newSalvage(objects *store.Store, log *slog.Logger) *salvage {
+	return &salvage{
+		store: objects, pool: fetch.NewPool(fetch.PoolOptions{Logger: log}),
+		whole: map[object.ID]bool{}, lacked: map[object.ID]bool{},
+	}
+}
+
+// begin hashes the store, which from then on denies having any damaged object.
+func (s *salvage) begin(ctx context.Context, sources []fetch.Source, orders []trust.Order, keepDamaged bool) error {
+	s.pool.SetSources(sources)
+	s.sources = len(sources)
+	s.keepDamaged = keepDamaged
+	s.takenDown = store.WithdrawnBy(orders)
+	if err := s.store.Verify(ctx, func(store.Problem) {}); err != nil && !errors.Is(err, fail.ErrCorrupt) {
+		return fmt.Errorf("check the store: %w", err)
+	}
+	return nil
+}
+
+// obtain makes a tree whole, and pins it until the node has started and stored the versions.
+func (s *salvage) obtain(ctx context.Context, tree object.ID) error {
+	if tree.IsZero() {
+		return nil
+	}
+	err := s.fill(ctx, tree)
+	if errors.Is(err, errNotWhole) && s.keepDamaged && s.sealed(tree) {
+		s.damaged = true
+		return s.store.Pin(tree.String(), tree)
+	}
+	if err != nil {
+		return err
+	}
+	err = s.store.Pin(tree.String(), tree)
+	if _, missing := errors.AsType[*store.MissingError](err); missing { // fill found all but what is taken down
+		s.holed = append(s.holed, tree)
+		return nil
+	}
+	return notWholeIfCorrupt(err)
+}
+
+func notWholeIfCorrupt(err error) error {
+	if errors.Is(err, fail.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", errNotWhole, err)
+	}
+	return err
+}
+
+// sealed reports whether the store once had all of a tree.
+func (s *salvage) sealed(tree object.ID) bool {
+	sealed, _ := s.store.Whole(tree) // an error means no
+	return sealed
+}
+
+// holdsAnother reports whether the store has other content under a root's number, as after a fork.
+func (s *salvage) holdsAnother(root trust.SignedRoot) bool {
+	stored, release, err := s.store.Acquire(root.Version)
+	if err != nil {
+		return false
+	}
+	release()
+	return stored.Root != root.Root
+}
+
+// pinHoled finishes obtain once the orders are in force.
+func (s *salvage) pinHoled() error {
+	for _, tree := range s.holed {
+		if err := s.store.Pin(tree.String(), tree); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fill fetches whatever the store lacks of a tree. It goes on past a missing file, to
+// mend all that it can.
+func (s *salvage) fill(ctx context.Context, tree object.ID) (incomplete error) {
+	met := map[object.ID]bool{tree: true}
+	for queue := []object.ID{tree}; len(queue) > 0; {
+		nodes := queue[:min(len(queue), salvageNodes)]
+		queue = queue[len(nodes):]
+		if err := s.fetchAbsent(ctx, nodes); err != nil {
+			return err
+		}
+		var blobs []object.ID
+		for _, id := range nodes {
+			node, err := s.store.Nodes().Load(ctx, id)
+			if err != nil {
+				return notWholeIfCorrupt(err)
+			}
+			for ref := range node.Refs() {
+				switch {
+				case s.takenDown(ref):
+				case !ref.Node:
+					blobs = append(blobs, ref.ID)
+				case !met[ref.ID] && !s.whole[ref.ID]:
+					met[ref.ID] = true
+					queue = append(queue, ref.ID)
+				}
+			}
+		}
+		err := s.fetchAbsent(ctx, blobs)
+		if err != nil && !errors.Is(err, errNotWhole) {
+			return err
+		}
+		incomplete = cmp.Or(incomplete, err)
+	}
+	if incomplete == nil {
+		maps.Copy(s.whole, met)
+	}
+	return incomplete
+}
+
+// fetchAbsent fetches those of the objects of which the store has no sound copy.
+func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
+	absent, err := s.absent(ids)
+	if err != nil {
+		return err
+	}
+	wanted := slices.DeleteFunc(slices.Clone(absent), func(id object.ID) bool { return s.lacked[id] })
+	for tries := 1; len(wanted) > 0 && s.sources > 0; tries++ {
+		writer := s.store.NewWriter()
+		failure := s.pool.Fetch(ctx, wanted, writer.Put)
+		if err := cmp.Or(ctx.Err(), writer.Flush()); err != nil {
+			return err
+		}
+		if failure != nil && !errors.Is(failure, fail.ErrUnavailable) && !errors.Is(failure, fail.ErrCorrupt) {
+			return failure
+		}
+		left, err := s.absent(wanted)
+		if err != nil {
+			return err
+		}
+		if len(left) < len(wanted) {
+			tries = 0
+		}
+		wanted = left
+		incomplete, _ := errors.AsType[*fetch.IncompleteError](failure)
+		allRefused := incomplete != nil && incomplete.Refusals >= s.sources
+		if tries == salvageTries || (tries > 0 && allRefused) {
+			break
+		}
+		delay.For(ctx, time.Duration(tries)*salvagePause)
+		s.pool.ResetBackoffs()
+	}
+	for _, id := range wanted {
+		s.lacked[id] = true
+	}
+	if absent, err = s.absent(absent); err != nil || len(absent) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w, such as %s", errNotWhole, absent[0])
+}
+
+// absent returns, once each, the objects of which the store has no sound copy.
+func (s *salvage) absent(ids []object.ID) ([]object.ID, error) {
+	absent := map[object.ID]bool{}
+	var inOrder []object.ID
+	for _, id := range ids {
+		has, err := s.store.Has(id)
+		if err != nil {
+			return nil, err
+		}
+		if !has && !absent[id] {
+			absent[id] = true
+			inOrder = append(inOrder, id)
+		}
+	}
+	return inOrder, nil
+}

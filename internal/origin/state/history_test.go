@@ -1,0 +1,73 @@
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func TestARecoveryAdoptsOneHistory(t *testing.T) {
+	// Both histories go on from version 1 to 5.
+	log := newFixture(t)
+	log.must(log.change(admin, ""))
+	histories := map[byte]*fixture{'a': log.restored(), 'b': log.restored()}
+	for range 4 {
+		histories['a'].must(histories['a'].change(admin, ""))
+		histories['b'].must(histories['b'].change(builder, ""))
+	}
+	for _, test := range []struct {
+		shown   []string
+		adopted string
+		forked  uint64
+	}{
+		{[]string{"a2", "a3", "a3", "a5"}, "[a2 a3 a5]", 0},
+		{[]string{"b2", "b3", "a4", "a5"}, "[a4 a5]", 2},
+		{[]string{"a2", "b2", "a3", "b3", "a4"}, "[a2 a3 a4]", 2},
+		{[]string{"a2", "b3", "a4"}, "[a2 a4]", 3},
+	} {
+		evidence := Evidence{Committed: 1}
+		names := map[trust.Root]string{}
+		for _, name := range test.shown {
+			root, _ := histories[name[0]].Root(uint64(name[1] - '0'))
+			names[root.Root] = name
+			evidence.Signed = append(evidence.Signed, root)
+		}
+		plan := log.PlanRecovery(evidence)
+		var adopted []string
+		for _, root := range plan.Adopted {
+			adopted = append(adopted, names[root.Root])
+		}
+		if fmt.Sprint(adopted) != test.adopted || plan.Forked != test.forked {
+			t.Errorf("of %v it adopted %v, with a fork at %d", test.shown, adopted, plan.Forked)
+		}
+	}
+}
+
+func TestALongChainOfKeysComesInRepliesThatFit(t *testing.T) {
+	t.Parallel()
+	const lists, maxReply = 650, 16 << 20
+	f := newFixture(t)
+	for f.chain.Seq() < lists {
+		_, key := newKey(t)
+		note, err := f.root.SignKeyList(f.chain.Latest().Rotate(key.Public(), 0))
+		check(t, err)
+		f.chain, err = f.chain.Extend(note)
+		check(t, err)
+	}
+	got := f.first
+	for keys := (control.Keys{More: true}); keys.More; {
+		keys = f.Keys(control.KeysQuery{After: got.Seq()})
+		reply, err := json.Marshal(keys)
+		if err != nil || len(reply) > maxReply {
+			t.Fatalf("a reply of %d bytes: %v", len(reply), err)
+		}
+		got, err = Extend(got, keys.Lists)
+		check(t, err)
+	}
+	if all := f.Keys(control.KeysQuery{}); got.Seq() != lists || len(all.Lists) != lists {
+		t.Errorf("got %d lists in pages, and %d at once", got.Seq(), len(all.Lists))
+	}
+}

@@ -1,0 +1,48 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A FoundOrder is a takedown that a recovery knows of.
+type FoundOrder struct {
+	trust.Order
+	// Doubtful says that only a key which may have been stolen stands for it.
+	Doubtful bool
+}
+
+// MergeOrders returns the log's orders, and after them those that only the notes have.
+// No note takes an order away, and only a trusted one lifts any. The IDs are as found.
+func (s *State) MergeOrders(notes []trust.Takedowns, trusted func(trust.Takedowns) bool) (merged []FoundOrder) {
+	type identity struct {
+		file  object.ID
+		stamp int64
+	}
+	// A file may be taken down, lifted and taken down again under one stamp.
+	places := map[identity][]int{}
+	merge := func(orders []trust.Order, trusted bool) {
+		met := map[identity]int{}
+		for _, order := range orders {
+			id := identity{order.File, order.Stamp}
+			if met[id] == len(places[id]) {
+				places[id] = append(places[id], len(merged))
+				merged = append(merged, FoundOrder{order, !trusted})
+			}
+			if trusted && order.Lifted {
+				merged[places[id][met[id]]].Lifted = true
+			}
+			met[id]++
+		}
+	}
+	merge(s.takedowns.Orders, true)
+	// The current key's notes, which alone can be trusted, have the highest serials.
+	newestFirst := func(a, b trust.Takedowns) int { return cmp.Compare(b.Serial, a.Serial) }
+	for _, note := range slices.SortedFunc(slices.Values(notes), newestFirst) {
+		merge(note.Orders, trusted(note))
+	}
+	return merged
+}
