@@ -162,6 +162,9 @@ func TestARemovalDoesNotCountAFollowerThatHasJustStopped(t *testing.T) {
 		n[1].stop()
 		w.wait(tick)
 		n[0].replica.Disconnected(n[1].ID)
+		if got := n[0].replica.Status().Members[n[1].ID-1]; got.Reachable {
+			violated("the status has %+v", got)
+		}
 		if n[0].replica.RemoveMember(n[2].ID, func(any, error) {}) == nil {
 			violated("removed the only other voter that runs")
 		}

@@ -23,9 +23,10 @@ type peer struct {
 	challenge uint64
 
 	// The rest is about the boot that was accepted last.
-	boot  uint64 // zero until there is one
-	heard int64  // when
-	last  Header // the latest that it sent
+	boot         uint64 // zero until there is one
+	heard        int64  // when
+	last         Header // the latest that it sent
+	disconnected bool   // its stream has closed since
 	// saysProven is its own word, and once true stays so. It counts unless this
 	// node's log shows that its mark has been superseded.
 	saysProven, superseded bool
@@ -102,6 +103,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p.heard = r.now
 	p.last = e.Header
+	p.disconnected = false
 	p.sendsSamples = p.sendsSamples || e.Sample != Sample{}
 	p.saysProven = p.saysProven || e.Proven
 	p.superseded = r.superseded(p.id, lineageOf(p.boot))
@@ -132,8 +134,8 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 // Disconnected reports that a peer's stream has ended, as it does at once when
 // its process dies. A false alarm does no harm.
 func (r *Replica) Disconnected(id uint64) {
-	if r.leaderState != nil {
-		r.leaderState.follower(id).levelUntil = 0
+	if p := r.peer(id); p != nil {
+		p.disconnected = true
 	}
 	r.suspect(id, "its connection closed")
 	r.advance()

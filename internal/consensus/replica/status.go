@@ -70,7 +70,7 @@ func (r *Replica) Replaying() bool {
 func (r *Replica) memberStatus(s member) MemberStatus {
 	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
 	if p := r.peer(s.ID); p != nil {
-		status.Reachable = r.reachable(p)
+		status.Reachable = r.reachable(p) && !p.disconnected
 		status.Proven = status.Reachable && p.proven()
 		status.CatchingUp = status.Reachable && (!p.proven() || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
