@@ -30,6 +30,9 @@ type ApplyOptions struct {
 	// Admit, if set, sees and may refuse each change that takes effect, with Old
 	// as what it really replaces. Parents made on the way are not shown.
 	Admit func(Change) error
+	// Deleted, if set, sees each file and symlink that goes and leaves nothing in its
+	// place, once: by itself, or within a directory that goes whole.
+	Deleted func(Entry) error
 }
 
 // Result is the tree after a set of changes, and how many entries they touched.
@@ -310,6 +313,11 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 		return held, nil
 	}
 	a.result.count(held, after)
+	if after.Kind == Absent && held.Kind != Dir && a.Deleted != nil {
+		if err := a.Deleted(held); err != nil {
+			return Entry{}, err
+		}
+	}
 	if a.Admit != nil && (named || held.Kind != Absent) {
 		err = a.Admit(Change{path, held, after})
 	}
@@ -329,6 +337,11 @@ func (a *applier) prune(ctx context.Context, path string, held Entry, force bool
 		}
 	}
 	a.result.Deleted += 1 + held.Count
+	if a.Deleted != nil {
+		if err := a.Deleted(held); err != nil {
+			return err
+		}
+	}
 	if a.Admit == nil {
 		return nil
 	}

@@ -75,6 +75,11 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 	if p.Sync {
 		options.Replace = new(string(p.Scope))
 	}
+	guard := massDeleteGuard{head: tree, count: head.Count, covers: state.Covers(p.grant, p.Scope)}
+	guarded := !p.AllowMassDelete && p.Revert == 0 // a revert names what it undoes, so it is no accident
+	if guarded {
+		options.Deleted = func(e manifest.Entry) error { return guard.note(ctx, e) }
+	}
 	if p.KeepTimes {
 		options.KeepTimes = func(dir string) (bool, error) { return p.neverFilled(ctx, dir) }
 	}
@@ -94,8 +99,8 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 	}
 	result, err := tree.Apply(writer.ctx, p.permitted(writer.ctx), options)
 	err = cmp.Or(writer.finish(), err)
-	if err == nil {
-		err = p.checkMassDelete(ctx, head.Root, result.Deleted-renames.Count())
+	if err == nil && guarded {
+		err = guard.check(ctx, result.Deleted, renames.Count())
 	}
 	if slices.ContainsFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) }) {
 		refusal, _ := control.Describe(err)
@@ -167,30 +172,6 @@ func (p *publication) permitted(ctx context.Context) changeSeq {
 func (p *publication) aboveGrant(c manifest.Change) bool {
 	return c.Old.Kind == manifest.Dir && c.New.Kind == manifest.Absent &&
 		state.Permit(p.grant, c) != nil && state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.Old}) == nil
-}
-
-// checkMassDelete refuses a publish that deletes over half of what it covers. A
-// revert names what it undoes, so it is no accident.
-func (p *publication) checkMassDelete(ctx context.Context, head trust.Root, deleted uint64) error {
-	if deleted == 0 || p.AllowMassDelete || p.Revert != 0 {
-		return nil
-	}
-	tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: head.Tree}
-	var covered uint64
-	for _, dir := range state.Covers(p.grant, p.Scope) {
-		entry, err := tree.Lookup(ctx, string(dir))
-		if _, absent := errors.AsType[*manifest.NoPathError](err); err != nil && !absent {
-			return err
-		}
-		if dir == "" { // the top folder has no entry to hold its count
-			entry.Count = head.Count
-		}
-		covered += entry.Count
-	}
-	if deleted > covered/2 {
-		return fail.As(control.ErrMassDelete, "this would delete %d of the %d entries that it covers; if that is meant, add --allow-mass-delete", deleted, covered)
-	}
-	return nil
 }
 
 // refuseTakenDown refuses a change that would bring withdrawn bytes back.

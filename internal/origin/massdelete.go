@@ -1,0 +1,85 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// A massDeleteGuard refuses a publish that deletes over half of the entries that it
+// covers, or of the files. Entries alone would let folders that stay outweigh files that go.
+type massDeleteGuard struct {
+	head   manifest.Tree
+	count  uint64 // of the head's entries
+	covers []control.Path
+
+	files uint64 // deleted so far, symlinks included
+}
+
+// note is a [manifest.ApplyOptions.Deleted].
+func (g *massDeleteGuard) note(ctx context.Context, e manifest.Entry) error {
+	files, err := g.countFiles(ctx, e, math.MaxUint64)
+	g.files += files
+	return err
+}
+
+// check judges a publish that deleted so many entries. Of its files, some are excused.
+func (g *massDeleteGuard) check(ctx context.Context, entries, excused uint64) error {
+	entries -= excused
+	files := g.files - excused
+	if entries == 0 {
+		return nil
+	}
+	var coveredEntries, coveredFiles uint64
+	for _, dir := range g.covers {
+		top, err := g.head.Lookup(ctx, string(dir))
+		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if dir == "" { // the top folder has no entry to hold its count
+			top.Count = g.count
+		}
+		coveredEntries += top.Count
+		found, err := g.countFiles(ctx, top, 2*files-coveredFiles) // so the work follows the change
+		if err != nil {
+			return err
+		}
+		coveredFiles += found
+	}
+	switch {
+	case entries > coveredEntries/2:
+		return massDelete(entries, coveredEntries, "entries")
+	case files > coveredFiles/2:
+		return massDelete(files, coveredFiles, "files")
+	}
+	return nil
+}
+
+func massDelete(deleted, covered uint64, what string) error {
+	return fail.As(control.ErrMassDelete, "this would delete %d of the %d %s that it covers; if that is meant, add --allow-mass-delete", deleted, covered, what)
+}
+
+// countFiles counts the files and symlinks at or beneath an entry, up to a limit.
+func (g *massDeleteGuard) countFiles(ctx context.Context, top manifest.Entry, limit uint64) (files uint64, _ error) {
+	if top.Kind != manifest.Dir || limit == 0 {
+		return min(1, limit), nil
+	}
+	for item, err := range (manifest.Tree{Nodes: g.head.Nodes, Root: top.Tree}).Walk(ctx, "") {
+		if err != nil {
+			return 0, err
+		}
+		if item.Kind != manifest.Dir {
+			files++
+		}
+		if files == limit {
+			break
+		}
+	}
+	return files, nil
+}
