@@ -60,11 +60,28 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	upload := lease.UploadName(command.By, command.Publish.ID)
 	defer r.leases.Use(upload)()
 	err = r.fetchAndPin(ctx, tree, index)
+	if err == nil {
+		err = r.replaceDamaged(ctx, from)
+	}
 	r.noteFetch(upload, err)
 	if err != nil {
 		return err
 	}
 	r.leases.Drop(upload)
+	return nil
+}
+
+// replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at
+// a sealed node, and so passes over them. What the leader lacks is no part of its tree.
+func (r *replica) replaceDamaged(ctx context.Context, leader consensus.Member) error {
+	damaged, _ := r.store.Damaged()
+	if len(damaged) == 0 {
+		return nil
+	}
+	err := transfer.RepairOnce(ctx, r.store, r.poolOf([]consensus.Member{leader}), damaged, r.log)
+	if err != nil && replication.Refusals(err) == 0 {
+		return fmt.Errorf("replace damaged objects: %w", err)
+	}
 	return nil
 }
 

@@ -112,3 +112,57 @@ type roomyMemory struct{ vfs.FS }
 func (roomyMemory) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
 }
+
+func TestAFollowerCountsForNoVersionThatItKnowsToBeDamaged(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		big := change{Files: files{"big": noise(1, 600_000)}}
+		version := c.Publish(big.Files)
+		records, _, err := big.Build()
+		check(t, err)
+		chunk := slices.MaxFunc(records, func(a, b object.Record) int { return len(a.Data) - len(b.Data) })
+		leader, patient := c.Leader(), follower(c)
+		for _, n := range otherNodes(c, leader) {
+			if n.AwaitVersion(version); n != patient {
+				n.Stop()
+			}
+		}
+		damaged := func() int { return testrepo.Must(patient.Reader().Status(t.Context())).Damaged }
+		patient.Throttle(len(chunk.Data) / 10) // so that the repair takes ten seconds
+		diskOf(patient).unreadable.Store(true)
+		go get(fmt.Sprint(patient.URL, "/objects/", chunk.ID))
+		testcluster.Eventually(t, func() error {
+			if damaged() == 0 {
+				return errors.New("it has found no damage")
+			}
+			return nil
+		})
+		diskOf(patient).unreadable.Store(false)
+		c.Publish(files{"small": "s"})
+		if left := damaged(); left > 0 {
+			t.Errorf("a version was acknowledged while %d of its objects had only one sound copy", left)
+		}
+	})
+}
+
+func TestANodeStartsAndServesOnAStoreThatHasTurnedReadOnly(t *testing.T) {
+	onDisks(t, 1, func(t *testing.T, c *cluster) {
+		node, want := c.Nodes[0], files{"f": "one"}
+		version := c.Publish(want)
+		node.Stop()
+		readOnly := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// The real file system takes a lock without writing.
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !slices.Contains([]errorfs.OpKind{errorfs.OpLock, errorfs.OpFileClose}, op.Kind) {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		toggle := &errorfs.Toggle{Injector: readOnly}
+		toggle.On()
+		node.FS = errorfs.Wrap(node.FS, toggle)
+		node.Start()
+		wantFiles(t, node, version, want)
+		awaitProblem(t, node, syscall.EROFS.Error())
+		toggle.Off()
+		c.Publish(files{"f": "two"})
+	})
+}

@@ -31,8 +31,9 @@ const (
 )
 
 var (
-	// ErrHung describes a disk that has not answered a probe.
-	ErrHung = fmt.Errorf("one read or write of the store has taken over %v", hungAfter)
+	// ErrHung describes a disk that has not answered a probe. A store that is recounting or
+	// rebuilding its index looks the same, and can take publishes no better.
+	ErrHung = fmt.Errorf("one read or write of the store has taken over %v: its disk hangs, or its index is being recounted or rebuilt", hungAfter)
 	// ErrSlow describes one that is late with every answer.
 	ErrSlow = fmt.Errorf("each write to the store takes over %v", slowFrom)
 )
@@ -146,7 +147,8 @@ func (h *Health) probe(s *store.Store) {
 	h.probeBegan.Store(&began)
 	defer h.probeBegan.Store(nil)
 	var result probes
-	if err := s.SetMeta("probe", fmt.Append(nil, began.Unix())); !errors.Is(err, store.ErrFull) {
+	err := s.SetMeta("probe", fmt.Append(nil, began.Unix()))
+	if !errors.Is(err, store.ErrFull) || errors.Is(err, syscall.EROFS) {
 		result.err = err
 	}
 	h.fs.awaitReads()

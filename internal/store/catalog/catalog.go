@@ -73,7 +73,7 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	}
 	// The last process may have died between a write and its sync.
 	log := dir.File(FileName, nil)
-	return c, damaged, errors.Join(log.Sync(), log.Close(), dir.Sync())
+	return c, damaged, errors.Join(disk.UnlessReadOnly(log.Sync()), log.Close(), disk.UnlessReadOnly(dir.Sync()))
 }
 
 // Get returns a key's value, which must not be changed, or nil.

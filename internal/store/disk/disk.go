@@ -109,9 +109,19 @@ func (d Dir) Replace(name string, data []byte) (*File, error) {
 	return d.File(name, f), nil
 }
 
-// IsFull reports whether err means that the disk or a quota has no room.
+// IsFull reports whether err means that the disk or a quota has no room. A file system
+// that has turned read-only has none either, and what it holds is still served.
 func IsFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+}
+
+// UnlessReadOnly filters the error of syncing or tidying what an earlier process wrote. A
+// file system that has turned read-only refuses that, but nothing more can be built on it either.
+func UnlessReadOnly(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }
 
 // IsBusy reports whether err says nothing of the file, only that the process or

@@ -88,11 +88,16 @@ func (osFS) List(path string) ([]string, error) {
 }
 
 func (osFS) Lock(path string) (io.Closer, error) {
+	take := lock
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	if errors.Is(err, syscall.EROFS) {
+		take = lockReadOnly
+		file, err = os.Open(path)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := lock(file); err != nil {
+	if err := take(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

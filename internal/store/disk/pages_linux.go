@@ -24,4 +24,13 @@ func lock(file *os.File) error {
 	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 }
 
+// lockReadOnly is lock for a file that can't be opened for writing. A read lock keeps out
+// those who take the write lock, and flock keeps out the others who can't.
+func lockReadOnly(file *os.File) error {
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return err
+	}
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+}
+
 func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Frsize) }

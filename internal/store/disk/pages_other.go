@@ -15,4 +15,6 @@ func (h osHandle) SyncData() error { return h.Sync() }
 
 func lock(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
 
+func lockReadOnly(file *os.File) error { return lock(file) }
+
 func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Bsize) }

@@ -33,14 +33,18 @@ func Open(dir disk.Dir) (x *Index, state []byte, err error) {
 	x.runs.Store(new([]*run))
 	if err := x.load(); err != nil {
 		x.damaged.Store(!errors.Is(err, fs.ErrNotExist))
-		return x, nil, x.clear()
+		err := x.clear()
+		if len(*x.runs.Load()) == 0 { // it is empty, whatever is left on the disk
+			err = disk.UnlessReadOnly(err)
+		}
+		return x, nil, err
 	}
 	// The checkpoint may be newer than what a power cut would leave.
 	err = dir.Sync()
 	if err == nil {
 		err = x.removeStrays()
 	}
-	if err != nil {
+	if disk.UnlessReadOnly(err) != nil {
 		return nil, nil, errors.Join(err, x.Close())
 	}
 	return x, x.state, nil
