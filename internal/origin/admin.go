@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -124,17 +123,7 @@ func (s *adminService) searchRecord(ctx context.Context, from control.Caller, q 
 	}
 	defer s.activity.reportTo(from)()
 	defer s.activity.begin()()
-	current := s.replica.record()
-	release, err := s.replica.pins.pin(current.Tree, 0)
-	defer release()
-	if err != nil {
-		return control.RecordPage{}, err
-	}
-	page, err := record.Search(ctx, s.replica.store, current, q)
-	if errors.Is(err, fail.ErrCorrupt) {
-		err = awaitRepair(err)
-	}
-	return page, err
+	return s.replica.searchRecord(ctx, q)
 }
 
 func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {

@@ -132,3 +132,16 @@ func TestAPublishThatNoMajorityCanStoreBlocksNothing(t *testing.T) {
 		c.Publish(files{"g": "small"})
 	})
 }
+
+func TestAFollowerThatIsStuckOnAnEntryPassesHoldsOn(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "two"})
+		for range 30 { // for one and a half retentions
+			time.Sleep(500 * time.Millisecond)
+			get(stuck.URL + "/v/1/f")
+		}
+		wantFiles(t, c.Leader(), 1, files{"f": "one"})
+	})
+}

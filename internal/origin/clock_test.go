@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -30,14 +31,32 @@ func TestOneWrongClockMovesNoStamp(t *testing.T) {
 				d.wrong(c).ClockError.Store(int64(d.by))
 				time.Sleep(20 * time.Second)
 				version := c.Publish(files{"f": "two"})
-				response, err := http.Head(fmt.Sprintf("%s/v/%d/f", c.Leader().URL, version))
-				check(t, err)
-				defer response.Body.Close()
-				stamp := testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
+				stamp := lastModified(t, fmt.Sprintf("%s/v/%d/f", c.Leader().URL, version))
 				if off := time.Since(stamp); off.Abs() > 5*time.Second {
 					t.Errorf("the stamp is off by %v", -off)
 				}
 			})
 		})
 	}
+}
+
+func TestABurstOfVersionsKeepsStampsNearTheClock(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		const burst = 20
+		for i := range burst {
+			c.Publish(files{fmt.Sprint(i): "new"})
+		}
+		var fault error
+		if ahead := time.Until(lastModified(t, fmt.Sprintf("%s/v/%d/%d", c.Nodes[0].URL, burst, burst-1))); ahead > 5*time.Second {
+			fault = fmt.Errorf("a new file's time is %v ahead", ahead)
+		}
+		testbug.Known(t, "limit-burst-runs-stamps-ahead", fault)
+	})
+}
+
+func lastModified(t *testing.T, url string) time.Time {
+	response, err := http.Head(url)
+	check(t, err)
+	defer response.Body.Close()
+	return testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
 }

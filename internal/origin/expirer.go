@@ -22,8 +22,8 @@ type expirer struct {
 	holds     holds
 }
 
-// holds collects the versions that were read near their expiry, until the log
-// has extended them.
+// holds collects the versions that were read and may be near their expiry, until
+// they have gone to the leader or into the log.
 type holds struct {
 	mu       sync.Mutex
 	versions map[uint64]bool

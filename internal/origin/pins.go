@@ -27,13 +27,12 @@ type claim struct {
 
 func newPins(s *store.Store) *pins { return &pins{store: s, claims: map[object.ID]*claim{}} }
 
-// pin makes a whole tree durable. It stays at least until release is called and
-// the log has been applied as far as index until.
-func (p *pins) pin(tree object.ID, until uint64) (release func(), err error) {
-	return p.pinAll([]object.ID{tree}, until)
+// pin makes a whole tree durable. It stays at least until release is called.
+func (p *pins) pin(tree object.ID) (release func(), err error) {
+	return p.pinAll([]object.ID{tree}, 0)
 }
 
-// pinUntil is pin for any number of trees that need no release.
+// pinUntil makes whole trees durable, at least until the log has been applied as far as an index.
 func (p *pins) pinUntil(until uint64, trees ...object.ID) error {
 	release, err := p.pinAll(trees, until)
 	release()

@@ -204,7 +204,7 @@ func (p *publication) pin(verdict state.Publish) error {
 		return nil
 	}
 	defer p.activity.begin()()
-	release, err := p.replica.pins.pin(verdict.Next.Tree, 0)
+	release, err := p.replica.pins.pin(verdict.Next.Tree)
 	p.onClose(release)
 	return err
 }

@@ -55,7 +55,7 @@ func (r *replica) record() state.Record {
 // searchRecord returns a page of the record.
 func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (control.RecordPage, error) {
 	current := r.record()
-	release, err := r.pins.pinAll([]object.ID{current.Tree}, 0)
+	release, err := r.pins.pin(current.Tree)
 	defer release()
 	if err != nil {
 		return control.RecordPage{}, err
@@ -121,7 +121,7 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	if err != nil {
 		return err
 	}
-	release, err := a.replica.pins.pin(tree, 0)
+	release, err := a.replica.pins.pin(tree)
 	defer release()
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // settleMany has so many made-up requests decided, or as many as ctx allows.
@@ -34,6 +33,7 @@ func TestAFloodOfSettlesVoidsNobodyElsesRequest(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		settleMany(ctx, c, c.Grant(credential.Publisher, "wild"), state.MaxRequests)
-		testrepo.Must(change{Request: request{ID: id}, Files: files{"f": "one"}}.Send(t.Context(), honest))
+		_, err := change{Request: request{ID: id}, Files: files{"f": "one"}}.Send(t.Context(), honest)
+		check(t, err)
 	})
 }

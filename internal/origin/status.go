@@ -85,4 +85,11 @@ func (n *node) Status() wire.Status {
 }
 
 // Hold extends a version that is being read, if it is near its expiry.
-func (n *node) Hold(version uint64) { n.expirer.hold(version) }
+// Only the leader can tell: the ledger of a follower that is behind stands still.
+func (n *node) Hold(version uint64) {
+	if n.gateway.leader.Load() != nil {
+		n.expirer.hold(version)
+	} else {
+		n.expirer.holds.add(version)
+	}
+}

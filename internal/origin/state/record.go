@@ -82,6 +82,9 @@ func VersionEntry(parent, root trust.Root) Entry {
 
 func (s *State) describeVersion(entry *Entry, c Command) {
 	entry.Time = cmp.Or(c.Time, entry.Time) // in a burst, stamps run ahead of the clock
+	if c.Publish != nil {
+		entry.ID = c.Publish.Name
+	}
 	switch {
 	case c.Recover != nil:
 		entry.Action = control.Recovered

@@ -1,0 +1,27 @@
+package origin_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		job := change{Request: request{Name: "build-7", Overwrite: true}, Files: files{"f": "one"}}
+		client := c.Client(c.Grant(credential.Publisher, "ci"))
+		first := testrepo.Must(job.Send(t.Context(), client))
+		testrepo.Must(job.Send(t.Context(), c.Client(c.Grant(credential.Publisher, "other"))))
+		for i := range 3 {
+			testrepo.Must(change{Request: request{Name: fmt.Sprint("build-", i), Overwrite: true}, Files: files{"f": fmt.Sprint(i)}}.Send(t.Context(), client))
+		}
+		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests)
+		again, err := job.Send(t.Context(), client)
+		if err != nil || again.Version != first.Version || !again.Repeated {
+			t.Errorf("got %+v, %v", again, err)
+		}
+	})
+}
