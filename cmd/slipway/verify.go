@@ -3,11 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/mirror"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -18,11 +22,12 @@ func newVerifyCommand() *cobra.Command {
 	var data string
 	cmd := &cobra.Command{
 		Use:   "verify --data DIR",
-		Short: "Check every retained version in a stopped node's store",
+		Short: "Check a stopped node's data folder, or a backup of one",
 		Long: `Verify hashes every object in a stopped mirror's or origin node's store, and
-checks that each retained version has all that it needs. It prints a line for
-each problem and then exits with 7. The node fetches those objects again when it
-next runs. A damaged index is rebuilt on the spot.`,
+checks that each retained version has all that it needs. For an origin node it
+also checks the permanent record and the log. It prints a line for each problem
+and then exits with 7. The node fetches what is wrong from others when it next
+runs. A damaged index is rebuilt on the spot.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, data) },
 	}
@@ -42,9 +47,11 @@ func runVerify(cmd *cobra.Command, data string) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	var printErr error
-	err = s.Verify(cmd.Context(), func(p store.Problem) {
-		printErr = printResult(cmd, p, fmt.Sprintf("version %d: object %s: %s", p.Version, p.Object, p.Fault))
-	})
+	report := func(p store.Problem) { printErr = errors.Join(printErr, printResult(cmd, p, p.String())) }
+	err = s.Verify(cmd.Context(), report)
+	if err == nil || errors.Is(err, fail.ErrCorrupt) {
+		err = errors.Join(err, verifyLog(data, s, report))
+	}
 	if err = errors.Join(err, printErr); err != nil {
 		return err
 	}
@@ -52,4 +59,23 @@ func runVerify(cmd *cobra.Command, data string) (err error) {
 	return printResult(cmd,
 		map[string]int64{"versions": int64(stats.Versions), "objects": stats.Objects, "bytes": stats.LiveBytes},
 		fmt.Sprintf("all whole: %d versions, %d objects, %v", stats.Versions, stats.Objects, units.Bytes(stats.LiveBytes)))
+}
+
+// verifyLog checks the log that must be beside any store that is in use and not a mirror's.
+func verifyLog(data string, s *store.Store, report func(store.Problem)) error {
+	isMirror, err := mirror.Owns(s)
+	if isMirror || err != nil {
+		return err
+	}
+	problem := store.Problem{File: origin.LogPath, Fault: "damaged"}
+	switch err := origin.VerifyLog(data); {
+	case errors.Is(err, fs.ErrNotExist) && s.Stats().Versions > 0:
+		problem.Fault = "missing"
+	case err == nil, errors.Is(err, fs.ErrNotExist):
+		return nil
+	case !errors.Is(err, consensus.ErrLogDamaged):
+		return fmt.Errorf("read the log: %w", err)
+	}
+	report(problem)
+	return fail.As(fail.ErrCorrupt, "the origin node's log is %s", problem.Fault)
 }

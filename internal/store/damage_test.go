@@ -149,7 +149,7 @@ func TestScrubAloneFindsAFlippedBit(t *testing.T) {
 	}
 	var problems []Problem
 	wantErr(t, s.Verify(ctx, func(p Problem) { problems = append(problems, p) }), fail.ErrCorrupt)
-	if !slices.Equal(problems, []Problem{{1, tr.objects[7].ID, "damaged"}}) {
+	if !slices.Equal(problems, []Problem{{Version: 1, Object: tr.objects[7].ID, Fault: "damaged"}}) {
 		t.Fatalf("problems: %v", problems)
 	}
 }

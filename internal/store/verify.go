@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,19 +16,33 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
-// Problem is an object that a retained version needs and cannot have.
+// Problem is an object that a retained version or a pinned tree needs and cannot have, or a
+// file that the node needs.
 type Problem struct {
-	Version uint64    `json:"version"` // the first to need it there
-	Object  object.ID `json:"object"`
-	Fault   string    `json:"fault"` // "missing", "damaged", "malformed" or "wrong size"
+	Version uint64    `json:"version,omitempty"` // the first to need it there
+	Pin     string    `json:"pin,omitempty"`
+	Object  object.ID `json:"object,omitzero"`
+	File    string    `json:"file,omitempty"` // within the data folder
+	Fault   string    `json:"fault"`          // "missing", "damaged", "malformed" or "wrong size"
 }
 
-// Verify hashes every stored object, and then checks that each retained version
-// has all of its own, taking no seal on trust. It reports problems one at a time
+func (p Problem) String() string {
+	switch {
+	case p.File != "":
+		return fmt.Sprintf("%s: %s", p.File, p.Fault)
+	case p.Pin != "":
+		return fmt.Sprintf("pinned tree %s: object %s: %s", p.Pin, p.Object, p.Fault)
+	}
+	return fmt.Sprintf("version %d: object %s: %s", p.Version, p.Object, p.Fault)
+}
+
+// Verify hashes every stored object, and then checks that each retained version and pinned
+// tree has all of its own, taking no seal on trust. It reports problems one at a time
 // and fails with [fail.ErrCorrupt] if there were any. A damaged index is rebuilt.
 func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 	if err := s.checkIndex(ctx); err != nil && !s.index.Damaged() {
@@ -38,6 +54,10 @@ func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 	if err := s.hashPacks(ctx); err != nil {
 		return err
 	}
+	if _, err := s.dir.FS.Stat(s.dir.Join(catalog.FileName)); errors.Is(err, fs.ErrNotExist) && s.Stats().Objects > 0 {
+		report(Problem{File: DirName + "/" + catalog.FileName, Fault: "missing"})
+		return fail.As(fail.ErrCorrupt, "the store has objects, but has lost the list of its versions")
+	}
 	v := verifier{store: s, report: report}
 	var checked object.ID // a tree that was walked to its end
 	for _, version := range s.Versions() {
@@ -46,12 +66,18 @@ func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 			continue // expired meanwhile
 		}
 		defer release()
-		complete, err := v.checkVersion(ctx, root.Version, checked, root.Tree)
+		complete, err := v.checkTree(ctx, Problem{Version: root.Version}, checked, root.Tree)
 		if err != nil {
 			return fmt.Errorf("verify version %d: %w", root.Version, err)
 		}
 		if complete {
 			checked = root.Tree
+		}
+	}
+	pins := s.Pins()
+	for _, name := range slices.Sorted(maps.Keys(pins)) {
+		if _, err := v.checkTree(ctx, Problem{Pin: name}, checked, pins[name]); err != nil {
+			return fmt.Errorf("verify the pinned tree %s: %w", name, err)
 		}
 	}
 	if v.problems > 0 {
@@ -87,9 +113,9 @@ type verifier struct {
 	problems int
 }
 
-// checkVersion checks the part of tree that differs from an already checked one.
+// checkTree checks the part of tree that differs from an already checked one. in names it in problems.
 // The walk ends early at a node that cannot be read.
-func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tree object.ID) (complete bool, err error) {
+func (v *verifier) checkTree(ctx context.Context, in Problem, checked, tree object.ID) (complete bool, err error) {
 	var g errgroup.Group
 	g.SetLimit(parallelism())
 	before := v.problems
@@ -99,7 +125,7 @@ func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tr
 		if err != nil {
 			break
 		}
-		g.Go(func() error { return v.checkNode(ctx, version, id) })
+		g.Go(func() error { return v.checkNode(ctx, in, id) })
 	}
 	if err := errors.Join(g.Wait(), ctx.Err()); err != nil || v.problems > before {
 		return stopped == nil, err
@@ -108,17 +134,17 @@ func (v *verifier) checkVersion(ctx context.Context, version uint64, checked, tr
 }
 
 // checkNode checks a node and the blobs that it points to.
-func (v *verifier) checkNode(ctx context.Context, version uint64, id object.ID) error {
+func (v *verifier) checkNode(ctx context.Context, in Problem, id object.ID) error {
 	found, err := v.store.index.Get(id)
 	if err != nil {
 		return err
 	}
-	if v.absent(version, found.Item) {
+	if v.absent(in, found.Item) {
 		return nil
 	}
 	node, err := v.store.nodes.Load(ctx, id)
 	if errors.Is(err, fail.ErrCorrupt) {
-		v.found(Problem{version, id, "malformed"})
+		v.found(in, id, "malformed")
 		return nil
 	}
 	if err != nil {
@@ -126,24 +152,26 @@ func (v *verifier) checkNode(ctx context.Context, version uint64, id object.ID) 
 	}
 	children, err := v.store.children(node)
 	for _, c := range children {
-		if !c.ref.Node && !v.absent(version, c.Item) && uint64(c.Size) != c.ref.Size {
-			v.found(Problem{version, c.ID, "wrong size"})
+		if !c.ref.Node && !v.absent(in, c.Item) && uint64(c.Size) != c.ref.Size {
+			v.found(in, c.ID, "wrong size")
 		}
 	}
 	return err
 }
 
-func (v *verifier) absent(version uint64, item index.Item) bool {
+func (v *verifier) absent(in Problem, item index.Item) bool {
 	switch {
 	case !item.Exists():
-		v.found(Problem{version, item.ID, "missing"})
+		v.found(in, item.ID, "missing")
 	case item.Damaged:
-		v.found(Problem{version, item.ID, "damaged"})
+		v.found(in, item.ID, "damaged")
 	}
 	return !readable(item.Entry)
 }
 
-func (v *verifier) found(p Problem) {
+func (v *verifier) found(p Problem, id object.ID, fault string) {
+	p.Object = id
+	p.Fault = fault
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.problems++

@@ -76,13 +76,22 @@ func (l *Log) Fits(n int) bool {
 // first, so that it can take whatever the log comes to hold.
 func (l *Log) grow(size int64) {
 	defer l.measure()
-	spare, err := l.dir.FS.Update(l.dir.Join(l.spareName()), l.perm)
+	spare, err := l.openSpare()
 	if err != nil {
 		return
 	}
 	if errors.Join(writeZeros(spare, l.spareSize.Load(), size), spare.Close()) == nil {
 		_ = writeZeros(l.file, max(l.size.Load(), l.end), size) // an append meets the same error
 	}
+}
+
+// openSpare returns a spare whose blocks are the log's alone.
+func (l *Log) openSpare() (Handle, error) {
+	if err := l.dir.dropIfShared(l.spareName()); err != nil {
+		return nil, err
+	}
+	l.measure()
+	return l.dir.FS.Update(l.dir.Join(l.spareName()), l.perm)
 }
 
 func writeZeros(f Handle, from, to int64) error {
@@ -130,7 +139,7 @@ func (l *Log) Rewrite(data []byte) error {
 	l.spareEnd = -1
 	defer l.measure()
 
-	spare, err := l.dir.FS.Update(l.dir.Join(l.spareName()), l.perm)
+	spare, err := l.openSpare()
 	if err != nil {
 		return err
 	}
@@ -167,7 +176,10 @@ func (l *Log) install(spare Handle, data []byte, stale int64) error {
 	if err := l.dir.Sync(); err != nil || !linked {
 		return err
 	}
-	return l.dir.FS.Rename(l.dir.Join(oldName), l.dir.Join(l.spareName()))
+	if err := l.dir.FS.Rename(l.dir.Join(oldName), l.dir.Join(l.spareName())); err != nil {
+		return err
+	}
+	return l.dir.dropIfShared(l.spareName()) // now, so that another grows while there is room
 }
 
 // Close releases the file without syncing it.

@@ -19,6 +19,7 @@ const reserveName = "reserve"
 // OpenReserve returns the reserve in a directory, as an earlier process left it.
 func OpenReserve(dir Dir) *Reserve {
 	r := &Reserve{dir: dir}
+	_ = dir.dropIfShared(reserveName) // if it stays, it is only of no use
 	r.size.Store(dir.sizeOf(reserveName))
 	return r
 }
@@ -60,9 +61,20 @@ func (r *Reserve) Spend(step func() error) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.size.Store(0)
-	if err := r.dir.Remove(reserveName); err != nil {
+	if err := r.release(); err != nil {
 		return err
 	}
 	return step()
+}
+
+// Release gives up the reserve until the next Fill.
+func (r *Reserve) Release() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.release()
+}
+
+func (r *Reserve) release() error {
+	r.size.Store(0)
+	return r.dir.Remove(reserveName)
 }

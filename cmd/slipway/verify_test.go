@@ -1,0 +1,49 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+func TestVerifyRefusesASpoiltBackupOfAnOriginNode(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	node := c.Leader()
+	node.AwaitVersion(c.Publish(map[string]string{"f": "one"}))
+	node.Shutdown()
+
+	flipLog := func(dir string) error {
+		path := filepath.Join(dir, "log", "log")
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		data[len(bytes.TrimRight(data, "\x00"))/2] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for want, spoil := range map[string]func(dir string) error{
+		"all whole":              func(string) error { return nil },
+		"store/catalog: missing": func(dir string) error { return os.Remove(filepath.Join(dir, "store", "catalog")) },
+		"log/log: missing":       func(dir string) error { return os.RemoveAll(filepath.Join(dir, "log")) },
+		"log/log: damaged":       flipLog,
+	} {
+		backup := t.TempDir()
+		if err := errors.Join(os.CopyFS(backup, os.DirFS(node.Dir)), spoil(backup)); err != nil {
+			t.Fatal(err)
+		}
+		var out strings.Builder
+		cmd := newVerifyCommand()
+		cmd.SetOut(&out)
+		cmd.SetContext(t.Context())
+		err := runVerify(cmd, backup)
+		if !strings.HasPrefix(out.String(), want) || errors.Is(err, fail.ErrCorrupt) == (want == "all whole") {
+			t.Errorf("want %q; it printed %q and gave %v", want, out.String(), err)
+		}
+	}
+}
