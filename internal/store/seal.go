@@ -22,8 +22,8 @@ import (
 const (
 	// maxMissing is how many missing objects one Seal reports.
 	maxMissing = 4096
-	// maxDepth is deeper than the nodes on any legal path, and bounds the stack.
-	maxDepth = 1 << 14
+	// MaxDepth is deeper than the nodes on any legal path, and bounds the stack.
+	MaxDepth = 1 << 14
 	// sealGroup is how many nodes SealReady seals under the lock at once.
 	sealGroup = 32
 )
@@ -34,6 +34,11 @@ type MissingError struct{ IDs []object.ID }
 
 func (e *MissingError) Error() string {
 	return fmt.Sprintf("the tree is incomplete: %d or more objects are missing, such as %s", len(e.IDs), e.IDs[0])
+}
+
+// TooDeep is the error for a node that lies beneath [MaxDepth] others.
+func TooDeep(node object.ID) error {
+	return fail.As(fail.ErrCorrupt, "node %s is nested over %d deep", node, MaxDepth)
 }
 
 // errIncomplete says that a subtree's missing objects have been noted.
@@ -138,8 +143,8 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 		return nil
 	case w.enough.Load():
 		return errIncomplete
-	case depth > maxDepth:
-		return fail.As(fail.ErrCorrupt, "node %s is nested over %d deep", node.ID, maxDepth)
+	case depth > MaxDepth:
+		return TooDeep(node.ID)
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}

@@ -209,6 +209,9 @@ func (s *prefetcher) expand(ctx context.Context, parent position) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if len(parent.path)/4 > store.MaxDepth {
+		return store.TooDeep(parent.id)
+	}
 	// Far ahead of the walker, caching it would only push out what the sealer needs.
 	o, err := s.store.Get(ctx, parent.id)
 	var node *manifest.Node

@@ -19,11 +19,11 @@ func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, root trust.Root,
 		return nil
 	}
 	return fetcher{store: s, pool: p, version: root.Version}.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
-		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, missing)
+		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, 0, missing)
 	})
 }
 
-func survey(ctx context.Context, nodes *nodeLoader, parent manifest.Ref, missing func(manifest.Ref)) error {
+func survey(ctx context.Context, nodes *nodeLoader, parent manifest.Ref, depth int, missing func(manifest.Ref)) error {
 	if held, err := holds(nodes.store, parent); held || err != nil {
 		return err
 	}
@@ -31,12 +31,15 @@ func survey(ctx context.Context, nodes *nodeLoader, parent manifest.Ref, missing
 		missing(parent)
 		return nil
 	}
+	if depth > store.MaxDepth {
+		return store.TooDeep(parent.ID)
+	}
 	node, err := nodes.load(ctx, parent.ID, func() error { return nil })
 	if err != nil {
 		return err
 	}
 	for ref := range children(node, parent) {
-		if err := survey(ctx, nodes, ref, missing); err != nil {
+		if err := survey(ctx, nodes, ref, depth+1, missing); err != nil {
 			return err
 		}
 	}

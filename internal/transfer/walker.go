@@ -44,6 +44,7 @@ type walker struct {
 
 	// The rest belongs to the goroutine that walks.
 	next         step
+	depth        int  // of the node being visited
 	parallel     bool // the link is so fast that spare cores should read ahead
 	requested    requestedSet
 	visited      int // references
@@ -113,6 +114,11 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 }
 
 func (w *walker) visitChildren(ctx context.Context, parent *refInfo, asOf int64) (covered bool, err error) {
+	if w.depth > store.MaxDepth {
+		return false, store.TooDeep(parent.ID)
+	}
+	w.depth++
+	defer func() { w.depth-- }()
 	if parent.children == nil {
 		node, err := w.nodes.load(ctx, parent.ID, func() error { return w.flush(ctx) })
 		if err != nil {
