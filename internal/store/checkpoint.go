@@ -97,14 +97,15 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 	}
 	for _, p := range s.packs.all() {
 		state.Packs = append(state.Packs, p.packState)
-		if p.dead() && !s.rebuilding.Load() {
+		if s.isDead(p) && !s.rebuilding.Load() {
 			dead = append(dead, p)
 		}
 	}
 	return state, dead, s.packs.unindexed.Swap(0)
 }
 
-func (p *packFile) dead() bool { return !p.open && p.Objects == 0 }
+// isDead reports whether a pack may be deleted. The caller holds mu.
+func (s *Store) isDead(p *packFile) bool { return !p.open && p.Objects == 0 && !s.keptForRereading(p) }
 
 func (s *Store) save(state checkpointState, dead []*packFile) error {
 	data, err := json.Marshal(state)
@@ -200,6 +201,7 @@ func (s *Store) mergeIndex() {
 	if free, err := s.dir.FS.Free(s.dir.Path); err == nil {
 		room = int64(free)
 	}
+	room = min(room, s.roomUnderLimit())
 	if err := s.index.Merge(room); err != nil && !disk.IsFull(err) {
 		s.log.Warn("store index merge failed", "error", err)
 	}

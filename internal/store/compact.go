@@ -34,8 +34,8 @@ func (s *Store) compact(ctx context.Context) error {
 	var moved int64
 	for _, victim := range chooseVictims(states, full, s.minPack/2) {
 		// Give space back before taking more: the reserve is one pack's worth.
-		if victim.Live > 0 && (full || moved+victim.Live > s.packSize()) {
-			if err := s.removeDead(); err != nil {
+		if victim.Live > 0 && (full || moved+victim.Live > s.packSize() || victim.Live > s.roomUnderLimit()) {
+			if err := errors.Join(s.removeDead(), s.makeRoomUnderLimit(victim.Live)); err != nil {
 				return err
 			}
 			moved = 0
@@ -142,7 +142,7 @@ func (s *Store) move(item pack.Item) error {
 // removeDead deletes the empty packs, which takes a checkpoint.
 func (s *Store) removeDead() error {
 	s.mu.Lock()
-	some := slices.ContainsFunc(s.packs.all(), (*packFile).dead)
+	some := slices.ContainsFunc(s.packs.all(), s.isDead)
 	s.mu.Unlock()
 	if !some {
 		return nil

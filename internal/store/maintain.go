@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"time"
@@ -33,12 +34,26 @@ const (
 
 // Maintain collects garbage, compacts packs, rebuilds a damaged index and slowly
 // reads everything in search of damage, until the context ends or the store
-// closes. It logs failures and tries again, and returns nil.
+// closes. It logs failures and tries again. It fails only with [ErrDeleted].
 func (s *Store) Maintain(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.collectLoop(ctx) })
 	g.Go(func() error { return s.scrubLoop(ctx) })
-	_ = g.Wait() // only says why they stopped
+	if err := g.Wait(); errors.Is(err, ErrDeleted) {
+		return err
+	}
+	return nil
+}
+
+// ErrDeleted means that the store's folder has gone from under it. Opened again, it starts afresh.
+var ErrDeleted = errors.New("the store's folder was deleted while in use")
+
+func (s *Store) checkFolder() error {
+	for _, path := range []string{s.packDir.Path, s.dir.Join(lockName)} {
+		if _, err := s.dir.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: there is no %s; start the server again, and it fetches what it has lost", ErrDeleted, path)
+		}
+	}
 	return nil
 }
 
@@ -48,6 +63,9 @@ func (s *Store) collectLoop(ctx context.Context) error {
 	var quietSince, lastTick uint32
 	complain := rate.Sometimes{Interval: 10 * time.Minute}
 	for {
+		if err := s.checkFolder(); err != nil {
+			return err
+		}
 		err := s.collect(ctx, quietSince)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
@@ -136,6 +154,9 @@ func (s *Store) scrubLoop(ctx context.Context) error {
 // scrub finishes a pass over the packs, which a restart resumes, and then checks
 // the index.
 func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
+	if err := s.asCollector(s.reread); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	done := s.damage.scrubbed
 	s.mu.Unlock()

@@ -28,6 +28,8 @@ type packState struct {
 	Flawed  bool  // it has damage, a torn end or withdrawn bytes, so compaction should retire it
 	// Withdrawn says that it may have withdrawn bytes, so Erase must see it gone.
 	Withdrawn bool `json:",omitempty"`
+	// Unread says that bad sectors have kept frames of it out of the index.
+	Unread bool `json:",omitempty"`
 }
 
 // waste is the bytes of its dead frames.

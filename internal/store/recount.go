@@ -84,10 +84,14 @@ func (s *Store) recheckHeld() {
 func (s *Store) uncounted() []object.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return slices.Clone(s.uncountedLocked())
+}
+
+func (s *Store) uncountedLocked() []object.ID {
 	s.maybeUncounted = slices.DeleteFunc(s.maybeUncounted, func(tree object.ID) bool {
 		return s.counted[tree] || tree.IsZero() || !s.roots.isHeld(tree)
 	})
-	return slices.Clone(s.maybeUncounted)
+	return s.maybeUncounted
 }
 
 // Incomplete returns the retained versions that have lost objects, oldest first.

@@ -34,6 +34,9 @@ func (s *Store) recover(saved []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := s.reread(); err != nil {
+		return err
+	}
 	var cut []*packFile
 	for _, p := range s.packs.all() {
 		size, err := p.file.Size()
@@ -153,14 +156,56 @@ func (s *Store) replay(p *packFile, size int64) error {
 		}
 		return nil
 	})
-	if err != nil {
+	unread := errors.Is(err, pack.ErrUnreadable)
+	if unread {
+		s.log.Warn("found damage in the store", "pack", pack.Name(p.Number), "error", err)
+	} else if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.packs.grow(p, size)
 	p.Flawed = p.Flawed || !intact
+	p.Unread = p.Unread || unread
 	return nil
+}
+
+// reread indexes what has become readable in packs whose replay met bad sectors.
+// The disk may have failed only for a moment, and they may have the only copy.
+func (s *Store) reread() error {
+	s.checkpointing.Lock() // so that none is deleted meanwhile
+	defer s.checkpointing.Unlock()
+	for _, p := range s.packs.all() {
+		s.mu.Lock()
+		unread := p.Unread
+		s.mu.Unlock()
+		if !unread {
+			continue
+		}
+		_, err := s.scan(p, func(item pack.Item) error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			found, err := s.index.Get(item.ID)
+			if err == nil && !found.Exists() && s.keptForRereading(p) {
+				s.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
+				p.drained = false
+			}
+			return err
+		})
+		if s.index.Damaged() {
+			return err
+		}
+		s.mu.Lock()
+		p.Unread = p.Unread && err != nil
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// keptForRereading reports whether a pack's unread frames may be what a held tree lacks.
+// The caller holds mu.
+func (s *Store) keptForRereading(p *packFile) bool {
+	return p.Unread && len(s.uncountedLocked()) > 0
 }
 
 // rebuild throws the index away and makes a new one. The caller holds the gate exclusively.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -25,6 +26,23 @@ func (s *Store) admit(size int) error {
 	return err
 }
 
+// roomUnderLimit is how many bytes the store's files may grow by.
+func (s *Store) roomUnderLimit() int64 {
+	if s.options.DiskLimit == 0 {
+		return math.MaxInt64
+	}
+	return int64(s.options.DiskLimit) - s.diskBytes() - s.catalog.Footprint() - s.reserve.Size()
+}
+
+// makeRoomUnderLimit spends the reserve if clean-up needs that to write so many bytes, as it
+// would on a disk of the limit's size.
+func (s *Store) makeRoomUnderLimit(size int64) error {
+	if size <= max(0, s.roomUnderLimit()) {
+		return nil
+	}
+	return s.reserve.Release()
+}
+
 func (s *Store) diskBytes() int64 { return s.packs.bytes.Load() + s.index.Size() }
 
 // leanIndexSize is an upper bound on the index with nothing in it to merge away.
@@ -42,6 +60,9 @@ func (s *Store) shrinkIndex() error {
 	}
 	if s.index.Size() <= s.leanIndexSize()+s.minPack/16 {
 		return nil
+	}
+	if err := s.makeRoomUnderLimit(s.leanIndexSize()); err != nil {
+		return err
 	}
 	return wrapStep("shrink the index", s.withReserve(s.index.MergeAll))
 }

@@ -44,7 +44,10 @@ import (
 // DirName is the store's folder inside a node's data folder.
 const DirName = "store"
 
-const packDirName = "packs"
+const (
+	packDirName = "packs"
+	lockName    = "lock"
+)
 
 var (
 	// ErrFull means that the disk, or the limit set on it, has no room.
@@ -174,7 +177,7 @@ func (s *Store) open() (err error) {
 	if err := s.packDir.Make(); err != nil {
 		return err
 	}
-	lock, err := s.dir.FS.Lock(s.dir.Join("lock"))
+	lock, err := s.dir.FS.Lock(s.dir.Join(lockName))
 	if err != nil {
 		return fmt.Errorf("lock it (is another slipway using it?): %w", err)
 	}

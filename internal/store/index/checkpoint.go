@@ -158,6 +158,14 @@ func (x *Index) Unfreeze() {
 // Save makes the frozen entries and the caller's state the new checkpoint. After
 // an error a restart may find either checkpoint, and Save may be called again.
 func (x *Index) Save(state []byte) error {
+	err := x.save(state)
+	if errors.Is(err, fs.ErrNotExist) {
+		return x.noteDamage(fmt.Errorf("%w: its folder has gone: %v", ErrDamaged, err)) //nolint:errorlint // it must not look like a missing object
+	}
+	return err
+}
+
+func (x *Index) save(state []byte) error {
 	count := 0
 	x.eachShard(func(sh *shard) { count += len(sh.frozen) })
 	var added []*run

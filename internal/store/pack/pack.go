@@ -13,6 +13,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -25,6 +26,9 @@ const maxFrame = object.MaxHeaderSize + object.MaxSize + disk.ChecksumSize
 
 // ErrChecksum is a frame that is not as it was written.
 var ErrChecksum = errors.New("wrong checksum")
+
+// ErrUnreadable is a scan that has ended, but met sectors that the disk would not give.
+var ErrUnreadable = errors.New("some sectors can't be read")
 
 // Name returns the file name of a pack.
 func Name(number uint32) string { return fmt.Sprintf("%08d.pack", number) }
@@ -96,7 +100,8 @@ type Item struct {
 
 // Scan calls each for the good frames between two offsets of a pack, stepping
 // over damage. An item's data is valid only during the call. intact says that
-// good frames filled the whole range.
+// good frames filled the whole range. If sectors could not be read, it steps over
+// those too, and fails at the end with [ErrUnreadable].
 func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error) (intact bool, err error) {
 	from = max(from, int64(len(Header)))
 	w := window{file: file, next: from, end: to, buf: make([]byte, max(0, min(to-from, 4*int64(maxFrame))))}
@@ -106,7 +111,7 @@ func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error
 			return false, err
 		}
 		if len(w.unread) == 0 {
-			return false, nil // the file was cut
+			return false, w.unreadable // the file was cut
 		}
 		item := Item{Place: Place{number, uint32(at)}}
 		record, length, err := Parse(w.unread, item.Place)
@@ -127,7 +132,7 @@ func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error
 		w.unread = w.unread[length:]
 		at += int64(length)
 	}
-	return intact, nil
+	return intact && w.unreadable == nil, w.unreadable
 }
 
 // nextCandidate returns the first offset after 0 at which a frame might start.
@@ -147,6 +152,7 @@ type window struct {
 	file        io.ReaderAt
 	next, end   int64 // the part not yet read
 	buf, unread []byte
+	unreadable  error // nil until a sector fails
 }
 
 func (w *window) fill() error {
@@ -154,7 +160,11 @@ func (w *window) fill() error {
 		return nil
 	}
 	kept := copy(w.buf, w.unread)
-	n, err := w.file.ReadAt(w.buf[kept:min(int64(len(w.buf)), int64(kept)+w.end-w.next)], w.next)
+	room := w.buf[kept:min(int64(len(w.buf)), int64(kept)+w.end-w.next)]
+	n, err := w.file.ReadAt(room, w.next)
+	if errors.Is(err, syscall.EIO) {
+		n, err = w.readSectors(room)
+	}
 	w.unread = w.buf[:kept+n]
 	w.next += int64(n)
 	if errors.Is(err, io.EOF) {
@@ -162,4 +172,25 @@ func (w *window) fill() error {
 		err = nil
 	}
 	return err
+}
+
+// sector is the unit in which reads fail: a page of the system's cache.
+const sector = 4096
+
+// readSectors reads the next bytes a sector at a time, with zeros for those that fail.
+func (w *window) readSectors(b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		at := w.next + int64(n)
+		piece := b[n:min(len(b), n+sector-int(at%sector))]
+		var read int
+		read, err = w.file.ReadAt(piece, at)
+		if errors.Is(err, syscall.EIO) {
+			w.unreadable = fmt.Errorf("%w: %w", ErrUnreadable, err)
+			clear(piece)
+			read = len(piece)
+			err = nil
+		}
+		n += read
+	}
+	return n, err
 }

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testfs"
+)
+
+func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 8 << 20
+	fs := plainFS()
+	s := open(t, setup{Options{FS: testfs.Wrap(fs), DiskLimit: limit}, 1 << 20})
+	defer kill(s)
+	all, most := files{}, files{}
+	for i := range 500 {
+		name := fmt.Sprintf("%03d", i)
+		all[name] = noise(i, 10_000)
+		if i%5 > 0 {
+			most[name] = all[name]
+		}
+	}
+	publish(t, s, 1, build(t, all))
+	publish(t, s, 2, build(t, most))
+	check(t, s.Lease("filler"))
+	var err error
+	for i := 1000; err == nil; i++ {
+		err = s.Put(object.New(noise(i, 10_000)))
+	}
+	wantErr(t, err, ErrFull)
+
+	before := s.Stats().DiskBytes
+	var peak int64
+	fs.onWrites(func(string, string) error {
+		peak = max(peak, fs.used("/"))
+		return nil
+	})
+	check(t, errors.Join(s.Expire(1), s.Collect(ctx)))
+	if after := s.Stats().DiskBytes; peak > limit || after > before-500_000 {
+		t.Fatalf("clean-up took the store from %d bytes to %d, by way of %d on the disk", before, after, peak)
+	}
+}
