@@ -24,10 +24,11 @@ import (
 
 // list is a state machine that keeps every entry.
 type list struct {
-	mu      sync.Mutex
-	entries []string
-	forget  atomic.Bool // so that a benchmark's snapshots stay small
-	fetch   func(ctx context.Context, data string) error
+	mu          sync.Mutex
+	entries     []string
+	forget      atomic.Bool // so that a benchmark's snapshots stay small
+	fetch       func(ctx context.Context, data string) error
+	snapshotErr error // of FetchSnapshot
 }
 
 func (l *list) Apply(_ uint64, data []byte) (any, error) {
@@ -61,9 +62,9 @@ func (l *list) FetchEntry(ctx context.Context, _ Member, _ uint64, data []byte) 
 	return l.fetch(ctx, string(data))
 }
 
-func (*list) FetchSnapshot(context.Context, Member, uint64, []byte) error { return nil }
-func (*list) FetchLogged(context.Context, []Member, []byte) error         { return nil }
-func (*list) FetchRetained(context.Context, []Member) error               { return nil }
+func (l *list) FetchSnapshot(context.Context, Member, uint64, []byte) error { return l.snapshotErr }
+func (*list) FetchLogged(context.Context, []Member, []byte) error           { return nil }
+func (*list) FetchRetained(context.Context, []Member) error                 { return nil }
 
 // A machine is one node's address, disk and memory, across its restarts.
 type machine struct {

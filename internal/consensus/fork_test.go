@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -108,4 +109,32 @@ func TestOldDisksThatWereVouchedForDoNotMergeWithTheCurrentOne(t *testing.T) {
 		c.awaitFork(current, "this node")
 		c.awaitFork(restored[0], current.name())
 	})
+}
+
+func TestANodeStopsIfItsStateMachineFindsASnapshotToBeOfAnotherHistory(t *testing.T) {
+	onCluster(t, 3, func(_ *testing.T, c *cluster) {
+		leader, others := c.commit("a")
+		laggard := others[0]
+		c.stop(laggard)
+		c.commit("b")
+		leader.node.Load().Compact(leader.status().Applied)
+		time.Sleep(2 * time.Second)
+		node, err := Start(c.config(laggard), &list{snapshotErr: ErrForked})
+		c.must(err)
+		laggard.node.Store(node)
+		c.awaitFork(laggard, "this node")
+	})
+}
+
+func TestARecoveryPrefersAnyLogToAForkedOne(t *testing.T) {
+	forked := Log{Node: 1, image: replica.Image{Entries: entries(1, 9, 2), Doubt: replica.Doubt{Forked: true}}}
+	other := Log{Node: 2, image: replica.Image{Entries: entries(1, 3, 1)}}
+	for _, logs := range [][]Log{{forked, other}, {other, forked}} {
+		if best, _ := choose(logs, ""); best.Node != other.Node {
+			t.Errorf("chose the log of node %d", best.Node)
+		}
+	}
+	if best, _ := choose([]Log{forked}, ""); best.Node != forked.Node {
+		t.Error("the only log was not chosen")
+	}
 }

@@ -129,7 +129,7 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 }
 
 // choose picks among the logs of one cluster as an election would: by the last
-// entry's term, and then by its index.
+// entry's term, and then by its index. One that is known to have forked comes last.
 func choose(logs []Log, cluster string) (best Log, _ Choice) {
 	sound := map[uint64]bool{}
 	for _, log := range logs {
@@ -138,9 +138,7 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 		}
 		// A log that is damaged, or was found to be old, may have lost what its node promised, so it is no vote.
 		sound[log.Node] = sound[log.Node] || !log.damaged
-		at := log.image.Position()
-		bestAt := best.image.Position()
-		if cmp.Or(cmp.Compare(at.LastTerm, bestAt.LastTerm), cmp.Compare(at.LastIndex, bestAt.LastIndex), cmp.Compare(log.image.Commit, best.image.Commit)) > 0 {
+		if best.Empty() || log.isBetterThan(best) {
 			best = log
 		}
 	}
@@ -149,6 +147,15 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 		return 2*len(missing) < len(voters)
 	}
 	return best, Choice{Commit: best.image.Commit, Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+}
+
+func (l Log) isBetterThan(other Log) bool {
+	if l.image.Doubt.Forked != other.image.Doubt.Forked {
+		return other.image.Doubt.Forked
+	}
+	at := l.image.Position()
+	otherAt := other.image.Position()
+	return cmp.Or(cmp.Compare(at.LastTerm, otherAt.LastTerm), cmp.Compare(at.LastIndex, otherAt.LastIndex), cmp.Compare(l.image.Commit, other.image.Commit)) > 0
 }
 
 // everyNode returns the IDs of the members, and of the logs' present and former ones, in order.

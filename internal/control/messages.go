@@ -49,6 +49,8 @@ type Ticket struct {
 	Doubt     *Doubt `json:"doubt,omitempty"`
 	// Unfolds says that the origin takes a request's Folding. Release 0.3.0 doesn't.
 	Unfolds bool `json:"unfolds,omitempty"`
+	// Alone says that the origin knows of no other node, present or past, and of no recovery.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // A Request describes a publish. Its changes follow it as a stream.
@@ -81,7 +83,7 @@ type Request struct {
 	DryRun          bool   `json:"dry_run,omitempty"`
 	// Seen is the newest signed root that the publisher knows.
 	Seen []byte `json:"seen,omitempty"`
-	// KeyList is a signed key list of the latest recovery that the publisher knows of.
+	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
 	KeyList []byte `json:"key_list,omitempty"`
 	// Sent is what the publisher's clock showed. [Client.Publish] sets it.
 	Sent time.Time `json:"sent,omitzero"`

@@ -42,6 +42,10 @@ func (c *Client) Begin(ctx context.Context) (ticket Ticket, err error) {
 		}
 		return try.post(string(Begin), noFields(), &ticket)
 	})
+	if listed := len(*c.origins.Load()); err == nil && ticket.Alone && listed > 1 {
+		return Ticket{}, fail.As(fail.ErrUnavailable, "repo.toml lists %d origin nodes, but the one that answered has never had a peer, so it may be "+
+			"on an old or empty disk: start it with its current config or, if it is the only node, correct repo.toml", listed)
+	}
 	return ticket, err
 }
 

@@ -91,6 +91,9 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	if err != nil {
 		return err
 	}
+	if _, lacks := restored.Lacks(r.head().Note); lacks {
+		return consensus.ErrForked
+	}
 	r.peers.Prefer(from)
 	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
 		return err

@@ -109,6 +109,9 @@ func (g *gateway) propose(command state.Command) state.Result {
 	if err := g.fence.check(); err != nil {
 		return state.Result{Err: err}
 	}
+	if err := g.replica.checkKeysNotLost(); err != nil && (command.Publish != nil || command.Rotate != nil) {
+		return state.Result{Err: err}
+	}
 	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
 	data, err := command.Encode()
 	if err != nil {

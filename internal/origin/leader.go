@@ -100,6 +100,7 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
 	duties.Go(func() { l.awaitUpgrade(ctx) })
+	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
 	duties.Go(func() { every(ctx, time.Minute, func() { leader.uploads.prune() }) })
@@ -122,9 +123,13 @@ func (l *leadership) initialize(ctx context.Context) bool {
 }
 
 // tryInitialize gives a new cluster its online key. It first shows the log the
-// newest root on this disk, in case the log was lost and the store was not.
+// newest root on this disk, in case the log was lost and the store was not, and those
+// on the mirrors, in case both were.
 func (l *leadership) tryInitialize(ctx context.Context) error {
 	if err := l.gateway.haltIfUnknown(l.replica.board.State().Newest.Note); err != nil {
+		return err
+	}
+	if err := l.surveyMirrors(ctx); err != nil {
 		return err
 	}
 	if view(l.replica, (*state.State).Founded) {

@@ -42,7 +42,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, _ contr
 	if err != nil {
 		return control.Ticket{}, err
 	}
-	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true}
+	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Alone: s.hasAlwaysBeenAlone()}
 	s.replica.mu.RLock()
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state
@@ -64,7 +64,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	if err := s.checkRequest(request); err != nil {
 		return control.Outcome{}, err
 	}
-	if err := s.checkSeen(ctx, request.Seen); err != nil {
+	if err := s.checkSeen(ctx, request.Seen, request.KeyList); err != nil {
 		return control.Outcome{}, err
 	}
 
@@ -125,12 +125,18 @@ func (s *publishService) checkRequest(r control.Request) error {
 	return nil
 }
 
-// checkSeen looks for lost data, given the newest signed root that a publisher has seen.
+// checkSeen looks for lost data, given the newest signed root and key list that a
+// publisher has seen.
 //
-// A root that the origin can verify but lacks halts all publishing. One under a key
-// that the origin doesn't know, as after losing a rotation, could be forged, so it
-// stops only this publisher.
-func (s *publishService) checkSeen(ctx context.Context, seen []byte) error {
+// Either halts all publishing if the origin can verify it but lacks it. A root under a
+// key that the origin doesn't know could be forged, so alone it stops only this publisher.
+func (s *publishService) checkSeen(ctx context.Context, seen, keyList []byte) error {
+	if err := s.gateway.haltIfKeysUnknown(ctx, keyList); err != nil {
+		return err
+	}
+	if err := s.replica.checkKeysNotLost(); err != nil {
+		return err
+	}
 	if err := s.gateway.haltIfUnknown(seen); err != nil {
 		return err
 	}

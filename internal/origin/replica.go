@@ -52,6 +52,8 @@ type replica struct {
 	expiredThrough atomic.Uint64
 	expiries       chan struct{} // signalled when expiredThrough rises
 
+	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
+
 	reconciling  sync.Mutex
 	reconcileErr atomic.Pointer[error] // why the store is behind the state
 }
@@ -73,12 +75,14 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 	if err != nil {
 		return nil, err
 	}
-	return &replica{
+	r := &replica{
 		store: objects, board: board, peers: peers, disk: health, log: log, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		leases:  leases, pins: newPins(objects), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
-	}, nil
+	}
+	r.loadLostKeys()
+	return r, nil
 }
 
 // view returns what read makes of the state.
@@ -98,7 +102,12 @@ func (r *replica) takedowns() trust.SignedTakedowns { return view(r, (*state.Sta
 func (r *replica) upgraded() bool { return view(r, (*state.State).NeedsSecondFormat) }
 
 // haltReason is empty unless publishing has halted because the origin has lost data.
-func (r *replica) haltReason() string { return view(r, func(s *state.State) string { return s.Halt }) }
+func (r *replica) haltReason() string {
+	if err := r.checkKeysNotLost(); err != nil {
+		return err.Error()
+	}
+	return view(r, func(s *state.State) string { return s.Halt })
+}
 
 func (r *replica) grantedMirrors() map[string]bool {
 	return view(r, func(s *state.State) map[string]bool { return s.Granted(credential.Mirror) })

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -13,9 +14,9 @@ import (
 // Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, or
 // a server that this machine reaches, knows of the recovery, each publish carries the signed
 // key list that proves it. A node of the old cluster then stops, and the publisher tries the
-// other nodes.
+// other nodes. The list of a rotation likewise stops an origin that has lost it.
 func Fenced(origin Origin, chain *trust.Chain) Origin {
-	f := &fenced{Origin: origin, chain: chain}
+	f := &fenced{Origin: origin, chain: chain, newest: chain.Through(1).Latest()}
 	f.learn(chain.Note(chain.Seq()))
 	return f
 }
@@ -25,9 +26,9 @@ type fenced struct {
 	chain  *trust.Chain
 	asking sync.WaitGroup
 
-	mu    sync.Mutex
-	epoch uint64
-	proof []byte // a key list of that epoch; nil for epoch 0
+	mu     sync.Mutex
+	newest trust.KeyList
+	proof  []byte // its note; nil while it is the first
 }
 
 func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
@@ -42,10 +43,13 @@ func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
 
 func (f *fenced) learn(note []byte) {
 	list, err := f.chain.OpenKeyList(note)
+	if err != nil || len(note) > control.MaxKeyList {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err == nil && list.Epoch() > f.epoch && len(note) <= control.MaxKeyList {
-		f.epoch = list.Epoch()
+	if cmp.Or(cmp.Compare(list.Epoch(), f.newest.Epoch()), cmp.Compare(list.Seq, f.newest.Seq)) > 0 {
+		f.newest = list
 		f.proof = note
 	}
 }

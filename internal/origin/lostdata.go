@@ -1,0 +1,130 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// An origin that runs on old disks, and can't tell, would use version numbers again.
+// What it signed before is the evidence: a root that it lacks (see
+// [gateway.haltIfUnknown]), or a key list, if it has also lost a rotation.
+
+const (
+	// lostKeysKey holds such a key list in the store's metadata. The log has no
+	// entry for one, so each node that leads has to be shown it.
+	lostKeysKey = "lost-key-list"
+	// A sole voter asks mirrorsSurveyed mirrors what they have, every surveyEvery.
+	mirrorsSurveyed = 16
+	surveyEvery     = time.Minute
+)
+
+// loadLostKeys restores what an earlier run was shown.
+func (r *replica) loadLostKeys() {
+	note, _ := r.store.Meta(lostKeysKey) // the store is open
+	if list, err := r.first.OpenKeyList(note); err == nil {
+		r.lostKeys.Store(&list)
+	}
+}
+
+// checkKeysNotLost fails from when the origin is shown a key list that it lacks until it is recovered.
+func (r *replica) checkKeysNotLost() error {
+	lost := r.lostKeys.Load()
+	if lost == nil || lost.Epoch() != r.keys().Latest().Epoch() {
+		return nil
+	}
+	return fmt.Errorf("publishing has stopped: the origin was shown a signed key list %d that it lacks, so it has lost data; run slipway recover", lost.Seq)
+}
+
+// haltIfKeysUnknown halts publishing if note is a signed key list that the origin
+// lacks. One of a later epoch is the [fence]'s concern.
+func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
+	r := g.replica
+	list, err := r.first.OpenKeyList(note)
+	lacks := func() bool { return list.Epoch() == r.keys().Latest().Epoch() && list.Seq > r.keys().Seq() }
+	if err != nil || !lacks() || r.checkKeysNotLost() != nil {
+		return nil //nolint:nilerr // a caller need not have any
+	}
+	if err := g.confirm(ctx); err != nil || !lacks() { // this node may merely have been behind
+		return err
+	}
+	r.lostKeys.Store(&list)
+	r.log.Error(r.haltReason())
+	return r.store.SetMeta(lostKeysKey, note)
+}
+
+// surveyMirrors has a sole voter look for lost data, since no other node can tell it
+// that its disk is old. A mirror that doesn't answer in time is done without.
+func (l *leadership) surveyMirrors(ctx context.Context) error {
+	if !l.isSoleVoter() {
+		return nil
+	}
+	asked, cancel := context.WithTimeout(ctx, peer.Timeout)
+	defer cancel()
+	urls := l.mirrorsToSurvey()
+	errs := make([]error, len(urls))
+	chain := l.replica.keys()
+	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
+	defer client.CloseIdleConnections()
+	var asking sync.WaitGroup
+	for i, url := range urls {
+		asking.Go(func() {
+			mirror := wire.NewClient(url, client)
+			head, err := mirror.Head(asked, false)
+			if err != nil {
+				return
+			}
+			var keyList []byte
+			if head.KeySeq > chain.Seq() {
+				keyList = mirror.LastKeyList(asked, chain, chain.Seq())
+			}
+			l.gateway.fence.observe(keyList)
+			errs[i] = errors.Join(l.gateway.haltIfUnknown(head.Root), l.gateway.haltIfKeysUnknown(ctx, keyList))
+		})
+	}
+	asking.Wait()
+	return errors.Join(errs...)
+}
+
+// keepSurveying repeats the survey until ctx ends, for the mirrors that were missed.
+func (l *leadership) keepSurveying(ctx context.Context) {
+	warn := warnOnce(l.replica.log, "can't record what a mirror has")
+	for delay.For(ctx, surveyEvery) {
+		warn(ctx, l.surveyMirrors(ctx))
+	}
+}
+
+func (l *leadership) isSoleVoter() bool {
+	for _, m := range l.raft.Status().Members {
+		if m.Voter && m.ID != l.members.Self {
+			return false
+		}
+	}
+	return true
+}
+
+// mirrorsToSurvey picks at random among those that the origin or its config lists.
+func (l *leadership) mirrorsToSurvey() []string {
+	urls := slices.Clone(l.config.Repo.Mirrors)
+	for _, m := range l.replica.board.State().Mirrors.Mirrors {
+		urls = append(urls, m.URL)
+	}
+	slices.Sort(urls)
+	urls = slices.Compact(urls)
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	return urls[:min(len(urls), mirrorsSurveyed)]
+}
+
+// hasAlwaysBeenAlone reports whether the log knows of no other node, present or past.
+func (s *publishService) hasAlwaysBeenAlone() bool {
+	status := s.gateway.raft.Status()
+	return len(status.Members) == 1 && len(status.Former) == 0 && s.replica.keys().Latest().Epoch() == 0
+}
