@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
@@ -29,7 +30,13 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	}
 	var build func() (nodeSet, bool)
 	if old, known := b.treeOf(w.After); known {
-		build = func() (nodeSet, bool) { return b.buildNodeSet(old, s.Newest.Tree) }
+		build = func() (nodeSet, bool) {
+			defer b.nodeSets.building.Add(-1)
+			if b.nodeSets.building.Add(1) > maxNodeSets {
+				return nodeSet{}, false // the watcher fetches the nodes by hash
+			}
+			return b.buildNodeSet(old, s.Newest.Tree)
+		}
 	}
 	changed := b.nodeSets.get(span{w.After, s.Newest.Version}, build)
 	a.Patched = w.Patch && changed.patch != nil
@@ -70,6 +77,8 @@ type span struct{ from, to uint64 }
 // nodeSetCache holds the node sets of the last few spans, so that each is built once however
 // many watchers want it.
 type nodeSetCache struct {
+	building atomic.Int32
+
 	mu     sync.Mutex
 	recent []*cachedNodeSet // oldest first
 }
@@ -79,7 +88,7 @@ type cachedNodeSet struct {
 	nodes func() nodeSet // computed on first use
 }
 
-// maxNodeSets bounds the memory, at wire.MaxAnnouncedBytes for each form of each.
+// maxNodeSets bounds the memory, at wire.MaxAnnouncedBytes for each form of each. As many may be built at once.
 const maxNodeSets = 8
 
 // put supplies a span's node set ready made.

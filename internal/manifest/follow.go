@@ -34,3 +34,13 @@ func (t Tree) Follow(ctx context.Context, trail Trail, name string) (Item, error
 	}
 	return Item{path, target}, err
 }
+
+// OwnStamp returns the stamp of an entry that [Tree.Resolve] gave for a path, as it
+// was before any symlink on the way raised it.
+func (t Tree) OwnStamp(ctx context.Context, path string, resolved Entry) int64 {
+	direct, _, _ := t.Resolve(ctx, path)
+	if _, entry, err := t.Resolve(ctx, direct); err == nil && entry.Same(resolved) {
+		return entry.Stamp
+	}
+	return resolved.Stamp
+}

@@ -151,7 +151,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 				return nil, err
 			}
 			if framed {
-				return zstdFrame(o), nil
+				return s.zstdFrame(o), nil
 			}
 			s.noteRead(o)
 			return o.Plain[part.from-chunk.Offset : part.to-chunk.Offset], nil

@@ -15,28 +15,37 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// minGzip is the smallest file worth gzip's CPU. zstd costs none, since the
-// store's frames are sent as they are.
+// minGzip is the smallest file worth gzip's CPU. zstd costs far less.
 const minGzip = 64 << 10
 
 // preferred returns the coding on offer that the client weighs highest, or ""
 // if it would rather have none. Of equals, the first wins.
 func preferred(r *http.Request, offers ...string) (coding string) {
+	identity, named := weight(r, "identity")
+	// The plain bytes suit whoever sends "*", unless it refuses them.
+	others := 0.0
+	if named && identity == 0 {
+		others, _ = weight(r, "*")
+	}
 	best := 0.0
 	for _, offer := range offers {
-		if q := weight(r, offer); q > best {
+		q, named := weight(r, offer)
+		if !named {
+			q = others
+		}
+		if q > best {
 			coding = offer
 			best = q
 		}
 	}
-	if weight(r, "identity") > best {
+	if identity > best {
 		return ""
 	}
 	return coding
 }
 
 // weight returns the quality that Accept-Encoding gives a coding by name.
-func weight(r *http.Request, coding string) float64 {
+func weight(r *http.Request, coding string) (q float64, named bool) {
 	for item := range strings.SplitSeq(strings.ToLower(strings.Join(r.Header["Accept-Encoding"], ",")), ",") {
 		name, parameter, weighted := strings.Cut(item, ";")
 		name = strings.TrimSpace(name)
@@ -44,12 +53,12 @@ func weight(r *http.Request, coding string) float64 {
 			continue
 		}
 		if !weighted {
-			return 1
+			return 1, true
 		}
 		q, _ := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(parameter), "q="), 64) // nonsense is 0
-		return q
+		return q, true
 	}
-	return 0
+	return 0, false
 }
 
 // encoded marks a body as compressed.
@@ -62,9 +71,18 @@ func encoded(h http.Header, coding string) {
 
 // zstdFrame returns an object as a Zstandard frame (RFC 8878). Frames laid end
 // to end are one stream, so a file's chunks need no further work.
-func zstdFrame(o object.Object) []byte {
+//
+// The stored frame is a peer's. Its hash shows only what our decoder makes of
+// it, and a client's may differ, so the frame is made afresh.
+func (s *Server) zstdFrame(o object.Object) []byte {
+	key := keyOf(o.ID, keptFrame)
+	if frame, ok := s.cache.get(key); ok {
+		return frame
+	}
 	if o.Codec == object.Zstd {
-		return o.Data
+		if own := object.New(o.Plain).Compress(); own.Codec == object.Zstd {
+			return s.cache.put(key, own.Data)
+		}
 	}
 	const magic, singleSegmentWithSize, maxBlock = "\x28\xb5\x2f\xfd", 0xa0, 128 << 10
 	frame := binary.LittleEndian.AppendUint32(append([]byte(magic), singleSegmentWithSize), uint32(o.Size))
@@ -122,13 +140,12 @@ func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) 
 	if sent, err := s.gzipped(w, r, underGzip(write)); sent || r.Method == http.MethodHead {
 		return err
 	}
-	if !r.ProtoAtLeast(1, 1) { // which nginx speaks to its upstreams unless told not to
-		var length byteCounter
-		if err := write(&length); err != nil {
-			return err
-		}
-		w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
+	// Chunks wouldn't do: wget takes a connection that ends inside one for a success.
+	var length byteCounter
+	if err := write(&length); err != nil {
+		return err
 	}
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
 	return write(w)
 }
 

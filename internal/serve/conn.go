@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/bits"
@@ -20,6 +21,7 @@ type conn struct {
 	uplink *uplink
 	peer   netip.Addr // the host at the other end, which may be a proxy
 	head   headReader
+	number uint64 // no other connection has had it
 
 	// sending is set before a handler runs, and cleared after its response has gone.
 	sending sending
@@ -42,11 +44,14 @@ type sending struct {
 	bytes   int  // so far
 }
 
+var connections atomic.Uint64
+
 func newConn(socket net.Conn, l *limits, u *uplink) *conn {
 	return &conn{
 		Conn: socket, limits: l, uplink: u, closed: make(chan struct{}),
-		peer: hostOf(addressOf(socket.RemoteAddr().String())),
-		head: headReader{socket: socket, memory: l.heads},
+		number: connections.Add(1),
+		peer:   hostOf(addressOf(socket.RemoteAddr().String())),
+		head:   headReader{socket: socket, memory: l.heads},
 	}
 }
 
@@ -76,6 +81,10 @@ func (c *conn) endResponse() {
 func (c *conn) Read(p []byte) (int, error) { return c.head.Read(p) }
 
 func (c *conn) Write(p []byte) (written int, err error) {
+	if c.sending.host == nil && bytes.HasPrefix(p, headTooLarge) && c.head.inRequestLine() {
+		_, err := c.writePatiently(lineTooLong)
+		return len(p), err
+	}
 	for written < len(p) {
 		// A write that waits in the kernel can't be paced either, so it is kept short.
 		want := min(len(p)-written, max(c.fitUnsent(len(p)), minWrite))

@@ -27,7 +27,7 @@ const (
 	keptFolder
 	// keptFile is a small file's bytes, if it is one, and then any file's traits.
 	keptFile
-	// keptFrame is a small file under zstd.
+	// keptFrame is an object under zstd.
 	keptFrame
 	// keptChunk is the plain bytes of a large file's chunk.
 	keptChunk
@@ -35,7 +35,7 @@ const (
 	keptLastRead
 	// keptDeflated is a piece of a chunk, deflated.
 	keptDeflated
-	// keptSearched is the version up to which none has a file, by the hash of its path.
+	// keptSearched is the version up to which a search of the versions found nothing, by the hash of its question.
 	keptSearched
 )
 
@@ -221,13 +221,16 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch [
 
 // smallFrame returns a small file under zstd.
 func (s *Server) smallFrame(ctx context.Context, file manifest.Entry) ([]byte, error) {
-	key := keyOf(file.Sum, keptFrame)
-	if frame, ok := s.cache.get(key); ok {
+	if frame, ok := s.cache.get(keyOf(file.Sum, keptFrame)); ok {
 		return frame, nil
 	}
-	o, err := s.chunk(ctx, manifest.Chunk{ID: file.Sum, Size: file.Size}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return s.cache.put(key, zstdFrame(o)), nil
+	var frame []byte
+	err := s.miss(ctx, func(scratch []byte) error {
+		o, err := s.chunk(ctx, manifest.Chunk{ID: file.Sum, Size: file.Size}, scratch)
+		if err == nil {
+			frame = s.zstdFrame(o)
+		}
+		return err
+	})
+	return frame, err
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -49,6 +50,12 @@ func (s *Server) mirrors(w *reply, r *http.Request, _ string) error {
 	if note == nil {
 		return unavailable{errors.New("no mirror list has been heard yet")}
 	}
+	if s.limits.lists.hold(note) {
+		defer s.limits.lists.release(note)
+	} else if c := connOf(r.Context()); c != nil {
+		// Readers who never finish are keeping earlier lists, and this one must not join them.
+		defer time.AfterFunc(writePatience, c.reset).Stop()
+	}
 	return s.sendText(w, r, plainText, note)
 }
 
@@ -78,6 +85,12 @@ func (s *Server) watch(w *reply, r *http.Request, _ string) error {
 	announcement, nodes := s.Board.Watch(ctx, watch)
 	if s.stopping.Err() != nil {
 		return errStopping
+	}
+	if s.limits.nodeSets.hold(nodes) {
+		defer s.limits.nodeSets.release(nodes)
+	} else { // the watcher fetches them by hash
+		nodes = nil
+		announcement.Patched = false
 	}
 	line, err := announcement.Line()
 	if err != nil {

@@ -36,11 +36,26 @@ type headReader struct {
 	cost     int64 // of this head so far
 	lineText bool  // this line has more than its ending
 	anyText  bool  // so has this head; empty lines may come before it
+	fields   bool  // this head's request line has ended
 
 	charged atomic.Int64 // to memory, and not yet released
 }
 
-func (h *headReader) Read(p []byte) (n int, err error) {
+// Read leaves out a few empty lines before a request, which net/http would refuse (RFC 9112 §2.2).
+func (h *headReader) Read(p []byte) (int, error) {
+	for {
+		between := h.bodyLeft == 0 && !h.anyText && h.cost < freeHeadCost
+		n, err := h.read(p)
+		if !between || n == 0 {
+			return n, err
+		}
+		if n = copy(p, bytes.TrimLeft(p[:n], "\r\n")); n > 0 || err != nil {
+			return n, err
+		}
+	}
+}
+
+func (h *headReader) read(p []byte) (n int, err error) {
 	buffered := len(h.unread) > 0
 	if buffered {
 		n = copy(p, h.unread)
@@ -77,6 +92,7 @@ func (h *headReader) pass(data []byte) (int, error) {
 	if ended {
 		h.cost = 0
 		h.anyText = false
+		h.fields = false
 	}
 	return n, nil
 }
@@ -95,10 +111,20 @@ func (h *headReader) scan(data []byte) (n int, ended bool) {
 		default:
 			h.cost += headLineCost
 			h.lineText = false
+			h.fields = h.anyText
 		}
 	}
 	return len(data), false
 }
+
+// What net/http writes for any head that is too large, and what is due if the request line alone is.
+var (
+	headTooLarge = []byte("HTTP/1.1 431 ")
+	lineTooLong  = []byte("HTTP/1.1 414 URI Too Long\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+)
+
+// inRequestLine reports whether the head so far is part of a request line.
+func (h *headReader) inRequestLine() bool { return h.anyText && !h.fields }
 
 // expectBody says how long the body is that follows the last head. A body of
 // unknown length is its connection's last.

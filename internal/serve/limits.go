@@ -54,7 +54,8 @@ func defaultConnections(origin bool) int {
 const maxPages = 16
 
 // limits are the resources that all requests share. On a mirror, content in hand
-// takes at most 34 MiB beyond a 16 KiB buffer for each response, and requests 20 MiB.
+// takes at most 34 MiB beyond a 16 KiB buffer for each response, requests 20 MiB, and
+// announcements and lists 12 MiB.
 type limits struct {
 	conns *connTable
 
@@ -72,6 +73,9 @@ type limits struct {
 	// loads are objects being read, before they count against memory. Each class
 	// has its own, so that relaying never queues for the disk behind readers.
 	loads [trafficClasses]*semaphore.Weighted
+
+	nodeSets *sharedBodies // that follow announcements
+	lists    *sharedBodies // of mirrors
 
 	writing atomic.Int64 // responses that have a buffer
 }
@@ -95,6 +99,8 @@ func newLimits(connections int, origin bool) *limits {
 		earlyChunks: semaphore.NewWeighted(4 * readAhead),
 		gzippers:    semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
 		lookBacks:   semaphore.NewWeighted(2),
+		nodeSets:    newSharedBodies(int(scale) * 8 << 20),
+		lists:       newSharedBodies(int(scale) * 4 << 20),
 	}
 	for class := range l.loads {
 		l.loads[class] = semaphore.NewWeighted(8)
@@ -127,6 +133,11 @@ func acquireShare(ctx context.Context, n int64, all *semaphore.Weighted, shareOf
 		held = append(held, pool)
 	}
 	return release, nil
+}
+
+// acquirePage takes one of the few places for a reply that is built for its request.
+func (l *limits) acquirePage(ctx context.Context) (release func(), err error) {
+	return acquireShare(ctx, 1, l.pages, func(h *host) *semaphore.Weighted { return h.pages })
 }
 
 // readBody returns a request's body, which counts against the server's memory

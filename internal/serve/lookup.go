@@ -16,6 +16,10 @@ import (
 const (
 	// maxLookupSteps bounds the nodes visited for one request, symlinks and all.
 	maxLookupSteps = 32 * wire.MaxBatch
+	// A reply has up to freeLookupRecords, and one more for every bytesPerRecord of
+	// the request. So the memory of which were sent is covered by the body's.
+	freeLookupRecords = 1024
+	bytesPerRecord    = 8
 	// maxLookupContent is how much content a reply carries. The rest is left to
 	// /objects, which a client can resume and race.
 	maxLookupContent = 128 << 10
@@ -51,6 +55,7 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		p := &proof{batch: batch{server: s, ctx: r.Context(), reply: w, out: out}, known: make(map[object.ID]bool, len(l.Have))}
+		p.room = freeLookupRecords + len(body)/bytesPerRecord
 		for _, id := range l.Have {
 			p.known[id] = true
 		}
@@ -78,6 +83,7 @@ type proof struct {
 	batch
 	known map[object.ID]bool // to the client
 	steps int
+	room  int   // for more records
 	err   error // ends the reply, where a node that can't be read ends one path
 }
 
@@ -153,11 +159,12 @@ func (p *proof) isNew(id object.ID) bool {
 	if p.err != nil || p.known[id] {
 		return false
 	}
-	if p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes {
+	if p.room == 0 || p.bytes+object.MaxHeaderSize+object.MaxSize > wire.MaxNodeBytes {
 		p.err = errLookupFull
 		return false
 	}
 	p.known[id] = true
+	p.room--
 	return true
 }
 

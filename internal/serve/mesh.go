@@ -43,7 +43,7 @@ func (s *Server) parts(w *reply, r *http.Request, hex string) error {
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
-			record, err := s.Store.Record(id, buf)
+			record, err := s.record(id, buf)
 			if err != nil { // one that is damaged counts as absent; the store has noted it
 				record = object.Record{ID: id, Codec: object.Missing}
 			}

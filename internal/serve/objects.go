@@ -2,7 +2,6 @@ package serve
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,6 +19,9 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	if err != nil {
 		return refusal{http.StatusNotFound, "an object's name is its SHA-256 in hexadecimal"}
 	}
+	if order, banned := s.orderAgainst(id); banned {
+		return order.Err()
+	}
 	h := w.Header()
 	h["Content-Type"] = octetStream
 	h["Cache-Control"] = forever
@@ -29,7 +31,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
 			o, err := readInto(r.Context(), s.Store, id, buf)
 			if errors.Is(err, fail.ErrNotFound) {
-				return nil, cmp.Or[error](s.Board.State().Takedowns.Check(id), refusal{http.StatusNotFound, "this server has no such object"})
+				return nil, refusal{http.StatusNotFound, "this server has no such object"}
 			}
 			h.Set("Content-Length", strconv.Itoa(o.Size))
 			return o.Plain, err
@@ -77,20 +79,19 @@ type batch struct {
 // sendIfHeld sends an object's record if the store can give it. One that is
 // damaged counts as absent; the store has noted it.
 func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
-	store := b.server.Store
 	limits := b.server.limits
 	if limits.spare(limits.buffers, 1) {
 		defer limits.buffers.Release(1)
 		buffer := object.BorrowBuffer()
 		defer buffer.Return()
-		if rec, err := store.Record(id, buffer[:]); err == nil {
+		if rec, err := b.server.record(id, buffer[:]); err == nil {
 			return true, b.write(rec)
 		}
 		return false, nil
 	}
 	// Slow receivers have all the pooled buffers, or are too many to be given any.
 	err = limits.send(b.ctx, b.out, func(buf []byte) ([]byte, error) {
-		rec, err := store.Record(id, buf)
+		rec, err := b.server.record(id, buf)
 		if err != nil {
 			return nil, err
 		}

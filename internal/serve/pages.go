@@ -13,8 +13,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
@@ -76,7 +74,7 @@ func (s *Server) frame(title, home string) frame {
 
 // render builds a page with build and sends it. A page takes up to about a MiB.
 func (s *Server) render(w *reply, r *http.Request, name string, build func() (any, error)) error {
-	release, err := acquireShare(r.Context(), 1, s.limits.pages, func(h *host) *semaphore.Weighted { return h.pages })
+	release, err := s.limits.acquirePage(r.Context())
 	if err != nil {
 		return err
 	}
@@ -111,14 +109,16 @@ func (d homeData) Ailing() bool {
 }
 
 func (s *Server) homePage(w *reply, r *http.Request, _ string) error {
-	data := homeData{frame: s.frame("Status", "./"), Limit: s.UploadLimit, BaseURL: s.baseURL(r)}
-	data.Rate = units.Rate(s.uplink.lastRate.Load())
-	data.Status, data.Root = s.status(r.Context())
-	data.Versions = newestFirst(s.Store.Versions(), recentVersions)
-	if s.Fleet != nil {
-		data.Fleet = summarize(s.fleetView())
-	}
-	return s.render(w, r, "home.html", func() (any, error) { return data, nil })
+	return s.render(w, r, "home.html", func() (any, error) {
+		data := homeData{frame: s.frame("Status", "./"), Limit: s.UploadLimit, BaseURL: s.baseURL(r)}
+		data.Rate = units.Rate(s.uplink.lastRate.Load())
+		data.Status, data.Root = s.status(r.Context())
+		data.Versions = newestFirst(s.Store.Versions(), recentVersions)
+		if s.Fleet != nil {
+			data.Fleet = summarize(s.fleetView())
+		}
+		return data, nil
+	})
 }
 
 func newestFirst(versions []trust.SignedRoot, n int) []trust.SignedRoot {

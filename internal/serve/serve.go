@@ -56,10 +56,12 @@ type Node interface {
 type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
+	Needed(id object.ID) bool
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader
 	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)
 	Versions() []trust.SignedRoot
+	VersionNumbers() []uint64
 	Kept() store.Kept
 	Stats() store.Stats
 }
@@ -95,6 +97,7 @@ type Server struct {
 	metrics *metrics
 	fleet   fleetCache
 	visits  *lru.Cache[object.ID, visit]
+	bans    atomic.Pointer[bans]
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
 	accessLog *os.File // or nil

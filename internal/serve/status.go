@@ -88,6 +88,11 @@ func (s *Server) fleetJSON(w *reply, r *http.Request, _ string) error {
 	if s.Fleet == nil {
 		return refusal{http.StatusNotFound, "only an origin node knows the fleet"}
 	}
+	release, err := s.limits.acquirePage(r.Context())
+	if err != nil {
+		return err
+	}
+	defer release()
 	view, err := s.fleetView()
 	if err != nil {
 		return unavailable{err}

@@ -9,6 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -30,15 +32,54 @@ func (s *Server) mentionTakedowns(h http.Header) {
 
 // checkTakedown returns the order in place of the outcome of opening a file, if
 // one is in force or has erased it.
-func (s *Server) checkTakedown(file manifest.Entry, outcome error) error {
+func (s *Server) checkTakedown(ctx context.Context, root trust.SignedRoot, path string, file manifest.Entry, outcome error) error {
 	orders := s.Board.State().Takedowns
 	if err := orders.Check(file.Sum); err != nil {
 		return err
 	}
 	if errors.Is(outcome, fail.ErrNotFound) {
-		return orders.Explain(file.Sum, file.Stamp, outcome)
+		return orders.Explain(file.Sum, s.tree(root).OwnStamp(ctx, path, file), outcome)
 	}
 	return outcome
+}
+
+// bans is the objects that the orders of one serial name, while in force.
+type bans struct {
+	serial uint64
+	orders map[object.ID]trust.Order
+}
+
+// orderAgainst returns any order in force that names an object.
+func (s *Server) orderAgainst(id object.ID) (trust.Order, bool) {
+	takedowns := s.Board.State().Takedowns
+	current := s.bans.Load()
+	if current == nil || current.serial != takedowns.Serial {
+		current = &bans{takedowns.Serial, map[object.ID]trust.Order{}}
+		for _, order := range takedowns.Orders {
+			for _, named := range append([]object.ID{order.File}, order.Objects...) {
+				current.orders[named] = order // a file's last order decides
+			}
+		}
+		s.bans.Store(current)
+	}
+	order, named := current.orders[id]
+	return order, named && !order.Lifted
+}
+
+// record is the store's, for whoever asks by hash. An object that an order names is
+// as if absent, unless another file needs it. Origin nodes give each other everything.
+func (s *Server) record(id object.ID, buf []byte) (object.Record, error) {
+	order, banned := s.orderAgainst(id)
+	if !banned || s.public != nil {
+		return s.Store.Record(id, buf)
+	}
+	// Until the store has complied, the file's own entries may be what counts it.
+	state := s.Board.State()
+	isPart := len(order.Objects) == 0 || state.Erased >= state.Takedowns.Serial
+	if isPart && s.Store.Needed(id) {
+		return s.Store.Record(id, buf)
+	}
+	return object.Record{}, order.Err()
 }
 
 // forgetTakenDown empties the cache after each erasure, until ctx ends.

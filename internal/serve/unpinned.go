@@ -1,14 +1,18 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -30,7 +34,19 @@ func (s *Server) findAlias(urlPath string) (treePath string, ok bool) {
 	if best.urlPath == "" {
 		return "", false
 	}
-	return strings.TrimPrefix(best.treePath+urlPath[len(best.urlPath)-1:], "/"), true
+	// Dots are taken as in a URL, so that they can't lead out of the alias's folder.
+	rest := urlPath[len(best.urlPath)-1:]
+	if strings.Contains(rest+"/", "/../") {
+		inside := path.Clean("." + rest)
+		if strings.HasPrefix(inside+"/", "../") {
+			return "", false
+		}
+		if strings.HasSuffix(rest, "/") {
+			inside += "/"
+		}
+		rest = "/" + inside
+	}
+	return strings.TrimPrefix(best.treePath+rest, "/"), true
 }
 
 // A visit is a run of requests on one client's connection. It reads one version,
@@ -55,8 +71,8 @@ const headerConnection = "Slipway-Connection"
 // visitKey names a client's connection in a fixed number of bytes.
 func visitKey(w *reply, r *http.Request) object.ID {
 	connection := r.Header.Get(headerConnection)
-	if connection == "" {
-		connection = r.RemoteAddr
+	if c := connOf(r.Context()); connection == "" && c != nil {
+		connection = "direct " + strconv.FormatUint(c.number, 10) // an address and port come round again
 	}
 	return object.Sum([]byte(w.client.String() + " " + connection))
 }
@@ -97,8 +113,8 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 		return unavailable{err} // it has expired this very moment
 	}
 	defer release()
-	if s.mightSplice(r, root, path) {
-		return refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+	if err := s.checkResume(r, root, newest.Version, path); err != nil {
+		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
 	w.Header().Set("Cache-Control", "no-cache")
@@ -127,51 +143,73 @@ func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool
 	return entry.Kind != manifest.Absent, err
 }
 
-// lookBack returns the newest retained version that has a file at the path, or
-// else the newest of all. Stock tools keep asking for the same absent files, so
-// it remembers up to which version it has searched in vain.
-func (s *Server) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
-	if err := s.limits.lookBacks.Acquire(ctx, 1); err != nil {
-		return 0, err
+// isEntryPoint reports whether a package manager asks for a file without having read
+// its name in another. An old one would keep the tool on an old index.
+func isEntryPoint(path string) bool {
+	_, name := splitPath(path)
+	for _, signature := range []string{".gpg", ".asc", ".sig", ".key"} {
+		name = strings.TrimSuffix(name, signature)
 	}
-	defer s.limits.lookBacks.Release(1)
-	key := keyOf(object.Sum([]byte(path)), keptSearched)
+	return name == "InRelease" || name == "Release" || name == "repomd.xml" || strings.HasSuffix(name, ".db") || strings.HasSuffix(name, ".files")
+}
+
+// lookBack returns the newest retained version that has a file at the path, or
+// else the newest of all.
+func (s *Server) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
+	if isEntryPoint(path) {
+		return newest, nil
+	}
+	version, err := s.findOther(ctx, newest, path, object.ID{})
+	return cmp.Or(version, newest), err
+}
+
+// findOther returns the newest retained version in which a path is a file that hasn't
+// a given hash, or 0. Stock tools keep asking the same, so it remembers up to which
+// version it has searched in vain.
+func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum object.ID) (uint64, error) {
+	key := keyOf(object.Sum(append(sum[:], path...)), keptSearched)
 	var searched uint64
 	if kept, ok := s.cache.get(key); ok {
 		searched = binary.LittleEndian.Uint64(kept)
 	}
-	for _, root := range slices.Backward(s.Store.Versions()) {
-		if root.Version > newest {
+	if searched >= newest {
+		return 0, nil
+	}
+	release, err := acquireShare(ctx, 1, s.limits.lookBacks, func(h *host) *semaphore.Weighted { return h.lookBacks })
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	for _, version := range slices.Backward(s.Store.VersionNumbers()) {
+		if version > newest {
 			continue
 		}
-		if root.Version <= searched {
+		if version <= searched {
 			break
 		}
-		entry, err := s.entryIn(ctx, root.Version, path)
-		if err != nil || entry.Kind == manifest.File {
-			return root.Version, err
+		entry, err := s.entryIn(ctx, version, path)
+		if err != nil || (entry.Kind == manifest.File && entry.Sum != sum) {
+			return version, err
 		}
 	}
 	s.cache.put(key, binary.LittleEndian.AppendUint64(nil, newest))
-	return newest, nil
+	return 0, nil
 }
 
-// mightSplice reports whether a request resumes a file without saying which
-// content it began with, when a retained version had other content at that path.
-func (s *Server) mightSplice(r *http.Request, root trust.SignedRoot, path string) bool {
+// checkResume refuses a request that resumes a file without saying which content it
+// began with, when any retained version has other content at that path.
+func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
 	span := r.Header.Get("Range")
 	if span == "" || strings.HasPrefix(span, "bytes=0-") || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
-		return false
+		return nil
 	}
-	file, err := s.resolve(r.Context(), root, path)
-	if err != nil {
-		return false // the caller will meet it again
+	file, err := s.entryIn(r.Context(), root.Version, path)
+	if err != nil || file.Kind != manifest.File {
+		return err
 	}
-	for _, earlier := range slices.Backward(s.Store.Versions()) {
-		if earlier.Stamp < file.Stamp {
-			old, err := s.entryIn(r.Context(), earlier.Version, path)
-			return err != nil || (old.Kind == manifest.File && old.Sum != file.Sum)
-		}
+	other, err := s.findOther(r.Context(), newest, path, file.Sum)
+	if err == nil && other != 0 {
+		err = refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
 	}
-	return false
+	return err
 }

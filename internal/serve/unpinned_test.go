@@ -1,12 +1,17 @@
 package serve
 
 import (
+	"errors"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testport"
 )
 
 func withAliases(texts ...string) func(*Config) {
@@ -113,4 +118,55 @@ func TestTheAccessLogNamesTheClientAndKeepsItsTextInOneField(t *testing.T) {
 	if got := must(os.ReadFile(file)); !want.Match(got) {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestAResumeIsRefusedHoweverTheFileCameToDiffer(t *testing.T) {
+	s := newSite(t, withAliases("/d=/"))
+	s.publish(files{"again": "old bytes", "undone": "the bytes"})
+	s.publish(files{"again": deleted, "undone": "bad bytes"})
+	s.publish(files{"again": "new bytes", "undone": "the bytes"})
+	s.publish(files{"undone": deleted})
+	s.publish(files{"undone": "the bytes"})
+	s.want(s.fresh("/d/again", "Range: bytes=4-"), 412)
+	s.want(s.fresh("/d/undone", "Range: bytes=4-"), 412)
+}
+
+func TestADeletedEntryPointIsGoneAtOnce(t *testing.T) {
+	s := newSite(t, withAliases("/d=/"))
+	names := []string{"InRelease", "Release", "Release.gpg", "repomd.xml", "repomd.xml.asc", "core.db", "core.db.sig", "core.files"}
+	for _, content := range []string{"index", deleted} {
+		tree := files{"r/pkg.deb": content}
+		for _, name := range names {
+			tree["r/"+name] = content
+		}
+		s.publish(tree)
+	}
+	for _, name := range names {
+		s.want(s.fresh("/d/r/"+name), 404)
+	}
+	s.want(s.fresh("/d/r/pkg.deb"), 200)
+}
+
+func TestANewConnectionFromTheSamePortGetsTheNewestVersion(t *testing.T) {
+	s := newSite(t, withAliases("/d=/"))
+	dialer := net.Dialer{LocalAddr: must(net.ResolveTCPAddr("tcp", testport.Addr(t, "127.0.0.1")))}
+	for i, name := range []string{"a", "b"} {
+		version := strconv.Itoa(i + 1)
+		s.publish(files{"a": version, "b": version})
+		c := must(dialer.Dial("tcp", strings.TrimPrefix(s.url, "http://"))).(*net.TCPConn)
+		if got := s.raw(c, "GET /d/"+name+" HTTP/1.1\r\nHost: x\r\n\r\n").Header.Get("Slipway-Version"); got != version { //nolint:bodyclose // raw does
+			t.Errorf("with version %s on offer it got %s", version, got)
+		}
+		check(errors.Join(c.SetLinger(0), c.Close())) // which frees the port at once
+	}
+}
+
+func TestAnAliasOpensOnlyItsFolder(t *testing.T) {
+	s := newSite(t, withAliases("/debian=apt"))
+	s.publish(files{"apt/pool/f": "in", "apt/link": "-> ../other/deep", "other/f": "out", "other/deep/f": "linked"})
+	s.want(s.fresh("/debian/../other/f"), 404)
+	s.want(s.fresh("/debian/pool/%2e%2e/../other/f"), 404)
+	s.want(s.fresh("/debian/link/../f"), 404)
+	s.wantBody(s.fresh("/debian/pool/../pool/f"), 200, "in")
+	s.wantBody(s.fresh("/debian/link/f"), 200, "linked")
 }

@@ -115,12 +115,12 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path string) error {
 	c, err := s.open(r.Context(), root, path)
 	defer s.close(&c)
-	if err := s.checkTakedown(c.file, err); err != nil {
+	if err := s.checkTakedown(r.Context(), root, path, c.file, err); err != nil {
 		return err
 	}
 	if c.file.Kind == manifest.File {
 		if err := s.file(w, r, &c); err != nil {
-			return s.checkTakedown(c.file, err) // its bytes may have been erased meanwhile
+			return s.checkTakedown(r.Context(), root, path, c.file, err) // its bytes may have been erased meanwhile
 		}
 		return nil
 	}

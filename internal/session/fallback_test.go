@@ -156,3 +156,27 @@ func TestHTTPSOnlyPassesOverANamedPlainMirror(t *testing.T) {
 		wantFile(t, pin(t, openWith(t, o), 1), "f", "1")
 	})
 }
+
+func TestALiarDoesNotEndTheWaitForTheOrigin(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		parked := repo.NewMirror()
+		repo.Publish(files{"f": "1", "g": "2"}, parked)
+		repo.List(parked)
+		r := must(Open(options(t, repo)))
+		defer r.Close()
+		s := pin(t, r, 1)
+		parked.Break(lie)
+		restartOrigin := func() {
+			repo.Origin.Break(answer(http.StatusBadGateway))
+			time.AfterFunc(20*time.Second, func() { repo.Origin.Break(nil) })
+		}
+		restartOrigin()
+		wantFile(t, s, "f", "1")
+		restartOrigin()
+		if named, err := r.At(t.Context(), 1); err != nil {
+			t.Errorf("opening the version: %v", err)
+		} else {
+			named.Close()
+		}
+	})
+}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
@@ -98,10 +97,11 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 		return err
 	}
 	err := read(from, to)
-	if !errors.Is(err, fail.ErrUnavailable) {
+	if !noServerGave(err) {
 		return err
 	}
-	return f.session.takedowns(f.ctx).Explain(f.item.Sum, f.session.ownStamp(f.ctx, f.item), err)
+	stamp := manifest.Tree{Nodes: f.session.atHand, Root: f.session.root.Tree}.OwnStamp(f.ctx, f.item.Path, f.item.Entry)
+	return f.session.takedowns(f.ctx).Explain(f.item.Sum, stamp, err)
 }
 
 func (f *File) newStream(behind uint64) *stream {

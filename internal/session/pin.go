@@ -80,13 +80,21 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 	}
 	for deadline := time.Now().Add(r.opts.Timeout); ; {
 		result, err = attempt()
-		if !needsOrigin || !errors.Is(err, fail.ErrUnavailable) || time.Now().After(deadline) {
+		if !needsOrigin || !mayPass(err) || time.Now().After(deadline) {
 			return result, err
 		}
 		if !delay.For(ctx, retryPause) {
 			return result, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
+}
+
+// mayPass reports whether a failure could end by itself. One server's lies don't
+// end the wait for another that is down.
+func mayPass(err error) bool {
+	said, _ := errors.AsType[refusals](err)
+	down := func(r reply[struct{}]) bool { return errors.Is(r.err, fail.ErrUnavailable) && !lacksVersion(r.err) }
+	return errors.Is(err, fail.ErrUnavailable) || slices.ContainsFunc(said, down)
 }
 
 // pin asks servers for their heads, raises the floor to the highest, and opens a session

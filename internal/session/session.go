@@ -155,8 +155,6 @@ func (s *Session) findAnotherHolder(ctx context.Context, cause error) error {
 		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
 		if err == nil && !set.named() {
 			set.preferring(holders...).feed(s.reader.pool)
-		} else if err != nil && errors.Is(cause, fail.ErrCorrupt) && !errors.Is(err, fail.ErrExpired) {
-			err = cause
 		}
 		return struct{}{}, err
 	})

@@ -115,14 +115,9 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 	return s.takedowns(ctx).Check(file.Sum)
 }
 
-// ownStamp returns a file's stamp as it was before a symlink on its path raised it.
-func (s *Session) ownStamp(ctx context.Context, file manifest.Item) int64 {
-	tree := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}
-	resolved, _, _ := tree.Resolve(ctx, file.Path)
-	if _, entry, err := tree.Resolve(ctx, resolved); err == nil && entry.Same(file.Entry) {
-		return entry.Stamp
-	}
-	return file.Stamp
+// noServerGave reports whether a read failed for want of a sound copy, as after an erasure.
+func noServerGave(err error) bool {
+	return errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt)
 }
 
 // unlessTakenDown runs a read of some files. If an order is in force against one,
@@ -135,7 +130,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 		}
 	}
 	cause := read()
-	if !errors.Is(cause, fail.ErrUnavailable) {
+	if !noServerGave(cause) {
 		return cause
 	}
 	orders = s.takedowns(ctx)

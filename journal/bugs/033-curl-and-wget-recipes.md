@@ -16,7 +16,9 @@ recipes.
 `TestCmpNamesTheFirstDifference`. Three cases pass with the new recipes. altering-mirror-stays-listed has the old curl line built in, and still fails;
 the front that alters files stands in for it.
 
-**Cost** A tree with names that wget changes can't be copied by wget at all now.
+A listing now states its length, since wget takes a cut chunk for the end (`TestAPlainListingStatesItsLength`).
+
+**Cost** A plain listing is made twice, once to count it. A tree with names that wget changes can't be copied by wget at all now.
 
 **What failed, and wrong guesses** At first a failed check kept wget's folder. wget then took the altered file for current at every later URL, so the
 recipe could never finish.

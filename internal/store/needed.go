@@ -1,0 +1,9 @@
+package store
+
+import "github.com/harborline/slipway/internal/object"
+
+// Needed reports whether a sealed node counts an object. An entry that has been taken down doesn't.
+func (s *Store) Needed(id object.ID) bool {
+	found, err := s.index.Get(id)
+	return err == nil && found.Refs > 0
+}

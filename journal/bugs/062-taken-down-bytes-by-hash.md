@@ -1,0 +1,21 @@
+# 62. Servers give taken-down bytes by hash
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** `/objects/SHA256` gave the file after a publish had uploaded it again, and when it was also another file's chunk. Two cases were of
+bytes that were never erased.
+
+**Cause** The routes by hash looked at the orders only when the store lacked the object, or not at all.
+
+**Fix** `GET /objects/HEX` refuses whatever an order in force names. The batch routes, `/parts` and `/lookup` treat it as absent, unless another file
+counts it: that file's readers and mirrors need it. Origin nodes still give each other everything, or a log entry could wait for ever. The erasure is
+[bug 2](002-takedown-erases-needed-objects.md)'s. The chunks of a large file that is uploaded again can be had by their own hashes until the next
+erasure, within 5 s: an order doesn't list them, and a mended file may share them.
+
+**Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
+
+**Cost** None.
+
+**For the changelog** Servers could give a taken-down file by its hash.

@@ -1,0 +1,21 @@
+# 67. Anonymous slow readers take a server past its memory
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** Slow readers of `/watch` took a mirror to 450 MiB, and of `/watch` or `/fleet` an origin node past 1 GiB.
+
+**Cause** Each held a body of its own, which no limit counted.
+
+**Fix** Node sets count once each against 8 MiB, however many watchers share one; past that a watcher gets none, and fetches them by hash. At most
+eight are built at once. `/fleet` takes a status page's place. From reading the other routes: the status page gathered its data before it had a place,
+a lookup's list of what it had sent had no bound but the reply's, and slow readers could keep any number of old mirror lists. Those three have no test
+of their own.
+
+**Test** `TestSlowWatchersHoldBoundedMemory`, `TestSlowReadersOfTheFleetAreFew`. Seen to fail without the fix. The cases pass, at 104 MiB on the
+mirror and 255 and 200 MiB on the origin node.
+
+**Cost** Two hosts that read slowly can now make `/fleet` answer 503, as they could the status page.
+
+**For the changelog** Slow readers of `/watch` and `/fleet` could exhaust a server's memory.

@@ -1,0 +1,16 @@
+# Readers that name no session can mix versions
+
+State: open (no fix is known)
+
+**Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
+
+**How it showed** Two connections to an unpinned URL get two versions. So does a program that the mount can't see, or doesn't know for a copier, when
+it resolves `latest` twice.
+
+**Cause** Nothing in such a request tells one reader's second request from another's first.
+
+**Fix** None. Keeping a version for each address would hold a whole NAT on an old one, and keeping one for every process would do so to a web server.
+The argument was wrong for `cp`, which the mount can name: [that is fixed](new-rsyncd-mixes-after-mount-restart.md). Pinned URLs and `realpath` are
+the way on.
+
+**Test** `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail.
