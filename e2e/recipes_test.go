@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // recipe returns the manual's block of commands that runs a program on pinned URLs.
@@ -30,9 +32,9 @@ var misleadingFronts = map[string]func(w http.ResponseWriter, r *http.Request, t
 		http.Redirect(w, r, strings.Replace(target.String(), "127.0.0.1", "localhost", 1)+r.RequestURI, http.StatusMovedPermanently)
 		return true
 	},
-	"it alters files": func(w http.ResponseWriter, r *http.Request, _ *url.URL) bool {
-		if strings.HasSuffix(r.URL.Path, "big.iso") {
-			http.ServeContent(w, r, "", time.Now(), strings.NewReader(payload(9)))
+	"it alters files": func(w http.ResponseWriter, r *http.Request, target *url.URL) bool {
+		if strings.HasSuffix(r.URL.Path, "big.iso") { // keeping the size and the time
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(testrepo.Tap(w, func(p []byte) []byte { return make([]byte, len(p)) }), r)
 		}
 		return strings.HasSuffix(r.URL.Path, "big.iso")
 	},

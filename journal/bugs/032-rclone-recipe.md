@@ -17,6 +17,7 @@ passes with the new recipe in `RECIPE`.
 **Cost** A new command, `cmp`. The recipe reads the whole copy once, and needs room for a second unless the disk has reflinks.
 
 **What failed, and wrong guesses** A check in shell from `ls --json` would need jq, and would have to follow symlinks as listings do. Hard links can't
-seed the new folder, since rclone may write in place.
+seed the new folder, since rclone may write in place. At first a failed check kept the new folder. A file that a
+mirror had altered, with the right size and time, then stayed at every later URL; the test showed that only when two times fell in one second.
 
 **For the changelog** The rclone recipe could delete files from a good copy. Replace it with the new one, and check copies with `slipway cmp`.
