@@ -38,6 +38,9 @@ func handleCommand[In any](s *adminService, mux *http.ServeMux, call control.Cal
 		}
 		command := build(in)
 		command.By = from.Identity
+		if err := s.refuseUnknownOrder(ctx, command.Lift); err != nil {
+			return control.None{}, err
+		}
 		err = s.gateway.propose(command).Err
 		unlock := s.unlockHead.Swap(nil)
 		if unlock != nil {
@@ -51,6 +54,21 @@ func handleCommand[In any](s *adminService, mux *http.ServeMux, call control.Cal
 		_ = leader.announcer.announce(ctx)
 		return control.None{}, nil
 	})
+}
+
+// refuseUnknownOrder keeps the lift of an order that was never given out of the log. The state
+// would refuse it too, but a member that runs 0.3.0 could not get past its entry.
+func (s *adminService) refuseUnknownOrder(ctx context.Context, id uint64) error {
+	if id == 0 {
+		return nil
+	}
+	if err := s.gateway.confirm(ctx); err != nil {
+		return err
+	}
+	if id > uint64(len(s.replica.takedowns().Orders)) {
+		return fail.As(fail.ErrNotFound, "there is no takedown %d", id)
+	}
+	return nil
 }
 
 // rotationPause is the longest that publishes wait for the admin to sign a key list.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 )
@@ -52,6 +53,17 @@ func TestATakedownThatIsRetriedKeepsToTheVersionThatItBeganWith(t *testing.T) {
 		version := c.Publish(mended)
 		wantError(t, <-ended, fail.ErrNotFound)
 		wantFiles(t, node, version, mended)
+	})
+}
+
+func TestALiftOfNoOrderStaysOutOfTheLog(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		wantError(t, c.Admin.Lift(t.Context(), 1), fail.ErrNotFound)
+		log, err := os.ReadFile(filepath.Join(c.Leader().Dir, origin.LogPath))
+		check(t, err)
+		if bytes.Contains(bytes.ToLower(log), []byte(`"lift"`)) {
+			t.Fatal("the log has an entry that release 0.3.0 can't read")
+		}
 	})
 }
 

@@ -1,0 +1,29 @@
+package origin_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/harborline/slipway/internal/testbug"
+)
+
+// A start reads no content, so nothing tells the operator that only one sound copy is left.
+func TestNodesWithRottenCopiesDoNotAllCountAsSound(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		version := c.Publish(files{"f": content})
+		for _, n := range c.Nodes[1:] {
+			n.AwaitVersion(version)
+			n.Stop()
+			rot(t, n, content)
+			n.Start()
+			n.AwaitVersion(version)
+		}
+		c.Nodes[0].Stop()
+		var fault error
+		if _, body := get(c.Nodes[1].URL + "/v/1/f"); body != content {
+			fault = errors.New("two nodes count as sound, and neither has the file")
+		}
+		testbug.Known(t, "limit-rotten-nodes", fault)
+	})
+}
