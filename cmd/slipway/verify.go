@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/fail"
@@ -40,6 +42,17 @@ func runVerify(cmd *cobra.Command, data string) (err error) {
 	dir := filepath.Join(data, store.DirName)
 	if !store.Exists(dir) {
 		return fail.As(fail.ErrUsage, "%q is not a node's data folder: it has no store", data)
+	}
+	if errors.Is(unix.Access(dir, unix.W_OK), unix.EROFS) { // as a snapshot is
+		shadow, err := os.MkdirTemp("", "slipway-verify-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(shadow)
+		if err := store.Shadow(dir, shadow); err != nil {
+			return err
+		}
+		dir = shadow
 	}
 	s, err := store.Open(dir, store.Options{Logger: newLogger(), MemoryBudget: 128 << 20})
 	if err != nil {

@@ -66,7 +66,7 @@ func TestABadSectorCostsOnlyItsObjectInARebuild(t *testing.T) {
 	options, _, tr := scratched(t, true)
 	s := open(t, options)
 	defer kill(s)
-	wantNotOffered(t, s, 1)
+	wantNotOffered(t, s)
 	if healed := heal(t, s, tr); healed != 1 {
 		t.Fatalf("asked for %d objects, want 1", healed)
 	}

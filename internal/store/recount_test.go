@@ -48,10 +48,10 @@ func wantSound(t *testing.T, s *Store) {
 	audit(t, s)
 }
 
-func wantNotOffered(t *testing.T, s *Store, version uint64) {
+func wantNotOffered(t *testing.T, s *Store) {
 	t.Helper()
-	if _, _, err := s.AcquireWhole(version); !errors.Is(err, fail.ErrUnavailable) {
-		t.Fatalf("version %d has lost objects, and gave %v", version, err)
+	if _, _, err := s.AcquireWhole(1); !errors.Is(err, fail.ErrUnavailable) {
+		t.Fatalf("version 1 has lost objects, and gave %v", err)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestAFileIsWantedAgainOnceItsOrderHasGone(t *testing.T) {
 	defer kill(s)
 	publish(t, s, 1, b.tree)
 	check(t, errors.Join(s.Withdraw(b.orders), s.Erase(ctx), s.Withdraw(nil)))
-	wantNotOffered(t, s, 1)
+	wantNotOffered(t, s)
 	heal(t, s, b.tree)
 	wantOnly(t, s, b.tree)
 	wantSound(t, s)
@@ -159,7 +159,7 @@ func TestAStoreThatAnOldReleaseMiscountedHealsWhenOpened(t *testing.T) {
 
 		s = open(t, options)
 		if freed {
-			wantNotOffered(t, s, 1)
+			wantNotOffered(t, s)
 			heal(t, s, tr)
 		}
 		check(t, errors.Join(s.Erase(ctx), s.Collect(ctx)))
@@ -216,7 +216,7 @@ func TestAVersionIsNotOfferedWhileAPackIsLost(t *testing.T) {
 	check(t, fs.Remove(storeFiles(t, fs, "packs", ".pack")[0]))
 	for range 2 {
 		s = open(t, roomy(fs))
-		wantNotOffered(t, s, 1)
+		wantNotOffered(t, s)
 		check(t, s.Close())
 	}
 	s = open(t, roomy(fs))

@@ -45,8 +45,9 @@ import (
 const DirName = "store"
 
 const (
-	packDirName = "packs"
-	lockName    = "lock"
+	packDirName  = "packs"
+	indexDirName = "index"
+	lockName     = "lock"
 )
 
 var (
@@ -194,7 +195,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	var state []byte
-	if s.index, state, err = index.Open(s.dir.Sub("index")); err != nil {
+	if s.index, state, err = index.Open(s.dir.Sub(indexDirName)); err != nil {
 		return err
 	}
 	s.gate.Lock()

@@ -77,9 +77,14 @@ func (s *Store) withdrawals() withdrawals {
 }
 
 // Withdrawn reports whether a reference is that of an entry which has been taken down.
-func (s *Store) Withdrawn(ref manifest.Ref) bool {
-	w, found := s.withdrawals()[ref.File]
-	return found && ref.Stamp <= w.Through
+func (s *Store) Withdrawn(ref manifest.Ref) bool { return s.withdrawals().covers(ref) }
+
+// WithdrawnBy returns what [Store.Withdrawn] will say once [Store.Withdraw] has been given the orders.
+func WithdrawnBy(orders []trust.Order) func(manifest.Ref) bool { return withdrawalsOf(orders).covers }
+
+func (w withdrawals) covers(ref manifest.Ref) bool {
+	one, found := w[ref.File]
+	return found && ref.Stamp <= one.Through
 }
 
 // NodesLessWithdrawn is Nodes for a walk of what the store should hold. It leaves

@@ -2,12 +2,17 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 )
 
 func wantProblems(t *testing.T, s *Store, want ...Problem) {
@@ -27,4 +32,42 @@ func TestVerifyChecksPinnedTrees(t *testing.T) {
 	check(t, errors.Join(putAll(s, record), s.Pin("record", record.id)))
 	corrupt(t, s, record.objects[0].ID)
 	wantProblems(t, s, Problem{Pin: "record", Object: record.objects[0].ID, Fault: "damaged"})
+}
+
+func TestAShadowIsVerifiedWithNoWriteToTheOriginal(t *testing.T) {
+	t.Parallel()
+	for _, loseIndex := range []bool{false, true} {
+		original, shadow := t.TempDir(), t.TempDir()
+		s, err := Open(original, Options{})
+		check(t, err)
+		publish(t, s, 1, release(t, 1))
+		check(t, s.Close())
+		if loseIndex {
+			check(t, os.RemoveAll(filepath.Join(original, indexDirName)))
+		}
+		before := contentsOf(t, original)
+
+		check(t, Shadow(original, shadow))
+		s, err = Open(shadow, Options{})
+		check(t, err)
+		wantOnly(t, s, release(t, 1))
+		wantSound(t, s)
+		check(t, errors.Join(s.Expire(1), s.Collect(ctx), s.Close()))
+		if !maps.Equal(before, contentsOf(t, original)) {
+			t.Fatal("the original has changed")
+		}
+	}
+}
+
+func contentsOf(t *testing.T, dir string) map[string]object.ID {
+	sums := map[string]object.ID{}
+	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		sums[path] = object.Sum(data)
+		return err
+	}))
+	return sums
 }

@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/store/disk"
 )
@@ -52,6 +53,10 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	data, err := dir.ReadFile(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, 0, nil
+	}
+	if errors.Is(err, syscall.EIO) {
+		// To go on without part of it would free what that part keeps, though the disk may recover.
+		return nil, 0, fmt.Errorf("%w; if that lasts and another server has the versions, delete the file and start again", err)
 	}
 	if err != nil {
 		return nil, 0, err
