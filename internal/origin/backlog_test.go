@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -143,5 +146,39 @@ func TestAFollowerThatIsStuckOnAnEntryPassesHoldsOn(t *testing.T) {
 			get(stuck.URL + "/v/1/f")
 		}
 		wantFiles(t, c.Leader(), 1, files{"f": "one"})
+	})
+}
+
+func TestAFollowerNeedsNoRoomForItsExpiredVersionBesideTheHead(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		old := noise(1, 100)
+		c.Publish(files{"f": old})
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "new"})
+		time.Sleep(time.Minute)
+		awaitStatus(t, c.Leader().URL+"/v/1/f", http.StatusGone)
+		var fault error
+		if status, _ := get(fmt.Sprint(stuck.URL, "/objects/", object.Sum([]byte(old)))); status == http.StatusOK {
+			fault = errors.New("a full follower keeps its last version, which has expired")
+		}
+		testbug.Known(t, "075-full-follower-never-frees", fault)
+	})
+}
+
+func TestAFollowerThatDiesAfterItsFetchLeavesTheLogOpen(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader, stuck, client := c.Leader(), stuckFollower(c), c.Client(c.AdminKey)
+		sound := slices.DeleteFunc(otherNodes(c, leader), func(n *testcluster.Node) bool { return n == stuck })[0]
+		testrepo.Must(control.ReadKeys.Do(t.Context(), client, control.KeysQuery{})) // which holds the head for a second
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		time.AfterFunc(900*time.Millisecond, sound.Stop)
+		_, err := change{Files: files{"f2": "two"}}.Send(ctx, client)
+		wantError(t, err, nil)
+		ctx, cancel = context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, _, fault := client.Settle(ctx, "0.other") // which needs the log, and no room
+		testbug.Known(t, "077-unfetchable-entry-blocks-log", fault)
 	})
 }

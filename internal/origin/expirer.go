@@ -12,6 +12,9 @@ import (
 	"github.com/harborline/slipway/internal/retention"
 )
 
+// firstTick is the longest that a new leader waits before it counts time.
+const firstTick = time.Second
+
 // The expirer has versions expire when their retention is over. Time passes for the
 // state only through ticks in the log, so all nodes expire the same versions.
 type expirer struct {
@@ -67,16 +70,19 @@ func (e *expirer) tickEvery() time.Duration {
 // run puts the time that passes under this leader into the log, with the
 // holds, which is what expires versions. It counts only its own sleeps: not the
 // commits between them, nor what a pause of the process added.
+//
+// The sleeps double from firstTick, so that most of even a short term is counted.
 func (e *expirer) run(ctx context.Context) {
 	warn := warnOnce(e.replica.log, "the permanent record can't be written")
-	for {
-		tick := state.Tick{Since: view(e.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: e.tickEvery()}
+	for sleep := firstTick; ; sleep *= 2 {
+		sleep = min(sleep, e.tickEvery())
+		tick := state.Tick{Since: view(e.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: sleep}
 		start := time.Now()
 		if !delay.For(ctx, tick.Elapsed) {
 			return
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
-		warn(ctx, e.archiver.archive(ctx, tick.Elapsed)) // the tick goes ahead anyway: on a full disk, only it can make room
+		warn(ctx, e.archiver.archive(ctx, e.tickEvery())) // the tick goes ahead anyway: on a full disk, only it can make room
 		if len(view(e.replica, (*state.State).Roots)) < 2 || e.replica.haltReason() != "" {
 			continue
 		}

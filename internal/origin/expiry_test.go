@@ -36,3 +36,20 @@ func TestVersionsThatExpireTogetherShareTheirSyncs(t *testing.T) {
 		}
 	})
 }
+
+func TestVersionsExpireThoughNoLeaderLastsATick(t *testing.T) {
+	t.Parallel()
+	const period = 8 * time.Minute // with a tick every ten seconds
+	testcluster.Simulate(t, testcluster.Options{Retention: period}, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"f": "two"})
+		for end := time.Now().Add(period * 3 / 2); time.Now().Before(end); time.Sleep(8 * time.Second) {
+			node.Stop()
+			node.Start()
+		}
+		if status, _ := get(node.URL + "/v/1/f"); status != http.StatusGone {
+			t.Errorf("version 1 gives %d", status)
+		}
+	})
+}

@@ -166,3 +166,15 @@ func TestANodeStartsAndServesOnAStoreThatHasTurnedReadOnly(t *testing.T) {
 		c.Publish(files{"f": "two"})
 	})
 }
+
+func TestANodeWhoseDiskWasMendedSoonTakesTheLeadFromAFullOne(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		for round := range 3 {
+			full := diskOf(c.Leader())
+			full.noNewPacks.Store(true)
+			c.Publish(files{"f": fmt.Sprint(round)})
+			full.noNewPacks.Store(false)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}

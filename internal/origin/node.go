@@ -183,7 +183,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.succession = &succession{
 		raft: raft, members: members, peers: r.peers, gateway: n.gateway, running: running, log: r.log,
-		disk: r.disk, leases: r.leases, tickEvery: n.expirer.tickEvery,
+		disk: r.disk, leases: r.leases,
 	}
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
 	n.orders = &orderWatcher{probe: probe, fetcher: r.fetcher}

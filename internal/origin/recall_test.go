@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -23,5 +24,17 @@ func TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt(t *testing.T) {
 		if err != nil || again.Version != first.Version || !again.Repeated {
 			t.Errorf("got %+v, %v", again, err)
 		}
+	})
+}
+
+func TestAForgottenIDThatChangedNothingGivesItsVersion(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		job := change{Request: request{Name: "build-7", Overwrite: true}, Files: files{"f": "one"}}
+		c.Publish(job.Files)
+		client := c.Client(c.AdminKey)
+		testrepo.Must(job.Send(t.Context(), client))
+		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests)
+		_, fault := job.Send(t.Context(), client)
+		testbug.Known(t, "099-read-only-disk-and-old-id", fault)
 	})
 }

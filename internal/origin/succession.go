@@ -42,9 +42,8 @@ type succession struct {
 	running context.Context // ends when the node stops
 	log     *slog.Logger
 
-	disk      *disk.Health
-	leases    *lease.Table
-	tickEvery func() time.Duration // see [expirer.tickEvery]
+	disk   *disk.Health
+	leases *lease.Table
 }
 
 // watchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
@@ -122,9 +121,9 @@ func (s *succession) serveFast(context.Context, control.Caller, control.None) (b
 	return s.hasRoom() && s.disk.Fast(), nil
 }
 
-// room is 0 for two ticks after a failed upload. So if every disk is bad, the lead
+// room is 0 for a moment after a failed upload. So if every disk is bad, the lead
 // stays put for long enough that time is counted and versions expire.
-func (s *succession) room() (uint64, error) { return s.disk.Room(2*s.tickEvery() + peer.Timeout) }
+func (s *succession) room() (uint64, error) { return s.disk.Room(2*firstTick + peer.Timeout) }
 
 func (s *succession) hasRoom() bool {
 	room, err := s.room()
