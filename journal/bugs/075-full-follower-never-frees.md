@@ -1,0 +1,25 @@
+# 75. A follower whose disk fills never frees expired versions
+
+State: partly fixed (it keeps its last version, so it needs room for that beside the retained ones)
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** A follower that had filled its disk, or came back after more than a retention, stayed full and behind for good.
+
+**Cause** Versions expire by entries of the log, and those waited behind the entry or snapshot whose objects didn't fit. The fetch's lease also kept all that
+had arrived since it began.
+
+**Fix** The leader's reply to a follower's sync call lists the retained versions, and the follower frees the others (`expireAhead`). It leaves those that a tick
+in its own log may expire: it may have counted for that tick without knowing of the commit, and as leader would owe a laggard their objects. A fetch that meets
+a full disk gives up its lease.
+
+The last version stays, even once it has expired. It is all that the node can serve, which a full node promises to do, and it holds most of the next. The node
+can't tell whether dropping it would help, or whether another program has filled the disk. If the two don't fit, `status` says so, and an empty folder is the
+way on.
+
+**Test** `TestAFollowerThatIsStuckOnAnEntryFreesWhatHasExpired`, seen to fail without the fix. The cases full-follower-never-frees and
+returning-node-needs-double-disk pass. `TestAFollowerNeedsNoRoomForItsExpiredVersionBesideTheHead` shows what remains.
+
+**Cost** A new field that 0.4.0 ignores; it works once the leader is upgraded. A catch-up that meets a full disk may fetch some objects again.
+
+**For the changelog** An origin node whose disk had filled now frees expired versions and catches up by itself.
