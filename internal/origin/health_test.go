@@ -168,7 +168,7 @@ func TestANodeStartsAndServesOnAStoreThatHasTurnedReadOnly(t *testing.T) {
 }
 
 func TestANodeWhoseDiskWasMendedSoonTakesTheLeadFromAFullOne(t *testing.T) {
-	onDisks(t, 3, func(t *testing.T, c *cluster) {
+	onDisks(t, 3, func(_ *testing.T, c *cluster) {
 		for round := range 3 {
 			full := diskOf(c.Leader())
 			full.noNewPacks.Store(true)
