@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 )
 
@@ -139,6 +140,7 @@ func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
 			d.sh("slipway takedown file --reason bad")
 			d.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/v/1/file", d.mirror)
 			d.loseDisk()
+			d.sh("rm %s.takedowns", d.origin.AdminKey) // so only the mirror knows
 
 			withoutOrders := d.front(func(r *http.Request) bool { return r.URL.Path == "/takedowns" })
 			d.recover(false, "add --without "+withoutOrders, "--mirror "+withoutOrders)
@@ -147,6 +149,7 @@ func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
 			d.recover(false, "--keep-takedown", "--up-to 1 --mirror http://"+d.mirror)
 			d.recover(true, "", fmt.Sprintf("--mirror http://%s %s", d.mirror, test.flags))
 			d.wantServed(test.served, "1000000001/file")
+			d.awaitOutput(test.served, "curl -s -w '%%{http_code}' http://%s/v/1000000001/file", d.mirror)
 		})
 	}
 }
@@ -208,4 +211,19 @@ func TestAPublishThatWaitsThroughARecoveryComparesAgain(t *testing.T) {
 	if got := d.sh("cat outcome"); got != "exit 3" {
 		t.Errorf("it ended with %q", got)
 	}
+}
+
+func TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes(t *testing.T) {
+	d := newDisaster(t)
+	const job = `slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)" --id build-7`
+	d.sh("mkdir out; echo first >out/pkg; " + job)
+	d.awaitLatest(d.mirror, 2)
+	d.loseDisk()
+	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.wantServed("first", "1000000001/pkg")
+	var fault error
+	if out, _ := d.try("echo second >out/pkg; " + job); strings.HasSuffix(out, "1000000002") {
+		fault = fmt.Errorf("it landed again: %s", out)
+	}
+	testbug.Known(t, "046-id-lands-twice-after-recover", fault)
 }

@@ -30,7 +30,8 @@ changes nothing and names the flag that gives that up.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
-			recovery.RepoFile, _ = repoPath() // it is optional
+			recovery.RepoFile, _ = repoPath() // both are optional
+			recovery.AdminKeyFile, _ = keyPath()
 			recovery.Acknowledged = savedRoot()
 			recovery.Logger = newLogger()
 			done, err := recovery.Run(cmd.Context())
@@ -81,7 +82,7 @@ func recoveryReport(done admin.Recovered) string {
 		line("Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", done.Renumbered)
 	}
 	for _, order := range done.Takedowns {
-		line("Takedown %d, of SHA-256 %s, was taken from a server: %q.", order.ID, order.File, order.Reason)
+		line("Takedown %d, of SHA-256 %s, was not in the log, and stands: %q.", order.ID, order.File, order.Reason)
 	}
 	if done.Forked > 0 {
 		line("Version %d was published twice, with different contents, and only one of the two histories is in the new head: "+

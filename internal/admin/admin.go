@@ -67,6 +67,16 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 	})
 }
 
+// GrantAgain finishes a grant with no prefixes that was interrupted after its file was
+// written. It changes nothing if the origin has accepted that key before.
+func (a *Admin) GrantAgain(ctx context.Context, file string) error {
+	key, err := credential.Load(file)
+	if err == nil {
+		_, err = control.AddGrant.Do(ctx, a.origin, control.Grant{Name: key.Name, Role: key.Role, Key: key.Key})
+	}
+	return err
+}
+
 // saveAndRegister saves a secret and then tells the origin of it. The file stays
 // unless the origin is known not to have accepted it.
 func (a *Admin) saveAndRegister(ctx context.Context, file string, save func(string) error, tell func() error) error {

@@ -27,6 +27,8 @@ type rootKey struct {
 type listsFile struct {
 	Format int      `json:"format"`
 	Lists  [][]byte `json:"lists"`
+	// Unconfirmed is the next list, if a rotation sent it and has had no answer.
+	Unconfirmed []byte `json:"unconfirmed,omitempty"`
 }
 
 const listsFormat = 1
@@ -55,21 +57,36 @@ func (k rootKey) appendKeyList(chain *trust.Chain, next func(key string) trust.K
 	return chain, secret, err
 }
 
-func (k rootKey) saveLists(chain *trust.Chain) error {
-	return durable.WriteJSON(k.listsFile, listsFile{listsFormat, state.Lists(chain)})
+func (k rootKey) saveLists(chain *trust.Chain, unconfirmed []byte) error {
+	return durable.WriteJSON(config.LinkTarget(k.listsFile), listsFile{listsFormat, state.Lists(chain), unconfirmed})
+}
+
+func (k rootKey) readLists() (file listsFile, _ error) {
+	err := durable.ReadJSON(k.listsFile, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	if err == nil && file.Format != listsFormat {
+		err = fmt.Errorf("unknown format %d", file.Format)
+	}
+	return file, err
+}
+
+// withUnconfirmed extends chain by a rotation that may be in force. To leave it out could fork
+// the chain. It is not in force if the old key went on to sign the newest known version.
+func (k rootKey) withUnconfirmed(chain *trust.Chain, newest uint64) (*trust.Chain, error) {
+	file, err := k.readLists()
+	longer, notNext := chain.Extend(file.Unconfirmed)
+	if notNext == nil && newest < longer.Latest().Current().First {
+		chain = longer
+	}
+	return chain, err
 }
 
 // loadLists extends chain with the lists that were remembered, short of list
 // abandon unless that is 0.
 func (k rootKey) loadLists(chain *trust.Chain, abandon uint64) (*trust.Chain, error) {
-	var file listsFile
-	err := durable.ReadJSON(k.listsFile, &file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return chain, nil
-	}
-	if err == nil && file.Format != listsFormat {
-		err = fmt.Errorf("unknown format %d", file.Format)
-	}
+	file, err := k.readLists()
 	if err == nil && abandon > 0 && abandon <= uint64(len(file.Lists)) {
 		err = checkUnused(chain, file.Lists[abandon-1:])
 		file.Lists = file.Lists[:abandon-1]
@@ -118,9 +135,15 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if err != nil {
 		return trust.KeyList{}, err
 	}
-	if err := errors.Join(checkWritable(root.listsFile), a.fenceOldCluster(ctx)); err != nil {
+	if err := a.fenceOldCluster(ctx); err != nil {
 		return trust.KeyList{}, err
 	}
+	// The new secret goes to the leader, so a removed node must not pass for that.
+	release, err := a.origin.ConfirmLeader(ctx)
+	if err != nil {
+		return trust.KeyList{}, err
+	}
+	defer release()
 	for {
 		chain, err := a.rotateOnce(ctx, root, abandon)
 		if errors.Is(err, control.ErrHeadMoved) {
@@ -129,7 +152,7 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 		if err != nil {
 			return trust.KeyList{}, err
 		}
-		if err := root.saveLists(chain); err != nil {
+		if err := root.saveLists(chain, nil); err != nil {
 			return trust.KeyList{}, fmt.Errorf("the key was replaced, but that could not be noted beside the root key: %w", err)
 		}
 		return chain.Latest(), nil
@@ -165,6 +188,9 @@ func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*
 	}
 	current := chain.Latest()
 	chain, secret, err := root.appendKeyList(chain, func(key string) trust.KeyList { return current.Rotate(key, keys.Head) })
+	if err == nil {
+		err = root.saveLists(known, chain.Note(chain.Seq()))
+	}
 	if err == nil {
 		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: keys.Head})
 	}

@@ -121,7 +121,7 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 			node.Cluster = cluster.Name // this may be a copy that a recovery didn't rewrite
 			node.Repo = forNodes(repo)
 			node.OnlineKey = "" // only needed to found the cluster
-			err = errors.Join(err, node.Save(file))
+			err = errors.Join(err, node.Save(config.LinkTarget(file)))
 		}
 	}
 	if err == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // A Recovery starts the origin again on one stopped node, with every version
@@ -29,6 +30,9 @@ type Recovery struct {
 	// the root key is read. Only one beside the config is rewritten, since the config may be a
 	// copy on which a recovery is being rehearsed.
 	RepoFile string
+	// AdminKeyFile is only a place to look for the admin's copy of the takedowns, as
+	// are the config's folder and the root key's.
+	AdminKeyFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
 	// Acknowledged, unless nil, is a signed root that a publisher or client has saved.
@@ -58,7 +62,7 @@ type Recovered struct {
 	// Compared and Unheard are the other origin nodes, by whether they gave a log.
 	Compared []string `json:"compared,omitempty"`
 	Unheard  []string `json:"unheard,omitempty"`
-	// Takedowns are the orders that the log lacked, and that servers supplied.
+	// Takedowns are the orders that the log lacked, and that servers or the admin's copy supplied.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Suspended counts the keys that wait for [Admin.Resume].
 	Suspended int `json:"suspended"`
@@ -92,7 +96,7 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 		return Recovered{}, err
 	}
 	// Nobody can see the new key list until a node is fenced or the new config is used.
-	if err := run.root.saveLists(run.chain); err != nil {
+	if err := run.root.saveLists(run.chain, nil); err != nil {
 		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
 	run.servers.fence(ctx, run.chain.Note(run.chain.Seq()))
@@ -135,10 +139,10 @@ func (r Recovery) load() (run *recoveryRun, err error) {
 		if err := trust.CheckURL(url); err != nil {
 			return nil, fail.As(fail.ErrUsage, "--mirror: %w", err)
 		}
-		run.servers.add(url, true).named = true
+		run.servers.add(url, wire.Guard{Trusted: []string{url}}).named = true
 	}
 	for _, url := range slices.Concat(run.repo.Mirrors, run.node.Repo.Mirrors) {
-		run.servers.add(url, false)
+		run.servers.add(url, wire.Guard{})
 	}
 	return run, nil
 }
@@ -206,6 +210,9 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	if r.chain, err = r.root.loadLists(r.chain, r.AbandonList); err != nil {
 		return found, err
 	}
+	if r.chain, err = r.root.withUnconfirmed(r.chain, max(s.newest(), log.Head)); err != nil {
+		return found, err
+	}
 	if err := r.refuseIfCutOff(announced, log); err != nil {
 		return found, err
 	}
@@ -214,6 +221,10 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		return found, err
 	}
 	found = s.found(r.chain)
+	beside := func(file string) string { return filepath.Join(filepath.Dir(file), AdminKeyFile) }
+	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
+		return found, err
+	}
 	// It may show that the log's last entries were committed.
 	if root, err := r.chain.OpenRoot(r.Acknowledged); err == nil && root.Version <= log.Head {
 		found.Roots = append(found.Roots, root)
@@ -258,7 +269,7 @@ func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, s
 
 // checkWritable finds out early that a file can't be replaced.
 func checkWritable(file string) error {
-	probe, err := os.CreateTemp(filepath.Dir(file), ".slipway-*")
+	probe, err := os.CreateTemp(filepath.Dir(config.LinkTarget(file)), ".slipway-*")
 	if err != nil {
 		return fmt.Errorf("%s must be written: %w", file, err)
 	}
@@ -280,7 +291,7 @@ func (r *recoveryRun) saveConfigs(done origin.Recovered) error {
 		return err
 	}
 	done.Config.Repo = recovered(done.Config.Repo)
-	return done.Config.Save(r.ConfigFile)
+	return done.Config.Save(config.LinkTarget(r.ConfigFile))
 }
 
 func (r *recoveryRun) describe(done origin.Recovered) Recovered {

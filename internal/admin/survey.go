@@ -77,23 +77,22 @@ func (s *survey) close() {
 	}
 }
 
-// add returns the server at url. Its address is trusted unless a mirror chose it.
-func (s *survey) add(url string, trusted bool) *server {
+// add returns the server at url, which is reached under guard if it is new.
+func (s *survey) add(url string, guard wire.Guard) *server {
 	url = strings.TrimRight(url, "/")
 	if s.servers[url] == nil {
-		guard := wire.Guard{Origins: s.origins}
-		if trusted {
-			guard.Trusted = []string{url}
-		}
+		guard.Origins = s.origins
 		client := guard.Client()
 		s.servers[url] = &server{Client: wire.NewClient(url, client), http: client}
 	}
 	return s.servers[url]
 }
 
+// addNodes adds origin nodes, which are reached as they reach each other.
 func (s *survey) addNodes(addresses ...string) {
 	for _, address := range addresses {
-		s.add("http://"+address, true).address = address
+		url := "http://" + address
+		s.add(url, wire.Guard{Trusted: []string{url}, Direct: true}).address = address
 	}
 }
 
@@ -108,7 +107,7 @@ func (s *survey) addListed(list trust.MirrorList) {
 		s.addNodes(strings.TrimPrefix(url, "http://"))
 	}
 	for _, m := range list.Mirrors {
-		s.add(m.URL, false)
+		s.add(m.URL, wire.Guard{})
 	}
 }
 

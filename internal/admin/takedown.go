@@ -29,6 +29,9 @@ func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.O
 		request.Version = report.Head
 	}
 	order, err := control.TakeDown.Do(ctx, a.origin, request)
+	if err == nil {
+		a.noteOrders(ctx)
+	}
 	if request.Version != 0 && (errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome)) {
 		err = fmt.Errorf("%w; the order may be in force, so to try again add --version %d", err, request.Version)
 	}
@@ -44,6 +47,9 @@ func (a *Admin) Lift(ctx context.Context, id uint64) error {
 		return err
 	}
 	_, err := control.LiftTakedown.Do(ctx, a.origin, id)
+	if err == nil {
+		a.noteOrders(ctx)
+	}
 	return err
 }
 

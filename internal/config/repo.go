@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -59,7 +60,16 @@ func (r Repo) Save(path string) error {
 	if err = errors.Join(err, r.Validate()); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text, 0o644)
+	return durable.WriteFile(LinkTarget(path), text, 0o644)
+}
+
+// LinkTarget returns the file to write in order to change what path holds: a
+// symlink's target, since replacing the link would leave that as it was.
+func LinkTarget(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path // it is new
 }
 
 // Validate checks the addresses, and that the root key signed the key list.

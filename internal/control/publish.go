@@ -28,9 +28,22 @@ const (
 	earlyConnections = 6
 )
 
-// Begin opens a publish. If it must look for the leader, it does so with the
-// call itself, and opens the uploads' first connections while it waits.
-func (c *Client) Begin(ctx context.Context) (ticket Ticket, err error) {
+// Begin opens a publish. A node that has no version is believed only if others
+// say that it leads: it may be a removed one that was started on an empty disk.
+func (c *Client) Begin(ctx context.Context) (Ticket, error) {
+	ticket, err := c.begin(ctx)
+	if err != nil || ticket.Version > 0 || len(*c.origins.Load()) <= 2 {
+		return ticket, err
+	}
+	if _, err := c.confirmLeader(ctx); err != nil {
+		return Ticket{}, err
+	}
+	return c.begin(ctx)
+}
+
+// begin looks for the leader, if it must, with the call itself. It opens the
+// uploads' first connections while it waits.
+func (c *Client) begin(ctx context.Context) (ticket Ticket, err error) {
 	connect := time.AfterFunc(connectAfter, func() {
 		c.connected.Do(func() { c.connectAhead(ctx) })
 	})

@@ -147,6 +147,18 @@ func (o *Options) mirrorAddress(i int) string {
 	return "127.0.0.1:" + strconv.Itoa(o.Port+2*o.Origins+i)
 }
 
+// foundingNodes counts the configs that init wrote, whichever nodes have come and gone since.
+func foundingNodes(dir string, port int) (count int) {
+	layout := Options{Port: port}
+	for {
+		node, err := origin.LoadConfig(filepath.Join(dir, admin.NodeFile(count)))
+		if err != nil || node.Address() != layout.originAddress(count) {
+			return count
+		}
+		count++
+	}
+}
+
 // prepare writes a new cluster's files, or takes the layout from an earlier run's.
 func (o *Options) prepare(c Cluster) error {
 	first, err := origin.LoadConfig(filepath.Join(o.Dir, admin.NodeFile(0)))
@@ -159,8 +171,8 @@ func (o *Options) prepare(c Cluster) error {
 			return err
 		}
 		address, _ := netip.ParseAddrPort(first.Address())
-		origins = len(first.Members)
 		port = int(address.Port())
+		origins = foundingNodes(o.Dir, port)
 		if cmp.Or(o.Origins, origins) != origins || cmp.Or(o.Port, port) != port {
 			return fail.As(fail.ErrUsage, "%s holds a cluster with --origins %d --port %d; for another, give a new --data", o.Dir, origins, port)
 		}
@@ -195,7 +207,14 @@ func (o *Options) prepare(c Cluster) error {
 }
 
 func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error {
-	for i := range o.Origins {
+	repo, err := config.LoadRepo(c.Repo)
+	if err != nil {
+		return err
+	}
+	for i := range o.Origins { // whoever added a member also runs it
+		if !slices.Contains(repo.Origins, o.originAddress(i)) {
+			continue // it has been removed
+		}
 		name := fmt.Sprint("origin-", i)
 		if err := nodes.start(name, "origin", "--config", filepath.Join(o.Dir, admin.NodeFile(i)), "--data", filepath.Join(o.Dir, name)); err != nil {
 			return err
@@ -211,19 +230,18 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 		name := fmt.Sprint("mirror-", i)
 		url := "http://" + o.mirrorAddress(i)
 		key := filepath.Join(o.Dir, name+".key")
-		if _, err := os.Stat(key); errors.Is(err, fs.ErrNotExist) {
-			if err := a.Grant(ctx, credential.Mirror, name, nil, key); err != nil {
-				return err
-			}
+		if _, err = os.Stat(key); errors.Is(err, fs.ErrNotExist) {
+			err = a.Grant(ctx, credential.Mirror, name, nil, key)
+		} else {
+			err = a.GrantAgain(ctx, key)
+		}
+		if err != nil {
+			return err
 		}
 		if err := nodes.start(name, "mirror", "--repo", c.Repo, "--key", key, "--data", filepath.Join(o.Dir, name), "--listen", o.mirrorAddress(i), "--advertise", url); err != nil {
 			return err
 		}
 		c.Mirrors = append(c.Mirrors, url)
-	}
-	repo, err := config.LoadRepo(c.Repo)
-	if err != nil {
-		return err
 	}
 	repo.Mirrors = c.Mirrors // as "repo refresh" would, once they had joined
 	if err := repo.Save(c.Repo); err != nil {

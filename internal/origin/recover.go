@@ -61,7 +61,8 @@ type Found struct {
 	Chain     *trust.Chain // nil if no longer than the log's
 	Roots     []trust.SignedRoot
 	Takedowns []trust.Takedowns
-	Sources   []fetch.Source // best first
+	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
+	Sources   []fetch.Source    // best first
 }
 
 // Recovered describes the cluster that a [Recovery] made.
@@ -173,12 +174,25 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 		return nil, fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
 	}
 
-	notes := append(slices.Clip(found.Takedowns), board.State().Takedowns.Takedowns)
-	orders, err := r.chooseOrders(log.MergeOrders(notes, func(note trust.Takedowns) bool { return r.UpTo == 0 && note.Serial>>32 == keys.Seq() }))
+	trusted := slices.Clone(found.Noted)
+	var doubtful []trust.Takedowns
+	for _, note := range append(slices.Clip(found.Takedowns), board.State().Takedowns.Takedowns) {
+		if r.UpTo == 0 && note.Serial>>32 == keys.Seq() {
+			trusted = append(trusted, note)
+		} else {
+			doubtful = append(doubtful, note)
+		}
+	}
+	merged := log.MergeOrders(trusted, doubtful)
+	orders, err := r.chooseOrders(merged)
 	if err != nil {
 		return nil, err
 	}
 	done.Orders = orders[len(log.Takedowns().Orders):]
+	if len(orders) == 0 && len(merged) > 0 {
+		// Servers forget an order only for a later note, and a note is signed only if it has one.
+		orders = []trust.Order{{ID: 1, File: merged[0].File, Reason: "dropped by recover", Lifted: true}}
+	}
 
 	var earlier []trust.SignedRoot
 	for _, root := range log.Kept(done.Plan) {

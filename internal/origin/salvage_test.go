@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"os"
@@ -330,7 +331,7 @@ func TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced(t *testing.T) {
 		restore := backUp(t, node)
 		time.Sleep(time.Minute)
 		node.AwaitVersion(c.Publish(files{"repo/core.db": "lost", "list.json": "lost"}))
-		lostAt := time.Now().UTC().Format(http.TimeFormat)
+		lostAt := time.Now()
 		restore()
 		done, err := recoveryOf(c, node).Run(t.Context())
 		check(t, err)
@@ -338,15 +339,100 @@ func TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced(t *testing.T) {
 		wantFiles(t, node, done.Version, files{"repo/core.db": "1", "list.json": "2", "pkg": "1"})
 
 		for path, want := range map[string]int{"repo/core.db": 200, "list.json": 200, "pkg": 304, "Release": 451} {
-			get, err := http.NewRequest(http.MethodGet, fmt.Sprintf("%s/v/%d/%s", node.URL, done.Version, path), nil)
-			check(t, err)
-			get.Header.Set("If-Modified-Since", lostAt)
-			response, err := http.DefaultClient.Do(get)
-			check(t, err)
-			response.Body.Close()
-			if response.StatusCode != want {
-				t.Errorf("%s gave %d, want %d", path, response.StatusCode, want)
+			if got := statusSince(t, fmt.Sprintf("%s/v/%d/%s", node.URL, done.Version, path), lostAt); got != want {
+				t.Errorf("%s gave %d, want %d", path, got, want)
 			}
+		}
+	})
+}
+
+// statusSince asks for a URL as a tool does that has a copy of that time.
+func statusSince(t *testing.T, url string, since time.Time) int {
+	t.Helper()
+	get, err := http.NewRequest(http.MethodGet, url, nil)
+	check(t, err)
+	get.Header.Set("If-Modified-Since", since.UTC().Format(http.TimeFormat))
+	response, err := http.DefaultClient.Do(get)
+	check(t, err)
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestATakedownThatNoServerHasOutlastsARecovery(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"bad": "backdoor"})
+		restore := backUp(t, node)
+		_, err := c.Admin.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "backdoor"})
+		check(t, err)
+		restore()
+		recovery := recoveryOf(c, node)
+		recovery.UpTo = 1
+		done, err := recovery.Run(t.Context())
+		check(t, err)
+		node.Start()
+		node.AwaitVersion(done.Version)
+		if status, body := get(fmt.Sprintf("%s/v/%d/bad", node.URL, done.Version)); status != http.StatusUnavailableForLegalReasons {
+			t.Errorf("%d %q", status, body)
+		}
+	})
+}
+
+func TestARecoveryOnABackupTakesTheLogOfTheNodeThatItReplaces(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		node.AwaitVersion(c.Publish(files{"f": "one"}))
+		recovery := recoveryOf(c, node)
+		recovery.DataDir = t.TempDir()
+		node.Stop()
+		check(t, os.CopyFS(recovery.DataDir, os.DirFS(node.Dir)))
+		node.Start()
+		c.Grant(credential.Publisher, "later")
+		node.AwaitVersion(c.Publish(files{"f": "two"}))
+		c.Nodes[1].Wipe()
+		c.Nodes[2].Wipe()
+		if done, err := recovery.Run(t.Context()); err != nil || done.Suspended != 1 || !slices.Equal(done.Compared, []string{node.Address}) {
+			t.Errorf("%+v, %v", done, err)
+		}
+	})
+}
+
+func TestAPublishersSignedRootKeepsAnAcknowledgedNumber(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.Leader()
+		survivor, down := othersThan(c, leader)[0], othersThan(c, leader)[1]
+		survivor.AwaitVersion(c.Publish(files{"f": "one"}))
+		down.Wipe()
+		survivor.Stop()
+		before := t.TempDir()
+		check(t, os.CopyFS(before, os.DirFS(survivor.Dir)))
+		survivor.Start()
+		// It adds no object, so the survivor can be put back to a store that has no version 2.
+		emptied := change{Request: request{Message: "last words", Overwrite: true, AllowMassDelete: true}, Delete: []string{"f"}}
+		outcome, err := emptied.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		leader.Wipe()
+		survivor.Stop()
+
+		// Its log ends with the entry, before any news of the commit.
+		log, err := os.ReadFile(filepath.Join(survivor.Dir, "log", "log"))
+		check(t, err)
+		end := 0
+		for !bytes.Contains(log[:end], []byte("last words")) { // a record is a checksum, a length and a body
+			end += 8 + int(binary.LittleEndian.Uint32(log[end+4:]))
+		}
+		for want, root := range map[uint64][]byte{2: nil, 0: outcome.Root} {
+			recovery := recoveryOf(c, survivor)
+			recovery.DataDir = t.TempDir()
+			recovery.Acknowledged = root
+			recovery.AbandonList = 2
+			restoreConfigs := keepFiles(t, survivor.ConfigFile, c.RepoFile)
+			check(t, os.CopyFS(recovery.DataDir, os.DirFS(before)))
+			check(t, os.WriteFile(filepath.Join(recovery.DataDir, "log", "log"), log[:end], 0o600))
+			if done, err := recovery.Run(t.Context()); err != nil || done.From != 2 || done.Renumbered != want {
+				t.Errorf("with the root %q: %+v, %v", root, done, err)
+			}
+			restoreConfigs()
 		}
 	})
 }

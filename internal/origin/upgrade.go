@@ -22,5 +22,8 @@ func (g *gateway) requireUpgraded(ctx context.Context, probe *memberProbe) error
 				"start it on this release, or run slipway member remove %[1]s", m.address)
 		}
 	}
+	if err := g.poolActs(ctx, probe); err != nil {
+		return err
+	}
 	return g.propose(state.Command{Upgrade: true}).Err
 }

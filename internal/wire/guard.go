@@ -64,6 +64,8 @@ type Guard struct {
 	// Trusted are URLs that the user chose. Their hosts are reached as by any client,
 	// but a redirect to another is held to the rule.
 	Trusted []string
+	// Direct keeps even those from going through the environment's proxy.
+	Direct bool
 	// Dial is the default transport's if nil.
 	Dial dialFunc
 }
@@ -81,7 +83,9 @@ func (g Guard) clientOn(n network) *http.Client {
 	direct := &http.Transport{DialContext: n.dial, MaxResponseHeaderBytes: 32 << 10, MaxIdleConnsPerHost: 16}
 	t := &guardedTransport{guarded: direct.Clone(), plain: direct}
 	t.guarded.DisableCompression = true
-	t.plain.Proxy = http.ProxyFromEnvironment
+	if !g.Direct {
+		t.plain.Proxy = http.ProxyFromEnvironment
+	}
 	t.guarded.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return n.dialWithin(ctx, g.Origins, address)
 	}

@@ -37,6 +37,8 @@ type Command struct {
 	Rotate  *control.Rotation `json:"rotate,omitempty"`
 	Recover *Recover          `json:"recover,omitempty"`
 	Witness []byte            `json:"witness,omitempty"` // a signed root that somebody showed
+	// Acts are for the record of nodes that lack them. Earlier releases pass over them.
+	Acts []Entry `json:"acts,omitempty"`
 
 	// These need the second format.
 	Takedown *Takedown `json:"takedown,omitempty"`

@@ -2,10 +2,12 @@ package state
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -70,4 +72,27 @@ func TestALongChainOfKeysComesInRepliesThatFit(t *testing.T) {
 	if all := f.Keys(control.KeysQuery{}); got.Seq() != lists || len(all.Lists) != lists {
 		t.Errorf("got %d lists in pages, and %d at once", got.Seq(), len(all.Lists))
 	}
+}
+
+func TestAnAcknowledgedNumberIsKeptThoughNothingShowsItsCommit(t *testing.T) {
+	log := newFixture(t)
+	log.must(log.change(admin, ""))
+	log.must(log.change(admin, ""))
+	var fault error
+	if plan := log.PlanRecovery(Evidence{Committed: 1}); plan.Certain < 2 {
+		fault = errors.New("version 2 loses its number")
+	}
+	testbug.Known(t, "030-acknowledged-number-lost", fault)
+}
+
+func TestAThiefsVersionIsNotAdoptedWithoutUpTo(t *testing.T) {
+	log := newFixture(t)
+	log.must(log.change(admin, ""))
+	thief := log.restored()
+	thief.must(thief.change(admin, ""))
+	var fault error
+	if plan := log.PlanRecovery(Evidence{Committed: 1, Elected: true, Signed: thief.Roots()}); len(plan.Adopted) > 0 {
+		fault = errors.New("a version that the origin never accepted is adopted")
+	}
+	testbug.Known(t, "limit-recover-adopts-stolen-versions", fault)
 }

@@ -17,7 +17,7 @@ type FoundOrder struct {
 
 // MergeOrders returns the log's orders, and after them those that only the notes have.
 // No note takes an order away, and only a trusted one lifts any. The IDs are as found.
-func (s *State) MergeOrders(notes []trust.Takedowns, trusted func(trust.Takedowns) bool) (merged []FoundOrder) {
+func (s *State) MergeOrders(trusted, doubtful []trust.Takedowns) (merged []FoundOrder) {
 	type identity struct {
 		file  object.ID
 		stamp int64
@@ -39,10 +39,12 @@ func (s *State) MergeOrders(notes []trust.Takedowns, trusted func(trust.Takedown
 		}
 	}
 	merge(s.takedowns.Orders, true)
-	// The current key's notes, which alone can be trusted, have the highest serials.
 	newestFirst := func(a, b trust.Takedowns) int { return cmp.Compare(b.Serial, a.Serial) }
-	for _, note := range slices.SortedFunc(slices.Values(notes), newestFirst) {
-		merge(note.Orders, trusted(note))
+	for _, note := range slices.SortedFunc(slices.Values(trusted), newestFirst) {
+		merge(note.Orders, true)
+	}
+	for _, note := range slices.SortedFunc(slices.Values(doubtful), newestFirst) {
+		merge(note.Orders, false)
 	}
 	return merged
 }

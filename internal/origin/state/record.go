@@ -138,6 +138,16 @@ func (s *State) RecordSoFar() Record {
 	return record
 }
 
+// addActs takes the pending acts that this node missed while it ran release 0.3.0.
+func (s *State) addActs(acts []Entry) {
+	for _, act := range acts {
+		at, known := slices.BinarySearchFunc(s.Record.Pending, act.Index, func(e Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+		if !known && s.Record.Segments == 0 {
+			s.Record.Pending = slices.Insert(s.Record.Pending, at, act)
+		}
+	}
+}
+
 // archive goes by log index, not by count: a node that ran release 0.3.0 for
 // longer than the leader has fewer acts pending.
 func (s *State) archive(a Archive) error {

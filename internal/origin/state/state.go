@@ -181,6 +181,8 @@ func (s *State) Apply(c Command) Result {
 		err = s.archive(*c.Archive)
 	case c.Upgrade:
 		s.Upgraded = true
+	case c.Acts != nil:
+		s.addActs(c.Acts)
 	case c.Witness != nil:
 		s.witness(c.Witness)
 	}

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A backup may be older than a takedown, and no mirror may have heard of that. So the admin
+// keeps a copy of the orders beside admin.key, and a recovery reads it.
+
+const (
+	ordersSuffix = ".takedowns"
+	ordersFormat = 1
+)
+
+type ordersFile struct {
+	Format  int           `json:"format"`
+	RootKey string        `json:"root_key"` // names the repository
+	Orders  []trust.Order `json:"orders"`
+}
+
+// noteOrders copies the origin's orders. A failure is only a warning, since they are in force.
+func (a *Admin) noteOrders(ctx context.Context) {
+	report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
+	if err == nil {
+		err = durable.WriteJSON(a.keyFile+ordersSuffix, ordersFile{ordersFormat, a.repo.RootKey, report.Orders})
+	}
+	if err != nil {
+		slog.Warn("the takedowns can't be noted beside the admin's key, so a recovery from an older backup would need a mirror for them", "error", err)
+	}
+}
+
+// notedOrders returns the orders that are noted beside any of the key files.
+func notedOrders(rootKey string, keyFiles ...string) (noted []trust.Takedowns, _ error) {
+	for _, keyFile := range keyFiles {
+		var file ordersFile
+		err := durable.ReadJSON(keyFile+ordersSuffix, &file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil && file.Format != ordersFormat {
+			err = fmt.Errorf("unknown format %d", file.Format)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", keyFile+ordersSuffix, err)
+		}
+		if file.RootKey == rootKey {
+			noted = append(noted, trust.Takedowns{Orders: file.Orders})
+		}
+	}
+	return noted, nil
+}

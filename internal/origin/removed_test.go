@@ -1,0 +1,100 @@
+package origin_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testbug"
+)
+
+// stealRemovedNode removes the first node, stops the others, and starts it as an origin of its own.
+// It returns the repo.toml from before, and a client of that origin.
+func stealRemovedNode(t *testing.T, c *cluster) (oldRepo string, thief *control.Client) {
+	ctx, removed := t.Context(), c.Nodes[0]
+	c.Publish(files{"f": "one"})
+	oldRepo = filepath.Join(t.TempDir(), admin.RepoFile)
+	check(t, c.Repo.Save(oldRepo))
+	stolen, err := origin.LoadConfig(removed.ConfigFile)
+	check(t, err)
+	check(t, c.Admin.RemoveMember(ctx, removed.Address))
+	for _, n := range c.Nodes {
+		n.Stop()
+	}
+
+	// It is given a peer, so that it doesn't even say that it is alone.
+	removed.Wipe()
+	check(t, os.RemoveAll(removed.MarkDir))
+	stolen.Members = stolen.Members[:1]
+	check(t, stolen.Save(removed.ConfigFile))
+	removed.Start()
+	own := c.Repo
+	own.Origins = own.Origins[:1]
+	thief, err = control.Open(own, c.AdminKey, time.Minute)
+	check(t, err)
+	t.Cleanup(thief.Close)
+	_, err = control.AddMember.Do(ctx, thief, control.Member{ID: 99, Address: "127.0.0.77:60000"})
+	check(t, err)
+
+	return oldRepo, thief
+}
+
+func TestARemovedNodeDoesNotPassForTheOriginUnderAnOldRepoToml(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, removed := t.Context(), c.Nodes[0]
+		oldRepo, thief := stealRemovedNode(t, c)
+		client, err := control.Open(c.Repo, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer client.Close()
+		_, err = change{Files: files{"g": "lost"}}.Send(ctx, client)
+		wantError(t, err, fail.ErrUnavailable)
+
+		_, err = change{Files: files{"g": "its own"}}.Send(ctx, thief)
+		check(t, err)
+		misled, err := admin.Open(oldRepo, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer misled.Close()
+		_, err = misled.Rotate(ctx, c.RootKey)
+		wantRefusal(t, err, "fewer than half")
+
+		c.Nodes[1].Start()
+		c.Nodes[2].Start()
+		_, err = misled.Rotate(ctx, c.RootKey)
+		check(t, err)
+		if _, err := removed.Reader().KeyList(ctx, 2); err == nil {
+			t.Error("the removed node took the rotation")
+		}
+	})
+}
+
+func TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		_, thief := stealRemovedNode(t, c)
+		_, err := change{Files: files{"g": "its own"}}.Send(t.Context(), thief)
+		check(t, err)
+		var fault error
+		if outcome, err := (change{Files: files{"h": "lost"}}).Send(t.Context(), c.Client(c.AdminKey)); err == nil {
+			fault = fmt.Errorf("it acknowledged version %d", outcome.Version)
+		}
+		testbug.Known(t, "070-removed-node-is-trusted", fault)
+	})
+}
+
+func TestMemberRemoveWritesThroughASymlink(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		handedOut := filepath.Join(t.TempDir(), admin.RepoFile)
+		check(t, os.Rename(c.RepoFile, handedOut))
+		check(t, os.Symlink(handedOut, c.RepoFile))
+		check(t, c.Admin.RemoveMember(t.Context(), c.Nodes[2].Address))
+		if repo, err := config.LoadRepo(handedOut); err != nil || len(repo.Origins) != 2 {
+			t.Errorf("%v, %v", repo.Origins, err)
+		}
+	})
+}
