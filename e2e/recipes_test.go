@@ -62,7 +62,7 @@ func TestARecipeReplacesACopyOnlyWithTheVersion(t *testing.T) {
 			s.fill(1)
 			s.sh("cp -r tree/repo first")
 			s.fill(2)
-			s.sh("ln -s pool/deep tree/repo/link")
+			s.sh("cd tree/repo; ln -s pool/deep link; mkdir void; echo 1 >caf\u00e9; echo 2 >cafe\u0301")
 			s.publish()
 			s.sh("slipway pin --for urls --path repo --write honest >version")
 			origin := must(url.Parse(s.origin.Repo.OriginURLs()[0]))

@@ -164,7 +164,11 @@ func (s *Session) renewHold(ctx context.Context) error {
 		}
 		all = append(all, said...)
 	}
-	if s.servers.expired(all) {
+	// Each server has its own deadline, so the session's mirror may come back with the version.
+	holderDown := slices.ContainsFunc(all, func(r reply[struct{}]) bool {
+		return same(r.from, s.holder) && !s.servers.isOrigin(r.from) && !lacksVersion(r.err)
+	})
+	if s.servers.expired(all) && !holderDown {
 		return errExpired(version)
 	}
 	return nil

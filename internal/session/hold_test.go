@@ -69,3 +69,18 @@ func TestAServersWordOnExpiryOutranksAStamp(t *testing.T) {
 		wantKind(t, r.CheckHeld(t.Context(), 1, []string{repo.Origin.URL}), fail.ErrExpired)
 	})
 }
+
+func TestASessionOutlastsARestartOfTheOnlyMirrorWithItsVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		slow := repo.NewMirror()
+		repo.Publish(files{"a": "1"}, slow)
+		repo.List(slow)
+		s := pin(t, open(t, repo), 1)
+		repo.Publish(files{"a": "2"})
+		repo.Origin.Expire(1)
+		slow.Break(answer(http.StatusBadGateway))
+		time.Sleep(time.Hour)
+		slow.Break(nil)
+		wantFile(t, s, "a", "1")
+	})
+}
