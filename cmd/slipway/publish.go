@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -123,7 +122,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	input := cmd.InOrStdin()
 	if o.tar != "" && o.tar != "-" {
-		file, err := os.Open(o.tar)
+		file, err := pathlist.Open(cmd.Context(), o.tar)
 		if err != nil {
 			return err
 		}

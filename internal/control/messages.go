@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
 )
 
 // Limits on what one call may carry.
@@ -67,8 +68,11 @@ type Request struct {
 	// Sync says that the changes name all that Scope is to hold, so that the rest
 	// is deleted. They must begin with Scope itself, unless that is the root.
 	Sync bool `json:"sync,omitempty"`
+	// Expect, if set, is the node that Scope must be in the head, or zero for an empty or absent
+	// folder. Release 0.4.0 ignores it.
+	Expect *object.ID `json:"expect,omitempty"`
 	// KeepTimes lets entries take the stamps in their changes, inside folders that
-	// no retained version has anything in.
+	// no version has had anything in.
 	KeepTimes bool `json:"keep_times,omitempty"`
 	// Folding, if set, stands for changes that the stream leaves out.
 	Folding *Folding `json:"folding,omitempty"`

@@ -55,11 +55,13 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 	}
 	tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: head.Tree}
 	var renames control.HashRenames
+	relinked := false
 	options := manifest.ApplyOptions{
 		Stamp: state.NextStamp(head.Root, p.gateway.clock.now(p.sent).Unix()), Base: p.base, Overwrite: p.Overwrite,
 		Admit: func(c manifest.Change) error {
 			p.newBytes += c.New.Size
 			renames.Note(c)
+			relinked = relinked || relinks(c)
 			if err := state.Permit(p.grant, c); err != nil {
 				return err
 			}
@@ -97,8 +99,15 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 			return writer.put(node)
 		}
 	}
-	result, err := tree.Apply(writer.ctx, p.permitted(writer.ctx), options)
+	var result manifest.Result
+	err := p.checkExpected(ctx, tree)
+	if err == nil {
+		result, err = tree.Apply(writer.ctx, p.permitted(writer.ctx, orders), options)
+	}
 	err = cmp.Or(writer.finish(), err)
+	if err == nil && relinked && !p.AllowOlderIndex && !p.DryRun { // a dry run stores no tree to follow them in
+		err = p.checkRelinkedDates(ctx, tree, result.Root.Tree)
+	}
 	if err == nil && guarded {
 		err = guard.check(ctx, result.Deleted, renames.Count())
 	}
@@ -151,20 +160,32 @@ func awaitRepair(damage error) error {
 
 // permitted yields the changes up to one that the publisher may not even ask
 // for, so that it is told so whether or not the change conflicts.
-func (p *publication) permitted(ctx context.Context) changeSeq {
+func (p *publication) permitted(ctx context.Context, orders trust.Takedowns) changeSeq {
 	return func(yield func(manifest.Change, error) bool) {
 		for c, err := range p.changes(ctx) {
 			if err == nil && p.Revert != 0 && p.aboveGrant(c) {
 				continue
 			}
 			if err == nil {
-				err = cmp.Or(ctx.Err(), state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.New}))
+				err = cmp.Or(ctx.Err(), p.mayAsk(ctx, c), p.refuseErased(orders, c))
 			}
 			if !yield(c, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+// mayAsk lets a publisher name what lies outside its grant only to keep it.
+func (p *publication) mayAsk(ctx context.Context, c manifest.Change) error {
+	denied := state.Permit(p.grant, manifest.Change{Path: c.Path, New: c.New})
+	if denied == nil {
+		return nil
+	}
+	if kept, err := p.keeps(ctx, c); kept || err != nil {
+		return err
+	}
+	return denied
 }
 
 // aboveGrant reports whether c removes a folder that the publisher may make but

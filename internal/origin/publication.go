@@ -37,6 +37,8 @@ type publication struct {
 	newBytes uint64      // the size of the new files
 	newNodes []object.ID // the first manifest nodes that it made
 
+	histories folderHistories // nil until neverFilled needs them
+
 	mu      sync.Mutex
 	cleanup []func()
 }
@@ -106,7 +108,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		group.Go(func() error {
 			defer p.activity.begin()()
 			p.upload.prehasher.Stop()
-			return p.checker.CheckFiles(groupCtx, p.changes(groupCtx))
+			return p.checker.CheckFiles(groupCtx, p.changesToCheck(groupCtx))
 		})
 	}
 	group.Go(func() (err error) {

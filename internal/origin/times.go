@@ -12,16 +12,21 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // Stock tools tell new from old by a time, and keep what they have when that
 // time goes back. This file guards the two times that a publisher has a say in.
 
-// neverFilled reports whether no retained version has anything in a folder. Only
+// neverFilled reports whether no version has had anything in a folder. Only
 // then can its files keep their source's times, which may be older than those of
 // whatever a client last fetched from the same paths.
-func (p *publication) neverFilled(ctx context.Context, dir string) (bool, error) {
-	for _, root := range view(p.replica, (*state.State).Roots) {
+func (p *publication) neverFilled(ctx context.Context, dir string) (_ bool, err error) {
+	roots := view(p.replica, (*state.State).Roots)
+	for _, root := range roots {
+		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost
+			return false, nil
+		}
 		tree := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: root.Tree}
 		_, entry, err := tree.Resolve(ctx, dir)
 		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
@@ -34,7 +39,15 @@ func (p *publication) neverFilled(ctx context.Context, dir string) (bool, error)
 			return false, nil
 		}
 	}
-	return true, nil
+	if len(roots) == 0 || roots[0].Parent.IsZero() { // none has expired
+		return true, nil
+	}
+	if p.histories == nil {
+		if p.histories, err = p.readFolderHistories(ctx); err != nil {
+			return false, err
+		}
+	}
+	return p.histories.neverFilled(dir), nil
 }
 
 var errOlderIndex = errors.New("older index")

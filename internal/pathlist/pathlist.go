@@ -39,6 +39,25 @@ func Clean(p string) (string, error) {
 	return p, manifest.CheckPath(p)
 }
 
+// Open is [os.Open] that ends with ctx, even while a named pipe has no writer.
+func Open(ctx context.Context, name string) (*os.File, error) {
+	type result struct {
+		file *os.File
+		err  error
+	}
+	opened := make(chan result, 1)
+	go func() {
+		file, err := os.Open(name)
+		opened <- result{file, err} // if nobody takes it, the collector closes it
+	}()
+	select {
+	case r := <-opened:
+		return r.file, r.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
 // Read yields the paths listed in the named file, or in stdin for "-". It ends
 // with ctx, even while the list is a pipe that has nothing to give.
 func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
@@ -46,7 +65,7 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 		source := stdin
 		label := "standard input"
 		if name != "-" {
-			file, err := os.Open(name)
+			file, err := Open(ctx, name)
 			if err != nil {
 				yield("", err)
 				return
@@ -76,7 +95,7 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		unit := "entry"
-		split := splitNUL
+		split := SplitNUL
 		if !nul {
 			r = config.Text(r)
 			unit = "line"
@@ -104,7 +123,8 @@ func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
 	}
 }
 
-func splitNUL(data []byte, atEOF bool) (int, []byte, error) {
+// SplitNUL is a [bufio.SplitFunc] for a NUL-separated list.
+func SplitNUL(data []byte, atEOF bool) (int, []byte, error) {
 	end := bytes.IndexByte(data, 0)
 	switch {
 	case end >= 0:

@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -23,23 +22,12 @@ type copySource struct {
 
 func (s *copySource) read(ctx context.Context, in input) error {
 	wc := s.outbox.Copy
-	var example atomic.Pointer[string]
-	copies := new(workcopy.Copies)
-	err := s.scanAndCheck(ctx, s.tree, in, func(scan workcopy.Scan) error {
-		if scan.Only == nil && wc.Recorded() && !s.guessed && scan.Into == in.edits {
-			scan.Copies = copies
-		}
-		scan.Unknown = func(path string) error {
-			example.CompareAndSwap(nil, &path)
-			return deleteUnknown(s.tree, path, scan.Into)
-		}
-		return wc.Scan(ctx, scan)
-	})
-	if err != nil {
-		return err
+	var copies *workcopy.Copies
+	if s.tree.only == nil && wc.Recorded() && !s.guessed {
+		copies = new(workcopy.Copies)
 	}
-	if path := example.Load(); path != nil {
-		s.Logger.Warn("listed paths are neither in the tree nor in its record", "example", *path)
+	if err := s.readTree(ctx, s.tree, copies, in); err != nil {
+		return err
 	}
 	if !s.Request.AllowMassDelete {
 		if err := wc.GuardMassDelete(in.edits); err != nil {
@@ -66,12 +54,15 @@ func (s *copySource) read(ctx context.Context, in input) error {
 
 	// A recovery may have lost what the record takes as published.
 	recoveries, err := wc.Recoveries(ticket.Version)
-	if err != nil || recoveries <= 0 {
+	if err == nil && recoveries > 0 {
+		s.outbox.comparedWith = ticket.Version
+		err = s.refuseDrift(ctx, in, ticket.Version, anyChange,
+			"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, ticket.Version)
+	}
+	if err != nil || s.Check == nil || !in.edits.Changed() {
 		return err
 	}
-	s.outbox.comparedWith = ticket.Version
-	return s.refuseDrift(ctx, in, ticket.Version, anyChange,
-		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, ticket.Version)
+	return s.expectChecked(ctx, in)
 }
 
 const eitherSide = "to publish every file of this tree give --base %d, or to take the repository's run checkout"
@@ -84,6 +75,9 @@ func (s *copySource) readToOverwrite(ctx context.Context, in input) error {
 	}
 	ticket, err := in.ticket()
 	if err != nil {
+		return err
+	}
+	if err := s.refuseRemovingExcluded(ctx, in, workcopy.Filter(s.tree.dir, s.Exclude)); err != nil {
 		return err
 	}
 	return s.refuseDrift(ctx, in, ticket.Version, takesAway,
@@ -123,7 +117,7 @@ func (s *copySource) refuseUnknownDeletions(ctx context.Context, in input, ticke
 	if shares, err := s.sharesFiles(ctx, ticket.Version, in.edits); err != nil || !shares {
 		return err
 	}
-	if repeated, err := s.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+	if repeated, err := s.idHasLanded(ctx); repeated || err != nil {
 		return err
 	}
 	unrecorded := func(c manifest.Change) bool { return c.Old.Kind == manifest.Absent }

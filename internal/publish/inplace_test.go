@@ -16,9 +16,8 @@ import (
 func unpackFile(t *testing.T, archive []byte, size int) (map[string]string, error) {
 	edits := workcopy.NewEdits(t.TempDir())
 	defer edits.Close()
-	p := &Publisher{StateDir: t.TempDir()}
 	source := io.NewSectionReader(bytes.NewReader(archive), 0, int64(size))
-	if _, err := p.unpack(t.Context(), source, input{edits: edits, newSink: discard}); err != nil {
+	if err := unpackInto(edits, t.TempDir(), source); err != nil {
 		return nil, err
 	}
 	got := map[string]string{}

@@ -124,7 +124,7 @@ func (s *members) followLinks(into *members, lastRound bool) error {
 			}
 			return into.add(m)
 		case target.path != m.path || m.path == "" || target.Kind == manifest.Dir:
-			return fmt.Errorf("tar member %q is a hard link to %q, which is no earlier file in the tar, or is excluded", link.path, m.path)
+			return fmt.Errorf("tar member %q is a hard link to %q, which is no earlier file in the tar", link.path, m.path)
 		case target.Kind == manifest.Absent && lastRound:
 			return fmt.Errorf("tar member %q ends a chain of over %d hard links", link.path, maxLinkDepth)
 		case target.Kind == manifest.Absent:

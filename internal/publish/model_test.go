@@ -153,6 +153,14 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 				record = tree{}
 			}
 			discard := [][]string{nil, nil, {""}, {randomPath(random)}}[random.IntN(4)]
+			if discard != nil && discard[0] != "" && head[discard[0]] == "" && disk[discard[0]] == "" {
+				if _, err := os.Lstat(filepath.Join(u.dir, discard[0])); err == nil { // through a symlink
+					if err := u.checkout(steady(), discard...); !errors.Is(err, fail.ErrUsage) {
+						t.Fatalf("step %d: discarding %q gave %v", step, discard, err)
+					}
+					continue
+				}
+			}
 			var next tree
 			next, ok = merge(record, head, disk, func(p string) bool { return discard != nil && manifest.Within(p, discard[0]) }, func(string) bool { return true })
 			for p := range next {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -51,6 +50,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	}
 	p.Prefix = &place.Prefix
 	o.tree = treeSource{name: tree, dir: place.Tree, only: only}
+	o.tree.scan = func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) }
 	defer o.dropRecordEdits()
 	return p.runSync(ctx, o.read, o)
 }
@@ -65,10 +65,10 @@ type overlay struct {
 }
 
 func (o *overlay) read(ctx context.Context, in input) error {
-	err := o.scanAndCheck(ctx, o.tree, in, func(scan workcopy.Scan) error {
-		scan.Unknown = func(path string) error { return deleteUnknown(o.tree, path, scan.Into) }
-		return scan.Unrecorded(ctx, o.tree.dir)
-	})
+	err := o.readTree(ctx, o.tree, nil, in)
+	if err == nil {
+		err = o.checkDeletions(ctx, in)
+	}
 	if err != nil {
 		return err
 	}
@@ -92,10 +92,6 @@ func (o *overlay) read(ctx context.Context, in input) error {
 	return o.completeSync(ctx, in, filter)
 }
 
-func (o *overlay) deletes(path string) bool {
-	return slices.ContainsFunc(o.Delete, func(deleted string) bool { return manifest.Within(path, deleted) })
-}
-
 // refuseRollback is for a working copy that is given a base so as to delete a
 // path. Its other files would go over whatever others have published.
 func (o *overlay) refuseRollback(ctx context.Context, in input) error {
@@ -106,7 +102,7 @@ func (o *overlay) refuseRollback(ctx context.Context, in input) error {
 	if err != nil {
 		return err
 	}
-	if repeated, err := o.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+	if repeated, err := o.idHasLanded(ctx); repeated || err != nil {
 		return err
 	}
 	drift, err := o.drift(ctx, o.copy.Copy, ticket.Version)

@@ -39,8 +39,8 @@ func (l *batcher) streamFile(name string, content io.Reader) (manifest.Entry, er
 	if len(start) < minPatched {
 		return manifest.StreamFile(content, l)
 	}
-	// Patches are made one at a time. The file waits for its turn on disk, since a tar stream
-	// can't be read twice.
+	// Patches are made one at a time. The file waits for its turn on disk, since its content
+	// comes as a stream.
 	spooled, err := os.CreateTemp(l.bases.dir, "new-")
 	if err != nil {
 		return manifest.StreamFile(content, l)

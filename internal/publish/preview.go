@@ -24,6 +24,9 @@ const (
 // preview shows what "slipway diff" would show after a dry run's changes had
 // fallen on the head.
 func (p *Publisher) preview(ctx context.Context, outcome control.Outcome, sent changes) error {
+	if outcome.Repeated { // its id has landed, so it would change nothing
+		return p.Report(control.Outcome{Version: outcome.Version, Repeated: true})
+	}
 	var head *session.Session // nil in an empty repository
 	if outcome.Version != 0 {
 		var err error

@@ -130,7 +130,12 @@ type outbox interface {
 
 // DeleteOnly publishes a change that brings no files.
 func (p *Publisher) DeleteOnly(ctx context.Context) error {
-	return p.runOnce(ctx, func(ctx context.Context, _ input) error { return p.check(ctx, ".") })
+	return p.runOnce(ctx, func(ctx context.Context, in input) error {
+		if err := p.checkDeletions(ctx, in); err != nil {
+			return err
+		}
+		return p.check(ctx, ".")
+	})
 }
 
 // run publishes what a source reads, and starts again if a new leader lacks the upload.
@@ -237,6 +242,7 @@ func (p *Publisher) prepare(attempt context.Context, read source, box outbox, ed
 // send asks the origin to apply the changes, whose objects have been uploaded.
 func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
 	p.Progress.committing.Store(true)
+	p.reserveRoom()
 	request := p.Request
 	request.ID = ticket.ID
 	if (request.Sync || request.KeepTimes) && !ticket.Unfolds { // all three came with one release
@@ -282,7 +288,7 @@ func (p *Publisher) report(ctx context.Context, outcome control.Outcome, ticket 
 		note = ticket.Root
 	}
 	if note != nil {
-		if _, err := p.Reader.RaiseFloor(ctx, note); err != nil {
+		if err := p.raiseFloor(ctx, note); err != nil {
 			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
 		}
 	}

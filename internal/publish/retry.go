@@ -23,7 +23,7 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits
 	case p.reversal != nil:
 		stands, err = p.revertStands(ctx, earlier, ticket.Version)
 	default:
-		stands, err = p.headHas(ctx, ticket, edits)
+		stands, err = p.headHas(ctx, edits)
 	}
 	if err != nil {
 		return err
@@ -37,13 +37,31 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits
 }
 
 // headHas reports whether the changes would change nothing, even if they won every conflict.
-func (p *Publisher) headHas(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (bool, error) {
-	request := control.Request{
-		ID: ticket.ID, Scope: p.Request.Scope, Sync: p.Request.Sync,
-		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true,
-	}
-	outcome, err := p.Origin.Publish(ctx, request, p.changes(edits))
+func (p *Publisher) headHas(ctx context.Context, edits *workcopy.Edits) (bool, error) {
+	request := control.Request{Scope: p.Request.Scope, Sync: p.Request.Sync, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true}
+	outcome, err := p.ask(ctx, request, p.changes(edits))
 	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err
+}
+
+// idHasLanded asks whether an earlier request with this one's name has landed.
+// Working that one out again would only meet its own changes as conflicts.
+func (p *Publisher) idHasLanded(ctx context.Context) (bool, error) {
+	if p.Request.Name == "" {
+		return false, nil
+	}
+	outcome, err := p.ask(ctx, control.Request{Name: p.Request.Name}, nil)
+	return outcome.Repeated, err
+}
+
+// ask makes a dry run. It takes an id of its own, since the origin then drops that id's uploads.
+func (p *Publisher) ask(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	ticket, err := p.Origin.Begin(ctx)
+	if err != nil {
+		return control.Outcome{}, err
+	}
+	request.ID = ticket.ID
+	request.DryRun = true
+	return p.Origin.Publish(ctx, request, all)
 }
 
 // revertStands reports whether the head still has what an earlier run's revert restored.
@@ -71,13 +89,13 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 	if p.reversal.Since || !earlier.Made {
 		return later.Empty(), nil
 	}
-	before, err := parentTree(ctx, reverted)
+	before, err := parentRoot(ctx, reverted)
 	if err != nil {
 		return false, err
 	}
 	restored := workcopy.NewEdits(p.StateDir)
 	defer restored.Close()
-	if err := p.diff(ctx, reverted, before, reverted.Root().Tree, restored); err != nil {
+	if err := p.diff(ctx, reverted, before.Tree, reverted.Root().Tree, restored); err != nil {
 		return false, err
 	}
 	for _, err := range later.Shared(restored) {

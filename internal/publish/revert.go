@@ -2,7 +2,9 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/harborline/slipway/internal/control"
@@ -10,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -83,7 +86,7 @@ func (u *undoing) read(ctx context.Context, in input) error {
 	if err != nil {
 		return err
 	}
-	if repeated, err := u.idHasLanded(ctx, ticket.ID); repeated || err != nil {
+	if repeated, err := u.idHasLanded(ctx); repeated || err != nil {
 		return err // the request will get the earlier one's outcome
 	}
 	named, err := u.Reader.At(ctx, u.Version)
@@ -98,18 +101,28 @@ func (u *undoing) read(ctx context.Context, in input) error {
 	defer head.Close()
 
 	from := head.Root().Tree
-	to := named.Root().Tree
+	to := named.Root()
 	if !u.Since {
 		from = named.Root().Tree
-		if to, err = parentTree(ctx, named); err != nil {
+		if to, err = parentRoot(ctx, named); err != nil {
 			return err
 		}
 	}
-	reverse := workcopy.NewEdits(u.StateDir)
-	defer reverse.Close()
-	if err := u.diff(ctx, named, from, to, reverse); err != nil {
+	if u.Since { // a publish that lands meanwhile would stay in the result
+		folder, err := head.Tree().Folder(ctx, u.prefix)
+		if err != nil {
+			return err
+		}
+		u.Request.Expect = &folder
+	}
+	if err := u.checkRetained(ctx, to.Version); err != nil {
 		return err
 	}
+	reverse, err := u.reverse(ctx, named, from, to.Tree, ticket.Prefixes)
+	if err != nil {
+		return err
+	}
+	defer reverse.Close()
 	if u.checkRest {
 		if err := u.refuseMixture(ctx, named, head, reverse); err != nil {
 			return err
@@ -123,14 +136,38 @@ func (u *undoing) read(ctx context.Context, in input) error {
 	return addAll(in.edits, "", reverse.Changes(""))
 }
 
-// idHasLanded asks whether an earlier request with this one's name has landed.
-// Working that one out again would only meet its own changes as conflicts.
-func (p *Publisher) idHasLanded(ctx context.Context, id string) (bool, error) {
-	if p.Request.Name == "" {
-		return false, nil
+// checkRetained asks the origin whether it still has what the revert restores. A mirror may have it for longer.
+func (u *undoing) checkRetained(ctx context.Context, version uint64) error {
+	_, err := u.ask(ctx, control.Request{Base: version}, nil)
+	if errors.Is(err, fail.ErrExpired) {
+		return fail.As(fail.ErrExpired, "nothing can be restored from version %d, which has expired", version)
 	}
-	outcome, err := p.Origin.Publish(ctx, control.Request{ID: id, Name: p.Request.Name, DryRun: true}, nil)
-	return outcome.Repeated, err
+	return err
+}
+
+// reverse returns the changes between two trees, but leaves in place the folders
+// above a publisher's prefixes, which it may make and may not remove.
+func (u *undoing) reverse(ctx context.Context, s *session.Session, from, to object.ID, granted []control.Path) (*workcopy.Edits, error) {
+	all := workcopy.NewEdits(u.StateDir)
+	defer all.Close()
+	if err := u.diff(ctx, s, from, to, all); err != nil {
+		return nil, err
+	}
+	reverse := workcopy.NewEdits(u.StateDir)
+	for c, err := range all.Changes("") {
+		path := manifest.Join(u.prefix, c.Path)
+		within := slices.ContainsFunc(granted, func(prefix control.Path) bool { return manifest.Within(path, string(prefix)) })
+		above := slices.ContainsFunc(granted, func(prefix control.Path) bool { return manifest.Within(string(prefix), path) })
+		stays := c.Old.Kind == manifest.Dir && c.New.Kind == manifest.Absent && above && !within
+		if err == nil && !stays {
+			err = reverse.Add(c)
+		}
+		if err != nil {
+			reverse.Close()
+			return nil, err
+		}
+	}
+	return reverse, nil
 }
 
 // diff adds the changes between two trees that lie beneath the prefix.
@@ -140,6 +177,9 @@ func (p *Publisher) diff(ctx context.Context, s *session.Session, from, to objec
 	for i, root := range []object.ID{from, to} {
 		entry, err := manifest.Tree{Nodes: s, Root: root}.Find(ctx, prefix)
 		if err != nil {
+			return err
+		}
+		if err := refuseSymlinkAbove(ctx, manifest.Tree{Nodes: s, Root: root}, prefix); err != nil {
 			return err
 		}
 		if entry.Kind != manifest.Dir && entry.Kind != manifest.Absent {
@@ -161,19 +201,19 @@ func (u *undoing) refuseMixture(ctx context.Context, undone, head *session.Sessi
 			"undo those too with --to, or regenerate the indexes with --run")
 }
 
-// parentTree returns the tree of the version before a session's.
-func parentTree(ctx context.Context, s *session.Session) (object.ID, error) {
+// parentRoot returns the root of the version before a session's, which is zero for the first.
+func parentRoot(ctx context.Context, s *session.Session) (none trust.SignedRoot, _ error) {
 	child := s.Root()
 	if child.Parent.IsZero() {
-		return object.ID{}, nil
+		return none, nil
 	}
 	for root, err := range s.History(ctx) {
 		if err != nil || root.ID() == child.Parent {
-			return root.Tree, err
+			return root, err
 		}
 		if root.Version < child.Version {
 			break
 		}
 	}
-	return object.ID{}, fail.As(fail.ErrExpired, "version %d can't be reverted: the one before it has expired", child.Version)
+	return none, fail.As(fail.ErrExpired, "version %d can't be reverted: the one before it has expired", child.Version)
 }

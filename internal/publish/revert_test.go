@@ -52,6 +52,9 @@ type overtaken struct {
 }
 
 func (o *overtaken) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
+	if request.DryRun {
+		return o.Origin.Publish(ctx, request, changes)
+	}
 	o.requests++
 	if o.requests == 2 {
 		o.overtake()

@@ -181,7 +181,7 @@ func (o *faultyOrigin) Upload(ctx context.Context, request string, records []obj
 }
 
 func (o *faultyOrigin) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
-	if o.over.Swap(true) || o.fault == loseUploads {
+	if request.DryRun || o.over.Swap(true) || o.fault == loseUploads {
 		return o.Origin.Publish(ctx, request, changes)
 	}
 	if o.fault == loseReply {

@@ -3,7 +3,6 @@ package publish
 import (
 	"archive/tar"
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,33 +25,48 @@ const (
 )
 
 // Tar publishes the members of a tar. Of several with one name, the last counts.
-func (p *Publisher) Tar(ctx context.Context, archive io.Reader) error {
-	rewind := replayable(archive)
-	return p.runOnce(ctx, func(ctx context.Context, in input) error {
-		filter, err := p.unpack(ctx, rewind(), in)
-		if err != nil {
+func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
+	var a *archive
+	defer func() {
+		if a != nil {
+			a.close()
+		}
+	}()
+	return p.runOnce(ctx, func(ctx context.Context, in input) (err error) {
+		if a == nil {
+			if a, err = p.openArchive(ctx, stream); err != nil {
+				return err
+			}
+		}
+		if a.incremental {
+			if err := p.refuseUnmetListings(ctx, a, in); err != nil {
+				return err
+			}
+		}
+		if err := p.unpack(ctx, a, in); err != nil {
+			return err
+		}
+		if err := p.checkDeletions(ctx, in); err != nil {
 			return err
 		}
 		if err := p.check(ctx, "."); err != nil {
 			return err
 		}
-		return p.completeSync(ctx, in, filter)
+		return p.completeSync(ctx, in, a.filter())
 	})
 }
 
-// unpack adds a tar's members to the input, and returns the filter that they passed.
-func (p *Publisher) unpack(ctx context.Context, archive io.Reader, in input) (*pathlist.Filter, error) {
+// unpack adds a tar's members to the input.
+func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
 	members := newMembers(p.StateDir)
 	defer members.close()
-	exclusions := newTarExclusions(p.Exclude)
-	if err := readTar(ctx, archive, exclusions, in.newSink, members, &p.Progress.read); err != nil {
-		return nil, err
+	p.Progress.read.Reset()
+	if err := readTar(ctx, a, in.newSink, members, &p.Progress.read); err != nil {
+		return err
 	}
-	filter := exclusions.filter()
-	return filter, members.resolve(func(m member) error {
-		excluded, err := filter.Excludes(m.path, m.Kind == manifest.Dir)
-		if excluded || err != nil {
-			return err
+	return members.resolve(func(m member) error {
+		if a.linkTargets[m.path] {
+			return nil
 		}
 		if !p.Request.KeepTimes {
 			m.Stamp = 0
@@ -61,41 +75,53 @@ func (p *Publisher) unpack(ctx context.Context, archive io.Reader, in input) (*p
 	})
 }
 
-func readTar(ctx context.Context, r io.Reader, exclusions *tarExclusions, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
+func readTar(ctx context.Context, a *archive, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	queue := newHashQueue(ctx)
 	for range workcopy.Workers() {
 		sink := newSink()
 		hashers.Go(func() error { return queue.hash(sink, into, tally) })
 	}
-	// Nobody waits for the reader after a failure: it may be blocked on a pipe.
-	split := make(chan error, 1)
-	go func() {
-		defer close(queue.jobs)
-		archive, err := openTar(r)
-		if err == nil {
-			err = splitTar(archive, exclusions, queue)
-		}
-		if err == nil {
-			err = queue.flush()
-		}
-		split <- err
-	}()
 	hashers.Go(func() error {
-		splitErr, _, err := receive(ctx, split)
-		return cmp.Or(err, splitErr)
+		defer close(queue.jobs)
+		filter := a.filter()
+		err := walkTar(ctx, a.reader(), func(header *tar.Header, seq uint64, content io.Reader) error {
+			m, fault := describe(header)
+			m.seq = seq
+			if m.path == "" {
+				return fault
+			}
+			excluded, err := filter.Excludes(m.path, m.Kind == manifest.Dir)
+			switch {
+			case err != nil:
+				return err
+			case excluded && !a.linkTargets[m.path]:
+				return skipContent(content, m.Size)
+			case fault != nil:
+				return fault
+			}
+			return queue.add(m, content)
+		})
+		if err != nil {
+			return err
+		}
+		return queue.flush()
 	})
 	return hashers.Wait()
 }
 
-// splitTar puts each member on the queue.
-func splitTar(archive *tarStream, exclusions *tarExclusions, queue *hashQueue) error {
+// walkTar visits each member of a tar that may be compressed. A visit reads a file's content to its size.
+func walkTar(ctx context.Context, r io.Reader, visit func(header *tar.Header, seq uint64, content io.Reader) error) error {
+	stream, err := openTar(r)
+	if err != nil {
+		return err
+	}
 	var previous string
 	for seq := uint64(0); ; seq++ {
-		header, content, err := archive.next()
+		header, content, err := stream.next()
 		switch {
 		case errors.Is(err, io.EOF):
-			return checkPadding(archive.source)
+			return checkPadding(stream.source)
 		case err != nil && seq > 0:
 			return fmt.Errorf("%w after %.300q", err, previous)
 		case errors.Is(err, tar.ErrHeader), errors.Is(err, errCutOff):
@@ -104,35 +130,16 @@ func splitTar(archive *tarStream, exclusions *tarExclusions, queue *hashQueue) e
 			return err
 		}
 		previous = header.Name
-		err = takeMember(header, seq, content, exclusions, queue)
+		err = visit(header, seq, content)
 		if rest, ok := content.(*tar.Reader); ok && err == nil {
 			_, err = io.Copy(io.Discard, rest) // refuses a sparse file with data to spare
 		}
-		if cause := context.Cause(queue.ctx); cause != nil {
+		if cause := context.Cause(ctx); cause != nil {
 			return cause
 		} else if err != nil {
 			return fmt.Errorf("tar member %.300q: %w", header.Name, err)
 		}
 	}
-}
-
-// takeMember reads one member's content, and puts it on the queue unless it is left out.
-func takeMember(header *tar.Header, seq uint64, content io.Reader, exclusions *tarExclusions, queue *hashQueue) error {
-	m, err := describe(header)
-	m.seq = seq
-	switch {
-	case m.path == "":
-		return err
-	case exclusions.skips(m):
-		_, err := io.CopyN(io.Discard, content, int64(m.Size))
-		return err
-	case err != nil:
-		return err
-	}
-	if content, err = exclusions.note(m, content); err != nil {
-		return err
-	}
-	return queue.add(m, content)
 }
 
 // checkPadding refuses data after the end marker, which would go unpublished.

@@ -58,11 +58,20 @@ func symlink(target string) string {
 
 var dir = show(manifest.Entry{Kind: manifest.Dir})
 
+func unpackInto(edits *workcopy.Edits, scratch string, source io.Reader) error {
+	p := &Publisher{StateDir: scratch}
+	a, err := p.openArchive(context.Background(), source)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	return p.unpack(context.Background(), a, input{edits: edits, newSink: discard})
+}
+
 func unpack(t testing.TB, scratch string, archive []byte) (map[string]string, error) {
 	edits := workcopy.NewEdits(scratch)
 	defer edits.Close()
-	p := &Publisher{StateDir: scratch}
-	if _, err := p.unpack(context.Background(), bytes.NewReader(archive), input{edits: edits, newSink: discard}); err != nil {
+	if err := unpackInto(edits, scratch, bytes.NewReader(archive)); err != nil {
 		return nil, err
 	}
 	got, previous := map[string]string{}, ""
@@ -123,7 +132,7 @@ func TestTarCutAnywhereIsRefused(t *testing.T) {
 }
 
 func TestTarRefusalsNameTheMember(t *testing.T) {
-	header := func(h tar.Header) []byte { return headerBlock(t, h) }
+	header := func(h tar.Header) []byte { return append(headerBlock(t, h), make([]byte, 2*tarBlock)...) }
 	for want, archive := range map[string][]byte{
 		`"../x" leaves the tree`:                       makeTar(t, "../x=1"),
 		`"/etc/x" leaves the tree`:                     makeTar(t, "/etc/x=1"),
@@ -165,19 +174,6 @@ func TestAnEmptyFileWithASlashIsADirectory(t *testing.T) {
 	copy(archive[148:], fmt.Sprintf("%06o\x00", byteSum(archive[:tarBlock])))
 	if got, err := unpack(t, t.TempDir(), archive); err != nil || got["d"] != dir {
 		t.Errorf("got %q, %v", got, err)
-	}
-}
-
-func TestAPipeReplaysUpToALimit(t *testing.T) {
-	for size, want := range map[int64]error{1000: nil, maxReplay + 1: errNoReplay} {
-		rewind := replayable(io.LimitReader(rand.NewChaCha8([32]byte{}), size))
-		first := make([]byte, 1000)
-		r := rewind()
-		_, _ = io.ReadFull(r, first)
-		_, _ = io.Copy(io.Discard, r)
-		if again, err := io.ReadAll(rewind()); !errors.Is(err, want) || err == nil && !bytes.Equal(again, first) {
-			t.Errorf("%d bytes: read %d again, %v", size, len(again), err)
-		}
 	}
 }
 

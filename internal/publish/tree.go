@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -41,7 +38,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if box.earlier, err = p.resume(ctx, wc); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only}}
+	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true}}
 	if wc.Recorded() {
 		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
 	}
@@ -90,9 +87,11 @@ func (p *Publisher) Settle(ctx context.Context, request, publisher string) (cont
 
 // A treeSource is a directory to scan.
 type treeSource struct {
-	name string          // as the user gave it
-	dir  string          // its real path, which is resolved once
-	only *workcopy.Edits // the listed paths, or nil
+	name     string          // as the user gave it
+	dir      string          // its real path, which is resolved once
+	only     *workcopy.Edits // the listed paths, or nil
+	scan     func(context.Context, workcopy.Scan) error
+	recorded bool // scan compares it with a record
 }
 
 func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
@@ -102,50 +101,39 @@ func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) 
 	}
 }
 
-// scanAndCheck scans a tree and runs the check in it. It then scans again, so
-// that what passed the check is what is published.
-func (p *Publisher) scanAndCheck(ctx context.Context, tree treeSource, in input, scan func(workcopy.Scan) error) error {
-	listed := func(newSink func() manifest.Sink, into *workcopy.Edits) error {
-		s := p.newScan(newSink, into)
-		s.Only = tree.only
-		return scan(s)
+// readTree scans a tree into the input, and has it checked. Copies may be nil.
+func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workcopy.Copies, in input) error {
+	unknown := workcopy.NewEdits(p.StateDir)
+	defer unknown.Close()
+	scan := p.newScan(in.newSink, in.edits)
+	scan.Only = tree.only
+	scan.Copies = copies
+	var example atomic.Pointer[string]
+	scan.Unknown = func(path string) error {
+		example.CompareAndSwap(nil, &path)
+		if err := pathlist.CheckSpelling(tree.name, path); err != nil {
+			return fmt.Errorf("the list has %w", err)
+		}
+		return unknown.Add(manifest.Change{Path: path})
 	}
-	if err := listed(in.newSink, in.edits); err != nil || p.Check == nil {
+	if err := tree.scan(ctx, scan); err != nil {
 		return err
 	}
-	if err := p.check(ctx, tree.dir); err != nil {
+	if p.Check != nil {
+		if err := p.checkTree(ctx, tree, in.edits); err != nil {
+			return err
+		}
+	}
+	if err := p.addUnknown(ctx, in, unknown, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
 		return err
 	}
-	again := workcopy.NewEdits(p.StateDir)
-	defer again.Close()
-	if err := listed(discard, again); err != nil {
-		return err
+	if path := example.Load(); path != nil && tree.recorded {
+		p.Logger.Warn("listed paths are neither in the tree nor in its record", "example", *path)
 	}
-	changed, err := workcopy.FirstDifference(in.edits, again)
-	if changed != "" {
-		return fmt.Errorf("nothing was published, because %q changed while --check ran", changed)
-	}
-	return err
-}
-
-func (p *Publisher) check(ctx context.Context, dir string) error {
-	if p.Check == nil {
+	if p.Check == nil || tree.only == nil {
 		return nil
 	}
-	if err := p.Check(ctx, dir); err != nil {
-		return fmt.Errorf("nothing was published, because --check failed: %w", err)
-	}
-	return nil
-}
-
-// deleteUnknown takes a listed path that is neither on disk nor in a record for
-// a deletion. If the repository has it, and no base says that the publisher knew
-// so, that is a conflict and not a deletion left out.
-func deleteUnknown(tree treeSource, path string, into *workcopy.Edits) error {
-	if err := checkSpelling(tree.name, path); err != nil {
-		return err
-	}
-	return into.Add(manifest.Change{Path: path})
+	return p.refuseUnlisted(ctx, tree, in)
 }
 
 func (p *Publisher) copyAt(tree string) workcopy.Options {
@@ -171,23 +159,4 @@ func (p *Publisher) collect(paths iter.Seq2[string, error]) (*workcopy.Edits, er
 		}
 	}
 	return only, nil
-}
-
-// checkSpelling refuses a listed path that names nothing, if it is plainly a
-// misspelling of one that does. Passing over it would leave a change unpublished.
-func checkSpelling(tree, path string) error {
-	unquoted, _ := strconv.Unquote(path) // as git lists unusual names
-	abs, _ := filepath.Abs(tree)
-	for _, meant := range []string{
-		strings.TrimSpace(path), unquoted, strings.Trim(path, `"'`), strings.ReplaceAll(path, `\`, "/"),
-		strings.TrimPrefix(path, filepath.Clean(tree)+"/"), strings.TrimPrefix(path, filepath.Base(abs)+"/"),
-	} {
-		if meant == path || !filepath.IsLocal(meant) {
-			continue
-		}
-		if _, err := os.Lstat(filepath.Join(tree, meant)); err == nil {
-			return fail.As(fail.ErrUsage, "the list has %q, which is not in %q; did it mean %q?", path, tree, meant)
-		}
-	}
-	return nil
 }

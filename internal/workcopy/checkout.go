@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"path/filepath"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -128,6 +129,9 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		}
 		defer rec.close()
 	}
+	if err := p.checkDiscard(ctx); err != nil {
+		return nil, err
+	}
 	incoming, err := p.incoming(ctx, rec, p.version, p.top)
 	if err != nil {
 		return nil, err
@@ -142,11 +146,56 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		return nil, err
 	}
 	steps := p.NewEdits()
-	if err := p.reconcile(align(incoming, local), steps.add); err != nil {
+	err = p.reconcile(align(incoming, local), func(step Edit, fromRecord bool) error {
+		if step.downloads() && fromRecord { // which has no stamp to go by
+			e, err := p.tree().Find(ctx, step.Path)
+			if err != nil {
+				return err
+			}
+			step.New.Stamp = e.Stamp
+		}
+		return steps.add(step)
+	})
+	if err != nil {
 		steps.Close()
 		return nil, err
 	}
 	return steps, nil
+}
+
+func (p *planner) tree() manifest.Tree {
+	return manifest.Tree{Nodes: p.version.Tree().Nodes, Root: p.top}
+}
+
+// checkDiscard refuses a path that would discard nothing, though its user plainly means something by it.
+func (p *planner) checkDiscard(ctx context.Context) error {
+	root, err := openRoot(p.Tree)
+	if err != nil {
+		return err
+	}
+	defer root.release()
+	for _, name := range p.discard {
+		if e, err := p.tree().Find(ctx, name); err != nil {
+			return err
+		} else if e.Kind != manifest.Absent {
+			continue
+		}
+		if _, err := os.Lstat(filepath.Join(p.Tree, name)); err != nil {
+			if err := pathlist.CheckSpelling(p.options.Tree, name); err != nil {
+				return fmt.Errorf("--discard has %w", err)
+			}
+			continue
+		}
+		dir, err := root.parentOf(name)
+		if err != nil {
+			return err
+		}
+		dir.release()
+		if dir.fd < 0 {
+			return fail.As(fail.ErrUsage, "--discard has %q, which leads through a symlink; give the real path", name)
+		}
+	}
+	return nil
 }
 
 // incoming returns the changes from the record to a tree. They cost what has

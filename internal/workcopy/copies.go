@@ -33,7 +33,7 @@ type Copies struct {
 }
 
 // Found reports whether the scan took anything for a copy.
-func (c *Copies) Found() bool { return len(c.originals) > 0 }
+func (c *Copies) Found() bool { return c != nil && len(c.originals) > 0 }
 
 // findOriginal returns the recorded directory that a new one resembles, or "".
 func (w *worker) findOriginal(parent *folder, name string) string {

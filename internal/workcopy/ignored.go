@@ -76,10 +76,9 @@ func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, erro
 
 // versionFilter returns what the version's own ignore files leave out.
 func (p *planner) versionFilter(ctx context.Context) *pathlist.Filter {
-	tree := manifest.Tree{Nodes: p.version.Tree().Nodes, Root: p.top}
 	return &pathlist.Filter{Rules: pathlist.DefaultRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
 		name := manifest.Join(dir, pathlist.IgnoreFile)
-		e, err := tree.Find(ctx, name)
+		e, err := p.tree().Find(ctx, name)
 		if err != nil || e.Kind != manifest.File {
 			return rules, err
 		}

@@ -14,7 +14,7 @@ import (
 // reconcile decides a checkout. It takes the incoming changes paired with the
 // local edits, both from the record, and emits steps from the disk's entry to
 // the wanted one. A step whose two entries are the same is only to be recorded.
-func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(Edit) error) error {
+func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit, fromRecord bool) error) error {
 	var (
 		blocked, ignoredInTheWay, strays conflicts
 
@@ -56,7 +56,7 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(Edit) err
 		if step.Old.Kind == manifest.Dir && isLeaf(step.New) {
 			replacedDir = step.Path
 		}
-		if err := emit(step); err != nil {
+		if err := emit(step, !incoming); err != nil {
 			return err
 		}
 	}

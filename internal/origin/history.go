@@ -1,0 +1,102 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"path"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/record"
+)
+
+// maxFolderHistories bounds the folders of one request whose past is looked up, in about 30 MB.
+const maxFolderHistories = 1 << 19
+
+// folderHistories is what the permanent record says of a request's folders, by the
+// hash of their paths. Nothing is known of a folder that it lacks.
+type folderHistories map[object.ID]folderHistory
+
+type folderHistory struct {
+	named   bool // an act has made it
+	changed bool // another has removed or replaced it, so it may have been a symlink
+	filled  bool // an act has named something in it
+}
+
+// neverFilled reports whether no path beneath dir has ever been served.
+func (h folderHistories) neverFilled(dir string) bool {
+	if own, known := h[object.Sum([]byte(dir))]; !known || own.filled {
+		return false
+	}
+	for ; dir != ""; dir = parentOf(dir) {
+		if h[object.Sum([]byte(dir))].changed {
+			return false
+		}
+	}
+	return true
+}
+
+func parentOf(name string) string {
+	if dir := path.Dir(name); dir != "." {
+		return dir
+	}
+	return ""
+}
+
+// readFolderHistories reads the whole record.
+func (p *publication) readFolderHistories(ctx context.Context) (folderHistories, error) {
+	histories := folderHistories{}
+	for c, err := range p.changes(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		// A folder is known only if all those above it are.
+		var missing []object.ID
+		for dir := c.Path; dir != "" && c.New.Kind != manifest.Absent; {
+			dir = parentOf(dir)
+			id := object.Sum([]byte(dir))
+			if _, known := histories[id]; known {
+				break
+			}
+			missing = append(missing, id)
+		}
+		if len(histories)+len(missing) > maxFolderHistories {
+			break
+		}
+		for _, id := range missing {
+			histories[id] = folderHistory{}
+		}
+	}
+
+	current := p.replica.record()
+	release, err := p.replica.pins.pinAll([]object.ID{current.Tree}, 0)
+	defer release()
+	if err != nil {
+		return nil, err
+	}
+	complete, err := record.EachPath(ctx, p.replica.store, current, func(name string) {
+		histories.update(name, func(h *folderHistory) {
+			h.changed = h.named
+			h.named = true
+		})
+		histories.update(parentOf(name), func(h *folderHistory) { h.filled = true })
+	})
+	switch {
+	case errors.Is(err, fail.ErrCorrupt):
+		return nil, awaitRepair(err)
+	case err != nil:
+		return nil, err
+	case !complete:
+		clear(histories)
+	}
+	return histories, nil
+}
+
+func (h folderHistories) update(dir string, change func(*folderHistory)) {
+	id := object.Sum([]byte(dir))
+	if history, known := h[id]; known {
+		change(&history)
+		h[id] = history
+	}
+}

@@ -1,0 +1,57 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// ignoring obeys ignore files.
+func ignoring(p *Publisher) { p.Exclude, _ = pathlist.NewRules(nil) }
+
+// An eavesdropper notes every object that is offered.
+type eavesdropper struct {
+	Origin
+	offered sync.Map
+}
+
+func (e *eavesdropper) Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error) {
+	for _, id := range ids {
+		e.offered.Store(id, true)
+	}
+	return e.Origin.Missing(ctx, request, ids)
+}
+
+func TestAnIgnoredMemberNeverLeavesThePublisher(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	rules, err := pathlist.NewRules([]string{".*"}) // which leaves out the ignore file, and not its rules
+	check(t, err)
+	e := &eavesdropper{Origin: u.origin}
+	archive := makeTar(t, "db/password=hunter2", "db/shared=public", "a=1", "link=>db/shared", ".slipwayignore=/db/")
+	_, err = u.tar(archive, func(p *Publisher) { p.Origin, p.Exclude = e, rules })
+	_, leaked := e.offered.Load(object.Sum([]byte("hunter2")))
+	if err != nil || leaked || !maps.Equal(u.head(), tree{"a": file("1"), "link": file("public")}) {
+		t.Errorf("got %v; leaked: %v; the head holds %q", err, leaked, u.head())
+	}
+}
+
+func TestALongPipeIsSentAgainToANewLeader(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	archive := makeTar(t, "a=1", "zeros="+strings.Repeat("\x00", 65<<20))
+	_, err := u.run([]option{failing(loseUploads)}, func(p *Publisher) error {
+		return p.Tar(t.Context(), struct{ io.Reader }{bytes.NewReader(archive)})
+	})
+	if err != nil || !slices.Equal(slices.Sorted(maps.Keys(u.head())), []string{"a", "zeros"}) {
+		t.Errorf("got %v", err)
+	}
+}

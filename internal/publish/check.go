@@ -1,0 +1,97 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// What passes a check is what is published. So the tree must not change meanwhile, a list must
+// name every change that the check saw, and a working copy must not differ from the head elsewhere.
+
+func (p *Publisher) check(ctx context.Context, dir string) error {
+	if p.Check == nil {
+		return nil
+	}
+	if err := p.Check(ctx, dir); err != nil {
+		return fmt.Errorf("nothing was published, because --check failed: %w", err)
+	}
+	return nil
+}
+
+// checkTree runs the check in a tree that has been scanned into edits, and scans it again.
+func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workcopy.Edits) error {
+	if err := p.check(ctx, tree.dir); err != nil {
+		return err
+	}
+	again := workcopy.NewEdits(p.StateDir)
+	defer again.Close()
+	scan := p.newScan(discard, again)
+	scan.Only = tree.only
+	if err := tree.scan(ctx, scan); err != nil {
+		return err
+	}
+	changed, err := workcopy.FirstDifference(edits, again)
+	if changed != "" {
+		return fmt.Errorf("nothing was published, because %q changed while --check ran", changed)
+	}
+	return err
+}
+
+// refuseUnlisted names the paths that a list leaves out, and at which the head differs from the tree.
+func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in input) error {
+	whole := workcopy.NewEdits(p.StateDir)
+	defer whole.Close()
+	if err := tree.scan(ctx, p.newScan(discard, whole)); err != nil {
+		return err
+	}
+	refuse := func(head manifest.Tree) error {
+		return lookUpAll(ctx, head, whole.Without(in.edits), func(c manifest.Change) error {
+			if c.Old.Same(c.New) {
+				return nil
+			}
+			return fmt.Errorf("nothing was published, because --check saw a change to %q, which the list leaves out; list it, or exclude it", c.Path)
+		})
+	}
+	if ticket, err := in.ticket(); err != nil {
+		return err
+	} else if ticket.Version == 0 {
+		return refuse(manifest.Tree{})
+	}
+	return p.withHead(ctx, in, func(head *session.Session) error {
+		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
+		if err != nil {
+			return err
+		}
+		return refuse(manifest.Tree{Nodes: head, Root: top})
+	})
+}
+
+// expectChecked refuses a head that differs from the checked working copy by more than its edits,
+// and has the origin refuse one that changes from now on.
+func (s *copySource) expectChecked(ctx context.Context, in input) error {
+	if repeated, err := s.idHasLanded(ctx); repeated || err != nil {
+		return err
+	}
+	now, err := s.Origin.Begin(ctx) // the ticket's head is from before the check
+	if err != nil {
+		return err
+	}
+	s.Request.Expect = new(object.ID)
+	if now.Version != 0 {
+		head, err := s.Reader.At(ctx, now.Version)
+		if err != nil {
+			return err
+		}
+		defer head.Close()
+		if *s.Request.Expect, err = head.Tree().Folder(ctx, *s.Prefix); err != nil {
+			return err
+		}
+	}
+	return s.refuseDrift(ctx, in, now.Version, anyChange,
+		"nothing was published, because --check has not seen other people's changes to these paths; run checkout, or exclude them")
+}

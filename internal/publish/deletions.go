@@ -1,0 +1,153 @@
+package publish
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// A deletion that comes from no record says nothing of what it deletes. This file looks that up in the head.
+
+// deletes reports whether a path is at or beneath one that the user has named for deletion.
+func (p *Publisher) deletes(path string) bool {
+	return slices.ContainsFunc(p.Delete, func(deleted string) bool { return manifest.Within(path, deleted) })
+}
+
+// withHead calls use with the ticket's version, unless the repository is empty.
+func (p *Publisher) withHead(ctx context.Context, in input, use func(*session.Session) error) error {
+	ticket, err := in.ticket()
+	if err != nil || ticket.Version == 0 {
+		return err
+	}
+	head, err := p.Reader.At(ctx, ticket.Version)
+	if err != nil {
+		return err
+	}
+	defer head.Close()
+	return use(head)
+}
+
+// checkDeletions refuses a path to delete that leads through a symlink. The origin would find nothing there to delete.
+func (p *Publisher) checkDeletions(ctx context.Context, in input) error {
+	if len(p.Delete) == 0 {
+		return nil
+	}
+	return p.withHead(ctx, in, func(head *session.Session) error {
+		for _, deleted := range p.Delete {
+			if dir := path.Dir(deleted); dir != "." && p.deletes(dir) {
+				continue
+			}
+			if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), deleted)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func refuseSymlinkAbove(ctx context.Context, tree manifest.Tree, name string) error {
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		e, err := tree.Find(ctx, dir)
+		switch {
+		case err != nil || e.Kind == manifest.Dir:
+			return err
+		case e.Kind == manifest.Symlink:
+			return fail.As(fail.ErrUsage, "%q leads through %q, which is a symlink to %q; give the real path", name, dir, e.Target)
+		}
+	}
+	return nil
+}
+
+// addUnknown adds the deletions of the listed paths that are neither on disk nor in a record, and spares what
+// is excluded. If the repository has such a path, and no base says that the publisher knew so, that is a conflict.
+func (p *Publisher) addUnknown(ctx context.Context, in input, unknown *workcopy.Edits, filter *pathlist.Filter) error {
+	if unknown.Empty() {
+		return nil
+	}
+	return p.withHead(ctx, in, func(head *session.Session) error {
+		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
+		if err != nil {
+			return err
+		}
+		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, unknown.Changes(""), func(c manifest.Change) error {
+			if c.Old.Kind == manifest.Absent {
+				if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
+					return err
+				}
+			}
+			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, in.edits)
+		})
+	})
+}
+
+func deleteUnlessExcluded(ctx context.Context, head *session.Session, name string, held manifest.Entry, filter *pathlist.Filter, into *workcopy.Edits) error {
+	if excluded, err := filter.Excludes(name, held.Kind == manifest.Dir); excluded || err != nil {
+		return err
+	}
+	holds, err := holdsExcluded(ctx, head, name, held, filter)
+	if err != nil {
+		return err
+	}
+	if !holds {
+		return into.Add(manifest.Change{Path: name})
+	}
+	for child, err := range head.Tree().List(ctx, held, "") {
+		if err == nil {
+			err = deleteUnlessExcluded(ctx, head, manifest.Join(name, child.Name), child, filter, into)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdsExcluded reports whether something excluded lies beneath an entry of the head.
+func holdsExcluded(ctx context.Context, head *session.Session, name string, held manifest.Entry, filter *pathlist.Filter) (bool, error) {
+	if held.Kind != manifest.Dir {
+		return false, nil
+	}
+	for c, err := range head.DiffTrees(ctx, object.ID{}, held.Tree) {
+		if err != nil {
+			return false, err
+		}
+		if excluded, err := filter.Excludes(manifest.Join(name, c.Path), c.New.Kind == manifest.Dir); excluded || err != nil {
+			return excluded, err
+		}
+	}
+	return false, nil
+}
+
+// refuseRemovingExcluded is for edits that are about to win conflicts. A folder then goes
+// with all that the head has in it, though others may have published excluded paths there.
+func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
+	return p.withHead(ctx, in, func(head *session.Session) error {
+		outer := ""
+		for c, err := range in.edits.Changes("") {
+			if err != nil {
+				return err
+			}
+			if c.Old.Kind != manifest.Dir || c.New.Kind == manifest.Dir || (outer != "" && manifest.Within(c.Path, outer)) {
+				continue
+			}
+			outer = c.Path
+			held, err := head.Tree().Find(ctx, manifest.Join(string(p.Request.Scope), c.Path))
+			if err != nil {
+				return err
+			}
+			if holds, err := holdsExcluded(ctx, head, c.Path, held, filter); err != nil {
+				return err
+			} else if holds {
+				return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %q has gained excluded paths, which --overwrite would delete; run checkout first", c.Path)
+			}
+		}
+		return nil
+	})
+}

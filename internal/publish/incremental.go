@@ -1,0 +1,128 @@
+package publish
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// In an incremental tar each directory lists its names, and restoring it deletes all others. A
+// listing is NUL-terminated names, each after a letter: Y is in this tar, D is a directory, and N is
+// left to an earlier tar. Other letters describe renames.
+
+// listingRecord holds a directory's listing in a POSIX tar. In a GNU one that is the content.
+const listingRecord = "GNU.dumpdir"
+
+func hasListing(h *tar.Header) bool {
+	_, posix := h.PAXRecords[listingRecord]
+	return posix || h.Typeflag == typeDumpDir
+}
+
+// refuseUnmetListings names the paths at which publishing an incremental tar's members would
+// give something other than restoring it does.
+func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, in input) error {
+	ticket, err := in.ticket()
+	if err != nil {
+		return err
+	}
+	if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
+		return err
+	}
+	var head manifest.Tree
+	if ticket.Version != 0 && !p.Request.Sync { // a sync keeps nothing that the tar lacks
+		var s *session.Session
+		if s, err = p.Reader.At(ctx, ticket.Version); err != nil {
+			return err
+		}
+		defer s.Close()
+		head = s.Tree()
+	}
+	listed := workcopy.NewEdits(p.StateDir)
+	defer listed.Close()
+	earlier := workcopy.NewEdits(p.StateDir)
+	defer earlier.Close()
+	held := workcopy.NewEdits(p.StateDir)
+	defer held.Close()
+	err = walkTar(ctx, a.reader(), func(header *tar.Header, _ uint64, content io.Reader) error {
+		m, err := describe(header)
+		if err != nil || !hasListing(header) {
+			return skipContent(content, m.Size)
+		}
+		if listing, posix := header.PAXRecords[listingRecord]; posix {
+			content = strings.NewReader(listing)
+		}
+		if err := addListing(listed, earlier, m.path, content); err != nil {
+			return err
+		}
+		return p.addHeld(ctx, held, head, m.path)
+	})
+	if err != nil {
+		return err
+	}
+
+	filter := a.filter()
+	matters := func(c manifest.Change) bool {
+		excluded, _ := filter.Excludes(c.Path, c.New.Kind == manifest.Dir) // unpacking reports a faulty ignore file
+		return !excluded && !p.deletes(c.Path)
+	}
+	err = workcopy.Refuse(held.Without(listed), matters,
+		"nothing was published, because this incremental tar deletes or renames these paths; name each with --delete, or publish a plain tar")
+	if err != nil {
+		return err
+	}
+	return workcopy.Refuse(earlier.Without(held), matters,
+		"nothing was published, because this incremental tar leaves these paths to an earlier one, and the result would lack them; publish a plain tar")
+}
+
+// addListing adds a directory's names to listed, and those that are left to an earlier tar to earlier too.
+func addListing(listed, earlier *workcopy.Edits, dir string, listing io.Reader) error {
+	entries := bufio.NewScanner(listing)
+	entries.Split(pathlist.SplitNUL)
+	for entries.Scan() {
+		entry := entries.Text()
+		if entry == "" || !strings.Contains("YND", entry[:1]) {
+			continue
+		}
+		c := manifest.Change{Path: manifest.Join(dir, entry[1:])}
+		if err := manifest.CheckPath(c.Path); err != nil {
+			return fail.As(fail.ErrUsage, "its listing: %w", err)
+		}
+		err := listed.Add(c)
+		if err == nil && entry[0] == 'N' {
+			err = earlier.Add(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := entries.Err(); err != nil {
+		return fmt.Errorf("its listing: %w", err)
+	}
+	return nil
+}
+
+// addHeld adds what the head has in one of the tar's directories.
+func (p *Publisher) addHeld(ctx context.Context, into *workcopy.Edits, head manifest.Tree, dir string) error {
+	folder, err := head.Find(ctx, manifest.Join(string(p.Request.Scope), dir))
+	if err != nil {
+		return err
+	}
+	for e, err := range head.List(ctx, folder, "") {
+		if err == nil {
+			err = into.Add(manifest.Change{Path: manifest.Join(dir, e.Name), New: e})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+// followed does something as soon as the origin has answered a publish.
+type followed struct {
+	Origin
+	then func()
+}
+
+func (o followed) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	defer o.then()
+	return o.Origin.Publish(ctx, request, all)
+}
+
+func TestAStateFolderThatFillsAfterTheSaveFailsNoPublish(t *testing.T) {
+	t.Parallel()
+	u := &user{rig: newRig(t), t: t, state: t.TempDir()}
+	if err := unix.Mount("tmpfs", u.state, "tmpfs", 0, "size=1m"); err != nil {
+		t.Skip("can't mount a small file system: ", err)
+	}
+	defer func() { check(t, unix.Unmount(u.state, unix.MNT_DETACH)) }()
+	var err error
+	u.reader, err = session.Open(session.Options{Repo: u.repo, StateDir: u.state, Timeout: testcluster.Timeout})
+	check(t, err)
+	defer u.reader.Close()
+
+	got, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) {
+		p.Origin = followed{p.Origin, func() {
+			if err := os.WriteFile(filepath.Join(u.state, "filler"), make([]byte, 2<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+				t.Errorf("filling the folder gave %v", err)
+			}
+		}}
+	})
+	floor, floorErr := u.reader.Floor()
+	if err != nil || floorErr != nil || got.Version != 1 || floor.Version != 1 {
+		t.Errorf("got version %d, %v; the floor is %d, %v", got.Version, err, floor.Version, floorErr)
+	}
+}

@@ -1,0 +1,117 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+func checking(command Command) option { return func(p *Publisher) { p.Check = command } }
+
+func passes(context.Context, string) error { return nil }
+
+func TestACheckRunsInTheDirectoryThatWasRead(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.write("one/f", "1")
+	u.write("two/f", "2")
+	current := filepath.Join(u.dir, "current")
+	check(t, os.Symlink("one", current))
+	var saw []byte
+	_, err := u.run([]option{checking(func(_ context.Context, dir string) (err error) {
+		check(t, errors.Join(os.Remove(current), os.Symlink("two", current)))
+		saw, err = os.ReadFile(filepath.Join(dir, "f"))
+		return err
+	})}, func(p *Publisher) error { return p.Tree(t.Context(), current, nil) })
+	if err != nil || u.head()["f"] != file(string(saw)) {
+		t.Errorf("the check saw %q; got %v, and the head holds %q", saw, err, u.head())
+	}
+}
+
+func TestOnlyWhatPassedACheckIsPublished(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	other.mustTar("index=a", "a=", "b=", "c=")
+	check(t, u.checkout(steady()))
+	deleting := func(path string) func() {
+		return func() {
+			_, err := other.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{path} })
+			check(t, err)
+		}
+	}
+	u.write("index", "a b c new")
+	u.write("new", "")
+	if _, err := u.publish([]string{"index"}, checking(passes)); err == nil {
+		t.Error("an unlisted file passed the check")
+	}
+	if _, err := u.publish(nil, checking(passes), preceded(deleting("b"))); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("with a deletion after the check: %v", err)
+	}
+	if _, err := u.publish(nil, checking(passes)); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("with a deletion before the check: %v", err)
+	}
+	check(t, u.checkout(steady()))
+	if _, err := u.publish([]string{"index", "new"}, checking(passes)); err != nil || !maps.Equal(u.head(), readTree(t, u.dir)) {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestRevertingToAVersionMissesNoPublish(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	other.mustTar("index=1")
+	other.mustTar("index=2")
+	_, err := u.run([]option{preceded(func() { other.mustTar("late=") })}, func(p *Publisher) error {
+		return p.Revert(t.Context(), Reversal{Version: 1, Since: true})
+	})
+	if !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestAnOverwriteKeepsExcludedPathsThatAFolderHasGained(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	other.mustTar(".slipwayignore=*.asc", "a=", "b=", "old/index=")
+	check(t, errors.Join(u.checkout(steady()), os.RemoveAll(filepath.Join(u.dir, "old"))))
+	other.mustTar("old/index.asc=")
+	if _, err := u.publish(nil, overwriting, ignoring); !errors.Is(err, fail.ErrConflict) || u.head()["old/index.asc"] == "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+// pruned is an origin at which version 1 has expired, while readers still find it on a mirror.
+type pruned struct{ Origin }
+
+func (o pruned) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	switch {
+	case request.Base == 1:
+		return control.Outcome{}, fail.ErrExpired
+	case request.DryRun:
+		return o.Origin.Publish(ctx, request, all)
+	}
+	return control.Outcome{}, control.ErrIncomplete
+}
+
+func TestARevertToWhatOnlyAMirrorHasIsExpired(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("d/f=1")
+	u.mustTar("d/f=2")
+	u.prefix = new("d")
+	for _, r := range []Reversal{{Version: 1, Since: true}, {Version: 2}} {
+		_, err := u.run([]option{func(p *Publisher) { p.Origin = pruned{p.Origin} }}, func(p *Publisher) error { return p.Revert(t.Context(), r) })
+		if !errors.Is(err, fail.ErrExpired) {
+			t.Errorf("%+v: got %v", r, err)
+		}
+	}
+}

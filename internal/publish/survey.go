@@ -1,0 +1,117 @@
+package publish
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// maxIgnoreBytes bounds the ignore files of one tar, which are held in memory.
+// Each counts for its path too.
+const maxIgnoreBytes = 16 << 20
+
+// A survey is what must be known of a whole tar before its first member is uploaded. An
+// ignore file may come after the members that it names.
+type survey struct {
+	rules *pathlist.Rules
+	tally *workcopy.Tally
+
+	ignoreFiles map[string][]byte // by directory
+	ignoreBytes uint64
+	hardLinks   bool
+	incremental bool
+	// linkTargets are the excluded members whose content a hard link publishes.
+	linkTargets map[string]bool
+}
+
+func (s *survey) firstPass(ctx context.Context, r io.Reader) error {
+	s.ignoreFiles = map[string][]byte{}
+	commandLine := pathlist.Filter{Rules: s.rules.CommandLine()}
+	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
+		m, err := describe(header)
+		if m.Size > manifest.MaxFileSize || (m.path == "" && err != nil) { // the other faults matter only if it isn't left out
+			return err
+		}
+		s.tally.Paths.Add(1)
+		s.tally.Bytes.Add(m.Size)
+		s.hardLinks = s.hardLinks || header.Typeflag == tar.TypeLink
+		s.incremental = s.incremental || hasListing(header)
+		dir, name := path.Split(m.path)
+		dir = strings.TrimSuffix(dir, "/")
+		if name != pathlist.IgnoreFile {
+			return skipContent(content, m.Size)
+		}
+		// An ignore file counts even if it is itself left out.
+		if excluded, _ := commandLine.Excludes(dir, true); excluded && dir != "" { // it reads no file, so it can't fail
+			return skipContent(content, m.Size)
+		}
+		return s.keepIgnoreFile(dir, m, content)
+	})
+}
+
+func (s *survey) keepIgnoreFile(dir string, m member, content io.Reader) error {
+	if m.Kind != manifest.File {
+		return errors.New("is a link or a directory; make it a file")
+	}
+	s.ignoreBytes += m.Size + uint64(len(m.path))
+	if s.ignoreBytes > maxIgnoreBytes {
+		return errors.New("takes the tar's ignore files over 16 MiB")
+	}
+	s.ignoreFiles[dir] = make([]byte, m.Size)
+	_, err := io.ReadFull(content, s.ignoreFiles[dir])
+	return err
+}
+
+// findLinkTargets reads the tar once more, if a hard link could lead to an excluded member.
+func (s *survey) findLinkTargets(ctx context.Context, r io.Reader) error {
+	if !s.hardLinks {
+		return nil
+	}
+	s.linkTargets = map[string]bool{}
+	links := s.filter()
+	targets := s.filter()
+	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
+		m, err := describe(header)
+		if err != nil || header.Typeflag != tar.TypeLink {
+			return skipContent(content, m.Size)
+		}
+		linkExcluded, linkErr := links.Excludes(m.path, false)
+		targetExcluded, err := targets.Excludes(m.Target, false)
+		if targetExcluded && !linkExcluded {
+			s.linkTargets[m.Target] = true
+		}
+		return errors.Join(linkErr, err)
+	})
+}
+
+// filter returns all the rules, for one goroutine.
+func (s *survey) filter() *pathlist.Filter {
+	compiled := map[string]*pathlist.Rules{} // since a tar's members come in any order
+	return &pathlist.Filter{Rules: s.rules, Enter: func(dir string, rules *pathlist.Rules) (_ *pathlist.Rules, err error) {
+		text, ok := s.ignoreFiles[dir]
+		if !ok {
+			return rules, nil
+		}
+		if compiled[dir] == nil {
+			compiled[dir], err = rules.With(dir, bytes.NewReader(text))
+		}
+		return compiled[dir], err
+	}}
+}
+
+// skipContent passes over a member's content.
+func skipContent(content io.Reader, size uint64) error {
+	if stream, verbatim := content.(*tarStream); verbatim && size > tarBuffer && stream.detach(int64(size)) != nil {
+		return nil
+	}
+	_, err := io.CopyN(io.Discard, content, int64(size))
+	return err
+}
