@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,10 @@ type membership struct {
 	advised     chan struct{} // closed once the first advice has come, or is late
 	markAdvised func()
 	news        chan struct{} // there is something to report
+
+	// These belong to checkIns.
+	told        *uint64   // from the last advice; nil before the first
+	keySharedAt time.Time // when another mirror was last seen to use the key
 
 	mu         sync.Mutex
 	switchedAt time.Time
@@ -144,7 +149,7 @@ func (m *Mirror) report() fleet.Report {
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
 		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share, SourcesSum: fleet.SumOf(place.Sources),
-		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp), m.server.LinkProblem()),
+		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp, owningKey), m.server.LinkProblem()),
 	}
 	report.Erased = state.Erased
 	m.describeLink(&report)
@@ -170,10 +175,20 @@ func (m *Mirror) applyAdvice(advice fleet.Advice) {
 	}
 	m.health.report(beingListed, unlisted)
 
-	if advice.Told > m.floor.version.Load() {
+	f := m.fleet
+	held := m.version()
+	switch {
+	case f.told == nil:
 		m.floor.raise(advice.Told)
-		if _, err := m.offer(); err != nil {
+		if _, err := m.offer(); err != nil && advice.Told > held {
 			m.log.Warn("the disk is older than this mirror's last report", "cause", err)
 		}
+	case advice.Told > max(*f.told, held):
+		// A disk goes back only while the mirror is stopped, so that report was another's.
+		f.keySharedAt = time.Now()
+		m.health.report(owningKey, fmt.Errorf("it has reported version %d: grant each a key of its own", advice.Told))
+	case time.Since(f.keySharedAt) > time.Hour:
+		m.health.report(owningKey, nil)
 	}
+	f.told = &advice.Told
 }

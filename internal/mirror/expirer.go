@@ -117,22 +117,20 @@ func (k *expirer) advance(elapsed time.Duration) error {
 	due := k.Ledger.Due()
 	k.mu.Unlock()
 	for _, version := range due {
-		if err := k.expire(version); err != nil {
+		if err := k.store.Expire(version); err != nil {
 			return err
 		}
+		k.forget(version)
 	}
 	return k.save()
 }
 
-func (k *expirer) expire(version uint64) error {
-	if err := k.store.Expire(version); err != nil {
-		return err
-	}
+// forget follows the removal of a version from the store.
+func (k *expirer) forget(version uint64) {
 	k.expiries.Add(1)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.Ledger.Remove(version)
-	return nil
 }
 
 // beginServing notes, before any reader is answered, that every version is owed its retention.
@@ -154,16 +152,17 @@ func (k *expirer) beginUnserved() error {
 	return k.save()
 }
 
-// dropUnserved expires the superseded versions that no reader can have seen.
+// dropUnserved deletes the superseded versions that no reader can have seen.
 // Otherwise a mirror that runs for a minute an hour would take months to count
 // their retention.
 func (k *expirer) dropUnserved() error {
 	newest, _ := k.store.Newest()
 	for _, version := range k.Ledger.Versions() {
 		if k.UnservedFrom <= version && version < newest.Version {
-			if err := k.expire(version); err != nil {
+			if err := k.store.Drop(version); err != nil {
 				return err
 			}
+			k.forget(version)
 		}
 	}
 	return nil

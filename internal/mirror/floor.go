@@ -11,14 +11,20 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
 )
 
 // floor is the highest version that a mirror is known to have offered. A disk
 // that holds less has been restored from a backup, and can't say so itself. So
 // the floor is kept elsewhere: in a mark, which lasts until the host reboots,
-// and by the origin.
+// and by the origin. A folder that is seen to be a copy needs neither: it may have
+// offered any version up to the origin's newest.
 type floor struct {
 	version atomic.Uint64
+	// unknown says that the folder is a copy, and that the origin has yet to give its newest version.
+	unknown  atomic.Bool
+	identity string // the path of the identityFile
 
 	log  *slog.Logger
 	mu   sync.Mutex // held while the floor rises
@@ -27,7 +33,13 @@ type floor struct {
 
 // openFloor reads the mark of the copy of that repository in that folder.
 func openFloor(rootKey, data string, log *slog.Logger) *floor {
-	f := &floor{log: log}
+	f := &floor{log: log, identity: filepath.Join(data, store.DirName, identityFile)}
+	copied, err := isCopy(f.identity)
+	if err != nil {
+		log.Warn("this mirror's folder is taken for a copy", "cause", err)
+	}
+	f.unknown.Store(copied)
+
 	dir, err := durable.MarkDir("")
 	if err == nil {
 		data, err = filepath.Abs(data)
@@ -60,6 +72,42 @@ func (f *floor) raise(version uint64) uint64 {
 	}
 	f.version.Store(version)
 	return version
+}
+
+// admit returns an error if the newest version on the disk must not be offered as the current one.
+func (f *floor) admit(version uint64) error {
+	unknown := f.unknown.Load()
+	floor := f.raise(version)
+	switch {
+	case version == 0:
+		return nil
+	case version < floor:
+		return fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", version, floor)
+	case unknown:
+		return fail.As(fail.ErrUnavailable, "this mirror's folder is a copy, which may be older than what the mirror has offered; "+
+			"it offers no current version until the origin answers, or it is started without the file %s/%s in that folder", store.DirName, identityFile)
+	}
+	return nil
+}
+
+// bound takes the origin's newest version, as asked for since the start.
+func (f *floor) bound(newest uint64) {
+	if f.unknown.Load() {
+		f.raise(newest)
+		f.unknown.Store(false)
+	}
+}
+
+// markOriginal notes that a folder with that version is no copy, or has caught up.
+func (f *floor) markOriginal(version uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unknown.Load() || version < f.version.Load() {
+		return
+	}
+	if err := writeIdentity(f.identity); err != nil {
+		f.log.Debug("the folder can't be marked as the original", "cause", err) // the next switch tries again
+	}
 }
 
 func (f *floor) warn(err error) {

@@ -22,6 +22,7 @@ const (
 	keepingUp
 	checkingIn
 	beingListed
+	owningKey
 	cleanUp
 	erasing
 	activities
@@ -39,6 +40,7 @@ var problemTexts = [activities]struct {
 	keepingUp:   {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
 	checkingIn:  {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
 	beingListed: {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
+	owningKey:   {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
 	cleanUp:     {"old versions can't be cleaned up", "cleaning up again", 0},
 	erasing:     {"a file that was taken down can't be erased", "it has been erased", 0},
 }

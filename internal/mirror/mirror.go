@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -51,9 +50,8 @@ type Mirror struct {
 	fleet   *membership // nil without a key
 	server  *serve.Server
 
-	// listened is closed once the first source has answered or failed, or is late.
-	listened     chan struct{}
-	noteListened func()
+	// informed is closed once the mirror has asked what it missed while it was stopped.
+	informed chan struct{}
 
 	newerMirrorList chan *wire.Client // a source that has one
 	awaitingNews    atomic.Int32      // peers that have spoken of a version which the mirror has yet to hear
@@ -66,8 +64,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{config: c, log: log, health: &health{log: log}, newerMirrorList: make(chan *wire.Client, 1)}
-	m.listened = make(chan struct{})
-	m.noteListened = sync.OnceFunc(func() { close(m.listened) })
+	m.informed = make(chan struct{})
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	m.sources = newSources(repo.OriginURLs(), c.DownloadLimit, log)
 	if c.Key != "" && !c.Once {
@@ -114,6 +111,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		}
 		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Share)
 	}
+	m.floor.markOriginal(m.version())
 	m.reviewSources()
 	return m.checkSeed()
 }
@@ -165,6 +163,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	tasks := []func(context.Context){
+		m.askWhatWasMissed,
 		m.follow,
 		m.followMirrorList,
 		m.watch,
@@ -192,10 +191,10 @@ func (m *Mirror) version() uint64 { return m.board.State().Whole }
 type node struct{ *Mirror }
 
 // Ready never objects: a whole version is right for those who name it, however
-// far behind the mirror is. It only waits a moment after a start, to hear of what
+// far behind the mirror is. It only waits after a start, to hear of what
 // was taken down meanwhile.
 func (n node) Ready() error {
-	<-n.listened
+	<-n.informed
 	return nil
 }
 
@@ -215,9 +214,8 @@ func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 func (m *Mirror) offer() (uint64, error) {
 	// The switch is the commit, so the store's word counts and not the board's.
 	root, _ := m.store.Newest()
-	floor := m.floor.raise(root.Version)
-	if 0 < root.Version && root.Version < floor {
-		return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", root.Version, floor)
+	if err := m.floor.admit(root.Version); err != nil {
+		return 0, err
 	}
 	return root.Version, nil
 }

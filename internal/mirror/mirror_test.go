@@ -261,7 +261,7 @@ func TestOnceDropsOnlyVersionsThatWereNeverServed(t *testing.T) {
 		}
 		served = start(t, c)
 		served.expect("/v/1/file", 200, []byte{0})
-		served.expect("/v/3/file", 410, nil)
+		served.expect("/v/3/file", 409, nil) // its retention has not ended, so another server has it
 		served.expect("/v/4/file", 200, []byte{3})
 	})
 }

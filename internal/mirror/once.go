@@ -31,12 +31,16 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		return Synced{}, err
 	}
 	head, err := m.Head(ctx, timeout)
-	if err == nil && head.Version > m.version() {
-		m.findRelays(ctx)
+	if err != nil {
+		return Synced{}, err
+	}
+	m.boundFloor(head.Version)
+	m.findRelays(ctx)
+	if head.Version > m.version() {
 		err = m.syncTo(ctx, head.Version, timeout)
 	}
 	if err != nil {
-		return Synced{}, err
+		return Synced{}, errors.Join(err, m.board.Save())
 	}
 	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
 	cleanUpBegan := time.Now()
@@ -66,7 +70,7 @@ func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
 	if err := errors.Join(m.expirer.advance(elapsed), m.expirer.dropUnserved()); err != nil {
 		return err
 	}
-	return errors.Join(m.patches.Sweep(), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
+	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
 }
 
 // Head asks the origin for its newest version, for up to timeout.

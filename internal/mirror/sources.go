@@ -173,6 +173,13 @@ func (s *sources) ranked() []*wire.Client {
 	return clients
 }
 
+// relays returns the peers.
+func (s *sources) relays() []*wire.Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.peers
+}
+
 // followed returns the sources whose offers the mirror listens to. A seed hears
 // each origin node too, so that no one node can keep a version from it. So does a
 // mirror that knows few relays, since they may all be out of touch at once.

@@ -18,8 +18,6 @@ const mirrorListRate = 1000
 // watch long-polls the announcer, whichever source that is at the time, and
 // posts what it hears on the board, until ctx ends.
 func (m *Mirror) watch(ctx context.Context) {
-	defer m.noteListened()
-	defer time.AfterFunc(firstAdviceWait, m.noteListened).Stop()
 	retry := backoff{longest: 2 * time.Second}
 	wait := time.Millisecond // not a long poll, as the first answer is wanted for its heartbeat
 	for ctx.Err() == nil {
@@ -28,9 +26,6 @@ func (m *Mirror) watch(ctx context.Context) {
 		start := time.Now()
 		err := m.hear(watching, source, wait)
 		interrupted := watching.Err() != nil
-		if !interrupted {
-			m.noteListened()
-		}
 		done()
 
 		after := m.board.State()

@@ -94,16 +94,31 @@ func (s shelf) Sweep() error {
 		if !errors.Is(err, fail.ErrExpired) && len(versions)-i <= wire.MaxPatchNotes {
 			continue
 		}
-		s.board.DropPatches(version)
-		// The pin goes last, since it is how the rest is found.
-		if err := s.store.SetMeta(nameOf(version), nil); err != nil {
-			return err
-		}
-		if err := s.store.Unpin(nameOf(version)); err != nil {
+		if err := s.drop(version); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SweepBelow is Sweep, and then lets go of all the patches below a version.
+func (s shelf) SweepBelow(limit uint64) error {
+	err := s.Sweep()
+	for _, version := range s.versions() {
+		if err == nil && version < limit {
+			err = s.drop(version)
+		}
+	}
+	return err
+}
+
+func (s shelf) drop(version uint64) error {
+	s.board.DropPatches(version)
+	// The pin goes last, since it is how the rest is found.
+	if err := s.store.SetMeta(nameOf(version), nil); err != nil {
+		return err
+	}
+	return s.store.Unpin(nameOf(version))
 }
 
 // Run sweeps until ctx ends. It sleeps while there is no patch.

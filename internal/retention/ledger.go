@@ -11,7 +11,7 @@
 //     all.
 //   - Due. Its deadline has passed. The caller expires it and then removes it.
 //
-// Invariant: a deadline never moves earlier.
+// Invariant: a deadline never moves earlier, and one too far off to be written is [Forever].
 package retention
 
 import (
@@ -71,9 +71,16 @@ type Term struct {
 
 // Add records a version, superseding those below it. Adding one again does nothing.
 func (l *Ledger) Add(version uint64, period time.Duration) {
-	if i, found := l.search(version); !found {
-		l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period})
+	i, found := l.search(version)
+	if found {
+		return
 	}
+	if 0 < i && i == len(l.Terms) {
+		// The newest has a deadline if a later version has been lost. Its time starts again.
+		l.Terms[i-1].Deadline = 0
+		l.Terms[i-1].Limit = 0
+	}
+	l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period})
 }
 
 // Advance counts elapsed time. A version that was superseded since the last call starts its
@@ -83,11 +90,14 @@ func (l *Ledger) Advance(elapsed time.Duration) {
 	l.Now += max(elapsed, 0)
 	for i := range len(l.Terms) - 1 {
 		if t := &l.Terms[i]; t.Deadline == 0 {
-			t.Deadline = l.Now + t.Period
-			t.Limit = l.Now + 2*t.Period
+			t.Deadline = sum(l.Now, t.Period)
+			t.Limit = sum(t.Deadline, t.Period)
 		}
 	}
 }
+
+// sum adds two durations that aren't negative, and stops at Forever.
+func sum(a, b time.Duration) time.Duration { return a + min(b, Forever-a) }
 
 // NeedsHold reports whether a read of version would extend it.
 func (l *Ledger) NeedsHold(version uint64) bool {
@@ -101,13 +111,13 @@ func (l *Ledger) Hold(version uint64) bool {
 		return false
 	}
 	t := l.startedTerm(version)
-	t.Deadline = min(max(t.Deadline, l.Now)+Extension(t.Period), t.Limit)
+	t.Deadline = min(sum(max(t.Deadline, l.Now), Extension(t.Period)), t.Limit)
 	return true
 }
 
-// Due lists the versions whose time is up. They stay due until removed.
+// Due lists the versions whose time is up, which the newest's never is. They stay due until removed.
 func (l *Ledger) Due() (versions []uint64) {
-	for _, t := range l.Terms {
+	for _, t := range l.Terms[:max(len(l.Terms)-1, 0)] {
 		if t.Deadline != 0 && t.Deadline <= l.Now {
 			versions = append(versions, t.Version)
 		}

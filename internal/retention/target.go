@@ -52,7 +52,7 @@ func (r Position) MostlyObsolete() bool { return r.NewestLeft < r.Left/2 }
 // InReach reports whether the target can arrive while holds still keep it.
 func (r Position) InReach() bool {
 	rate := r.Pace.optimisticRate()
-	return !r.Expired && (rate == 0 || float64(r.Left) <= rate*(2*r.Period-r.Superseded).Seconds())
+	return !r.Expired && (rate == 0 || float64(r.Left) <= rate*(sum(r.Period, r.Period)-r.Superseded).Seconds())
 }
 
 // WorthKeeping reports whether a change of target leaves so much of a tree

@@ -241,21 +241,29 @@ func (s *Store) Expire(versions ...uint64) error {
 	if len(versions) == 0 {
 		return nil
 	}
-	if err := s.beginChange(); err != nil {
-		return err
-	}
-	defer s.endChange()
-	s.editing.Lock()
-	defer s.editing.Unlock()
-	r := &s.roots
-	if highest := slices.Max(versions); highest > r.expired {
-		if err := s.writeCatalog(s.catalog.Set, expiredKey, strconv.AppendUint(nil, highest, 10)); err != nil {
-			return err
+	return s.edit(func() error {
+		r := &s.roots
+		if highest := slices.Max(versions); highest > r.expired {
+			if err := s.writeCatalog(s.catalog.Set, expiredKey, strconv.AppendUint(nil, highest, 10)); err != nil {
+				return err
+			}
+			r.Lock()
+			r.expired = highest
+			r.Unlock()
 		}
-		r.Lock()
-		r.expired = highest
-		r.Unlock()
-	}
+		return s.removeVersions(versions)
+	})
+}
+
+// Drop is Expire for versions whose retention has not ended. The store then answers
+// as if it had never held them.
+func (s *Store) Drop(versions ...uint64) error {
+	return s.edit(func() error { return s.removeVersions(versions) })
+}
+
+// removeVersions takes versions out of the catalog. The caller holds editing.
+func (s *Store) removeVersions(versions []uint64) error {
+	r := &s.roots
 	deletions := map[string][]byte{}
 	for _, version := range versions {
 		if _, exists := r.find(version); exists {

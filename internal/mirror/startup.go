@@ -1,0 +1,85 @@
+package mirror
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// startupWait is the longest that readers wait after a start for sources that are silent.
+	startupWait = 5 * time.Second
+	// othersWait is how long other sources get once one has answered, in case that one is cut off.
+	othersWait = 600 * time.Millisecond
+)
+
+// askWhatWasMissed closes informed once the mirror has the takedowns that were ordered
+// while it was stopped, or can't get them. For a folder that is a copy, it goes on
+// until the origin has given its newest version or ctx ends.
+func (m *Mirror) askWhatWasMissed(ctx context.Context) {
+	inform := sync.OnceFunc(func() { close(m.informed) })
+	defer inform()
+	if m.version() > 0 { // otherwise it has nothing to give, and hears of any order before a root
+		asking, cancel := context.WithTimeout(ctx, startupWait)
+		defer cancel()
+		if !m.takeOrders(asking, m.sources.origins(), serialInHead) {
+			m.takeOrders(asking, m.sources.relays(), serialAnnounced)
+		} else if m.floor.unknown.Load() {
+			m.askForFloor(asking, othersWait) // which usually spares readers a 503
+		}
+	}
+	inform()
+	for m.floor.unknown.Load() && ctx.Err() == nil {
+		m.askForFloor(ctx, time.Hour)
+		delay.For(ctx, othersWait)
+	}
+}
+
+// takeOrders asks each source for its takedowns, and reports whether any answered.
+func (m *Mirror) takeOrders(ctx context.Context, sources []*wire.Client, askSerial func(context.Context, *wire.Client) (uint64, error)) bool {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var answered atomic.Bool
+	var requests sync.WaitGroup
+	for _, source := range sources {
+		requests.Go(func() {
+			serial, err := askSerial(asking, source)
+			if err == nil {
+				err = m.board.CatchUpTakedowns(ctx, serial, source)
+			}
+			if err == nil && !answered.Swap(true) {
+				time.AfterFunc(othersWait, cancel)
+			}
+		})
+	}
+	requests.Wait()
+	return answered.Load()
+}
+
+// serialInHead is for an origin node, which gives no head until it has asked the others for orders.
+func serialInHead(ctx context.Context, origin *wire.Client) (uint64, error) {
+	head, err := origin.Head(ctx, false)
+	return head.Takedowns, err
+}
+
+// serialAnnounced is for a relay, which may be starting too, and would keep its head back.
+func serialAnnounced(ctx context.Context, relay *wire.Client) (uint64, error) {
+	news, err := relay.Watch(ctx, wire.Watch{Wait: time.Millisecond})
+	return news.Takedowns, err
+}
+
+func (m *Mirror) askForFloor(ctx context.Context, timeout time.Duration) {
+	if head, err := m.Head(ctx, timeout); err == nil {
+		m.boundFloor(head.Version)
+	}
+}
+
+// boundFloor takes the origin's newest version for the floor, if the folder is a copy.
+func (m *Mirror) boundFloor(newest uint64) {
+	m.floor.bound(newest)
+	m.floor.markOriginal(m.version())
+}
