@@ -24,8 +24,11 @@ func (j *job) shortfall() *IncompleteError {
 	}
 	ids := j.Missing()
 	kind := fail.ErrUnavailable
-	var reasons []string
+	var reasons, refusers []string
 	for name, t := range j.troubles {
+		if slices.ContainsFunc(ids, func(id object.ID) bool { return t.refused[id] != nil }) {
+			refusers = append(refusers, name)
+		}
 		reason := cmp.Or(t.refused[ids[0]], t.lastErr)
 		if reason != nil {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", name, reason))
@@ -43,6 +46,7 @@ func (j *job) shortfall() *IncompleteError {
 	return &IncompleteError{
 		IDs:      ids,
 		Refusals: j.fewestRefusals(ids),
+		Refusers: refusers,
 		kind:     kind,
 		reasons:  cmp.Or(strings.Join(reasons, "; "), "none is known"),
 	}
@@ -70,6 +74,8 @@ type IncompleteError struct {
 	// Refusals is how many sources, at the least, answered for each of them that
 	// they have no sound copy. The other sources didn't answer.
 	Refusals int
+	// Refusers names the sources that answered so for any of them.
+	Refusers []string
 
 	kind    error
 	reasons string // what each source did
@@ -94,6 +100,7 @@ func (e *IncompleteError) merge(other *IncompleteError) *IncompleteError {
 		e, other = other, e
 	}
 	e.IDs = append(e.IDs, other.IDs...)
+	e.Refusers = append(e.Refusers, other.Refusers...)
 	e.Refusals = min(e.Refusals, other.Refusals)
 	return e
 }
