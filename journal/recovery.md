@@ -14,7 +14,9 @@
 | Show the log's end in `/status`, and let the operator choose | Done, for those who stop every node as the old manual said. But it leaves a choice that a tired person can get wrong. |
 | **Copy the running survivors' logs over the TLS port** | A log is a few MB. `recover` picks as an election would, and fetches the objects like any follower. It no longer matters where it is run. |
 
-`recover` doesn't refuse when a member is silent: that is the very case that it is for. It names those that it didn't hear.
+0.4.0 only named the members that it didn't hear, after its last step, and dropped mirrors' errors. That lost versions which a frozen node or a busy mirror had. Now one
+survey asks every server that anything names, and nothing changes until each has answered or been given up with `--without`. Some of 600 mirrors are always down, so
+those that never answer are given up with one word. One that answered in part is known to be alive, and must be named.
 
 ## Which numbers stay
 
@@ -59,8 +61,24 @@ The recovery's key list is signed by the root key, so it proves the recovery who
 machines with no state: whichever leader answered `begin` first got it. Having every publisher ask around every time would slow all publishes. But a recovery takes a member away
 from the old cluster, so only a leader that misses a member asks its callers to look.
 
-**What it costs.** While a member is absent and one of the servers asked is silent, as opposed to refusing, a small publish takes up to half a second longer. A server that needs
+**What it costs.** While a member is absent and one of the servers asked is silent, as opposed to refusing, a small publish takes up to 2 s longer (half a second in 0.4.0). A server that needs
 more than that to answer is not heard in time.
 
-**Not covered.** A `revoke` that came after the disk's time is in no signed document, so it must still be repeated. Nor is the request record of a version taken from a mirror:
-its `--id` can be used again.
+[What no fence can do](bugs/022-left-behind-nodes.md) has an entry of its own.
+
+## Revocations and takedowns
+
+A `revoke` that came after the disk's time is in no signed document, and 0.4.0 asked the operator to remember it.
+
+| Option | Why not, or why |
+|---|---|
+| A signed list of revoked keys, which mirrors hold | Released mirrors would not carry it. With no mirror, or none that heard in time, the key would still come back in silence. |
+| Keep the grants if the log is a majority's | Every one of those disks may be a backup. |
+| Revoke every key | Safe, but each publisher and 600 mirrors would need a new file. |
+| Keep the mirrors that the newest signed list names | The list has names, and a leaked key is replaced under the same name. |
+| **Suspend every key until `grant resume`** | Safe with no evidence at all. So that resuming needs no memory, `revoke` notes each key beside `admin.key`. |
+
+A suspended key is taken out of the state's grants, and resumed by an ordinary grant of the same key. So a member on 0.4.0 decides every publish alike.
+
+Takedowns are signed, and mirrors hold them, so `recover` merges all that it finds, along with the admin's own copy. An order that only a stolen key may stand for is the
+operator's to decide: keeping a false one erases a file, and dropping a true one serves it.

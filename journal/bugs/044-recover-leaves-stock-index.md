@@ -1,0 +1,24 @@
+# 44. After `recover`, stock tools keep the index of a lost version
+
+State: partly fixed (apt's `Date`, and other files that only a lost version replaced)
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** `pacman -Sy` got 304 for the index, and then 404 for the packages that it named.
+
+**Cause** The recovered version kept its old stamps.
+
+**Fix** It gives a new stamp to the indexes of apt, dnf, pacman and apk, by name, and to each file that a kept version replaced (`origin/restamp.go`). Files
+that have been taken down keep theirs.
+
+**What remains** apt ignores a `Release` with an earlier `Date`, and only the repository's own signing key can mend that. Nobody knows which other files the
+lost versions replaced. A new stamp on all would cover them, but each slow mirror would have to fetch every manifest before it could leave a lost or stolen
+version, and each `wget -N` copy the whole tree. That was judged the greater harm.
+
+**Test** `TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced`. Seen to fail with the fix taken out. The case recover-leaves-stock-index passes with pacman.
+`TestAFileThatOnlyALostVersionReplacedGetsALaterTime` is an expected failure.
+
+**Cost** `recover` walks the tree once more. The new version's tree is no longer the old one's, so mirrors fetch a few manifests, and a `--base` from before
+conflicts on those files.
+
+**For the changelog** `recover` gives indexes a new time, so that stock tools fetch them again. If versions were lost, sign and publish apt's `Release` again.

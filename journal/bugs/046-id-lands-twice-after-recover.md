@@ -1,0 +1,22 @@
+# 46. After `recover`, an `--id` lands twice
+
+State: partly fixed (a job that is run again and makes other bytes)
+
+**Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
+
+**How it showed** A job whose version had been reverted ran again with the same `--id`, and undid the revert.
+
+**Cause** A root doesn't say which request made it, so versions taken from a mirror come without their names.
+
+**Fix** `recover` notes the changes that those versions made and then undid. A named publish that would make one again exits 3, and says to leave out `--id`
+(`origin/redo.go`). While the head still shows a job's changes, running it again changes nothing anyway.
+
+**What remains** If the second run makes other bytes, nothing tells it from a new job. The name was only on the lost disks. A field for it in the root would be
+refused by every released reader, and would still miss the versions that mirrors skipped.
+
+**Test** `TestAnIDThatARecoveryLostDoesNotUndoItsRevert`. Seen to fail with the fix taken out. The case id-lands-twice-after-recover passes.
+`TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes` is an expected failure.
+
+**Cost** The state holds up to 20,000 digests, which 0.4.0 ignores. A new job that puts the same bytes back at such a path is refused too.
+
+**For the changelog** After a recovery from mirrors, a job with an `--id` no longer redoes a change that had been undone.

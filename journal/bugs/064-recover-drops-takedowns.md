@@ -1,0 +1,24 @@
+# 64. `recover` drops takedown orders
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0, and in part the project's own manual.
+
+**How it showed** The origin served a backdoored file again after a recovery with a distant mirror, or with `--up-to`.
+
+**Cause** Orders had a fetch of their own, with 3 s in all and no errors. With `--up-to` it was skipped.
+
+**Fix** The survey takes every server's orders, and a failure must be given up by name. Notes are merged, so none takes an order away. `takedown` also keeps a
+copy in `admin.key.takedowns`, which `recover` reads. If only a key that may be stolen stands for an order, `recover` refuses until it is kept or dropped.
+
+**Test** `TestATakedownOutlastsARecoveryUnlessItIsDropped`, `TestATakedownThatNoServerHasOutlastsARecovery`. Seen to fail with the fix taken out. The cases
+recover-misses-takedown-on-distant-mirror and up-to-forgets-takedown pass.
+
+**Cost** A file beside `admin.key`. An order that is in no log, on no server that is heard, and in no copy at hand is still unknown to `recover`. Dropping the
+only orders leaves one lifted order in the list, since only a later note makes mirrors forget.
+
+**What failed, and wrong guesses** Keeping every order by default erases sound files on a thief's word (bug 21). A real order and a thief's have the same
+signature, so there is no safe default.
+
+**For the changelog** `recover` keeps every takedown that a log, a server or `admin.key.takedowns` has, and asks about those that a thief may have signed. After
+a recovery with 0.4.0, check that your takedowns are still listed.

@@ -1,0 +1,20 @@
+# `recover` without `--up-to` adopts a thief's versions
+
+State: open (no fix is possible)
+
+**Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
+
+**How it showed** A copy of a one-node origin's disk ran elsewhere and signed a version, which a mirror took. `recover` on the real node adopted it.
+
+**Cause** A thief's root and a real one have the same signature.
+
+**Fix** None. It was suggested that a log which matches its mark is complete, so that any later root is false. But a mark shows only that the node last ran on
+this disk on this machine. An operator who ran a copy on a spare machine, and then lost that, leaves the same disk, mark and mirror, and there the versions are
+acknowledged ones. A mark is also gone after a reboot, as in most disasters. `recover` says how many versions it took from servers, and `--up-to` is the
+operator's word.
+
+**Test** `TestAThiefsVersionIsNotAdoptedWithoutUpTo`, as an expected failure.
+
+**Cost** None.
+
+**For the changelog** If the online key may have been stolen, give `recover` an `--up-to`.
