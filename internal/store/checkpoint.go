@@ -28,6 +28,7 @@ type checkpointState struct {
 
 	Withdrawals withdrawals `json:",omitempty"`
 	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
+	Carriers    []object.ID `json:",omitempty"`
 	// OldWithdrawals are only read. Release 0.4.0 may have miscounted a store that has any.
 	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
@@ -93,6 +94,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Miscounted: s.miscounted,
 
 		Withdrawals: s.withdrawals(),
+		Carriers:    slices.Collect(maps.Keys(s.carriers)),
 		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
 	}
 	for _, p := range s.packs.all() {

@@ -114,10 +114,11 @@ func (s *Store) uncountReleased() error {
 	// A restart may lose the record of which objects a lease has relied on. So while a lease
 	// from before the restart is open, no tree loses its reference. The exception is a full
 	// store, where that lease's own writer is waiting for the space.
-	if s.oldestLeaseEpoch() <= s.restarted && !s.full.Load() {
-		return nil
-	}
+	keep := s.oldestLeaseEpoch() <= s.restarted && !s.full.Load()
 	for tree := range s.counted {
+		if keep && !s.carriers[tree] {
+			continue
+		}
 		if err := s.uncountTree(tree); err != nil {
 			return err
 		}
@@ -213,7 +214,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 	wasSealed := found.Sealed
 	if wasSealed {
 		s.mu.Lock()
-		protected = s.isProtected(found.Entry)
+		protected = s.isProtected(found.Item)
 		s.mu.Unlock()
 		if protected {
 			return true, nil // not worth reading yet
@@ -233,7 +234,7 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	if s.isProtected(found.Entry) || found.Sealed != wasSealed || s.roots.isHeld(id) {
+	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.roots.isHeld(id) {
 		return true, nil
 	}
 	return false, s.delete(found.Item, distinct(children))
@@ -241,8 +242,9 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 
 // isProtected reports whether a lease keeps an object. A damaged one is of no use to the lease's
 // writer, unless its seal keeps others. The caller holds mu.
-func (s *Store) isProtected(e index.Entry) bool {
-	return e.Seen >= s.oldestLeaseEpoch() && (!e.Damaged || e.Sealed)
+func (s *Store) isProtected(item index.Item) bool {
+	useless := (item.Damaged && !item.Sealed) || s.carriers[item.ID]
+	return item.Seen >= s.oldestLeaseEpoch() && !useless
 }
 
 // delete removes an entry, and lowers the counts of the objects that it counts. The caller holds mu.
@@ -255,6 +257,7 @@ func (s *Store) delete(item index.Item, counted []child) error {
 	}
 	s.set(item, index.Entry{})
 	s.nodes.Forget(item.ID)
+	delete(s.carriers, item.ID)
 	return nil
 }
 
@@ -279,6 +282,7 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 	// A scan would miss damaged frames, so take those from the list of damage.
 	s.mu.Lock()
 	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.damage.listed))
+	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.carriers)) // which wait for no lease
 	s.mu.Unlock()
 	if err := s.freeGarbage(ctx); err != nil {
 		return err

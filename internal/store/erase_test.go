@@ -105,3 +105,26 @@ func TestDamageToAnAbandonedUploadGoesAtOnce(t *testing.T) {
 	check(t, errors.Join(s.scrub(ctx, unthrottled), s.Collect(ctx)))
 	wantOnly(t, s)
 }
+
+// The publish copied the file, and had been pinned when the order came.
+func TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		options, file := onePack(), noise(1, 3000)
+		s := open(t, options)
+		publish(t, s, 1, build(t, files{"file": file}))
+		check(t, s.Lease("another upload, which takes an hour"))
+		check(t, s.Pin("publish", putLater(t, s, "copy", file)))
+		check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+		if restart {
+			check(t, s.Close())
+			s = open(t, options)
+		}
+		check(t, errors.Join(s.Unpin("publish"), s.Collect(ctx), s.Erase(ctx)))
+		if packsHold(t, s, file) {
+			t.Fatal("a pack still holds withdrawn bytes")
+		}
+		wantSound(t, s)
+		kill(s)
+	}
+}

@@ -178,6 +178,7 @@ func (s *Store) clearCounts() error {
 	lost := s.lostFrames(s.packs.all())
 	s.mu.Lock()
 	s.counted = map[object.ID]bool{}
+	s.carriers = map[object.ID]bool{}
 	s.unreadableNode = nil
 	s.recheckHeld()
 	s.mu.Unlock()

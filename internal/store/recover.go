@@ -96,6 +96,10 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	}
 	s.miscounted = state.Miscounted || len(state.OldWithdrawals) > 0
 	s.unreadableNode = nil
+	s.carriers = map[object.ID]bool{}
+	for _, node := range state.Carriers {
+		s.carriers[node] = true
+	}
 	s.erasure = erasure{}
 	for _, file := range state.Erasing {
 		s.erasure.begin(file)

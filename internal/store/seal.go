@@ -237,6 +237,9 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(children, func(c child) bool { return !c.ref.File.IsZero() || (c.ref.Node && s.carriers[c.ID]) }) {
+		s.carriers[node.ID] = true
+	}
 	for _, c := range distinct(children) {
 		s.addRef(c.Item)
 	}
@@ -278,13 +281,19 @@ type child struct {
 
 // children looks up what a node points to, sorted by ID. An ID repeats only if
 // the node says different things of it: a file's bytes can equal a node's.
+// A reference keeps its File only if an order against that is in force.
 func (s *Store) children(node *manifest.Node) ([]child, error) {
 	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
+	withdrawn := s.withdrawals()
 	for ref := range node.Refs() {
-		if s.Withdrawn(ref) {
+		if withdrawn.covers(ref) {
 			continue
 		}
-		refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
+		if w, found := withdrawn[ref.File]; !found || w.Lifted {
+			ref.File = object.ID{}
+		}
+		ref.Stamp = 0
+		refs = append(refs, ref)
 	}
 	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
 	refs = slices.Compact(refs)

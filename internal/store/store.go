@@ -132,11 +132,14 @@ type Store struct {
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
 	miscounted     bool // the counts and seals may be untrue; see recount.go
-	erasure        erasure
-	recovering     bool
-	damage         damage
-	arrivals       map[object.ID]*arrival
-	onArrival      func(object.ID) // nil until OnArrival
+	// carriers are the sealed nodes above an entry that counts a file against an order in force,
+	// as in a publish that the order overtook. No lease keeps them.
+	carriers   map[object.ID]bool
+	erasure    erasure
+	recovering bool
+	damage     damage
+	arrivals   map[object.ID]*arrival
+	onArrival  func(object.ID) // nil until OnArrival
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
