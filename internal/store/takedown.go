@@ -59,11 +59,6 @@ func withdrawalsOf(orders []trust.Order) withdrawals {
 	return all
 }
 
-// sameEntries reports whether two sets take down the same entries.
-func (w withdrawals) sameEntries(other withdrawals) bool {
-	return maps.EqualFunc(w, other, func(a, b withdrawal) bool { return a.Through == b.Through })
-}
-
 func (w withdrawal) equal(other withdrawal) bool {
 	return w.Through == other.Through && w.Lifted == other.Lifted && slices.Equal(w.Lists, other.Lists)
 }
@@ -142,10 +137,17 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 // and the gate exclusively.
 func (s *Store) setWithdrawals(next withdrawals) {
 	previous := s.withdrawals()
-	s.miscounted = s.miscounted || !previous.sameEntries(next)
 	for file, w := range next {
-		if w.Through != previous[file].Through {
+		was, known := previous[file]
+		if !known || w.Through != was.Through || (was.Lifted && !w.Lifted) {
+			s.miscounted = true
 			s.erasure.begin(file)
+		}
+	}
+	for file := range previous {
+		if _, kept := next[file]; !kept {
+			s.miscounted = true
+			delete(s.erasure.files, file)
 		}
 	}
 	s.withdrawn.Store(&next)

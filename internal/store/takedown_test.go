@@ -32,7 +32,7 @@ func newBanned(t *testing.T) banned {
 	return b
 }
 
-func packsHold(t *testing.T, s *Store, data []byte) bool {
+func packsHold(t fataler, s *Store, data []byte) bool {
 	names, err := s.packDir.FS.List(s.packDir.Path)
 	check(t, err)
 	return slices.ContainsFunc(names, func(name string) bool {
