@@ -72,8 +72,9 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 		return nil, fail.As(fail.ErrUsage, "%q holds a NUL byte: save it as UTF-8", name)
 	}
 	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides}
-	for i, line := range strings.Split(lineEnds.Replace(string(text)), "\n") {
-		if strings.TrimSpace(line) == "" || line[0] == '#' {
+	for i, line := range splitIgnoreFile(string(text)) {
+		comment := strings.HasPrefix(line, "#") && !strings.Contains(line, "\r") // which may hide a pattern
+		if strings.TrimSpace(line) == "" || comment {
 			continue
 		}
 		p, err := compilePattern(dir, line)
@@ -85,7 +86,13 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 	return inside, nil
 }
 
-var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+// splitIgnoreFile takes a carriage return for the end of a line only before a line feed, or in a file that has none.
+func splitIgnoreFile(text string) []string {
+	if !strings.Contains(text, "\n") {
+		return strings.Split(text, "\r")
+	}
+	return strings.Split(strings.ReplaceAll(text+"\n", "\r\n", "\n"), "\n")
+}
 
 // Excludes judges one name in dir. The caller must have judged dir already.
 func (r *Rules) Excludes(dir, name string, isDir bool) bool {

@@ -2,6 +2,7 @@ package pathlist
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -25,24 +26,34 @@ func (p pattern) matches(dir, name string, isDir bool) bool {
 	case p.dirsOnly && !isDir:
 		return false
 	case p.deep:
-		return p.expression.MatchString(strings.TrimPrefix(manifest.Join(dir, name)[len(p.dir):], "/"))
+		name = strings.TrimPrefix(manifest.Join(dir, name)[len(p.dir):], "/")
 	case p.anchored && dir != p.dir:
 		return false
 	}
-	return p.expression.MatchString(name)
+	return p.expression.MatchString(bytesAsRunes(name))
+}
+
+// bytesAsRunes makes a character of each byte, since git's patterns match bytes.
+func bytesAsRunes(name string) string {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return name
+	}
+	runes := make([]rune, len(name))
+	for i := range len(name) {
+		runes[i] = rune(name[i])
+	}
+	return string(runes)
 }
 
 // compilePattern reads a pattern that is relative to dir. Git passes over a
 // malformed one. Here that would publish what was meant to stay out, so it is an error.
 func compilePattern(dir, text string) (p pattern, err error) {
-	for strings.HasSuffix(text, " ") && !strings.HasSuffix(text, `\ `) {
-		text = text[:len(text)-1]
-	}
+	text = trimSpaces(text)
 	text, p.negated = strings.CutPrefix(text, "!")
 	text, p.dirsOnly = strings.CutSuffix(text, "/")
 	p.anchored = strings.Contains(text, "/")
 	text = strings.TrimPrefix(text, "/")
-	p.deep = strings.Contains(text, "/") || (p.anchored && text == "**")
+	p.deep = strings.Contains(text, "/") || (p.anchored && anyDepth(text))
 	p.dir = dir
 	if !utf8.ValidString(text) {
 		return p, errors.New("the pattern is not UTF-8")
@@ -55,9 +66,9 @@ func compilePattern(dir, text string) (p pattern, err error) {
 		switch {
 		case part == "" || part == "." || part == "..":
 			return p, errors.New(`a part of the pattern is empty, "." or "..", so it matches nothing; "/name" means the top folder's`)
-		case part == "**" && last:
+		case anyDepth(part) && last:
 			expression += ".+"
-		case part == "**":
+		case anyDepth(part):
 			expression += "(?:.+/)?"
 		default:
 			name, err := translateGlob(part)
@@ -74,48 +85,50 @@ func compilePattern(dir, text string) (p pattern, err error) {
 	return p, err
 }
 
-var (
-	// globToken is an escaped character, a set in brackets, or any one character.
-	globToken = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(?:\[:[a-z]+:\]|\\.|[^\]\\])*\]|.`)
-	// setToken is a named class, an escaped character, or any one character.
-	setToken = regexp.MustCompile(`(?s)\[:[a-z]+:\]|\\.|.`)
-)
+// trimSpaces drops the spaces at the end that no backslash escapes.
+func trimSpaces(text string) string {
+	trimmed := strings.TrimRight(text, " ")
+	backslashes := len(trimmed) - len(strings.TrimRight(trimmed, `\`))
+	if backslashes%2 == 1 && trimmed != text {
+		return trimmed + " "
+	}
+	return trimmed
+}
+
+// anyDepth reports whether the pattern for a name is two or more stars, which stand for any run of folders.
+func anyDepth(part string) bool { return len(part) >= 2 && strings.Trim(part, "*") == "" }
 
 // translateGlob turns the pattern for one name into a regular expression.
 func translateGlob(glob string) (string, error) {
 	var out strings.Builder
-	for _, token := range globToken.FindAllString(glob, -1) {
+	for rest := glob; rest != ""; {
+		first := rest[0]
+		rest = rest[1:]
 		switch {
-		case token == "*":
+		case first == '*':
 			out.WriteString("[^/]*")
-		case token == "?":
+		case first == '?':
 			out.WriteString("[^/]")
-		case token == "[":
-			return "", errors.New(`the pattern has "[" with no "]"; write \[ for the character`)
-		case token == `\`:
+		case first == '[':
+			set, after, err := parseSet(rest)
+			if err != nil {
+				return "", err
+			}
+			out.WriteString(set.expression())
+			rest = after
+		case first == '\\' && rest == "":
 			return "", errors.New(`a name in the pattern ends with a backslash; folders are separated by "/"`)
-		case token[0] == '[':
-			out.WriteString(translateSet(token[1 : len(token)-1]))
+		case first == '\\':
+			fmt.Fprintf(&out, `\x%02x`, rest[0])
+			rest = rest[1:]
+		case first == '\r' && glob != finderIcon:
+			return "", errors.New("the pattern has a carriage return that ends no line; mend the file's line ends, or put that character in brackets")
 		default:
-			out.WriteString(regexp.QuoteMeta(strings.TrimPrefix(token, `\`)))
+			fmt.Fprintf(&out, `\x%02x`, first)
 		}
 	}
 	return out.String(), nil
 }
 
-func translateSet(set string) string {
-	negated := strings.HasPrefix(set, "!") || strings.HasPrefix(set, "^")
-	if negated {
-		set = set[1:]
-	}
-	set = setToken.ReplaceAllStringFunc(set, func(token string) string {
-		if strings.HasPrefix(token, "[:") || token == `\-` {
-			return token
-		}
-		return regexp.QuoteMeta(strings.TrimPrefix(token, `\`))
-	})
-	if negated {
-		return "[^/-/" + set + "]" // the slash is a range, so that a dash after it stands for itself
-	}
-	return "[" + set + "]"
-}
+// finderIcon is the file in which macOS keeps a folder's icon.
+const finderIcon = "Icon\r"

@@ -14,7 +14,8 @@ import (
 )
 
 // amend checks out the result of a revert in a temporary folder, runs the user's
-// command there, and adds what the command changed to the input.
+// command there, and adds the revert and what the command changed to the input. Of two
+// changes to a path, the first counts.
 func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, in input) error {
 	result := &unpublished{Session: head, nodes: map[object.ID][]byte{}}
 	applied, err := head.Tree().Apply(ctx, reverse.Changes(u.prefix), manifest.ApplyOptions{
@@ -56,7 +57,14 @@ func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *wor
 	if err := wc.Scan(ctx, scan); err != nil {
 		return err
 	}
-	return addAll(in.edits, u.AmendIn, amendments.Changes(""))
+	if err := addAll(in.edits, u.AmendIn, amendments.Changes("")); err != nil {
+		return err
+	}
+	if err := addAll(in.edits, "", reverse.Changes("")); err != nil {
+		return err
+	}
+	// A folder that the command has made again no longer takes with it what it had gained.
+	return u.diff(ctx, result, head.Root().Tree, result.top, in.edits)
 }
 
 // unpublished is a [workcopy.Version] that differs from a session's by some

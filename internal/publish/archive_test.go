@@ -55,3 +55,14 @@ func TestALongPipeIsSentAgainToANewLeader(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestUnusualTarsAreAccepted(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	twice := makeTar(t, ".slipwayignore=*.tmp", ".slipwayignore=>.slipwayignore", "a.tmp=", "a=1")
+	const skippableFrame = "\x50\x2a\x4d\x18\x04\x00\x00\x00size" // as pzstd writes
+	_, err := u.tar([]byte(skippableFrame+compress(t, "zstd", string(twice))), ignoring)
+	if err != nil || !maps.Equal(u.head(), tree{".slipwayignore": file("*.tmp"), "a": file("1")}) {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
 )
@@ -152,10 +153,11 @@ func (p *Publisher) sharesFiles(ctx context.Context, version uint64, edits *work
 // copyOutbox keeps a request with the working copy that it came from.
 type copyOutbox struct {
 	*workcopy.Copy
-	earlier *control.Outcome // of an interrupted run that turned out to have landed
-	named   bool
-	listed  bool // the edits are only those to listed paths
-	saved   bool
+	publisher *Publisher
+	earlier   *control.Outcome // of an interrupted run that turned out to have landed
+	named     bool
+	listed    bool // the edits are only those to listed paths
+	saved     bool
 	// comparedWith is the version, from after a recovery, that the record agrees with once the edits land.
 	comparedWith uint64
 }
@@ -185,4 +187,26 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 		return box.Compared(box.comparedWith)
 	}
 	return err
+}
+
+// repeated records what the named version has of the edits. They would otherwise go out again, even after a revert.
+func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
+	if !box.saved {
+		return nil
+	}
+	box.saved = false
+	p := box.publisher
+	drift, err := p.drift(ctx, box.Copy, version)
+	expired := errors.Is(err, fail.ErrExpired)
+	if expired {
+		var head control.Ticket
+		if head, err = p.Origin.Begin(ctx); err == nil {
+			drift, err = p.drift(ctx, box.Copy, head.Version)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer drift.Close()
+	return box.Repeated(edits, drift, expired)
 }

@@ -33,9 +33,22 @@ var codecs = []codec{
 	{"gzip", "\x1f\x8b", func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
 	{"bzip2", "BZh", func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
 	{"xz", "\xfd7zXZ\x00", func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
-	{"zstd", "\x28\xb5\x2f\xfd", func(r io.Reader) (io.Reader, error) {
-		return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
-	}, zstd.ErrMagicMismatch},
+	{"zstd", "\x28\xb5\x2f\xfd", openZstd, zstd.ErrMagicMismatch},
+	{"zstd", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
+}
+
+func openZstd(r io.Reader) (io.Reader, error) {
+	return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
+}
+
+// codecOf recognises a compressed stream by its start.
+func codecOf(start []byte) (codec, bool) {
+	for _, c := range codecs {
+		if bytes.HasPrefix(start, []byte(c.magic)) {
+			return c, true
+		}
+	}
+	return codec{}, false
 }
 
 // openTar begins to read a tar that may be compressed.
@@ -49,10 +62,7 @@ func openTar(archive io.Reader) (*tarStream, error) {
 		file, _ := archive.(*io.SectionReader)
 		return &tarStream{source: raw, file: file}, nil
 	}
-	for _, c := range codecs {
-		if !bytes.HasPrefix(start, []byte(c.magic)) {
-			continue
-		}
+	if c, compressed := codecOf(start); compressed {
 		// Into a pipe, bsdtar pads the compressed stream with zeros. These few more
 		// keep a decoder from taking a short padding for a header that is cut off.
 		padded := bufio.NewReader(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
@@ -66,7 +76,7 @@ func openTar(archive io.Reader) (*tarStream, error) {
 }
 
 func (c codec) damaged(err error) error {
-	return fmt.Errorf("the tar's %s stream is cut off or damaged: %w", c.name, err)
+	return fmt.Errorf("the tar's %s stream is cut off, damaged or of an unusual kind: %w; if its decompressor can read it, pipe it through that to --tar -", c.name, err)
 }
 
 // A decoder reads compressed streams up to the padding that follows them.

@@ -44,7 +44,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 			return err
 		}
 		if wc.Recorded() {
-			o.copy = &copyOutbox{Copy: wc, listed: only != nil}
+			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
 		place = wc.Place
 	}
@@ -129,6 +129,14 @@ func (o *overlay) remove(edits *workcopy.Edits, applied bool) error {
 		return err
 	}
 	return errors.Join(err, o.copy.remove(o.recordEdits, applied))
+}
+
+func (o *overlay) repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
+	err := o.receiptOutbox.repeated(ctx, edits, version)
+	if o.copy == nil {
+		return err
+	}
+	return errors.Join(err, o.copy.repeated(ctx, o.recordEdits, version))
 }
 
 func (o *overlay) dropRecordEdits() {

@@ -126,6 +126,8 @@ type outbox interface {
 	save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error)
 	// remove drops the saved request, which has or hasn't had its effect.
 	remove(edits *workcopy.Edits, applied bool) error
+	// repeated is remove for a request whose name an earlier one has used, in making a version.
+	repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error
 }
 
 // DeleteOnly publishes a change that brings no files.
@@ -184,7 +186,12 @@ func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error 
 		return err
 	}
 	p.noteOpaque(*outcome)
-	if err := box.remove(edits, !outcome.Repeated); err != nil {
+	if outcome.Repeated {
+		err = box.repeated(ctx, edits, outcome.Version)
+	} else {
+		err = box.remove(edits, true)
+	}
+	if err != nil {
 		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
 	}
 	return nil

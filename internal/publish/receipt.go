@@ -229,6 +229,10 @@ func (box *receiptOutbox) remove(_ *workcopy.Edits, applied bool) error {
 	return nil
 }
 
+func (box *receiptOutbox) repeated(_ context.Context, edits *workcopy.Edits, _ uint64) error {
+	return box.remove(edits, false)
+}
+
 func (box *receiptOutbox) unlock() {
 	if box.own != nil {
 		_ = box.own.Close() // exiting unlocks it too

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -146,5 +147,42 @@ func TestAnOverwritingSyncKeepsWhatLandsInAnExcludedFolder(t *testing.T) {
 	want := tree{"a": file("mine"), "contrib": dir, "contrib/x": file("2"), "contrib/y": file("2")}
 	if err != nil || !maps.Equal(u.head(), want) {
 		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestASecondCopyRecordsWhatItsIDHasPublished(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	first, second := r.user(t), r.user(t)
+	first.mustTar("keep=")
+	second.write("own", "")
+	for _, u := range []*user{first, second} {
+		u.write("bad", "")
+		if got, err := u.publish(nil, named("job")); err != nil || got.Version != 2 {
+			t.Fatalf("got version %d, %v", got.Version, err)
+		}
+	}
+	_, err := first.revert(2)
+	check(t, err)
+	if _, err := second.publish(nil); err != nil || !maps.Equal(second.head(), tree{"keep": file(""), "own": file("")}) {
+		t.Errorf("got %v, and the head holds %q", err, second.head())
+	}
+}
+
+func TestASyncsIDOutlivesItsBase(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})
+	u := (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
+	options := []option{syncing(t, u.mustTar("a=1")), named("job")}
+	_, err := u.tar(makeTar(t, "a=2"), options...)
+	check(t, err)
+	testcluster.Eventually(t, func() error {
+		if _, err := (&Publisher{Origin: u.origin}).ask(t.Context(), control.Request{Base: 1}, nil); !errors.Is(err, fail.ErrExpired) {
+			return errors.Join(errors.New("version 1 has yet to expire"), err)
+		}
+		return nil
+	})
+	if got, err := u.rig.user(t).tar(makeTar(t, "a=2"), options...); err != nil || got.Version != 2 {
+		t.Errorf("got version %d, %v", got.Version, err)
 	}
 }

@@ -128,10 +128,8 @@ func (u *undoing) read(ctx context.Context, in input) error {
 			return err
 		}
 	}
-	if u.Amend != nil { // of two changes to a path the first counts, so these come first
-		if err := u.amend(ctx, head, reverse, in); err != nil {
-			return err
-		}
+	if u.Amend != nil {
+		return u.amend(ctx, head, reverse, in)
 	}
 	return addAll(in.edits, "", reverse.Changes(""))
 }
@@ -171,15 +169,15 @@ func (u *undoing) reverse(ctx context.Context, s *session.Session, from, to obje
 }
 
 // diff adds the changes between two trees that lie beneath the prefix.
-func (p *Publisher) diff(ctx context.Context, s *session.Session, from, to object.ID, into *workcopy.Edits) error {
+func (p *Publisher) diff(ctx context.Context, s workcopy.Version, from, to object.ID, into *workcopy.Edits) error {
 	prefix := string(p.Request.Scope)
 	var folders [2]object.ID
 	for i, root := range []object.ID{from, to} {
-		entry, err := manifest.Tree{Nodes: s, Root: root}.Find(ctx, prefix)
+		entry, err := manifest.Tree{Nodes: s.Tree().Nodes, Root: root}.Find(ctx, prefix)
 		if err != nil {
 			return err
 		}
-		if err := refuseSymlinkAbove(ctx, manifest.Tree{Nodes: s, Root: root}, prefix); err != nil {
+		if err := refuseSymlinkAbove(ctx, manifest.Tree{Nodes: s.Tree().Nodes, Root: root}, prefix); err != nil {
 			return err
 		}
 		if entry.Kind != manifest.Dir && entry.Kind != manifest.Absent {

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"sync"
@@ -12,34 +11,89 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 )
 
-// secretScanBytes is how much of each file is searched for secrets. A key or a config is a few
-// kilobytes, and this leaves room for a plain archive of several.
-const secretScanBytes = 256 << 10
+const (
+	// searchWindow is how much text is searched for secrets at once. Windows overlap by
+	// maxSecret, which is more than a key or a config takes.
+	searchWindow = 256 << 10
+	maxSecret    = 16 << 10
+)
 
-var secretScanners = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, secretScanBytes) }}
+var windows = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, searchWindow) }}
 
 // buildPublic is a [workcopy.Builder] that refuses a file with a Slipway secret
-// in it, before any of the file reaches the sink.
+// in it, before that part of the file reaches the sink.
 func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
-	scanner := secretScanners.Get().(*bufio.Reader)
-	defer secretScanners.Put(scanner)
-	scanner.Reset(content)
-	head, err := scanner.Peek(secretScanBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
+	plain := newSearcher(path, content)
+	defer plain.close()
+	head, err := plain.window()
+	if err != nil {
 		return manifest.Entry{}, err
 	}
-	if secret := credential.FindSecret(head); secret != "" {
-		return manifest.Entry{}, fail.As(fail.ErrUsage, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it", path, secret)
+	content = plain
+	if c, compressed := searchable(head); compressed {
+		decoders <- struct{}{}
+		defer func() { <-decoders }()
+		inside := &compressedSearcher{path: path, codec: c, source: plain}
+		defer inside.close()
+		content = inside
 	}
-	if err != nil { // that was the whole file
-		return manifest.StreamFile(bytes.NewReader(head), sink)
-	}
-	if l, uploading := sink.(*batcher); uploading {
-		file, err := l.streamFile(path, scanner)
+	if l, uploading := sink.(*batcher); uploading && len(head) == searchWindow {
+		file, err := l.streamFile(path, content)
 		if err == nil && file.Size > batchBytes { // its end shouldn't wait for other files to be read
 			err = l.dispatch()
 		}
 		return file, err
 	}
-	return manifest.StreamFile(scanner, sink)
+	return manifest.StreamFile(content, sink)
+}
+
+// errSecret marks the refusal of a secret.
+var errSecret = fail.As(fail.ErrUsage, "secret")
+
+// A searcher gives only bytes that no secret begins in.
+type searcher struct {
+	path    string
+	source  *bufio.Reader
+	cleared int   // how many of the buffered bytes may be given
+	end     error // what follows them, if that is known
+}
+
+func newSearcher(path string, source io.Reader) *searcher {
+	s := &searcher{path: path, source: windows.Get().(*bufio.Reader)}
+	s.source.Reset(source)
+	return s
+}
+
+func (s *searcher) close() {
+	s.source.Reset(nil)
+	windows.Put(s.source)
+}
+
+// window searches the next bytes, and returns them unread.
+func (s *searcher) window() ([]byte, error) {
+	text, err := s.source.Peek(searchWindow)
+	if secret := credential.FindSecret(text); secret != "" {
+		err = fail.As(errSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it", s.path, secret)
+	}
+	s.end = err
+	switch {
+	case err == nil:
+		s.cleared = len(text) - maxSecret
+	case errors.Is(err, io.EOF):
+		s.cleared = len(text)
+		err = nil
+	}
+	return text, err
+}
+
+func (s *searcher) Read(p []byte) (int, error) {
+	if s.cleared == 0 && s.end == nil {
+		_, _ = s.window() // end has the error
+	}
+	if s.cleared == 0 {
+		return 0, s.end
+	}
+	n, err := s.source.Read(p[:min(len(p), s.cleared)])
+	s.cleared -= n
+	return n, err
 }

@@ -115,3 +115,34 @@ func TestARevertToWhatOnlyAMirrorHasIsExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAmendedRevertPublishesWhatItsCommandLeft(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("keep=")
+	u.mustTar("testing/first=")
+	u.mustTar("testing/second=")
+	var left tree
+	remake := func(_ context.Context, dir string) error {
+		err := os.MkdirAll(filepath.Join(dir, "testing/empty"), 0o755)
+		left = readTree(t, dir)
+		return err
+	}
+	_, err := u.run([]option{overwriting}, func(p *Publisher) error { return p.Revert(t.Context(), Reversal{Version: 2, Amend: remake}) })
+	if err != nil || !maps.Equal(u.head(), left) {
+		t.Errorf("got %v; the command left %q, and the head holds %q", err, left, u.head())
+	}
+}
+
+func TestAnIgnoredFolderDoesNotKeepTheFileThatItReplaced(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.write(".slipwayignore", "/incoming/")
+	u.write("incoming", "")
+	_, err := u.publish(nil, ignoring)
+	check(t, errors.Join(err, os.Remove(filepath.Join(u.dir, "incoming"))))
+	u.write("incoming/private", "")
+	if _, err := u.publish(nil, ignoring); err != nil || len(u.head()) != 1 {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}

@@ -58,6 +58,13 @@ func (s *survey) firstPass(ctx context.Context, r io.Reader) error {
 }
 
 func (s *survey) keepIgnoreFile(dir string, m member, content io.Reader) error {
+	if targetDir, name := path.Split(m.Target); m.Kind == manifest.Absent && name == pathlist.IgnoreFile { // a hard link to another
+		if text, kept := s.ignoreFiles[strings.TrimSuffix(targetDir, "/")]; kept {
+			m.Kind = manifest.File
+			m.Size = uint64(len(text))
+			content = bytes.NewReader(text)
+		}
+	}
 	if m.Kind != manifest.File {
 		return errors.New("is a link or a directory; make it a file")
 	}

@@ -2,7 +2,9 @@ package publish
 
 import (
 	"context"
+	"errors"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -44,6 +46,11 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 		return nil
 	}
 	base, err := p.Reader.At(ctx, version)
+	if errors.Is(err, fail.ErrExpired) {
+		if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
+			return err // the request will get the earlier one's outcome
+		}
+	}
 	if err != nil {
 		return err
 	}

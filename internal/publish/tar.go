@@ -185,8 +185,8 @@ func describe(h *tar.Header) (m member, err error) {
 	case tar.TypeSymlink:
 		m.Kind = manifest.Symlink
 		m.Target = h.Linkname
-		if m.Target == "" || len(m.Target) > manifest.MaxPath {
-			return m, fmt.Errorf("a symlink's target must be 1 to %d bytes", manifest.MaxPath)
+		if m.Target == "" || len(m.Target) >= manifest.MaxPath { // Linux counts a closing NUL
+			return m, fmt.Errorf("a symlink's target must be 1 to %d bytes", manifest.MaxPath-1)
 		}
 	case tar.TypeLink:
 		if m.Target, err = pathlist.Clean(h.Linkname); err != nil {

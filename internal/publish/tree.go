@@ -34,7 +34,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 
-	box := &copyOutbox{Copy: wc, named: p.Request.Name != "", listed: only != nil}
+	box := &copyOutbox{Copy: wc, publisher: p, named: p.Request.Name != "", listed: only != nil}
 	if box.earlier, err = p.resume(ctx, wc); err != nil {
 		return err
 	}

@@ -124,7 +124,9 @@ func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool,
 		return now, false, cmp.Or(err, statErr)
 	}
 	if w.wanted == nil {
-		return now, true, nil
+		// A pattern may match what has taken a recorded entry's place, and not that entry.
+		kept, err := dir.excludes(now.Name, old.Kind)
+		return fileState{Entry: manifest.Entry{Name: now.Name}}, kept || old.Kind == manifest.Absent, err
 	}
 	name := manifest.Join(dir.path, now.Name)
 	if old.Kind != manifest.Absent || w.wanted[name] {

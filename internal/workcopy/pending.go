@@ -101,6 +101,28 @@ func (c *Copy) Landed(edits *Edits) error {
 	return c.Abandon()
 }
 
+// Repeated enters in the record those of the saved request's edits that another request has made.
+// Drift is from the record to that request's version. If that has expired it is to the head, and
+// any other edit may have been made and undone since.
+func (c *Copy) Repeated(edits, drift *Edits, expired bool) error {
+	c.stopDraft()
+	made := c.NewEdits()
+	defer made.Close()
+	for pair, err := range align(edits, drift) {
+		switch {
+		case err != nil || pair.left == nil:
+		case pair.right != nil && pair.left.New.Same(pair.right.New):
+			err = made.add(*pair.left)
+		case expired:
+			err = made.add(pair.left.unknown())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.recordEdits(made, nil)
+}
+
 // Abandon drops the pending work, which must have had no effect.
 func (c *Copy) Abandon() error {
 	c.stopDraft()
@@ -155,19 +177,19 @@ var unknownFile = manifest.Entry{Kind: manifest.File, Size: 1, Sum: object.ID{1}
 func markUnknown(edits *Edits) iter.Seq2[Edit, error] {
 	return func(yield func(Edit, error) bool) {
 		for e, err := range edits.all {
-			switch {
-			case e.fingerprintOnly():
-			case e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir: // it may have entries beneath it
-				e.New = manifest.Entry{Kind: manifest.Dir}
-				e.seen = fingerprint{}
-			default:
-				e.Old = manifest.Entry{}
-				e.New = unknownFile
-				e.seen = fingerprint{}
-			}
-			if !yield(e, err) {
+			if !yield(e.unknown(), err) {
 				return
 			}
 		}
 	}
+}
+
+func (e Edit) unknown() Edit {
+	switch {
+	case e.fingerprintOnly():
+		return e
+	case e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir: // it may have entries beneath it
+		return Edit{Change: manifest.Change{Path: e.Path, Old: e.Old, New: manifest.Entry{Kind: manifest.Dir}}}
+	}
+	return Edit{Change: manifest.Change{Path: e.Path, New: unknownFile}}
 }

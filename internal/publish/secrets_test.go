@@ -1,0 +1,91 @@
+package publish
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+func compress(t *testing.T, codec, text string) string {
+	var out bytes.Buffer
+	var w io.WriteCloser
+	var err error
+	switch codec {
+	case "gzip":
+		w = gzip.NewWriter(&out)
+	case "zstd":
+		w, err = zstd.NewWriter(&out)
+	case "xz":
+		w, err = xz.NewWriter(&out)
+	default:
+		return text
+	}
+	check(t, err)
+	_, err = io.WriteString(w, text)
+	check(t, errors.Join(err, w.Close()))
+	return out.String()
+}
+
+func TestASecretIsRefusedBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	authority, err := credential.NewAuthority()
+	check(t, err)
+	secret := authority.Encode()
+	reordered := strings.TrimPrefix(secret, authority.CertificatePEM()) + authority.CertificatePEM()
+	for codec, offsets := range map[string][]int64{
+		"plain": {0, searchWindow - 300, 2*searchWindow - maxSecret - 300, 9 << 20},
+		"gzip":  {0, 9 << 20},
+		"zstd":  {0, 9 << 20},
+		"xz":    {0, searchWindow},
+	} {
+		for _, offset := range offsets {
+			for _, key := range []string{secret, reordered} {
+				sent := 0
+				sink := manifest.PutFunc(func(o object.Object) error { sent += o.Size; return nil })
+				content := compress(t, codec, randomText(1, offset)+key+randomText(2, offset))
+				if _, err := buildPublic("f", strings.NewReader(content), sink); !errors.Is(err, fail.ErrUsage) || int64(sent) > offset {
+					t.Errorf("%s, at %d: got %v after sending %d bytes", codec, offset, err, sent)
+				}
+			}
+		}
+	}
+}
+
+func TestTheSearchChangesNoFile(t *testing.T) {
+	t.Parallel()
+	packed := compress(t, "gzip", randomText(1, 5<<20))
+	for name, content := range map[string]string{
+		"empty": "", "one window": randomText(1, searchWindow), "gzip": packed, "cut off": packed[:3<<20],
+		"followed by more": packed + randomText(2, 1<<20), "only a magic number": "BZh" + randomText(3, 1<<20),
+	} {
+		e, err := buildPublic("f", strings.NewReader(content), manifest.Discard)
+		if err != nil || e.Sum != object.Sum([]byte(content)) {
+			t.Errorf("%s: got %d of %d bytes, %v", name, e.Size, len(content), err)
+		}
+		failing := io.MultiReader(strings.NewReader(content), iotest.ErrReader(errInterrupted))
+		if _, err := buildPublic("f", failing, manifest.Discard); !errors.Is(err, errInterrupted) {
+			t.Errorf("%s: a failed read gave %v", name, err)
+		}
+	}
+}
+
+func TestAnXZWithAHugeWindowIsNotDecoded(t *testing.T) {
+	const start = "\xfd7zXZ\x00\x00\x04\xe6\xd6\xb4\x46\x02\x00\x21\x01"
+	for window, want := range map[string]bool{"\x16": true, "\x1e": true, "\x1f": false, "\x28": false} {
+		if _, got := searchable([]byte(start + window)); got != want {
+			t.Errorf("%q: got %v", window, got)
+		}
+	}
+}
