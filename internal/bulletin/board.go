@@ -50,10 +50,11 @@ type State struct {
 	BehindSince   time.Time
 	Heartbeat     trust.Heartbeat
 	HeartbeatNote []byte
-	Mirrors       trust.MirrorList
-	MirrorsNote   []byte
-	Patches       PatchNotes
-	Takedowns     trust.SignedTakedowns
+	// Mirrors outlasts its key, as the only record of the fleet's addresses. MirrorsNote doesn't.
+	Mirrors     trust.MirrorList
+	MirrorsNote []byte
+	Patches     PatchNotes
+	Takedowns   trust.SignedTakedowns
 	// Erased is the serial of the last Takedowns whose bytes have left the disk.
 	Erased uint64
 	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
@@ -246,13 +247,23 @@ func (b *Board) PostHeartbeat(note []byte) error {
 }
 
 // PostMirrors verifies a mirror list and keeps it if it is the newest so far.
-func (b *Board) PostMirrors(note []byte) error {
-	list, err := b.Chain().OpenMirrors(note)
+func (b *Board) PostMirrors(note []byte) error { return b.postMirrors(note, false) }
+
+// PostOriginsMirrors is PostMirrors for the list that an origin node gives. That also
+// replaces one from the future, which the origin may have forgotten and so never pass.
+func (b *Board) PostOriginsMirrors(note []byte) error { return b.postMirrors(note, true) }
+
+func (b *Board) postMirrors(note []byte, fromOrigin bool) error {
+	chain := b.Chain()
+	list, err := chain.OpenMirrors(note)
 	if err != nil {
 		return err
 	}
 	b.update(func(s *State) bool {
-		if s.MirrorsNote != nil && !list.Time.Equal(s.Mirrors.Time) && !trust.Supersedes(list.Time, s.Mirrors.Time) {
+		earlier := s.MirrorsNote != nil && list.Time.Before(s.Mirrors.Time)
+		overrules := fromOrigin && trust.InFuture(s.Mirrors.Time)
+		keyRetired := s.Chain != chain
+		if (earlier && !overrules) || keyRetired {
 			return false
 		}
 		changed := string(note) != string(s.MirrorsNote)

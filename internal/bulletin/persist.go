@@ -3,10 +3,11 @@ package bulletin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -36,6 +37,9 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 			return nil, fmt.Errorf("saved key list: %w", err)
 		}
 	}
+	if err := checkOwner(s, chain); err != nil {
+		return nil, err
+	}
 	b := &Board{store: s, changed: make(chan struct{})}
 	b.state.Store(&State{Chain: chain, Changed: b.changed})
 	if err := b.loadTakedowns(); err != nil {
@@ -47,7 +51,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	for key, post := range map[string]func([]byte) error{
 		rootKey:      func(note []byte) error { _, err := b.PostRoot(note); return err },
 		heartbeatKey: b.PostHeartbeat,
-		mirrorsKey:   b.PostMirrors,
+		mirrorsKey:   b.loadMirrors,
 	} {
 		note, err := s.Meta(key)
 		if err != nil {
@@ -57,6 +61,37 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 		_ = post(note)
 	}
 	return b, nil
+}
+
+// checkOwner refuses a store that holds another repository's versions, whose numbers
+// would mean other bytes at the same URLs.
+func checkOwner(s Store, chain *trust.Chain) error {
+	if first, err := s.Meta(keyListKey(1)); err != nil || bytes.Equal(first, chain.Note(1)) {
+		return err
+	}
+	if root, held := s.Newest(); held {
+		_, err := chain.OpenRoot(root.Note)
+		if err != nil && !errors.Is(err, trust.ErrRetiredKey) && !errors.Is(err, trust.ErrAbandoned) {
+			return fail.As(fail.ErrUsage, "the data folder holds another repository (%q, under different keys): choose another --data folder", root.Repository)
+		}
+	}
+	// With this the store stays ours even if it loses the later key lists that its roots need.
+	_ = s.SetMeta(keyListKey(1), chain.Note(1))
+	return nil
+}
+
+// loadMirrors is PostMirrors for the saved list, which is of use even if its key has retired.
+func (b *Board) loadMirrors(note []byte) error {
+	err := b.PostMirrors(note)
+	if !errors.Is(err, trust.ErrRetiredKey) {
+		return err
+	}
+	list, err := trust.ParseMirrors(note)
+	b.update(func(s *State) bool {
+		s.Mirrors = list
+		return true
+	})
+	return err
 }
 
 // Save makes the newest root, heartbeat and mirror list durable.
@@ -73,11 +108,17 @@ func (b *Board) Save() error {
 	return nil
 }
 
-// Run saves the Board now and then, and when ctx ends, which is when it returns.
+// Run saves the Board now and then, at each new mirror list, and when ctx ends, which is when it returns.
 // Only that last save's failure is reported: losing one costs only time.
 func (b *Board) Run(ctx context.Context) error {
-	for delay.For(ctx, saveInterval) {
-		_ = b.Save()
+	for {
+		saved := b.State().MirrorsAt()
+		ended := ctx.Err() != nil
+		if err := b.Save(); ended {
+			return err
+		}
+		waiting, cancel := context.WithTimeout(ctx, saveInterval)
+		_, _ = b.Wait(waiting, func(s *State) bool { return !s.MirrorsAt().Equal(saved) })
+		cancel()
 	}
-	return b.Save()
 }

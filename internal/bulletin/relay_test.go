@@ -140,7 +140,7 @@ func TestAPatchCrossesRelaysUnchanged(t *testing.T) {
 	if _, nodes := from.Watch(t.Context(), wire.Watch{After: 0, Nodes: true}); nodes != nil {
 		t.Errorf("a watcher with no version got %q", nodes)
 	}
-	if len(from.meta) > 0 {
+	if len(from.meta) > 1 { // Open saves the first key list
 		t.Error("relaying a root waited for the disk")
 	}
 }

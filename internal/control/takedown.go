@@ -40,4 +40,5 @@ const (
 	Pending  ComplianceState = "pending"
 	Silent   ComplianceState = "silent"
 	TooOld   ComplianceState = "too-old" // release 0.3.0 knows nothing of orders
+	Misled   ComplianceState = "misled"  // it holds orders that the origin never gave
 )

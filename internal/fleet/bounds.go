@@ -28,7 +28,7 @@ const (
 func (r Report) bounded() (Report, error) {
 	r.URL = strings.TrimRight(r.URL, "/")
 	if r.URL != "" {
-		if err := trust.CheckURL(r.URL); err != nil {
+		if err := trust.CheckMirrorURL(r.URL); err != nil {
 			return Report{}, err
 		}
 	}
@@ -42,6 +42,7 @@ func (r Report) bounded() (Report, error) {
 		r.Received = nil
 	}
 	r.Root = nil
+	r.Mirrors = nil
 	r.Release = oneLine(r.Release, maxRelease)
 	r.Problem = oneLine(r.Problem, maxSentence)
 	r.Left = min(r.Left, maxLeft)

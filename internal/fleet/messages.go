@@ -11,6 +11,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -45,6 +46,10 @@ type Report struct {
 	Root []byte `json:"root,omitempty"`
 	// Erased is the serial of the last takedown orders that it has carried out.
 	Erased uint64 `json:"erased,omitempty"`
+	// ErasedNote is the hash of their note. Release 0.4.0 gives none.
+	ErasedNote object.ID `json:"erased_note,omitzero"`
+	// Mirrors is its signed mirror list, if that is later than the last advice's MirrorsAt.
+	Mirrors []byte `json:"mirrors,omitempty"`
 	// Left is how many bytes its target still lacks.
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
@@ -81,6 +86,8 @@ type Advice struct {
 	Newest uint64 `json:"newest,omitempty"`
 	// Takedowns is the serial of the origin's takedown orders. The register leaves it to its caller.
 	Takedowns uint64 `json:"takedowns,omitempty"`
+	// MirrorsAt is the latest time in any mirror list that the leader knows of. The register leaves it to its caller.
+	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -71,8 +72,9 @@ type MirrorView struct {
 	// Problem and Release are the mirror's own word.
 	Problem string `json:"problem,omitempty"`
 	Release string `json:"release,omitempty"`
-	// Erased is as in its [Report].
-	Erased uint64 `json:"erased,omitempty"`
+	// Erased and ErasedNote are as in its [Report].
+	Erased     uint64    `json:"erased,omitempty"`
+	ErasedNote object.ID `json:"-"`
 	// Listed says that it is offered to clients, with that Weight. If a check from
 	// outside keeps it off the list, Unlisted says why.
 	Listed   bool       `json:"listed"`
@@ -102,7 +104,7 @@ func (r *Register) View(now time.Time) View {
 	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased,
+			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
 			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link, Share: m.Share,
 		}
 		if v.Listed {

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/release"
 )
 
@@ -94,10 +95,15 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	defer time.AfterFunc(firstAdviceWait, f.markAdvised).Stop()
 	defer f.markAdvised()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
+	var forgotten []byte // a mirror list that the leader must hear of, to sign a later one
 	for timeoutFactor := 1; ; {
 		began := time.Now()
 		received := m.sources.pool.Received()
-		advice, err := f.origin.CheckIn(f.timing(ctx), m.report())
+		held := m.board.State()
+		report := m.report()
+		report.Mirrors = forgotten
+		forgotten = nil
+		advice, err := f.origin.CheckIn(f.timing(ctx), report)
 		if ctx.Err() != nil {
 			return
 		}
@@ -110,6 +116,9 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
+			if !advice.MirrorsAt.IsZero() && held.MirrorsAt().After(advice.MirrorsAt) {
+				forgotten = held.MirrorsNote
+			}
 			m.applyAdvice(advice)
 			f.newest.Store(advice.Newest)
 			m.applyPlacement(advice)
@@ -152,6 +161,9 @@ func (m *Mirror) report() fleet.Report {
 		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp, owningKey), m.server.LinkProblem()),
 	}
 	report.Erased = state.Erased
+	if state.Erased > 0 && state.Erased == state.Takedowns.Serial {
+		report.ErasedNote = object.Sum(state.Takedowns.Note)
+	}
 	m.describeLink(&report)
 	report.Earlier = map[uint64]time.Duration{}
 	for version, at := range m.fleet.unreported {

@@ -105,7 +105,7 @@ type URL string
 // Set parses a URL.
 func (u *URL) Set(text string) error {
 	text = strings.TrimRight(text, "/")
-	if err := trust.CheckURL(text); err != nil {
+	if err := trust.CheckMirrorURL(text); err != nil {
 		return err
 	}
 	*u = URL(text)

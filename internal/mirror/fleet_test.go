@@ -125,10 +125,7 @@ func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
 	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
 		old, added := f.Nodes[0], f.AddMember()
 		for _, v := range f.relays {
-			eventually(t, "the new list", func() bool {
-				v.takeMirrorList(t.Context(), old.Reader()) // sooner than its watch would end
-				return slices.Contains(v.board.State().Mirrors.Origins, added.URL)
-			})
+			eventually(t, "the new list", func() bool { return slices.Contains(v.board.State().Mirrors.Origins, added.URL) })
 			v.stop()
 		}
 		check(t, f.Admin.RemoveMember(t.Context(), old.Address))

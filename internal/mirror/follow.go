@@ -48,7 +48,7 @@ func (m *Mirror) follow(ctx context.Context) {
 	if m.fleet != nil {
 		m.fleet.awaitFirstAdvice(ctx)
 	} else if m.board.State().MirrorsNote == nil {
-		m.findRelays(ctx)
+		m.takeOriginsList(ctx, askTimeout)
 	}
 	for {
 		if f.job == nil {

@@ -60,14 +60,10 @@ func (m *Mirror) probeOneRelay(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	known := m.board.State()
-	for _, url := range trust.Draw(otherRelays(known.Mirrors.Mirrors, m.config.Advertise), 1, rand.ExpFloat64) {
+	for _, url := range trust.Draw(m.otherRelays(), 1, rand.ExpFloat64) {
 		root, err := askHead(ctx, wire.NewClient(url, m.sources.http), m.board, false)
 		if err == nil && (root.Version > known.Newest.Version || (root.Version > m.version() && m.health.failing(syncing))) {
 			m.sources.setFound(url)
 		}
 	}
-}
-
-func otherRelays(listed []trust.Mirror, self URL) []trust.Mirror {
-	return slices.DeleteFunc(slices.Clone(listed), func(m trust.Mirror) bool { return !m.Relay || m.URL == string(self) })
 }

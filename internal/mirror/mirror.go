@@ -53,8 +53,8 @@ type Mirror struct {
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
 
-	newerMirrorList chan *wire.Client // a source that has one
-	awaitingNews    atomic.Int32      // peers that have spoken of a version which the mirror has yet to hear
+	listOffers   chan listOffer
+	awaitingNews atomic.Int32 // peers that have spoken of a version which the mirror has yet to hear
 }
 
 // Open opens a mirror's store, creating it if need be. It uses no network.
@@ -63,10 +63,10 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: c, log: log, health: &health{log: log}, newerMirrorList: make(chan *wire.Client, 1)}
+	m := &Mirror{config: c, log: log, health: &health{log: log}, listOffers: make(chan listOffer, 1)}
 	m.informed = make(chan struct{})
 	m.floor = openFloor(repo.RootKey, c.Data, log)
-	m.sources = newSources(repo.OriginURLs(), c.DownloadLimit, log)
+	m.sources = newSources(repo, c.DownloadLimit, log)
 	if c.Key != "" && !c.Once {
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
@@ -86,7 +86,8 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 
 // load reads what earlier runs left in the store.
 func (m *Mirror) load(repo config.Repo) error {
-	if err := m.claim(repo); err != nil {
+	claimed, err := m.checkOwner(repo)
+	if err != nil {
 		return err
 	}
 	chain, err := repo.Chain()
@@ -95,6 +96,11 @@ func (m *Mirror) load(repo config.Repo) error {
 	}
 	if m.board, err = bulletin.Open(m.store, chain); err != nil {
 		return err
+	}
+	if !claimed { // only now, since the board refuses another repository's origin
+		if err := saveMeta(m.store, ownerKey, owner{repo.Name, repo.RootKey}); err != nil {
+			return err
+		}
 	}
 	if m.patches, err = patch.NewFollower(m.store, m.board, m.sources.pool, m.sources.ranked, m.log); err != nil {
 		return err
@@ -114,27 +120,6 @@ func (m *Mirror) load(repo config.Repo) error {
 	m.floor.markOriginal(m.version())
 	m.reviewSources()
 	return m.checkSeed()
-}
-
-// claim ties the store to one repository. Another's version numbers would mean
-// other bytes at the same URLs.
-func (m *Mirror) claim(repo config.Repo) error {
-	var owner struct {
-		Name    string `json:"name"`
-		RootKey string `json:"root_key"`
-	}
-	if err := loadMeta(m.store, ownerKey, &owner); err != nil {
-		return err
-	}
-	switch owner.RootKey {
-	case "":
-		owner.Name = repo.Name
-		owner.RootKey = repo.RootKey
-		return saveMeta(m.store, ownerKey, owner)
-	case repo.RootKey:
-		return nil
-	}
-	return fail.As(fail.ErrUsage, "%s holds a copy of another repository (%q, under a different root key): choose another --data folder", m.config.Data, owner.Name)
 }
 
 // Close closes the store.

@@ -35,7 +35,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		return Synced{}, err
 	}
 	m.boundFloor(head.Version)
-	m.findRelays(ctx)
+	m.takeOriginsList(ctx, askTimeout)
 	if head.Version > m.version() {
 		err = m.syncTo(ctx, head.Version, timeout)
 	}
@@ -52,17 +52,6 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 }
 
 var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged objects, which the next run fetches again")
-
-// findRelays draws sources from the origin's mirror list, if that can be had.
-func (m *Mirror) findRelays(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	for _, origin := range m.sources.origins() {
-		if m.takeMirrorList(ctx, origin) > 0 {
-			return
-		}
-	}
-}
 
 // cleanUpOnce counts the time that a run took towards retention, and frees the versions that no
 // reader can need.

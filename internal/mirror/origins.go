@@ -9,8 +9,12 @@ import (
 )
 
 // setOrigins takes the origin's nodes from the signed list. Those in repo.toml
-// follow them, since after a recovery the file may be the newer of the two.
+// follow them, since after a recovery the file may be the newer of the two. The list has
+// only plain addresses, which a repository with public URLs doesn't want used.
 func (s *sources) setOrigins(listed []string) {
+	if len(s.repo.PublicURLs) > 0 {
+		listed = nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.originNodes != nil && slices.Equal(listed, s.listed) {
@@ -18,7 +22,7 @@ func (s *sources) setOrigins(listed []string) {
 	}
 	s.listed = listed
 	s.originNodes = nil
-	unlisted := slices.DeleteFunc(slices.Clone(s.configured), func(url string) bool { return slices.Contains(listed, url) })
+	unlisted := slices.DeleteFunc(s.repo.OriginURLs(), func(url string) bool { return slices.Contains(listed, url) })
 	for _, urls := range [][]string{listed, unlisted} {
 		for _, i := range rand.Perm(len(urls)) { // spreads the fleet over the nodes
 			s.originNodes = append(s.originNodes, wire.NewMirrorClient(urls[i], s.http))
@@ -45,8 +49,13 @@ func (m *Mirror) followOrigins(listed []string) {
 		return
 	}
 	var addresses []string
-	for _, node := range m.sources.origins() {
-		addresses = append(addresses, strings.TrimPrefix(node.String(), "http://"))
+	for _, url := range listed {
+		addresses = append(addresses, strings.TrimPrefix(url, "http://"))
+	}
+	for _, address := range m.sources.repo.Origins {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
 	}
 	m.fleet.origin.SetOrigins(addresses)
 }

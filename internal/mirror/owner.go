@@ -1,9 +1,32 @@
 package mirror
 
-import "github.com/harborline/slipway/internal/store"
+import (
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// owner is the repository that a mirror's store is tied to. Another's version
+// numbers would mean other bytes at the same URLs.
+type owner struct {
+	Name    string `json:"name"`
+	RootKey string `json:"root_key"`
+}
 
 // Owns reports whether a store is a mirror's.
 func Owns(s *store.Store) (bool, error) {
-	owner, err := s.Meta(ownerKey)
-	return owner != nil, err
+	saved, err := s.Meta(ownerKey)
+	return saved != nil, err
+}
+
+// checkOwner refuses a store that is tied to another repository, and reports whether it is tied to this one.
+func (m *Mirror) checkOwner(repo config.Repo) (claimed bool, err error) {
+	var saved owner
+	if err := loadMeta(m.store, ownerKey, &saved); err != nil || saved.RootKey == "" {
+		return false, err
+	}
+	if saved.RootKey != repo.RootKey {
+		return false, fail.As(fail.ErrUsage, "%s holds a copy of another repository (%q, under a different root key): choose another --data folder", m.config.Data, saved.Name)
+	}
+	return true, nil
 }

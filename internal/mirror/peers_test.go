@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
@@ -63,7 +64,7 @@ func TestALiarStaysBehindTheOriginAndLosesItsPlace(t *testing.T) {
 		for i := range count {
 			relays = append(relays, trust.Mirror{URL: "http://relay-" + strconv.Itoa(i), Relay: true})
 		}
-		s := newSources([]string{origin}, 0, logTo(t))
+		s := newSources(config.Repo{PublicURLs: []string{origin}}, 0, logTo(t))
 		s.draw(relays)
 		liar := s.ranked()[0]
 		s.pool.BackOff(liar, fail.ErrCorrupt)

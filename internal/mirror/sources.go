@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/schedule"
@@ -27,10 +29,10 @@ const (
 // sources are the servers that a mirror fetches from. Its peers are some of
 // the candidates, and the origin's nodes are its last resort.
 type sources struct {
-	pool       *fetch.Pool
-	http       *http.Client
-	configured []string // the origin's nodes in repo.toml
-	close      func()
+	pool  *fetch.Pool
+	http  *http.Client
+	repo  config.Repo
+	close func()
 	// rearranged wakes whoever keeps a stream of offers open to each peer.
 	rearranged chan struct{}
 
@@ -48,12 +50,12 @@ type sources struct {
 	cancelWatch context.CancelFunc
 }
 
-func newSources(originURLs []string, downloadLimit units.Rate, log *slog.Logger) *sources {
+func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
 	direct := wire.NewLimitedHTTPClient(downloadLimit)
 	s := &sources{
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		http:       &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)},
-		configured: originURLs,
+		repo:       repo,
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
 	}
@@ -151,10 +153,21 @@ func asSources(clients []*wire.Client) []fetch.Source {
 
 // reviewSources follows a failure, a switch, a new mirror list or the passing of time.
 func (m *Mirror) reviewSources() {
-	list := m.board.State().Mirrors
-	m.followOrigins(list.Origins)
+	m.followOrigins(m.board.State().Mirrors.Origins)
 	m.sources.rest(time.Now())
-	m.sources.draw(otherRelays(list.Mirrors, m.config.Advertise))
+	m.sources.draw(m.otherRelays())
+}
+
+// otherRelays returns the relays in the signed list. Until there is one, the mirrors in repo.toml stand in.
+func (m *Mirror) otherRelays() []trust.Mirror {
+	list := m.board.State().Mirrors
+	relays := slices.Clone(list.Mirrors)
+	if list.Time.IsZero() {
+		for _, url := range m.sources.repo.Mirrors {
+			relays = append(relays, trust.Mirror{URL: strings.TrimRight(url, "/"), Relay: true})
+		}
+	}
+	return slices.DeleteFunc(relays, func(r trust.Mirror) bool { return !r.Relay || r.URL == string(m.config.Advertise) })
 }
 
 // rest passes over the peers that have let the mirror down.

@@ -6,14 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
-
-// mirrorListRate is the most bytes a second, on average, spent on the mirror list.
-const mirrorListRate = 1000
 
 // watch long-polls the announcer, whichever source that is at the time, and
 // posts what it hears on the board, until ctx ends.
@@ -63,6 +59,11 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	w.After = known.Newest.Version
 	w.KeySeq = known.Chain.Seq()
 	w.Takedowns = known.Takedowns.Serial + 1
+	w.MirrorsAt = time.Unix(0, 0) // with no list, any is news
+	if known.MirrorsNote != nil {
+		w.MirrorsAt = known.Mirrors.Time
+		w.OriginsSum = known.Mirrors.OriginsSum()
+	}
 	a, err := source.Watch(ctx, w)
 	if err != nil {
 		return err
@@ -80,15 +81,7 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	m.health.report(listening, nil)
 	// A source that lags a rotation still has the old key's heartbeat.
 	_ = m.board.PostHeartbeat(a.Heartbeat)
-	held := m.board.State()
-	newerList := held.MirrorsNote == nil || trust.Supersedes(a.MirrorsAt, held.Mirrors.Time)
-	if !a.MirrorsAt.IsZero() && newerList {
-		select {
-		case m.newerMirrorList <- source:
-		default:
-		}
-	}
-	return nil
+	return m.heardOfList(ctx, source, a)
 }
 
 // postRoot posts an announcement's root, if it is new. That starts this
@@ -103,32 +96,4 @@ func (m *Mirror) postRoot(ctx context.Context, a wire.Announcement, since uint64
 		return nil
 	}
 	return m.board.Relay(ctx, a, since)
-}
-
-// followMirrorList fetches the signed mirror list from sources that have a newer one.
-func (m *Mirror) followMirrorList(ctx context.Context) {
-	for {
-		select {
-		case source := <-m.newerMirrorList:
-			if m.board.State().MirrorsNote != nil {
-				delay.For(ctx, jitter(2*time.Second)) // lets the version announced with it go first
-			}
-			delay.For(ctx, time.Duration(m.takeMirrorList(ctx, source))*time.Second/mirrorListRate)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// takeMirrorList fetches a source's mirror list, and returns its size.
-func (m *Mirror) takeMirrorList(ctx context.Context, source *wire.Client) int {
-	note, err := source.Mirrors(ctx)
-	if err == nil {
-		err = m.board.PostMirrors(note)
-	}
-	if err != nil {
-		m.log.Debug("the mirror list can't be had", "error", err)
-	}
-	m.reviewSources()
-	return len(note)
 }

@@ -128,6 +128,10 @@ func (s *adminService) changeMembers(ctx context.Context, from control.Caller, c
 	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
 		return control.None{}, err
 	}
+	// Mirrors must hear of the last change before this one takes away the nodes that they know.
+	if leader := s.gateway.leader.Load(); leader != nil {
+		_ = leader.announcer.announce(ctx) // the leader's loop reports a failure
+	}
 	err := change(s.members())
 	if errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
 		err = s.gateway.redirect(err)

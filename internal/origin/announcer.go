@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,7 +34,12 @@ type announcer struct {
 
 	lock          *semaphore.Weighted // a mutex that can be given up on, as it is held while a quorum is asked
 	lastHeartbeat time.Time
-	lastList      time.Time
+	lastList      time.Time // zero until this term's first
+
+	mu sync.Mutex
+	// forgotten is the time of the latest list that a mirror has shown, under key list forgottenSeq.
+	forgotten    time.Time
+	forgottenSeq uint64
 }
 
 func newAnnouncer(repository string, g *gateway, register *fleet.Register, originURLs func() []string) *announcer {
@@ -81,12 +87,38 @@ func (a *announcer) announce(ctx context.Context) error {
 	if !listDue {
 		return nil
 	}
-	// A list replaces only an earlier one, even if the last leader's clock ran a little ahead.
-	if ahead := posted.Mirrors.Time.Sub(now); ahead > -time.Second && ahead < time.Minute {
-		list.Time = posted.Mirrors.Time.Add(time.Second)
+	// A list replaces only an earlier one, whatever the clocks say.
+	if latest := a.latestList(); !list.Time.Round(0).After(latest) {
+		list.Time = latest.Add(time.Millisecond)
 	}
 	a.lastList = now
 	return signAndPost(list, signer.SignMirrors, board.PostMirrors)
+}
+
+// noteList takes the list, if any, that a mirror has sent because an earlier leader
+// signed it and this one lacks it. It returns the latest list's time.
+func (a *announcer) noteList(note []byte) time.Time {
+	chain := a.replica.board.Chain()
+	if list, err := chain.OpenMirrors(note); err == nil {
+		a.mu.Lock()
+		if a.forgottenSeq != chain.Seq() || list.Time.After(a.forgotten) {
+			a.forgotten = list.Time
+			a.forgottenSeq = chain.Seq()
+		}
+		a.mu.Unlock()
+	}
+	return a.latestList()
+}
+
+// latestList returns the latest time in any list that the current key is known to have signed.
+func (a *announcer) latestList() time.Time {
+	posted := a.replica.board.State()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.forgottenSeq == posted.Chain.Seq() && a.forgotten.After(posted.MirrorsAt()) {
+		return a.forgotten
+	}
+	return posted.MirrorsAt()
 }
 
 // nextList returns the mirror list as it should be, and whether to sign it in place of posted.
@@ -102,8 +134,10 @@ func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust
 		return list, len(list.Mirrors) > 0 || len(granted) == 0 || a.register.Settled(now)
 	}
 	keyRetired := a.replica.board.State().MirrorsNote == nil
+	// Mirrors and clients may hold a later list of the last leader's. The register is no better until it has settled.
+	outranked := a.register.Settled(now) && (a.lastList.IsZero() || a.latestList().After(posted.Time))
 	switch {
-	case keyRetired, !slices.Equal(list.Origins, posted.Origins), !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameAddress):
+	case keyRetired, outranked, !slices.Equal(list.Origins, posted.Origins), !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameAddress):
 		return list, true
 	case !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameFreshness):
 		return list, now.Sub(a.lastList) > freshnessEvery

@@ -63,7 +63,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			_ = board.PostHeartbeat(news.Heartbeat)
 		}
 		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
-			_ = board.PostMirrors(news.Mirrors)
+			_ = board.PostOriginsMirrors(news.Mirrors)
 		}
 		warn(ctx, l.replica.expireAhead(news.Retained, l.raft.Unapplied))
 	}

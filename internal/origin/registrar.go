@@ -77,6 +77,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	}
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
 	advice.Newest = r.replica.board.State().Newest.Version
+	advice.MirrorsAt = leader.announcer.noteList(report.Mirrors)
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial
 	return advice, err
 }

@@ -222,7 +222,7 @@ func (r *replica) reconcile() (err error) {
 			return fmt.Errorf("key list %d: %w", seq, err)
 		}
 	}
-	if err := r.board.AdoptTakedowns(r.takedowns()); err != nil {
+	if err := r.board.AdoptTakedowns(view(r, (*state.State).TakedownsNote)); err != nil {
 		return fmt.Errorf("takedowns: %w", err)
 	}
 	// The head is durable on a majority, so mirrors needn't wait for this disk.

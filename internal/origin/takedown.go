@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -99,8 +100,10 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 	if err := s.gateway.confirm(ctx); err != nil {
 		return control.Compliance{}, err
 	}
-	orders := s.replica.takedowns()
-	head := s.replica.head().Version
+	members := s.probe.askAll(ctx)
+	mirrors := leader.register.View(time.Now()).Mirrors
+	// The orders are read last, so that no server has had later ones from this origin.
+	orders := view(s.replica, (*state.State).TakedownsNote)
 	stateOf := func(answered, tooOld bool, erased uint64) control.ComplianceState {
 		switch {
 		case erased >= orders.Serial:
@@ -112,13 +115,18 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		}
 		return control.Pending
 	}
-	report := control.Compliance{Orders: orders.Orders, Head: head}
-	for _, m := range s.probe.askAll(ctx) {
+	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version}
+	for _, m := range members {
 		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, m.tooOld, m.Erased)})
 	}
+	sum := object.Sum(orders.Note)
 	states := map[string]control.ComplianceState{}
-	for _, m := range leader.register.View(time.Now()).Mirrors {
+	for _, m := range mirrors {
 		states[m.Name] = stateOf(m.Alive, m.Alive && m.Release == "", m.Erased)
+		otherNote := m.Erased == orders.Serial && !m.ErasedNote.IsZero() && m.ErasedNote != sum
+		if m.Erased > orders.Serial || otherNote {
+			states[m.Name] = control.Misled
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.replica.grantedMirrors())) {
 		report.Servers = append(report.Servers, control.ServerCompliance{Name: name, Role: "mirror", State: cmp.Or(states[name], control.Silent)})

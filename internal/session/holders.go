@@ -35,16 +35,21 @@ func (s *Session) namedHolders(ctx context.Context) []server {
 	return succeeded(named, replies)
 }
 
-// listedHolders needs no request when enough mirrors offered the version to begin with.
+// listedHolders needs no request when enough mirrors offered the version to begin with,
+// and none had a later list.
 //
 // A stock tool may check nothing, so it is sent to a mirror that the signed list
 // doesn't name only if neither the origin nor any listed mirror gave the version.
 func (s *Session) listedHolders(ctx context.Context) []server {
 	r := s.reader
 	set := s.servers
-	if list, _ := r.mirrorList(); list.retired {
+	sources := r.listSources(s.list, set)
+	if s.list.at.IsZero() { // nobody has said how old the cached list is
+		sources = set.waves()
+	}
+	if sources != nil {
 		refreshing, cancel := context.WithTimeout(ctx, 2*s.patience)
-		_ = r.refreshList(refreshing, set.waves())
+		_ = r.refreshList(refreshing, sources)
 		cancel()
 		set = r.known()
 	}
@@ -68,7 +73,10 @@ func (s *Session) listedHolders(ctx context.Context) []server {
 		refreshing, cancel := context.WithTimeout(ctx, s.patience)
 		_ = r.refreshList(refreshing, [][]server{set.origins[:1]})
 		cancel()
-		holders = s.addHolders(ctx, holders, without(r.known().mirrors, slices.Concat(set.mirrors, holders)))
+		asked := slices.Concat(set.mirrors, holders)
+		set = r.known()
+		holders = slices.DeleteFunc(holders, func(c server) bool { return !listed(c) })
+		holders = s.addHolders(ctx, holders, without(set.mirrors, asked))
 	}
 	if len(holders) == 0 && len(s.holders) == 0 {
 		return nil

@@ -56,7 +56,7 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
 		mirrorList
 		note []byte
 	}
-	fetched, _, err := first(ctx, waves, func(ctx context.Context, c server) (got signedList, err error) {
+	fetched, from, err := first(ctx, waves, func(ctx context.Context, c server) (got signedList, err error) {
 		if got.note, err = c.Mirrors(ctx); err != nil {
 			return got, err
 		}
@@ -70,7 +70,9 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
 		return fmt.Errorf("no server gave the mirror list: %w", err)
 	}
 	old, have := r.mirrorList()
-	if have && !old.retired && !trust.Supersedes(fetched.Time, old.Time) {
+	// The origin may have forgotten a list from the future, and so never pass it.
+	overruled := trust.InFuture(old.Time) && r.known().isOrigin(from)
+	if have && !old.retired && !fetched.Time.After(old.Time) && !overruled {
 		return nil
 	}
 	err = durable.WriteFile(r.state.path("mirrors"), fetched.note, 0o644)
@@ -80,14 +82,42 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
 	return err
 }
 
-// listOutdated reports whether a list from the given time is worth fetching.
-func (r *Reader) listOutdated(offered time.Time) bool {
-	list, _ := r.mirrorList()
-	if list.retired {
-		return true
+// A listOffer is a server's word that it has a mirror list of that time.
+type listOffer struct {
+	from server
+	at   time.Time // zero if it has none
+}
+
+// latestList returns the latest list that came with any of the heads.
+func latestList(replies []reply[offer]) (latest listOffer) {
+	for _, reply := range replies {
+		if reply.err == nil && reply.value.list.at.After(latest.at) {
+			latest = reply.value.list
+		}
 	}
-	maxAge := time.Duration(len(list.Mirrors)) * listAgePerMirror
-	return trust.Supersedes(offered, list.Time) && time.Since(list.Time).Abs() > maxAge
+	return latest
+}
+
+// listSources returns whom to ask for a better list than the cached one, or nil if an offer shows none.
+func (r *Reader) listSources(offered listOffer, set serverSet) [][]server {
+	list, _ := r.mirrorList()
+	origins := growing(set.origins, 1)
+	switch {
+	case offered.at.IsZero():
+		return nil
+	case list.retired || offered.at.After(list.Time):
+		return append([][]server{{offered.from}}, origins...)
+	case offered.at.Before(list.Time) && trust.InFuture(list.Time):
+		return origins
+	}
+	return nil
+}
+
+// listAged reports whether the cached list has had its time. A session checks what
+// mirrors give, so it can do with an older list than a stock tool can.
+func (r *Reader) listAged() bool {
+	list, _ := r.mirrorList()
+	return list.retired || time.Since(list.Time).Abs() > time.Duration(len(list.Mirrors))*listAgePerMirror
 }
 
 // OriginsList returns the mirror list that the origin offers now.

@@ -28,7 +28,7 @@ const (
 type offer struct {
 	root      trust.SignedRoot
 	heartbeat trust.Heartbeat // zero if it had none that verifies
-	mirrorsAt time.Time
+	list      listOffer
 }
 
 // newestAt is the last moment at which the root is proven to have been the
@@ -141,8 +141,9 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
-	if !set.named() && !best.mirrorsAt.IsZero() && r.listOutdated(best.mirrorsAt) {
-		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, growing(holders, 1)) })
+	best.list = latestList(replies)
+	if sources := r.listSources(best.list, set); !set.named() && sources != nil && r.listAged() {
+		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, sources) })
 	}
 
 	floor, err = r.raise(best.root)
@@ -193,7 +194,7 @@ func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offe
 		return offer{}, err
 	}
 	heartbeat, _ := r.state.chain().OpenHeartbeat(head.Heartbeat) // without one, the offer is merely stale
-	return offer{root, heartbeat, head.MirrorsAt}, nil
+	return offer{root, heartbeat, listOffer{c, head.MirrorsAt}}, nil
 }
 
 // At opens a session on the version named, which may be below the floor. It

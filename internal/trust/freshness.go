@@ -3,7 +3,10 @@ package trust
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,9 +39,17 @@ func (h *Heartbeat) fields(c *codec) {
 // MirrorList names the servers that the origin offers to readers.
 type MirrorList struct {
 	Repository string
-	Time       time.Time
-	Origins    []string // URLs
-	Mirrors    []Mirror
+	// Time orders a key's lists. Each is dated after the last, even if that is ahead of the clock.
+	Time    time.Time
+	Origins []string // URLs
+	Mirrors []Mirror
+}
+
+// OriginsSum tells two sets of origin nodes apart in a few bytes. It is never 0.
+func (l MirrorList) OriginsSum() uint64 {
+	sum := fnv.New32a()
+	fmt.Fprint(sum, slices.Sorted(slices.Values(l.Origins)))
+	return uint64(sum.Sum32()) + 1
 }
 
 // Mirror is one entry of a [MirrorList].
@@ -91,11 +102,25 @@ func CheckURL(address string) error {
 	return nil
 }
 
-// Supersedes reports whether a document signed at one time should replace one
+var versionInURL = regexp.MustCompile(`/v/[0-9]+(/|$)`)
+
+// CheckMirrorURL is [CheckURL] for an address that is yet to be listed. Release 0.4.0
+// takes a /v/N in it for the version to which a package manager's list is pinned.
+func CheckMirrorURL(address string) error {
+	if versionInURL.MatchString(address) {
+		return fmt.Errorf("%q has /v/N in its path, where clients expect a version", address)
+	}
+	return CheckURL(address)
+}
+
+// InFuture reports whether a note's time is ahead by more than sound clocks differ.
+func InFuture(signed time.Time) bool { return time.Until(signed) > time.Minute }
+
+// Supersedes reports whether a heartbeat signed at one time should replace one
 // signed at held. One from the future gives way to any other, or an origin
 // whose clock once jumped ahead would look frozen until that day came.
 func Supersedes(signed, held time.Time) bool {
-	if time.Until(held) > time.Minute {
+	if InFuture(held) {
 		return !signed.Equal(held)
 	}
 	return signed.After(held)

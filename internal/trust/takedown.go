@@ -87,9 +87,12 @@ func (t Takedowns) InForce() bool {
 	return slices.ContainsFunc(t.Orders, func(o Order) bool { return !o.Lifted })
 }
 
-// CoversPatch reports whether a version's patch may hold erased bytes.
+// CoversPatch reports whether a version's patch may hold erased bytes. Any patch below
+// an order's versions may: a mirror keeps versions that the origin could no longer search.
 func (t Takedowns) CoversPatch(version uint64) bool {
-	return slices.ContainsFunc(t.Orders, func(o Order) bool { return slices.Contains(o.Versions, version) })
+	return slices.ContainsFunc(t.Orders, func(o Order) bool {
+		return len(o.Versions) > 0 && (version < slices.Min(o.Versions) || slices.Contains(o.Versions, version))
+	})
 }
 
 // Validate reports why the note could not be signed.

@@ -80,7 +80,7 @@ func (g Guard) Client() *http.Client {
 }
 
 func (g Guard) clientOn(n network) *http.Client {
-	direct := &http.Transport{DialContext: n.dial, MaxResponseHeaderBytes: 32 << 10, MaxIdleConnsPerHost: 16}
+	direct := &http.Transport{DialContext: n.dial, MaxResponseHeaderBytes: maxHeaderBytes, MaxIdleConnsPerHost: 16}
 	t := &guardedTransport{guarded: direct.Clone(), plain: direct}
 	t.guarded.DisableCompression = true
 	if !g.Direct {

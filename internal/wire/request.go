@@ -21,6 +21,9 @@ import (
 // was asked for. It is a backstop: callers race a slow server much sooner.
 const stallTimeout = 20 * time.Second
 
+// maxHeaderBytes bounds a reply's head, each line of which takes many times its size in memory.
+const maxHeaderBytes = 32 << 10
+
 var errStalled = errors.New("the server stopped sending")
 
 // NewHTTPClient returns an HTTP client suited to this protocol. It takes its
@@ -37,6 +40,7 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 		window = min(window, limit/50)
 	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.MaxResponseHeaderBytes = maxHeaderBytes
 	t.MaxIdleConns = 192
 	t.MaxIdleConnsPerHost = 32
 	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart

@@ -52,6 +52,10 @@ type Watch struct {
 	// Takedowns, unless 0, wakes the follower once the server has orders with at
 	// least this serial.
 	Takedowns uint64
+	// MirrorsAt, unless zero, wakes the follower once the server has a later mirror
+	// list whose origin nodes don't have OriginsSum.
+	MirrorsAt  time.Time
+	OriginsSum uint64
 	// Wait is the longest silence. Zero means MaxWait.
 	Wait time.Duration
 }
@@ -73,6 +77,10 @@ func (w Watch) query() url.Values {
 	if w.Takedowns > 0 {
 		q.Set("takedowns", strconv.FormatUint(w.Takedowns, 10))
 	}
+	if !w.MirrorsAt.IsZero() {
+		q.Set("mirrors", w.MirrorsAt.UTC().Format(time.RFC3339Nano))
+		q.Set("origins", strconv.FormatUint(w.OriginsSum, 10))
+	}
 	if w.Wait > 0 {
 		q.Set("wait", w.Wait.String())
 	}
@@ -85,12 +93,28 @@ func ParseWatch(q url.Values) (Watch, error) {
 	keys, errKeys := ParseNumber(q, "keys")
 	whole, errWhole := ParseNumber(q, "whole")
 	takedowns, errTakedowns := ParseNumber(q, "takedowns")
+	origins, errOrigins := ParseNumber(q, "origins")
+	mirrorsAt, errMirrors := parseTime(q, "mirrors")
 	wait, errWait := ParseWait(q)
 	if wait == 0 {
 		wait = MaxWait
 	}
-	return Watch{After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Takedowns: takedowns, Wait: wait},
-		errors.Join(errAfter, errKeys, errWhole, errTakedowns, errWait)
+	return Watch{
+		After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Takedowns: takedowns,
+		MirrorsAt: mirrorsAt, OriginsSum: origins, Wait: wait,
+	}, errors.Join(errAfter, errKeys, errWhole, errTakedowns, errOrigins, errMirrors, errWait)
+}
+
+// parseTime reads a query's named time, which is zero when absent.
+func parseTime(q url.Values, name string) (time.Time, error) {
+	if !q.Has(name) {
+		return time.Time{}, nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, q.Get(name))
+	if err != nil {
+		return t, fmt.Errorf("%s must be a time such as 2027-01-05T12:00:00Z", name)
+	}
+	return t, nil
 }
 
 // ParseNumber reads a query's named number, which is 0 when absent.
@@ -129,6 +153,8 @@ type Announcement struct {
 	Heartbeat Note   `json:"heartbeat,omitempty"`
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
+	// OriginsSum stands for that list's origin nodes. Release 0.4.0 gives none.
+	OriginsSum uint64 `json:"origins_sum,omitempty"`
 	// Takedowns is the serial of the server's takedown orders.
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// PatchNote is the newest patch note, if that is for a version above Watch.After.

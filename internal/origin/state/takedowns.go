@@ -19,6 +19,20 @@ type Takedown struct {
 // Takedowns returns the orders, signed under the current key.
 func (s *State) Takedowns() trust.SignedTakedowns { return s.takedowns }
 
+// TakedownsNote is Takedowns for passing on. A key that follows another signs a note even
+// if there are no orders, since only a later note undoes what a stolen key has signed.
+func (s *State) TakedownsNote() trust.SignedTakedowns {
+	if s.takedowns.Serial > 0 || s.chain.Seq() <= 1 {
+		return s.takedowns
+	}
+	none := trust.Takedowns{Repository: s.chain.Repository(), Serial: trust.TakedownSerial(s.chain.Seq(), 0)}
+	signed, err := s.signer.SignTakedowns(none)
+	if err != nil { // only for a name that no root could carry either
+		return s.takedowns
+	}
+	return signed
+}
+
 func (s *State) takeDown(by credential.Identity, t Takedown) error {
 	if _, err := s.Authorize(by, credential.Admin); err != nil {
 		return err
