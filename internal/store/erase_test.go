@@ -17,8 +17,8 @@ func onePack() setup { return setup{Options{FS: testfs.Wrap(vfs.NewMem())}, 64 <
 
 func TestCopiesThatWereFreedEarlierAreErased(t *testing.T) {
 	t.Parallel()
-	ballast := noise(9, 16<<20)
-	for name, file := range map[string][]byte{"small": noise(1, 3000), "large": noise(2, 1<<20+5000)} {
+	for name, file := range map[string][]byte{"small": noise(1, 3000), "large": noise(7, 300_000)} {
+		ballast := noise(9, 12*len(file))
 		for _, then := range []string{"nothing", "published again", "a crash"} {
 			t.Run(name+", then "+then, func(t *testing.T) {
 				options, with := onePack(), build(t, files{"ballast": ballast, "file": file})
@@ -60,7 +60,7 @@ func TestAContainedFileIsErasedWithItsContainer(t *testing.T) {
 		"expired":    func(s *Store) error { return errors.Join(s.Expire(1), s.Collect(ctx)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, ballast := open(t, onePack()), noise(9, 30<<20)
+			s, ballast := open(t, onePack()), noise(9, 12*len(outer))
 			defer kill(s)
 			publish(t, s, 1, build(t, files{"ballast": ballast, "inner": inner, "outer": outer}))
 			publish(t, s, 2, build(t, files{"ballast": ballast, "inner": inner}))

@@ -35,7 +35,7 @@ func putLater(t *testing.T, s *Store, name string, content []byte) object.ID {
 
 // nested returns a large file, and a small one that is its first chunk.
 func nested(t *testing.T) (outer, inner []byte) {
-	outer = noise(7, 2<<20)
+	outer = noise(7, 300_000)
 	return outer, build(t, files{"outer": outer}).objects[0].Plain
 }
 

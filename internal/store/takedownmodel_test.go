@@ -26,7 +26,7 @@ type sample struct {
 
 // samples are small files, a large one, its first chunk, and one that shares its start.
 func samples(t *testing.T) (all []sample) {
-	large := noise(7, 900_000)
+	large := noise(7, 300_000)
 	first := build(t, files{"large": large}).objects[0].Plain
 	for _, content := range [][]byte{noise(1, 300), noise(2, 3000), noise(3, 9000), large, first, slices.Concat(first, noise(4, 500))} {
 		s := sample{parts: &tree{byID: map[object.ID]object.Object{}}}
