@@ -1,0 +1,21 @@
+# Nodes whose copies have rotted count as sound
+
+State: open
+
+**Found by** the project's own journal, and reproduced by a model on 0.4.0.
+
+**How it showed** Two of three nodes each came back with a flipped bit in the same file, and showed as followers. The third was given a new disk, and the file
+was lost.
+
+**Cause** A start checks the index and the packs' sizes, and reads no content.
+
+**Fix** None. Hashing the store before a node counts would pass this very case, but it would keep a node out for as long as it takes to read 400 GB after each
+reboot, and a bit can flip just after it is read. No check can make "sound" true at the moment when the operator acts on it. Two damaged disks of three are also
+beyond the promise. The scrub bounds how long rot goes unseen, and `slipway verify` on a stopped follower checks it on demand.
+
+**Test** `TestNodesWithRottenCopiesDoNotAllCountAsSound`, which is expected to fail.
+
+**Cost** None.
+
+**For the changelog** Known issue: a node's status says nothing of rot that no read or scrub has met. Keep a node's old disk until its replacement has caught
+up.
