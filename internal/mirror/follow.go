@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -38,7 +40,8 @@ type follower struct {
 	outpaced      int
 	seedAnnounced bool
 	// expiries is the expirer's count of expired versions when the lease was last renewed.
-	expiries uint64
+	expiries   uint64
+	roomMadeAt fullState
 }
 
 // follow fetches and switches to newer versions until ctx ends.
@@ -165,19 +168,16 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	f.retry.pause(ctx)
 	f.reviewSources()
 
-	next := job.target
-	newest := f.board.State().Newest
+	next := f.board.State().Newest
 	err := f.holdAtOrigin(ctx, job.target.Version)
-	stillAtOrigin := err == nil
-	newestMayFit := full && newest.Size < job.target.Size
 	switch {
-	case stillAtOrigin && !newestMayFit: // try the same target again
-	case full || errors.Is(err, fail.ErrExpired):
-		next = newest
+	case full, errors.Is(err, fail.ErrExpired), f.originLacks(cause):
+		// Nothing more of the target can come, so a jump loses no time.
+	case err == nil:
+		next = job.target // or a mirror on a poor link would chase versions
 	default:
 		// Without the origin, the newest root may name objects that it never
 		// sent. Whatever a source holds whole is within reach.
-		next = newest
 		if offered := f.bestOffer(ctx); offered.Version > f.version() {
 			next = offered
 		}
@@ -185,9 +185,31 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	if next.Version != job.target.Version {
 		f.jump(next, nil)
 	}
-	if full && (f.job != job || f.lease.keepingAll()) {
-		f.health.report(cleanUp, f.makeRoom(ctx))
+	// Making room walks the target, and the store searches its packs. So it isn't repeated in vain.
+	if full && (f.stuckAt() != f.roomMadeAt || f.lease.keepingAll()) {
+		err := f.makeRoom(ctx)
+		f.health.report(cleanUp, err)
+		if err == nil {
+			f.roomMadeAt = f.stuckAt()
+		}
 	}
+}
+
+// originLacks reports whether a sync failed for an object that an origin node said it can't give.
+func (f *follower) originLacks(cause error) bool {
+	incomplete, ok := errors.AsType[*fetch.IncompleteError](cause)
+	return ok && slices.ContainsFunc(incomplete.Refusers, f.sources.isOrigin)
+}
+
+// A fullState is what decides how much room a full mirror can make.
+type fullState struct {
+	target   uint64
+	expiries uint64
+	objects  int64
+}
+
+func (f *follower) stuckAt() fullState {
+	return fullState{f.job.target.Version, f.expirer.expiries.Load(), f.store.Stats().Objects}
 }
 
 // makeRoom lets the collector have whatever the lease holds that the target doesn't need.
@@ -205,15 +227,26 @@ func (f *follower) makeRoom(ctx context.Context) error {
 	})
 }
 
-// holdAtOrigin names a version to the origin, which extends its retention.
-// It returns nil if the origin still has the version.
+// holdAtOrigin names a version to every origin node, which extends its retention: the first
+// to answer may be cut off from the leader. It returns nil as soon as one has the version.
 func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) (err error) {
-	for _, origin := range m.sources.origins() {
-		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		_, err = origin.Root(asking, version)
-		cancel()
-		if err == nil || errors.Is(err, fail.ErrExpired) {
-			break
+	origins := m.sources.origins()
+	answers := make(chan error, len(origins))
+	for _, origin := range origins {
+		go func() {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			_, err := origin.Root(asking, version)
+			answers <- err
+		}()
+	}
+	for range origins {
+		answer := <-answers
+		if answer == nil {
+			return nil
+		}
+		if !errors.Is(err, fail.ErrExpired) {
+			err = answer
 		}
 	}
 	return err

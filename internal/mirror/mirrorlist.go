@@ -28,11 +28,11 @@ type listOffer struct {
 func (m *Mirror) heardOfList(ctx context.Context, source *wire.Client, a wire.Announcement) (err error) {
 	offer := listOffer{source, a.MirrorsAt}
 	held := m.board.State()
-	if !m.wantsList(offer) || a.KeySeq < held.Chain.Seq() {
+	if !m.wantsList(offer) {
 		return nil
 	}
 	moved := a.OriginsSum != 0 && (held.MirrorsNote == nil || a.OriginsSum != held.Mirrors.OriginsSum())
-	if moved && m.lacksList(offer) {
+	if moved && m.lacksList(offer) && a.KeySeq == held.Chain.Seq() {
 		if err = m.takeOfferedList(ctx, offer); err == nil {
 			return nil
 		}

@@ -88,10 +88,15 @@ func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust
 
 // syncTo syncs until the mirror holds at least the given version.
 func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Duration) error {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	defer stop()
+	defer stop(nil)
+	beside.Go(func() {
+		if m.awaitSilence(ctx, timeout) {
+			stop(fail.As(fail.ErrUnavailable, "no source has sent anything for %v", timeout))
+		}
+	})
 	beside.Go(func() { m.followOffers(ctx) })
 	// A long run must hear of newer versions, in case its target expires.
 	beside.Go(func() {
@@ -119,7 +124,7 @@ func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Durati
 		case err == nil:
 			continue
 		case ctx.Err() != nil:
-			return ctx.Err()
+			return context.Cause(ctx)
 		case full && madeRoom, time.Since(moved) > timeout:
 			return fmt.Errorf("version %d: %w", t.target.Version, err)
 		}
@@ -133,6 +138,30 @@ func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Durati
 		}
 	}
 	return nil
+}
+
+// awaitSilence reports whether the sources fell silent for that long before ctx ended. A transfer
+// gives up on frozen ones much later. No bytes need come while the mirror works on its
+// own disk, so a source that still answers ends a silence too.
+func (m *Mirror) awaitSilence(ctx context.Context, timeout time.Duration) bool {
+	var moved uint64
+	for heard := time.Now(); delay.For(ctx, reviewEvery); {
+		if time.Since(heard) >= timeout && m.bestOffer(ctx).Version > 0 {
+			heard = time.Now()
+		}
+		now := m.sources.pool.Received()
+		if progress := m.Progress(); progress != nil {
+			now += progress.BytesDone // which counts what a seed gives
+		}
+		if now != moved {
+			moved = now
+			heard = time.Now()
+		}
+		if time.Since(heard) >= timeout+reviewEvery {
+			return ctx.Err() == nil
+		}
+	}
+	return false
 }
 
 // Progress describes the transfer under way, or is nil.

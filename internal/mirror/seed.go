@@ -9,16 +9,17 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 )
 
 // DiskNeeded is the most that a first copy of a version takes: its files, and
-// their manifests and index. Text takes less, since it is stored compressed.
+// their manifests and index, and the reserve. Text takes less, since it is stored compressed.
 func DiskNeeded(root trust.Root) units.Bytes {
 	const perEntry, workingSpace = 250, 64 << 20
-	return units.Bytes(root.Size + root.Size/100 + perEntry*root.Count + workingSpace)
+	return units.Bytes(root.Size + root.Size/100 + perEntry*root.Count + store.ReserveFor(root.Size) + workingSpace)
 }
 
 // seeding reports whether the seed is still of use. After the first version it
@@ -63,7 +64,9 @@ func (f *follower) seed(ctx context.Context, t *syncJob) error {
 			f.health.setProgress(t.progress())
 		}
 	})
-	if err := transfer.Adopt(ctx, f.store, t.target.Tree, f.config.Seed, &t.fetched); err != nil {
+	if unreadable := f.checkSeed(); unreadable != nil {
+		f.log.Warn("the seed has gone, so everything is downloaded", "cause", unreadable)
+	} else if err := transfer.Adopt(ctx, f.store, t.target.Tree, f.config.Seed, &t.fetched); err != nil {
 		return fmt.Errorf("adopt %s: %w", f.config.Seed, err)
 	}
 	after, err := f.survey(ctx, t.target)

@@ -289,15 +289,22 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 	}
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
-		due := p.Loose > 0 && !p.swept && p.seen < min(quietSince, s.oldestLeaseEpoch())
-		p.swept = p.swept || due
+		idleBelow := min(quietSince, s.oldestLeaseEpoch())
+		allIdle := p.seen < idleBelow
+		// A full store can't wait for the last of a pack's objects to fall idle.
+		someIdle := s.full.Load() && p.sweptBelow < idleBelow
+		due := p.Loose > 0 && !p.swept && (allIdle || someIdle)
+		if due {
+			p.swept = allIdle
+			p.sweptBelow = idleBelow
+		}
 		s.mu.Unlock()
 		if !due {
 			continue
 		}
 		_, err := s.scan(p, func(item pack.Item) error {
 			found, err := s.index.Get(item.ID)
-			if err != nil || found.Place != item.Place || found.Refs > 0 {
+			if err != nil || found.Place != item.Place || found.Refs > 0 || (!allIdle && found.Seen >= idleBelow) {
 				return err
 			}
 			s.mu.Lock()

@@ -46,6 +46,7 @@ type packFile struct {
 	reported   bool   // damage in it has been logged
 	seen       uint32 // the last epoch in which a writer used an unreferenced object in it
 	swept      bool   // it has gained no loose object since it was last searched for them
+	sweptBelow uint32 // the last search freed only those that were last used before this epoch
 }
 
 // packTable lists the packs. Only get may be called without [Store.mu].

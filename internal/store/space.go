@@ -70,6 +70,9 @@ func (s *Store) shrinkIndex() error {
 // reserveNeed is room to rewrite one pack or the index, and the catalog.
 func (s *Store) reserveNeed() int64 { return max(s.packSize(), s.leanIndexSize()) + s.catalog.Size() }
 
+// ReserveFor is about the room that a store of that size holds back for clean-up, if its packs decide that.
+func ReserveFor(size uint64) uint64 { return min(max(size/64, minPackSize), maxPackSize) * 5 / 4 }
+
 // reserveStep is what the reserve is raised to, since the store is growing.
 func (s *Store) reserveStep() int64 { return s.reserveNeed() * 5 / 4 }
 

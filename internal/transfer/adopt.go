@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -16,10 +18,6 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 )
-
-// maxListedFile is the largest file whose missing chunks are listed in memory.
-// Every chunk of a larger one is adopted, and the collector frees the surplus.
-const maxListedFile = 1 << 30
 
 // Adopt copies into the store whatever it lacks of a tree and can find in dir,
 // a plain copy that may be stale, partial or changing. Each file is looked for
@@ -67,22 +65,9 @@ func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adop
 }
 
 func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest.Item, adopted *atomic.Uint64) error {
-	wanted := map[object.ID]bool{}
-	listed := file.Size <= maxListedFile
-	if listed {
-		for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file.Entry, 0) {
-			if err != nil {
-				return err
-			}
-			if held, err := s.Has(chunk.ID); err != nil {
-				return err
-			} else if !held {
-				wanted[chunk.ID] = true
-			}
-		}
-		if len(wanted) == 0 {
-			return nil
-		}
+	wanted, err := lackedChunks(ctx, s, file.Entry)
+	if err != nil || len(wanted) == 0 {
+		return err
 	}
 	local, ok := openRegular(root, file.Path)
 	if !ok {
@@ -94,8 +79,13 @@ func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest
 	source := io.LimitReader(local, int64(2*file.Size+object.MaxSize))
 	var storeErr error
 	_ = object.Split(source, func(data []byte) error { // what can't be read is downloaded instead
-		if chunk := object.New(bytes.Clone(data)); wanted[chunk.ID] || !listed {
-			delete(wanted, chunk.ID)
+		chunk := object.New(bytes.Clone(data))
+		if _, found := slices.BinarySearch(wanted, prefixOf(chunk.ID)); !found {
+			return ctx.Err()
+		}
+		var held bool // if the file repeats it
+		held, storeErr = s.Has(chunk.ID)
+		if storeErr == nil && !held {
 			storeErr = s.Put(chunk.Compress())
 			if storeErr == nil {
 				adopted.Add(uint64(chunk.Size))
@@ -105,6 +95,27 @@ func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest
 	})
 	return cmp.Or(storeErr, ctx.Err())
 }
+
+// lackedChunks returns the sorted prefixes of a file's chunks that the store lacks. Eight
+// bytes each keep the list of a huge file small, and a false match only stores garbage.
+func lackedChunks(ctx context.Context, s *store.Store, file manifest.Entry) (lacked []uint64, _ error) {
+	for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file, 0) {
+		if err != nil {
+			return nil, err
+		}
+		held, err := s.Has(chunk.ID)
+		if err != nil {
+			return nil, err
+		}
+		if !held {
+			lacked = append(lacked, prefixOf(chunk.ID))
+		}
+	}
+	slices.Sort(lacked)
+	return lacked, nil
+}
+
+func prefixOf(id object.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 func openRegular(root *os.Root, path string) (*os.File, bool) {
 	// Without O_NONBLOCK, opening a pipe would wait for a writer.
