@@ -24,7 +24,8 @@ func newCheckoutCommand() *cobra.Command {
 		Long: `Checkout brings DIR to a version and prints its number. It fetches only what
 differs, resumes if interrupted, and leaves a record from which publish continues.
 
-Local edits are kept. If one is in the way, nothing is changed and it is named.`,
+Local edits are kept. If one is in the way, nothing is changed and it is named.
+In a DIR with no record, so is any path that the version lacks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addReadFlags(cmd)

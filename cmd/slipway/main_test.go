@@ -29,7 +29,9 @@ func TestScripts(t *testing.T) {
 			env.Setenv("SLIPWAY_STATE", filepath.Join(env.WorkDir, "state"))
 			env.Setenv("ORIGIN", cluster.Repo.OriginURLs()[0])
 			env.Setenv("GORACE", promptExit)
-			return nil
+			manual, err := filepath.Abs("../../docs/publishing.md")
+			env.Setenv("MANUAL", manual)
+			return err
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits},
 	})

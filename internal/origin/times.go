@@ -3,9 +3,11 @@ package origin
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/mail"
 	"path"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -104,6 +106,13 @@ func parseReleaseDate(text []byte) time.Time {
 	if field == nil {
 		return time.Time{}
 	}
-	date, _ := mail.ParseDate(string(field[1])) // zero for a file that is no apt index
+	value := strings.TrimSpace(string(field[1]))
+	if utc, military := strings.CutSuffix(value, " Z"); military {
+		value = utc + " GMT"
+	}
+	date, err := mail.ParseDate(value)
+	if err != nil { // apt reads HTTP's two older forms too
+		date, _ = http.ParseTime(value) // zero for a file that is no apt index
+	}
 	return date
 }

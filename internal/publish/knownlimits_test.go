@@ -1,0 +1,49 @@
+package publish
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func TestKnownASyncDeletesAnExcludedPathThatItsSourceLacks(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	_, err := u.tar(makeTar(t, "a="), syncing(t, u.mustTar("a=", "contrib=published by mistake")))
+	var fault error
+	if err == nil && u.head()["contrib"] != "" {
+		fault = errors.New("the path is still published")
+	}
+	testbug.Known(t, "limit-excluded-path-stays", fault)
+}
+
+func TestKnownARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("README=", "NEWS=", "index=pkg-1", "pkg-1=")
+	u.mustTar("index=pkg-2", "pkg-2=")
+	_, err := u.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{"pkg-1"} })
+	check(t, err)
+	var fault error
+	if _, err := u.revert(2); err == nil && u.head()["pkg-1"] == "" {
+		fault = errors.New("the index names pkg-1, which is gone")
+	}
+	testbug.Known(t, "limit-revert-breaks-set", fault)
+}
+
+func TestKnownASecretInACompressedMemberIsRefused(t *testing.T) {
+	t.Parallel()
+	secret, _, err := trust.GenerateKey("example-root")
+	check(t, err)
+	var fault error
+	nested := makeTar(t, "keys.gz="+compress(t, "gzip", strings.Repeat(secret+"\n", 100)))
+	if _, err := buildPublic("build.tar", bytes.NewReader(nested), manifest.Discard); err == nil {
+		fault = errors.New("it would be published")
+	}
+	testbug.Known(t, "069-secret-guard-holes", fault)
+}

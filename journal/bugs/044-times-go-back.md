@@ -1,0 +1,22 @@
+# 44. A `Release` date or a path's time goes back
+
+State: fixed
+
+**Found by** a model's independent test of 0.4.0, and in the project's own manual.
+
+**How it showed** Reverting a repointed `dists/stable` took its date back. `--keep-times` gave a path an older time than it had in an expired version, and wget kept
+the old file.
+
+**Cause** The origin compared only a file with the file that it replaced, and looked only through retained versions.
+
+**Fix** It follows each changed symlink in the old and new trees, and compares the dates there. It reads two more forms of date, and the zone `Z`. Once a version has
+expired, it asks the permanent record whether a folder has ever held anything, and keeps no times where that can't say.
+
+**Test** `undone.txt` and `TestTimesAreKeptOnlyInFoldersThatNoVersionHasFilled`, both seen to fail without the fix, the script at an earlier step;
+`TestEveryFormOfDateThatAptReadsIsRead`. The cases older-release-through-symlink and keep-times-lowers-time pass.
+
+**Cost** A publish with `--keep-times` that makes a folder reads the whole record. No times are kept after a recovery. A dry run follows no symlinks. An edit to a
+file of another name, which an unchanged `Release` symlink points at, isn't checked.
+
+**For the changelog** Repointing a symlink no longer takes an apt index back in time unless `--allow-older-index` is given. `--keep-times` never lowers a path's
+time.

@@ -1,0 +1,19 @@
+# 69. Slipway's own keys can be published
+
+State: partly fixed (compressed members of an archive, such as a zip or a package, aren't searched)
+
+**Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
+
+**How it showed** A key late in a tar, a gzipped one, and one that came before its certificate were all published.
+
+**Cause** Only a file's first 256 KiB were searched, as they were, and for one order of PEM blocks.
+
+**Fix** The whole file is searched, and so is what it decodes to under gzip, bzip2, xz or zstd. Bytes are uploaded only once searched. A private key counts if a
+Slipway certificate near it has its public key. No search can find every encoding, and a private key alone looks like any other.
+
+**Test** `TestASecretIsRefusedBeforeItIsSent`. Seen to fail without the fix. `TestKnownASecretInACompressedMemberIsRefused` shows what remains. The case
+secret-guard-holes passes.
+
+**Cost** Each compressed file that is read is also decoded, eight at a time, which slows an import of xz or bzip2 archives most.
+
+**For the changelog** Keys are now found anywhere in a file, and in compressed files. If 0.4.0 may have published one that way, rotate or revoke it.

@@ -1,0 +1,18 @@
+# 109. A state folder that fills after the save gives exit 8
+
+State: fixed
+
+**Found by** a model's test of 0.4.0, with no case.
+
+**How it showed** The manual promises a warning and exit 0.
+
+**Cause** A version is reported only once the floor has reached it, and that takes a new file.
+
+**Fix** The state folder keeps a reserve of 64 KiB, which is given up for that file. If another writer takes the room first the exit is still 8, since reporting a
+version above the floor would let this client read an older one.
+
+**Test** `TestAStateFolderThatFillsAfterTheSaveFailsNoPublish`. Seen to fail without the fix.
+
+**Cost** 64 KiB.
+
+**For the changelog** A state folder that fills while a version is saved no longer makes the outcome unknown.

@@ -1,0 +1,31 @@
+# What a record is of
+
+0.4.0 guessed where a working copy's record was unclear: whose it was, under which prefix, and what a missing one meant. Each guess was right for
+one way of working and lost data in another. Now a record describes one directory under one prefix, and where two readings differ the command refuses.
+
+## A repointed link
+| Option | Why not |
+|---|---|
+| Move the record in every command | Slots that take turns under `checkout` get each other's records |
+| Never move it | The next snapshot behind `current` has none, and deletes nothing |
+| File it under the name | One directory gets two records that drift apart |
+| **Move it in a publish, for that prefix, to a directory that has none** | Chosen |
+
+A directory with a newer record of its own keeps it. One with an older record may be a stale slot or a rollback, so the publish refuses.
+
+The name's note in `links/` lists where it led under each prefix. A note from 0.4.0 has one target, and that directory's labels then give the prefixes.
+The name is resolved under its own lock, or a run that had waited could carry the record back to an earlier snapshot.
+
+## Ignored paths in a checkout
+Leaving them alone in both directions is simplest, but a copy that ignores `*.asc` would then keep an old signature beside a new index. So a checkout
+fetches them and never removes them. Changing ignore files last would narrow the window for an interrupted `--discard` without closing it, so the
+spared paths are saved until a checkout ends.
+
+## Retries
+Two equal commands with no id can't be told apart. 0.4.0 answered the second with the first one's version, and let a third land. A script that ignores
+warnings then either misses a change or applies it twice. Comparing bases would pass more true retries, but also a repeat that is meant anew. So the head
+decides, and the receipt stays until an id ends the doubt.
+
+## Expecting a whole prefix
+`--sync` compares a whole prefix, but must name and hash every file. `expect` names the prefix's node instead, which costs the origin one lookup. The
+leader decides it before proposing, so the log is as it was, and 0.4.0 can ignore the field.
