@@ -24,6 +24,8 @@ type orderWatcher struct {
 	fetcher *replication.Fetcher
 	// asked says that the first round is over. Until then the node may have been down during an order.
 	asked atomic.Bool
+	// versions has, by address, the newest version that each member held when it last answered.
+	versions sync.Map
 }
 
 // run asks the members until ctx ends.
@@ -37,6 +39,9 @@ func (w *orderWatcher) run(ctx context.Context) {
 			var newest uint64
 			for _, m := range w.probe.askAll(ctx) {
 				newest = max(newest, m.Serial, m.Erased) // release 0.4.0 gives only Erased
+				if m.answered {
+					w.versions.Store(m.address, m.Whole)
+				}
 			}
 			_ = w.fetcher.RequireTakedowns(ctx, newest) // the next round tries again
 			w.asked.Store(true)

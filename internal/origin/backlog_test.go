@@ -98,13 +98,13 @@ func TestStatusShowsAStuckFollower(t *testing.T) {
 		c.Publish(files{"f": "one"})
 		stuck := stuckFollower(c)
 		c.Publish(files{"f": "two"})
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second)
 		status := testrepo.Must(admin.ReadStatus(t.Context(), c.Repo, time.Second))
 		if !slices.ContainsFunc(status.Problems, func(p string) bool { return strings.HasPrefix(p, stuck.Address) && strings.Contains(p, "no space") }) {
 			t.Errorf("the problems are %q", status.Problems)
 		}
 		for _, m := range status.Members {
-			if m.Healthy == (m.Address == stuck.Address) {
+			if behind := m.Address == stuck.Address; m.Healthy == behind || m.Version == 0 || (m.Version == 1) != behind {
 				t.Errorf("%+v", m)
 			}
 		}

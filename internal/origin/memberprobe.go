@@ -19,6 +19,7 @@ const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedo
 type memberProgress struct {
 	Erased uint64 `json:"erased"`           // see [bulletin.State]
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
+	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
 }
 
 // A memberProbe makes and answers the progressCall.
@@ -30,7 +31,7 @@ type memberProbe struct {
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
 	posted := p.board.State()
-	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial}, nil
+	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole}, nil
 }
 
 // memberAnswer is the outcome of a progressCall.

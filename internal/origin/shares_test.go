@@ -1,3 +1,7 @@
+//go:build !race
+
+// These make tens of thousands of calls, which take the race detector minutes.
+
 package origin_test
 
 import (

@@ -79,6 +79,9 @@ func (n *node) Status() wire.Status {
 			member.State = "catching up"
 		}
 		member.Healthy = member.State == ""
+		if version, known := n.orders.versions.Load(address); known {
+			member.Version = version.(uint64)
+		}
 		status.Members = append(status.Members, member)
 	}
 	return status

@@ -152,7 +152,9 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 	p.Request.Seen = seen.Note
 	for range maxAttempts {
 		err = p.attempt(ctx, read, box)
-		if !errors.Is(err, control.ErrIncomplete) {
+		// A request that others' decisions overtook while it was uploaded has not landed, and needs a new id.
+		overtaken := errors.Is(err, control.ErrForgotten) && p.Request.Name == ""
+		if !overtaken && !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ State: fixed
 **Cause** The command printed only the leader's problems. A member was healthy if it was proven. No node reported its disk's health.
 
 **Fix** `status` prints every node's problems. A member that can't fetch the leader's objects is `catching up`. A hung, failing or slow store is one of its
-node's problems.
+node's problems. Each member's `version`, which was documented and never filled, now is.
 
 **Test** `TestStatusShowsAStuckFollower` and `TestAnIdleLeaderWhoseDiskFailsGivesWayAndSaysSo`, seen to fail without the fix. The stand-in node of
 `TestStatusNamesAFollowerWhoseLinkIsFull` now lists its problem, as a real one does.
