@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testfs"
 )
 
@@ -42,4 +44,26 @@ func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {
 	if after := s.Stats().DiskBytes; peak > limit || after > before-500_000 {
 		t.Fatalf("clean-up took the store from %d bytes to %d, by way of %d on the disk", before, after, peak)
 	}
+}
+
+// On such a file system every write needs a free block, and another program takes each that is freed.
+func TestAVersionExpiresOnAFullDiskThatCopiesOnWrite(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	s := open(t, roomy(fs))
+	defer kill(s)
+	publish(t, s, 1, release(t, 1))
+	publish(t, s, 2, release(t, 9))
+	fs.onWrites(func(op, _ string) error {
+		if op == "write" {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	err := s.Expire(1)
+	if err != nil {
+		wantErr(t, err, ErrFull)
+	}
+	wantReadable(t, s, release(t, 9))
+	testbug.Known(t, "114-full-disks", err)
 }

@@ -13,7 +13,8 @@ gave up.
 record an expiry or free a pack takes a block, the only blocks to be had are those given back to the file system, and any program may take them first. The
 manual says to give a store its own volume there.
 
-**Test** `TestCleanUpStaysWithinTheDiskLimit`, seen to fail without the fix. The Btrfs half has no test, since it needs a mounted volume.
+**Test** `TestCleanUpStaysWithinTheDiskLimit`, seen to fail without the fix. `TestAVersionExpiresOnAFullDiskThatCopiesOnWrite` simulates the Btrfs half,
+and is expected to fail.
 
 **Cost** A store at its limit writes its reserve again after a compaction.
 
