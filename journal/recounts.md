@@ -13,6 +13,7 @@ above them sealed. Bugs 1, 2, 35 and 36 follow.
 | **Recount everything** | One mechanism, already safe against crashes | Writers wait |
 
 One flag, `miscounted`, now calls for it, and nothing is freed while that is set. With 2 million small files on four cores it took 12 s, and 23 s in a run when the machine's load average was 60 on 32 cores.
+On three real origin nodes and a mirror with that many files, `takedown` took 18 s until all had complied. One publish waited 15.7 s, none failed, and the leader stayed.
 A disk that must seek for each of about 200,000 nodes will take far longer; that wasn't measured. Afterwards every open lease protects all the garbage that was there, until it ends.
 
 ## What came with it
