@@ -121,9 +121,12 @@ func (p Place) choosePrefix(o Options) (string, error) {
 	uses := p.uses
 	if len(uses) == 0 {
 		uses = map[string]string{}
-		if err := addLabels(uses, o, p.Tree); err != nil || len(uses) == 0 {
+		if err := addLabels(uses, o, p.Tree); err != nil {
 			return "", err
 		}
+	}
+	if len(uses) == 0 {
+		return "", refuseIfMoved(o, p.Tree)
 	}
 	all := slices.Sorted(maps.Keys(uses))
 	if len(all) == 1 {

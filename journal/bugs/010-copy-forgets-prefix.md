@@ -9,7 +9,8 @@ checkout of a wiped copy.
 
 **Cause** The prefix was worked out from whichever records the directory had, with a preference for the root.
 
-**Fix** A name keeps its prefixes, and where it led under each. A label with no record counts too. The root is a prefix like any other. See [records](../records.md).
+**Fix** A name keeps its prefixes, and where it led under each. A label with no record counts too. The root is a prefix like any other.
+A new tree that has the files of a vanished working copy is asked for its prefix. See [records](../records.md).
 
 **Test** `links.txt` and `TestAWipedCopyKeepsItsPrefixThroughAnInterruptedCheckout`. Both were seen to fail without the fix, the script at an earlier step. The cases
 prefix-falls-back-to-root, promote-snapshot-between-links and wiped-copy-forgets-prefix pass.
