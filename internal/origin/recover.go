@@ -125,7 +125,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	done.Head = replay.state.Head().Version
 	done.Suspended = replay.state.SuspendedGrants()
 	// The orders erase files, so they wait until nothing can be refused any more.
-	if err := errors.Join(board.AdoptTakedowns(replay.state.Takedowns()), kept.pinHoled()); err != nil {
+	if err := errors.Join(board.AdoptTakedowns(replay.state.TakedownsNote()), kept.pinHoled()); err != nil {
 		return done, fmt.Errorf("%w; mend that and run the recovery again", err)
 	}
 	return done, nil
@@ -183,16 +183,11 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 			doubtful = append(doubtful, note)
 		}
 	}
-	merged := log.MergeOrders(trusted, doubtful)
-	orders, err := r.chooseOrders(merged)
+	orders, err := r.chooseOrders(log.MergeOrders(trusted, doubtful))
 	if err != nil {
 		return nil, err
 	}
 	done.Orders = orders[len(log.Takedowns().Orders):]
-	if len(orders) == 0 && len(merged) > 0 {
-		// Servers forget an order only for a later note, and a note is signed only if it has one.
-		orders = []trust.Order{{ID: 1, File: merged[0].File, Reason: "dropped by recover", Lifted: true}}
-	}
 
 	var earlier []trust.SignedRoot
 	for _, root := range log.Kept(done.Plan) {

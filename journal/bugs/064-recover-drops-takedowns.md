@@ -14,8 +14,7 @@ copy in `admin.key.takedowns`, which `recover` reads. If only a key that may be 
 **Test** `TestATakedownOutlastsARecoveryUnlessItIsDropped`, `TestATakedownThatNoServerHasOutlastsARecovery`. Seen to fail with the fix taken out. The cases
 recover-misses-takedown-on-distant-mirror and up-to-forgets-takedown pass.
 
-**Cost** A file beside `admin.key`. An order that is in no log, on no server that is heard, and in no copy at hand is still unknown to `recover`. Dropping the
-only orders leaves one lifted order in the list, since only a later note makes mirrors forget.
+**Cost** A file beside `admin.key`. An order that is in no log, on no server that is heard, and in no copy at hand is still unknown to `recover`.
 
 **What failed, and wrong guesses** Keeping every order by default erases sound files on a thief's word (bug 21). A real order and a thief's have the same
 signature, so there is no safe default.
