@@ -1,6 +1,6 @@
 # 58. A conflict on very long paths says "try again"
 
-State: fixed (the other cases of 58 have their own entry)
+State: fixed (the other cases of 58 have their own entries)
 
 **Found by** a model's independent test of 0.4.0.
 
