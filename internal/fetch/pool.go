@@ -51,6 +51,7 @@ type PoolOptions struct {
 // Pool fetches objects from a set of sources. It is safe for concurrent use, and
 // runs nothing while no call is under way.
 type Pool struct {
+	id       uint64 // lets the origin count the mirrors that are starved
 	log      *slog.Logger
 	received atomic.Uint64 // by all requests, verified or not
 
@@ -66,6 +67,7 @@ type Pool struct {
 // NewPool returns a pool with no sources.
 func NewPool(o PoolOptions) *Pool {
 	return &Pool{
+		id:  rand.Uint64() | 1,
 		log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		scheduler: schedule.New(schedule.Options{
 			IdleTimeout: cmp.Or(o.IdleTimeout, defaultIdleTimeout),

@@ -48,6 +48,9 @@ func (r *request) replied(after time.Duration) {
 }
 
 func (r *request) send(ctx context.Context) error {
+	if r.Refusable {
+		ctx = wire.Refusable(ctx, r.pool.id, r.InShare)
+	}
 	if r.To == 0 {
 		return r.askForObjects(ctx)
 	}
@@ -164,6 +167,8 @@ func (r *request) outcome(ctx context.Context, err error) schedule.Outcome {
 		return schedule.Lied
 	case ctx.Err() != nil, errors.Is(err, errCaller):
 		return schedule.Cancelled
+	case errors.Is(err, wire.ErrRationed) && r.Refusable:
+		return schedule.Rationed
 	case errors.Is(err, wire.ErrBusy):
 		return schedule.Busy
 	case errors.Is(err, fail.ErrNotFound) && r.To > 0:

@@ -111,6 +111,7 @@ type host struct {
 	held           []bool // by index in Fleet.objects
 	followers      []*mirror
 	sent, received int
+	ration         fleet.Ration // of an origin node
 }
 
 // Fleet is a running simulation.

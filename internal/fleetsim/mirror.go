@@ -31,6 +31,7 @@ type mirror struct {
 	*Fleet
 	host
 	name      string
+	number    uint64 // from 1
 	scheduler *schedule.Scheduler
 
 	advised    bool
@@ -55,9 +56,10 @@ type mirror struct {
 
 func (f *Fleet) newMirror(name string, spec Spec) *mirror {
 	return &mirror{
-		Fleet: f,
-		host:  host{Spec: spec, url: "http://" + name, up: &link{rate: float64(spec.Link) / 2}, down: &link{rate: float64(spec.Link)}},
-		name:  name,
+		Fleet:  f,
+		host:   host{Spec: spec, url: "http://" + name, up: &link{rate: float64(spec.Link) / 2}, down: &link{rate: float64(spec.Link)}},
+		name:   name,
+		number: uint64(len(f.mirrors) + 1),
 		scheduler: schedule.New(schedule.Options{
 			IdleTimeout: idleTimeout,
 			Random:      rand.New(rand.NewPCG(f.random.Uint64(), 0)),

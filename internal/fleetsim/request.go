@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
 )
@@ -56,6 +57,11 @@ func (r *request) answer(source *host) {
 		m.after(m.delay(source, &m.host), func() { r.end(schedule.Failed) })
 		return
 	}
+	if source.Region == atOrigin && !r.admitted(source) {
+		source.sent += headerSize
+		m.after(m.delay(source, &m.host), func() { r.end(schedule.Rationed) })
+		return
+	}
 	length := headerSize
 	add := func(p piece) {
 		length += p.size
@@ -85,6 +91,20 @@ func (r *request) answer(source *host) {
 		}
 	})
 	r.connection.write(length, r.arrived)
+}
+
+// admitted asks an origin node's ration.
+func (r *request) admitted(node *host) bool {
+	claim := fleet.Claim{Mirror: r.mirror.number, Share: r.InShare, Alone: !r.Refusable}
+	var ids []object.ID
+	for _, want := range r.Wants {
+		ids = append(ids, want.ID)
+	}
+	part := 1.0
+	if r.To > 0 {
+		part = float64(r.To-r.From) / float64(r.Wants[0].Parts)
+	}
+	return node.ration.Admit(claim, ids, part, originNodes, r.mirror.now())
 }
 
 func (r *request) arrived(bytes int) {
@@ -135,7 +155,7 @@ func (r *request) end(outcome schedule.Outcome) {
 	r.ending = true
 	m := r.mirror
 	source := r.connection.from
-	if outcome == schedule.Answered {
+	if outcome == schedule.Answered || outcome == schedule.Rationed {
 		m.idle[source] = append(m.idle[source], r.connection)
 	} else {
 		r.connection.closed = true

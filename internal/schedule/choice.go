@@ -35,6 +35,8 @@ type choice struct {
 	free        sourceSet // those with room for another request
 	accepting   sourceSet // those that would take one beyond their limit
 	probeable   sourceSet
+	failing     sourceSet // those that haven't answered well since an outage
+	rationing   sourceSet // last resorts that have lately refused a copy
 
 	// The ordinary sources that should hold all of the job that was last looked at.
 	job      *Job
@@ -77,6 +79,12 @@ func (c *choice) add(source *Source) {
 	if source.BackedOff(c.now) {
 		c.backedOff |= source.bit
 	}
+	if source.failures > 0 {
+		c.failing |= source.bit
+	}
+	if c.now.Before(source.rationedUntil) {
+		c.rationing |= source.bit
+	}
 	if !c.now.Before(source.pausedUntil) {
 		c.free |= source.bit
 		c.accepting |= source.bit
@@ -102,7 +110,13 @@ func (c *choice) noteLoad(source *Source) {
 
 // hoping reports whether a job's objects may yet be offered by a peer.
 func (c *choice) hoping(job *Job) bool {
-	return job.Version > 0 && c.ordinary != 0 && !c.supply.starved()
+	awaitingTurn := c.rationing != 0 && c.canWait(job)
+	return job.Version > 0 && c.ordinary != 0 && (!c.supply.starved() || awaitingTurn)
+}
+
+// canWait reports whether the peers should bring a job's objects in the end, however slowly.
+func (c *choice) canWait(job *Job) bool {
+	return job.Version > 0 && c.ordinary&^(c.failing|job.abandoned) != 0 && !c.supply.deserted()
 }
 
 // completeFor returns the ordinary sources that should hold every object of a job.
@@ -123,6 +137,9 @@ func (c *choice) completeFor(job *Job) sourceSet {
 // holders returns the best kind of source that can be asked for an object.
 func (c *choice) holders(w *Want) sourceSet {
 	usable := ^(w.refused | w.job.abandoned)
+	if c.rationing != 0 && c.canWait(w.job) {
+		usable &^= c.rationing
+	}
 	holders := (w.offered | c.completeFor(w.job)) & usable
 	// Outside the share a ready peer comes first, or a near origin would take all the
 	// work, and the peers could never show that they have recovered.

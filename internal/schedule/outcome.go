@@ -22,6 +22,8 @@ const (
 	Cancelled
 	// Busy is a server's 429 or 503.
 	Busy
+	// Rationed says that the origin has sent enough copies of what a refusable request asks for.
+	Rationed
 	// NoParts says that the server doesn't give parts of objects.
 	NoParts
 	// Failed requests met an error.
@@ -62,6 +64,8 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		source.sawSlowness(2*s.slownessOf(r, now), now)
 	case outcome == NoParts:
 		source.AvoidParts(now)
+	case outcome == Rationed:
+		source.rationedUntil = now.Add(scale(rationPause, 1+s.random.Float64()))
 	case outcome == Busy && source.busy(now):
 	case outcome == Lied:
 		source.Lied(now)

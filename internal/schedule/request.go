@@ -28,6 +28,10 @@ type Request struct {
 	From, To int
 	// Idle says that the request was cancelled for sending nothing.
 	Idle bool
+	// Refusable says that the source is the origin, and that the peers would do in the end.
+	Refusable bool
+	// InShare says that the source is the origin, and that the objects are in the share.
+	InShare bool
 
 	number int  // among its job's, from 1
 	bytes  int  // plain bytes asked for
@@ -159,6 +163,7 @@ func (s *Scheduler) GotPart(r *Request, i int) (fresh, complete bool) {
 		return false, false
 	}
 	want.got |= 1 << i
+	s.supply.gained(r.Source)
 	return true, want.got == want.all()
 }
 
@@ -180,6 +185,7 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 	}
 	s.finish(w)
 	r.Job.missing--
+	s.supply.gained(r.Source)
 	if r.Source.Role == LastResort && !s.supply.share.covers(w.place) {
 		r.Job.rescued = true
 	}

@@ -15,6 +15,7 @@
 //  5. What is late is asked for again, and the loser is cancelled (late.go).
 //  6. The origin holds everything and would win every race. So it is asked only
 //     for this mirror's share, which widens while the others starve it (supply.go).
+//     The origin may refuse if many are starved, unless the peers are gone.
 //
 // journal/mesh.md has what each rule gains.
 package schedule
@@ -188,12 +189,16 @@ func (s *Scheduler) full() bool {
 func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, probe bool) *Request {
 	first := wants[0]
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
+	r.Refusable = source.Role == LastResort && choice.canWait(first.job)
+	r.InShare = source.Role == LastResort && s.supply.share.covers(first.place)
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
-	if source.Role == LastResort && s.supply.share.covers(first.place) {
+	if r.InShare {
 		size = min(size, s.shareRequestSize(source, choice))
 	}
 
-	tooLarge := first.size > size
+	// A rationed copy must reach one receiver whole, since nobody can pass parts on.
+	scarce := r.Refusable && choice.now.Before(source.rationedUntil.Add(maxBackoff))
+	tooLarge := first.size > size && !scarce
 	if (tooLarge || first.begun()) && first.divisible() && !source.wholeOnly(choice.now) {
 		// The parts that remain are spread evenly, which leaves no runt.
 		unasked := first.unasked()
@@ -212,6 +217,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 		if r.bytes+want.size > size {
 			break
 		}
+		r.InShare = r.InShare && s.supply.share.covers(want.place)
 		r.Wants = append(r.Wants, want)
 		r.bytes += want.size
 	}

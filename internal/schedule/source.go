@@ -104,6 +104,7 @@ type Source struct {
 	cappedUntil time.Time
 
 	pausedUntil    time.Time // it is busy, and is not asked at all
+	rationedUntil  time.Time // it is asked only for what it may not refuse
 	stalledUntil   time.Time // it is asked only for what no other source holds
 	backoffUntil   time.Time // it is asked only after even the last resorts
 	bannedUntil    time.Time // its backoff is for lying, and nothing ends it early

@@ -20,6 +20,13 @@ const (
 	// A burst makes up for no more than mostFood of waiting. Otherwise starved mirrors
 	// that trade a few objects would each take that for a supply, and start waiting again.
 	mostFood = 600 * time.Millisecond
+
+	// An origin node that has refused a starved receiver is left alone for between
+	// one and two times rationPause.
+	rationPause = time.Second
+	// A receiver whose peers have given nothing for between one and three times
+	// desertedAfter may not be refused. The first to get there feed the others.
+	desertedAfter = 20 * time.Second
 )
 
 // Arc is a stretch of the ring [0, 1), on which every object has a place by its
@@ -37,6 +44,7 @@ func (a Arc) covers(place float64) bool {
 // Everything else should come from other mirrors. If it doesn't, the receiver helps
 // itself to more and more of the ring. Each does so from a different place and
 // passes on what it gets, so a hole is filled before many have asked for all of it.
+// If many ask all the same, the origin refuses those that still have peers.
 type supply struct {
 	share     Arc
 	widenFrom float64 // a random place on the ring
@@ -46,6 +54,8 @@ type supply struct {
 	hunger    time.Duration
 	food      time.Duration // the waiting that bytes have yet to make up for
 	updatedAt time.Time
+	// unfed is the time spent waiting since an ordinary source last gave anything.
+	unfed time.Duration
 }
 
 // SetShare sets the objects for which the origin is as good a source as a peer.
@@ -66,6 +76,7 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	eaten := min(s.food, 2*min(elapsed, mostFood))
 	s.food -= eaten
 	if waiting {
+		s.unfed += elapsed
 		s.hunger = min(max(s.hunger+elapsed-eaten, 0), s.patience()+widening)
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
@@ -77,6 +88,16 @@ func (s *supply) fed(bytes int, rate float64) {
 	fedRate := min(max(rate/16, leastFedRate), mostFedRate)
 	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
 }
+
+// gained notes an object or a part that was missing. A refusal's bytes show only that a source is alive.
+func (s *supply) gained(from *Source) {
+	if from.Role != LastResort {
+		s.unfed = 0
+	}
+}
+
+// deserted reports whether the ordinary sources have given nothing for too long to be merely slow.
+func (s *supply) deserted() bool { return s.unfed >= scale(desertedAfter, 1+2*s.widenFrom) }
 
 // satisfied follows a job that needed no help, while the oldest other has waited
 // that long. Small jobs over a long link bring few bytes, yet starve nobody.

@@ -36,9 +36,13 @@ func (s *Server) parts(w *reply, r *http.Request, hex string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	span, err := wire.ParseSpan(r.URL.Query())
+	query := r.URL.Query()
+	span, err := wire.ParseSpan(query)
 	if err != nil {
 		return badRequest(err)
+	}
+	if s.rationed(query, []object.ID{id}, float64(span.To-span.From)/float64(span.Of)) {
+		return refuseParts(w, query)
 	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {

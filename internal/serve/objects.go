@@ -55,6 +55,9 @@ func (s *Server) objects(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
+	if s.rationed(r.URL.Query(), ids, 1) {
+		return refuseCopy(w)
+	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}

@@ -96,6 +96,7 @@ type Server struct {
 	uplink  *uplink
 	metrics *metrics
 	fleet   fleetCache
+	ration  fleet.Ration
 	visits  *lru.Cache[object.ID, visit]
 	bans    atomic.Pointer[bans]
 	// public is set on a server for other origin nodes, and shares its link.

@@ -124,7 +124,7 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 // it, and gives up on the rest when none has come for that long.
 func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	for batch := range slices.Chunk(ids, MaxBatch) {
-		req := request{path: PathObjects, query: c.relayQuery(), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true, once: true}
+		req := request{path: PathObjects, query: c.relayQuery(ctx), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true, once: true}
 		if wait > 0 {
 			req.query.Set("wait", wait.String())
 		}

@@ -79,7 +79,7 @@ func (c *Client) Offers(ctx context.Context, each func(Offer)) error {
 // Parts calls each for every part in the span, in order, or once with the codec
 // object.Missing. A server of release 0.3.0 or earlier gives fail.ErrNotFound.
 func (c *Client) Parts(ctx context.Context, id object.ID, span object.Span, each func(object.Part) error) error {
-	query := c.relayQuery()
+	query := c.relayQuery(ctx)
 	query.Set("from", strconv.Itoa(span.From))
 	query.Set("to", strconv.Itoa(span.To))
 	query.Set("of", strconv.Itoa(span.Of))
@@ -113,13 +113,6 @@ func ParseSpan(q url.Values) (object.Span, error) {
 // QueryRelay marks a request for objects as a mirror's, which goes ahead of readers'.
 const QueryRelay = "relay"
 
-func (c *Client) relayQuery() url.Values {
-	if c.mirror {
-		return url.Values{QueryRelay: {""}}
-	}
-	return url.Values{}
-}
-
 // NewMirrorClient is [NewClient] for a mirror's own fetching.
 func NewMirrorClient(baseURL string, hc *http.Client) *Client {
 	c := NewClient(baseURL, hc)
@@ -130,7 +123,7 @@ func NewMirrorClient(baseURL string, hc *http.Client) *Client {
 // Ping makes the smallest request that there is, which opens a connection or
 // keeps one open.
 func (c *Client) Ping(ctx context.Context) error {
-	return c.do(ctx, request{path: PathObjects, query: c.relayQuery(), body: make([]byte, IDSize), versioned: true, once: true}, func(body io.Reader) error {
+	return c.do(ctx, request{path: PathObjects, query: c.relayQuery(ctx), body: make([]byte, IDSize), versioned: true, once: true}, func(body io.Reader) error {
 		_, err := io.CopyN(io.Discard, body, int64(object.MaxHeaderSize))
 		if errors.Is(err, io.EOF) {
 			return nil

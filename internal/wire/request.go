@@ -166,6 +166,9 @@ func refusal(resp *http.Response) error {
 	case http.StatusNotFound:
 		return fail.As(fail.ErrNotFound, "not found")
 	}
+	if resp.Header.Get(HeaderRationed) != "" {
+		return ErrRationed
+	}
 	status := fmt.Sprintf("%d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
 	if !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
 		text = []byte(resp.Header.Get(HeaderReason))

@@ -1,0 +1,134 @@
+package fleet
+
+import (
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// rationCopies is how many copies of an object the origin's nodes send between them
+	// to a starved fleet. They send one more each rationEvery.
+	rationCopies = 5
+	rationEvery  = 2 * time.Minute
+	// A fleet is starved if more than fewStarved mirrors have been within starvedFor.
+	// Fewer can't take many copies, and wait only for othersAskWithin, which shows that they are few.
+	fewStarved      = 8
+	starvedFor      = 20 * time.Second
+	othersAskWithin = time.Second
+	// rememberedObjects is the least number of objects whose copies are counted.
+	// Twice as many take about 10 MB.
+	rememberedObjects = 128 << 10
+)
+
+// Claim is what a mirror says of its need for some objects.
+type Claim struct {
+	// Mirror tells it from others. It is 0 if the mirror says nothing, as release 0.4.0 does.
+	Mirror uint64
+	// Share says that they are in its share. Otherwise its peers are slow to give them.
+	Share bool
+	// Alone says that no peer will give them.
+	Alone bool
+}
+
+// Ration bounds the copies that one origin node sends to mirrors.
+//
+// A mirror can't tell bad peers from a fleet that is slow all over, and turns to the
+// origin in both cases. The origin can: in the second, many ask. Shares are rationed too,
+// since in such a fleet they keep moving. The zero value is ready to use, and safe for
+// concurrent use.
+type Ration struct {
+	mu      sync.Mutex
+	began   time.Time
+	starved [fewStarved + 1]starvedMirror // the latest, in no order
+	// Each copy of an object is a debt of time. These give when it is paid, since began.
+	newer, older map[object.Hint]time.Duration
+}
+
+type starvedMirror struct {
+	mirror      uint64
+	first, last time.Time // that it asked
+}
+
+// Admit reports whether to send objects, and if so counts them. part is how much of each
+// is asked for, up to 1, and nodes is how many the origin has.
+func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.began.IsZero() {
+		r.began = now
+	}
+	clock := now.Sub(r.began)
+	perCopy := time.Duration(nodes) * rationEvery
+	var sent float64
+	for _, id := range ids {
+		sent += float64(r.debt(id.Hint(), clock)) / float64(perCopy)
+	}
+	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
+	ration := (rationCopies + nodes - 1) / nodes
+	seedsRation := max(ration, seedGroups) // every group of seeds may ask this node
+
+	switch {
+	case claim.Alone:
+	case claim.Mirror == 0: // it may be a seed
+		if !within(seedsRation) {
+			return false
+		}
+	case claim.Share && within(seedsRation):
+		if !within(ration) && r.fleetStarved(now) {
+			return false
+		}
+	default:
+		waited := r.noteStarved(claim.Mirror, now)
+		if !within(ration) && (waited < othersAskWithin || r.fleetStarved(now)) {
+			return false
+		}
+	}
+
+	for _, id := range ids {
+		// The cap keeps mirrors that aren't rationed from using up the others' future.
+		debt := r.debt(id.Hint(), clock) + time.Duration(part*float64(perCopy))
+		r.setPaid(id.Hint(), clock+min(debt, time.Duration(seedsRation)*perCopy))
+	}
+	return true
+}
+
+func (r *Ration) debt(hint object.Hint, clock time.Duration) time.Duration {
+	return max(r.newer[hint], r.older[hint], clock) - clock
+}
+
+func (r *Ration) setPaid(hint object.Hint, clock time.Duration) {
+	if r.newer == nil || len(r.newer) >= rememberedObjects {
+		r.older = r.newer
+		r.newer = map[object.Hint]time.Duration{}
+	}
+	r.newer[hint] = clock
+}
+
+// noteStarved returns how long a mirror has been asking. A new one takes the place of
+// the one that asked longest ago.
+func (r *Ration) noteStarved(mirror uint64, now time.Time) time.Duration {
+	oldest := &r.starved[0]
+	for i := range r.starved {
+		m := &r.starved[i]
+		if m.mirror == mirror && now.Sub(m.last) <= starvedFor {
+			m.last = now
+			return now.Sub(m.first)
+		}
+		if m.last.Before(oldest.last) {
+			oldest = m
+		}
+	}
+	*oldest = starvedMirror{mirror: mirror, first: now, last: now}
+	return 0
+}
+
+func (r *Ration) fleetStarved(now time.Time) bool {
+	for _, m := range r.starved {
+		if now.Sub(m.last) > starvedFor {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// copiesGiven has so many mirrors ask for one object each second, each until it is given it.
+func copiesGiven(r *Ration, mirrors int, claim func(number uint64) Claim, nodes int, from time.Time, length time.Duration) int {
+	given := map[int]bool{}
+	for now := from; now.Sub(from) < length; now = now.Add(time.Second) {
+		for i := range mirrors {
+			if !given[i] && r.Admit(claim(uint64(i+1)), []object.ID{{1}}, 1, nodes, now) {
+				given[i] = true
+			}
+		}
+	}
+	return len(given)
+}
+
+func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
+	starved := func(n uint64) Claim { return Claim{Mirror: n} }
+	seed := func(n uint64) Claim { return Claim{Mirror: n, Share: true} }
+	alone := func(uint64) Claim { return Claim{Alone: true} }
+	silent := func(uint64) Claim { return Claim{} }
+	for _, c := range []struct {
+		name           string
+		claim          func(uint64) Claim
+		mirrors, nodes int
+		length         time.Duration
+		want           int
+	}{
+		{"a starved fleet", starved, 600, 1, time.Minute, 5},
+		{"at one node of three", starved, 600, 3, 5 * time.Minute, 2},
+		{"it is never starved for good", starved, 600, 1, 5 * time.Minute, 7},
+		{"a few with bad peers", starved, 8, 3, 2 * time.Second, 8},
+		{"every group's seed at once", seed, 3, 5, time.Second, 3},
+		{"shares that keep moving", seed, 600, 1, time.Minute, 5},
+		{"mirrors with no peer", alone, 600, 3, time.Second, 600},
+		{"mirrors of 0.4.0", silent, 600, 3, 5 * time.Minute, 3},
+		{"nor are they starved for good", silent, 8, 1, 7 * time.Minute, 8},
+	} {
+		if got := copiesGiven(new(Ration), c.mirrors, c.claim, c.nodes, time.Unix(1e9, 0), c.length); got != c.want {
+			t.Errorf("%s: %d copies, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestALoneMirrorIsServedOnceAFloodIsOver(t *testing.T) {
+	var r Ration
+	start := time.Unix(1e9, 0)
+	copiesGiven(&r, 600, func(n uint64) Claim { return Claim{Mirror: n} }, 3, start, time.Minute)
+	lone := func(uint64) Claim { return Claim{Mirror: 1000} }
+	if copiesGiven(&r, 1, lone, 3, start.Add(time.Minute), starvedFor+time.Second) != 1 {
+		t.Error("it was refused")
+	}
+}
+
+func TestARationsMemoryIsBounded(t *testing.T) {
+	var r Ration
+	ids := make([]object.ID, 3*rememberedObjects)
+	for i := range ids {
+		binary.BigEndian.PutUint32(ids[i][:], uint32(i))
+	}
+	r.Admit(Claim{}, ids, 1, 1, time.Unix(1e9, 0))
+	if kept := len(r.newer) + len(r.older); kept > 2*rememberedObjects {
+		t.Errorf("it remembers %d objects", kept)
+	}
+}

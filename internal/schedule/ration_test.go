@@ -1,0 +1,74 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// refusing lets time pass while the origin refuses all that it may, and peers lack everything.
+// It stops at the first request that the origin may not refuse.
+func (b *bench) refusing(d time.Duration) (refused int, insisted bool) {
+	for end := b.now.Add(d); b.now.Before(end); {
+		plan := b.pass(tick)
+		b.expect(len(plan.Failed) == 0, "the job failed")
+		for _, r := range plan.Start {
+			switch {
+			case r.Source.Role == Peer:
+				b.bring(r, 100)
+				b.lack(r)
+			case !r.Refusable:
+				return refused, true
+			default:
+				b.end(Rationed, r)
+				refused++
+			}
+		}
+	}
+	return refused, false
+}
+
+func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
+	b, _, origin := mirror(t)
+	b.await(1, 100)
+	refused, insisted := b.refusing(desertedAfter - time.Second)
+	b.expect(refused >= 7 && refused <= 18 && !insisted, "it asked %d times; insisted: %v", refused, insisted)
+	b.expect(origin.Failures() == 0 && !origin.Cramped(b.now), "the origin was blamed")
+}
+
+func TestAMirrorWhosePeersOnlySayNoInsists(t *testing.T) {
+	b, peer, _ := mirror(t)
+	peer.nextProbe = b.now
+	b.await(1, 100)
+	_, insisted := b.refusing(3*desertedAfter + time.Second)
+	b.expect(insisted, "it is still waiting")
+}
+
+func TestAMirrorWhosePeersAreSlowNeverInsists(t *testing.T) {
+	b, peer, _ := mirror(t)
+	b.await(1, 100)
+	for range 20 {
+		_, insisted := b.refusing(10 * time.Second)
+		b.expect(!insisted, "it insisted")
+		b.Offer(peer, 0, hints(b.await(1, 100)))
+		started := b.next()
+		b.answer(to(peer, started)...)
+		b.end(Rationed, slices.DeleteFunc(started, func(r *Request) bool { return r.Source == peer })...)
+	}
+}
+
+func TestAMirrorWithNoWorkingPeerInsistsAtOnce(t *testing.T) {
+	b, peer, _ := mirror(t)
+	peer.Failed(b.now)
+	b.await(1, 100)
+	refused, insisted := b.refusing(patience + widening + tick)
+	b.expect(refused == 0 && insisted, "it was refused %d times; insisted: %v", refused, insisted)
+}
+
+func TestARationedObjectIsAskedForWhole(t *testing.T) {
+	b, _, _ := mirror(t)
+	b.await(1, 1<<20)
+	b.refusing(patience + widening + tick)
+	asked := b.pass(2 * rationPause).Start
+	b.expect(len(asked) > 0 && asked[0].To == 0, "it asked for parts, or for nothing")
+}
