@@ -63,7 +63,8 @@ func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 	s, id := originOf(t, true)
 	statuses := map[int]int{}
 	for range 40 {
-		response := must(plainClient.Get(fmt.Sprintf("%s/parts/%s?from=0&to=1&of=2&relay=", s.url, id)))
+		response, err := plainClient.Get(fmt.Sprintf("%s/parts/%s?from=0&to=1&of=2&relay=", s.url, id))
+		check(err)
 		check(response.Body.Close())
 		statuses[response.StatusCode]++
 	}
