@@ -19,6 +19,8 @@ committed on its word. A full disk must not fail the check: only the log can exp
 
 ## A planned reboot with one node dead
 
+Witnesses were [later deleted](old-evidence.md).
+
 The stopping node hands its mark to the peers. The obvious form, where it also keeps its own, is unsafe:
 
 1. A is down. B stops, C remembers B's disk, and the operator copies that disk, as the manual's backup does.

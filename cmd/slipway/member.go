@@ -44,13 +44,12 @@ func newMemberCommand() *cobra.Command {
 	vouch := &cobra.Command{
 		Use:   "vouch HOST:PORT",
 		Short: "Let a rebooted node count without a missing member",
-		Long: `After a power cut, a node can't tell its own disk from an old copy of it, so
+		Long: `After a reboot, a node can't tell its own disk from an old copy of it, so
 publishing may wait for a member that is down. "slipway status" says when.
 
 This gives your word that the node's disk has not been replaced, restored or
-rolled back since status last showed the node as leader or follower, and that
-the missing members are down, not just cut off. Then nothing is lost. If the
-disk is old after all, acknowledged publishes may be.`,
+rolled back since status last showed the node as leader or follower. Then
+nothing is lost. If the disk is old after all, acknowledged publishes may be.`,
 		Args: cobra.ExactArgs(1),
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			if err := a.Vouch(cmd.Context(), args[0]); err != nil {

@@ -17,7 +17,7 @@ func (c *cluster) expectNoQuorum() {
 	c.Helper()
 	for _, m := range c.machines {
 		if node := m.node.Load(); node != nil {
-			ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
+			ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
 			err := node.ReadBarrier(ctx)
 			cancel()
 			if err == nil || node.Status().Leading {

@@ -163,5 +163,5 @@ func waitingFor(status consensus.Status) string {
 	for _, m := range status.Vouchable {
 		commands = append(commands, `"slipway member vouch `+peer.ToPublic(m).Address+`"`)
 	}
-	return status.Waiting + "; if these nodes have their own disks, neither replaced nor restored, and no missing member is running, run " + strings.Join(commands, " and ")
+	return status.Waiting + "; if these nodes have their own disks, neither replaced nor restored, run " + strings.Join(commands, " and ")
 }

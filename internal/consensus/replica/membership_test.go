@@ -103,7 +103,11 @@ func TestTwoLearnersDoNotBothGetVotesBehindAVotersBack(t *testing.T) {
 					violated("there are %d voters", got)
 				}
 				w.commit(second)
-				if laggardKnows == 1 {
+				if laggardKnows == 0 {
+					w.isolate(laggard)
+					w.wait(2 * second)
+					w.expectWaiting(leader, "gets its vote when "+describe(laggard.Member))
+				} else {
 					w.intercept = nil
 					w.isolate(n...)
 					n[0].restoreLastBackup()

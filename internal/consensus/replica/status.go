@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -109,6 +110,20 @@ func (r *Replica) waiting(s Status) string {
 		return "fetching the objects of the retained versions"
 	case !s.Proven:
 		return "catching up with the log, to be proven"
+	}
+	return r.heldPromotion(s.Members)
+}
+
+// heldPromotion says which missing voter keeps a guarded learner from its vote, if any does.
+func (r *Replica) heldPromotion(members []MemberStatus) string {
+	missing := slices.IndexFunc(members, func(m MemberStatus) bool { return m.Voter && !m.Reachable })
+	if r.leaderState == nil || missing < 0 || r.everyVoterHasMembership() {
+		return ""
+	}
+	for i, s := range r.members() {
+		if s.Guarded && members[i].Proven {
+			return fmt.Sprintf("%s gets its vote when %s is back or has been removed", describe(members[i].Member), describe(members[missing].Member))
+		}
 	}
 	return ""
 }

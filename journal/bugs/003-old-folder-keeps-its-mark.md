@@ -1,0 +1,24 @@
+# 3. An old data folder keeps a mark of its own
+
+State: fixed, but for two histories that no node can tell from a restart (below)
+
+**Found by** a model's independent test of 0.4.0.
+
+**How it showed** A node was moved to another folder or machine, acknowledged a publish, and was later started on the folder that it had left. It was proven at once, elected a laggard, and the number was used again.
+
+**Cause** A mark was named after its folder, and said nothing of other machines.
+
+**Fix** A node has one mark on a machine, and locks it. For other machines, boots that are linked by a mark share a lineage, and nobody counts a lineage that
+its log has left behind (`replica/lineage.go`). The last mark of 0.3.0 or 0.4.0 is carried over, unless another folder's is newer.
+
+What remains needs a machine that was left and never rebooted. If the node was vouched for on the next machine, or two nodes of five return to
+such machines at once, the nodes that are up hold no trace of it. A node that returns also answers reads from its old disk until it hears a leader. See [the design entry](../old-evidence.md).
+
+**Test** `TestTheFolderThatANodeLeftIsAnOldDisk`, `TestASoleVoterWontLeadFromABackupAtAnotherPath`, `TestANodeRunsOnceOnAMachine` and
+`TestAMarkProvesNothingOnceTheNodeHasRunElsewhere` fail on 0.4.0. Also `TestRandomHistoriesWithASpareMachine` and `TestMarksOfEarlierReleasesAreCarriedOver`.
+The cases old-folder-keeps-its-mark and one-node-backup-at-another-path pass, and so does a spare machine on the real programs. A real cluster of
+0.4.0, and one of 0.3.0, was upgraded at a bare majority with no vouch.
+
+**Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry for each node at the upgrade, and one after a vouch. Nodes on 0.4.0 don't check lineages.
+
+**For the changelog** An origin node that was started on a folder or machine that it had left could lose acknowledged publishes. If you ever did that, compare `/roots/N` on all nodes and a mirror. Marks are carried over by the upgrade.

@@ -1,0 +1,17 @@
+# 26. A mark that was restored with its log proves an old disk
+
+State: partly fixed (not for restored memory, nor for a mark on a disk that the file system itself rolls back)
+
+**Found by** the project's own journal, and reproduced by a model on 0.4.0.
+
+**How it showed** A node's data and mark folders were copied, and both put back. It was proven, and a publish was lost.
+
+**Cause** A mark was a plain file.
+
+**Fix** Each write of the mark makes an empty file, records that file's change time, and removes the one before. No copy keeps a change time. For the remainder see [the design entry](../old-evidence.md).
+
+**Test** `TestACopyOfAMarkProvesNothing`. The case mark-restored-with-log fails on 0.4.0, and passes.
+
+**Cost** About a dozen more system calls for each write of the mark, in memory-backed storage. `chown -R` or `chmod -R` on a stopped node's marks counts as a reboot.
+
+**For the changelog** A mark that is copied back along with an old data folder no longer passes for current.
