@@ -17,6 +17,15 @@ func (c *cluster) awaitFork(m *machine, subject string) {
 	c.await("the fork to be found", func() bool { return strings.HasPrefix(m.status().Waiting, subject+" has another history") })
 }
 
+// addVoter starts a new member, and waits until the founder has seen it get its vote.
+func (c *cluster) addVoter(founder *machine) {
+	m := c.addMachine()
+	c.start(m)
+	_, err := c.onLeader(func(n *Node) error { return n.AddMember(c.Context(), m.Member) })
+	c.must(err)
+	c.await("its vote", func() bool { s := founder.status().Members[m.ID-1]; return s.Voter && s.Proven })
+}
+
 func (m *machine) name() string { return fmt.Sprintf("node %d at %s", m.ID, m.Addr) }
 
 // A founder gets an empty disk and its first config while the others are down.
@@ -34,11 +43,7 @@ func TestAFounderWithAHistoryOfItsOwnIsFoundOut(t *testing.T) {
 			onCluster(t, 1, func(t *testing.T, c *cluster) {
 				founder, _ := c.commit("a")
 				for range 2 {
-					m := c.addMachine()
-					c.start(m)
-					_, err := c.onLeader(func(n *Node) error { return n.AddMember(t.Context(), m.Member) })
-					c.must(err)
-					c.await("its vote", func() bool { s := founder.status().Members[m.ID-1]; return s.Voter && s.Proven })
+					c.addVoter(founder)
 				}
 				c.commit("b")
 				c.expect("a", "b")

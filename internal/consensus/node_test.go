@@ -209,11 +209,7 @@ func TestGrowAndReplaceTheFounder(t *testing.T) {
 	onCluster(t, 1, func(t *testing.T, c *cluster) {
 		founder, _ := c.commit("a")
 		for range 2 {
-			m := c.addMachine()
-			c.start(m)
-			_, err := c.onLeader(func(n *Node) error { return n.AddMember(t.Context(), m.Member) })
-			c.must(err)
-			c.await("its vote", func() bool { s := founder.status().Members[m.ID-1]; return s.Voter && s.Proven })
+			c.addVoter(founder)
 		}
 		_, err := c.onLeader(func(n *Node) error { return n.RemoveMember(t.Context(), founder.ID) })
 		c.must(err)

@@ -1,6 +1,6 @@
 # 3. An old data folder keeps a mark of its own
 
-State: fixed, but for two histories that no node can tell from a restart (below)
+State: partly fixed (two histories remain that no node can tell from a restart)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -18,6 +18,7 @@ such machines at once, the nodes that are up hold no trace of it. A node that re
 `TestAMarkProvesNothingOnceTheNodeHasRunElsewhere` fail on 0.4.0. Also `TestRandomHistoriesWithASpareMachine` and `TestMarksOfEarlierReleasesAreCarriedOver`.
 The cases old-folder-keeps-its-mark and one-node-backup-at-another-path pass, and so does a spare machine on the real programs. A real cluster of
 0.4.0, and one of 0.3.0, was upgraded at a bare majority with no vouch.
+`TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere` shows what remains, as an expected failure.
 
 **Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry for each node at the upgrade, and one after a vouch. Nodes on 0.4.0 don't check lineages.
 

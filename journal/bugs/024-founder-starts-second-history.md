@@ -13,6 +13,7 @@ never had a peer. When the founder does meet the others, it stops (23). What rem
 
 **Test** `TestASoleVoterOnABackupWaitsForASilentNewcomer` and `TestAPublisherThatKnowsOfPeersRefusesALoneFounder` fail on 0.4.0. The cases founder-ignores-silent-newcomer and
 founder-starts-second-history pass. `TestAMemberThatNeverStartedBlocksNobody` no longer runs on one node, where `TestAVouchEndsASoleVotersWaitForAMemberThatNeverStarted` takes its place.
+`TestAFounderThatHearsNobodyDoesNotFoundAgain` shows what remains, as an expected failure.
 
 **Cost** A one-node origin that reboots between `member add` and the new node's first start needs a vouch. A `repo.toml` can't list two addresses for an origin that has only ever had one node. The reply to `begin` has a new field, `alone`.
 

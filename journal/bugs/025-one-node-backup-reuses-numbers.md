@@ -12,6 +12,7 @@ State: partly fixed (not if it has rebooted and nobody who saw the lost versions
 halts it until `recover` (`origin/lostdata.go`). That halt is kept in the store, since a new command in the log would stop 0.4.0. For the remainder see [the design entry](../old-evidence.md).
 
 **Test** `TestASoleVoterOnABackupAsksItsMirrorsBeforeItSigns` and `TestAPublishersKeyListHaltsAnOriginThatLostTheRotation` fail on 0.4.0. The cases rebooted-backup-reuses-number and backup-before-rotation-never-halts pass.
+`TestASoleVoterDoesNotLeadFromABackupAfterAReboot` shows what remains, as an expected failure.
 
 **Cost** Each start of a one-node origin takes up to 3 s more if a mirror is silent. After a rotation each publish carries the key list.
 

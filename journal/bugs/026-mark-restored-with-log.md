@@ -11,6 +11,7 @@ State: partly fixed (not for restored memory, nor for a mark on a disk that the 
 **Fix** Each write of the mark makes an empty file, records that file's change time, and removes the one before. No copy keeps a change time. For the remainder see [the design entry](../old-evidence.md).
 
 **Test** `TestACopyOfAMarkProvesNothing`. The case mark-restored-with-log fails on 0.4.0, and passes.
+`TestAMarkInRestoredMemoryProvesNothing` shows what remains, as an expected failure.
 
 **Cost** About a dozen more system calls for each write of the mark, in memory-backed storage. `chown -R` or `chmod -R` on a stopped node's marks counts as a reboot.
 
