@@ -73,9 +73,9 @@ func TestAPublishOutlastsDamageToTheLeadersIndex(t *testing.T) {
 	})
 }
 
-// These disks wait under the store's locks, and so need real timers.
+// These disks wait under the store's locks, and so need real timers. As in
+// TestOnRealTimers, they run apart from the other tests.
 func TestALeaderWhoseDiskIsLateGivesWay(t *testing.T) {
-	t.Parallel()
 	for name, d := range map[string]struct {
 		ops    []errorfs.OpKind
 		suffix string
