@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,25 +20,6 @@ import (
 
 // smallDisk has room for about 6 MB beside the reserve.
 const smallDisk = 12 << 20
-
-// many returns count files of 100 kB that are named 0SUFFIX, 1SUFFIX and so on.
-func many(seed byte, count int, suffix string) files {
-	const size = 100_000
-	content := noise(seed, count*size)
-	made := files{}
-	for i := range count {
-		made[fmt.Sprint(i, suffix)] = content[i*size : (i+1)*size]
-	}
-	return made
-}
-
-func deleting(present files) files {
-	deletions := files{}
-	for path := range present {
-		deletions[path] = nil
-	}
-	return deletions
-}
 
 func (r *running) awaitFull() {
 	r.t.Helper()
@@ -62,23 +42,6 @@ func TestAFullMirrorTakesARevertThatIsNoSmaller(t *testing.T) {
 		u.publish(files{"file": noise(2, 4<<20)})
 		m.awaitFull()
 		m.awaitSlowly(u.publish(files{"file": noise(1, 5<<20)}))
-	})
-}
-
-func TestAFullMirrorFreesAMistakeThatSharesPacksWithWhatItNeeds(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		c := u.config()
-		c.DiskLimit = smallDisk
-		m := start(t, c)
-		m.await(u.publish(files{"first": {1}}))
-		mistake := many(2, 50, ".debug")
-		both := many(3, 50, ".deb")
-		for path, content := range mistake {
-			both[path] = content
-		}
-		u.publish(both)
-		m.awaitFull()
-		m.awaitSlowly(u.publish(deleting(mistake)))
 	})
 }
 

@@ -9,10 +9,10 @@ State: fixed
 **Cause** A list's version was the first `/v/N/` in the file.
 
 **Fix** It is the number that every line names, which also frees lists that are wedged already. A listed mirror whose address has `/v/N` is left out
-of new lists.
+of new lists. The register and the mirror's own settings refuse such an address, which protects clients that still run 0.4.0.
 
-**Test** `TestAServersAddressCantChooseTheListsVersion`. Seen to fail without the fix. The case pin-list-wedged-by-mirror-url passes.
+**Test** `TestAURLThatLooksPinnedIsRefused`, for the register, and `TestAServersAddressCantChooseTheListsVersion`, which was seen to fail without the fix. The case pin-list-wedged-by-mirror-url passes.
 
-**Cost** None.
+**Cost** A mirror whose advertised path holds `/v/N` doesn't start until that is changed.
 
 **For the changelog** A mirror's address could stop `pin --write` for good. Such a list mends itself at the next pin.

@@ -1,0 +1,18 @@
+# Two mirrors on one key blank the slower
+
+State: fixed
+
+**Found by** a model's independent test in this round.
+
+**How it showed** Whenever it was behind, its `/latest` gave 503 and said that its disk had gone back.
+
+**Cause** Every check-in raised its floor to the highest version reported under the key's name.
+
+**Fix** A disk goes back only while the mirror is stopped, so only a run's first advice raises the floor. A later rise is reported as a shared key.
+
+**Test** `TestAMirrorThatSharesItsKeyServesWhileBehindAndSaysSo`, seen to fail without the fix. The find's script passes.
+
+**Cost** If the slower one starts while it is behind, it still gives 503 until it has reached the other's version of that moment: it can't tell that from a
+restore.
+
+**For the changelog** Two mirrors with one key now say so, and the slower goes on serving.
