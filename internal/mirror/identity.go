@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-// identityFile, in the store's folder, holds its own time of creation, which no copy
-// of it shares. It is replaced at each switch, so that a backup which is restored over
+// identityFile, in the store's folder, holds its own time of creation and the folder's,
+// which no copy shares. It is replaced at each switch, so that a backup which is restored over
 // the folder brings back another.
 const identityFile = "original"
 
@@ -44,8 +45,15 @@ func writeIdentity(path string) error {
 	return os.Rename(temp, path)
 }
 
-// identify returns a file's time of creation, or its inode where the file system keeps none.
+// identify describes a file, and its folder too, since a backup may be made of hard links.
 func identify(path string) ([]byte, error) {
+	file, errFile := creation(path)
+	folder, errFolder := creation(filepath.Dir(path))
+	return append(file, folder...), errors.Join(errFile, errFolder)
+}
+
+// creation returns a file's time of creation, or its inode where the file system keeps none.
+func creation(path string) ([]byte, error) {
 	var stat unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &stat); err != nil {
 		return nil, &fs.PathError{Op: "statx", Path: path, Err: err}

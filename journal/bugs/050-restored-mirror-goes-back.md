@@ -1,6 +1,6 @@
 # 50. A restored mirror offers an older version
 
-State: partly fixed (a restored snapshot of the whole file system, or a hard-linked backup, still needs the mark or the origin's record of a keyed mirror)
+State: partly fixed (a restored snapshot of the whole file system still needs the mark or the origin's record of a keyed mirror)
 
 **Found by** the project's own journal, and reproduced by a model.
 
@@ -8,10 +8,11 @@ State: partly fixed (a restored snapshot of the whole file system, or a hard-lin
 
 **Cause** Its floor was only in a mark, which a reboot or another path loses, and at the origin, which tells only mirrors that have keys.
 
-**Fix** `store/original` holds its own time of creation, and is replaced at each switch. A folder in which the two differ is a copy. It offers no current
+**Fix** `store/original` holds its own time of creation and its folder's, and is replaced at each switch. A folder in which they differ is a copy. It offers no current
 version until the origin has given its newest, and it has reached that.
 
-**Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix. The cases restored-mirror-goes-back and mirror-old-disk-offers-older
+**Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix, and `TestEveryKindOfBackupIsSeenToBeACopy`.
+The cases restored-mirror-goes-back and mirror-old-disk-offers-older
 pass.
 
 **Cost** A folder that is copied or moved to another file system gives 503 for `/latest` until it has caught up, and for as long as the origin is down, unless

@@ -16,4 +16,4 @@ find's script passes.
 
 **Cost** Two new parameters and a new field in `/watch`, which 0.4.0 ignores. A mirror on 0.4.0, or one that listens only to such relays, is as slow as before.
 
-**For the changelog** Mirrors hear of new origin nodes at once. While some run 0.4.0, wait two minutes before removing the last node that they know.
+**For the changelog** Mirrors hear of new origin nodes at once. While some run 0.4.0, wait a few minutes before removing the last node that they know.
