@@ -23,7 +23,7 @@ spared paths are saved until a checkout ends.
 
 ## Retries
 Two equal commands with no id can't be told apart. 0.4.0 answered the second with the first one's version, and let a third land. A script that ignores
-warnings then either misses a change or applies it twice. Comparing bases would pass more true retries, but also a repeat that is meant anew. So the head
+warnings then either misses a change or applies it twice. A base from before the first one's version shows a true retry. Otherwise the head
 decides, and the receipt stays until an id ends the doubt.
 
 ## Expecting a whole prefix

@@ -7,16 +7,20 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // A command with no id can't say whether it repeats an interrupted one or only looks like it. It
-// must not land twice, and must not report success unless the head has its changes. Where those
+// must not land twice, and must not report success for something new that it hasn't done. Where those
 // two pull apart it fails, and goes on failing until an id says that it is new.
 
 // checkRetry refuses to answer a request with an earlier run's outcome, unless that is the right answer either way.
 func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits, earlier control.Outcome) error {
-	stands := p.Request.Name != "" || earlier.Version >= ticket.Version
+	// A base from before that outcome shows a request that was made without knowing of it.
+	forced := p.Request.Overwrite || p.syncsOverHead
+	olderBase := p.reversal == nil && !forced && p.Request.Base != 0 && p.Request.Base < earlier.Version
+	stands := p.Request.Name != "" || olderBase || earlier.Version >= ticket.Version
 	var err error
 	switch {
 	case stands:
@@ -64,10 +68,13 @@ func (p *Publisher) ask(ctx context.Context, request control.Request, all change
 	return p.Origin.Publish(ctx, request, all)
 }
 
-// revertStands reports whether the head still has what an earlier run's revert restored.
+// revertStands reports whether the head still has what an earlier run's revert restored. A revert
+// of one version that forces nothing asks for less: that the version's changes haven't come back.
 func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, headVersion uint64) (stands bool, err error) {
+	forced := p.reversal.Since || p.reversal.overwrite
 	defer func() {
-		if errors.Is(err, fail.ErrExpired) { // so nothing shows that it does
+		if errors.Is(err, fail.ErrExpired) { // so has the version, and only a retry would name it
+			stands = !forced
 			err = nil
 		}
 	}()
@@ -81,13 +88,14 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 		return false, err
 	}
 	defer head.Close()
-	later := workcopy.NewEdits(p.StateDir)
-	defer later.Close()
-	if err := p.diff(ctx, head, reverted.Root().Tree, head.Root().Tree, later); err != nil {
+	scope := string(p.Request.Scope)
+	tree := manifest.Tree{Nodes: head}
+	if tree.Root, err = head.Tree().Folder(ctx, scope); err != nil {
 		return false, err
 	}
 	if p.reversal.Since || !earlier.Made {
-		return later.Empty(), nil
+		folder, err := reverted.Tree().Folder(ctx, scope)
+		return folder == tree.Root, err
 	}
 	before, err := parentRoot(ctx, reverted)
 	if err != nil {
@@ -98,10 +106,22 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 	if err := p.diff(ctx, reverted, before.Tree, reverted.Root().Tree, restored); err != nil {
 		return false, err
 	}
-	for _, err := range later.Shared(restored) {
-		return false, err
+	var anyChanged, fileIsBack bool
+	allBack := true
+	for c, err := range restored.Changes("") {
+		if err != nil {
+			return false, err
+		}
+		now, err := tree.Find(ctx, c.Path)
+		if err != nil {
+			return false, err
+		}
+		back := now.Same(c.Old)
+		anyChanged = anyChanged || !now.Same(c.New)
+		fileIsBack = fileIsBack || (back && (now.Kind == manifest.File || now.Kind == manifest.Symlink))
+		allBack = allBack && back
 	}
-	return true, nil
+	return !anyChanged || (!forced && !fileIsBack && !allBack), nil
 }
 
 // refuseUndoingOwnRevert is for a script that reverts the head, and is run again after it has done so.

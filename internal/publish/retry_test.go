@@ -186,3 +186,30 @@ func TestASyncsIDOutlivesItsBase(t *testing.T) {
 		t.Errorf("got version %d, %v", got.Version, err)
 	}
 }
+
+func TestARetryOverItsOwnBaseSucceedsThoughOthersHaveMovedOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	base := other.mustTar("index=1")
+	based := func(p *Publisher) { p.Request.Base = base }
+	_, err := u.tar(makeTar(t, "index=2"), based, failing(loseReply))
+	wantUnknown(t, err)
+	other.mustTar("index=3")
+	if got, err := u.tar(makeTar(t, "index=2"), based); err != nil || got.Version != 2 || u.head()["index"] != file("3") {
+		t.Errorf("got version %d, %v, and the head holds %q", got.Version, err, u.head())
+	}
+}
+
+func TestARevertIsNotTakenForARetryOnceItsFileIsBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	other.mustTar("index=1")
+	_, err := u.revert(other.mustTar("index=2", "bad="), failing(loseReply))
+	wantUnknown(t, err)
+	other.mustTar("index=3", "bad=")
+	if got, err := u.revert(2); err == nil {
+		t.Errorf("got version %d, and the head holds %q", got.Version, u.head())
+	}
+}

@@ -25,11 +25,14 @@ type Reversal struct {
 	Amend Command
 	// AmendIn is the one folder to copy for Amend, relative to the prefix.
 	AmendIn string
+
+	overwrite bool // as the request had it at first
 }
 
 // Revert undoes changes in a new version.
 func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	p.Request.AllowMassDelete = true // a revert names what it undoes, so it is no accident
+	r.overwrite = p.Request.Overwrite
 	p.reversal = &r
 	p.intent = strconv.FormatUint(r.Version, 10)
 	p.Request.Undoes = "of " + p.intent
@@ -49,7 +52,7 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	}
 	defer box.unlock()
 
-	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix, overwrite: p.Request.Overwrite}
+	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix}
 	if r.Since || r.Amend != nil {
 		p.Request.Overwrite = false // at the origin, a conflict is a publish that came meanwhile and went unseen
 		return p.run(ctx, p.basedOnHead(undo.read), box)
@@ -75,8 +78,7 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 type undoing struct {
 	*Publisher
 	Reversal
-	prefix    string
-	overwrite bool
+	prefix string
 	// checkRest refuses to restore part of a set whose other files have gone or changed.
 	checkRest bool
 }

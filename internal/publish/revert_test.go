@@ -34,11 +34,13 @@ func TestARetriedRevertUndoesNothingMore(t *testing.T) {
 				t.Fatal(err)
 			}
 			publish("f=4")
-			for range 2 {
-				got, err := revert()
-				if err == nil || !strings.Contains(err.Error(), "as version 3") || !maps.Equal(u.head(), tree{"f": file("4")}) {
-					t.Errorf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
-				}
+			got, err := revert()
+			answered := err == nil && got.Version == 3
+			if reversal.Since { // which may be meant anew, so it must not succeed either
+				answered = err != nil && strings.Contains(err.Error(), "as version 3")
+			}
+			if !answered || !maps.Equal(u.head(), tree{"f": file("4")}) {
+				t.Errorf("the retry gave version %d, %v, and left %q", got.Version, err, u.head())
 			}
 		})
 	}
