@@ -205,7 +205,8 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.wantVersions(a.originAddr)
 			if hasPatch {
 				a.wantTakedownAndPatch(a.originAddr)
-				a.want(a.sh("cat record.json"), printRecord)
+				const withoutID = ` | sed 's/"id":"once",//'` // which 0.4.0 didn't print
+				a.want(a.sh("cat record.json"+withoutID), printRecord+withoutID)
 			}
 			a.want(fmt.Sprint(head), "slipway publish tree --key builder.key")
 			a.want(fmt.Sprint(head+1), "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
