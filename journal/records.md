@@ -12,6 +12,7 @@ one way of working and lost data in another. Now a record describes one director
 | **Move it in a publish, for that prefix, to a directory that has none** | Chosen |
 
 A directory with a newer record of its own keeps it. One with an older record may be a stale slot or a rollback, so the publish refuses.
+A checkout can't tell that one's edits from a refill, and names them all.
 
 The name's note in `links/` lists where it led under each prefix. A note from 0.4.0 has one target, and that directory's labels then give the prefixes.
 The name is resolved under its own lock, or a run that had waited could carry the record back to an earlier snapshot.
@@ -27,5 +28,5 @@ warnings then either misses a change or applies it twice. A base from before the
 decides, and the receipt stays until an id ends the doubt.
 
 ## Expecting a whole prefix
-`--sync` compares a whole prefix, but must name and hash every file. `expect` names the prefix's node instead, which costs the origin one lookup. The
-leader decides it before proposing, so the log is as it was, and 0.4.0 can ignore the field.
+`--sync` compares a whole prefix, but must name and hash every file. `expect` names the prefix's node instead, and the origin compares that with the head's.
+The leader decides it before proposing, so the log is as it was. It has a call of its own, so that 0.4.0 refuses it and can't drop it unseen.

@@ -21,7 +21,7 @@ var (
 	ErrForgotten = errors.New("request too old")
 	// ErrNoSuchCall is a call that the node's release doesn't have.
 	ErrNoSuchCall = errors.New("no such call")
-	// ErrHeadMoved is a rotation that a publish overtook.
+	// ErrHeadMoved is a rotation, or a request with Expect, that a publish overtook.
 	ErrHeadMoved = errors.New("the head moved")
 )
 

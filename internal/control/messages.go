@@ -69,8 +69,9 @@ type Request struct {
 	// is deleted. They must begin with Scope itself, unless that is the root.
 	Sync bool `json:"sync,omitempty"`
 	// Expect, if set, is the node that Scope must be in the head, or zero for an empty or absent
-	// folder. Release 0.4.0 ignores it.
+	// folder. It may differ at and beneath the paths of Except, which are relative to Scope.
 	Expect *object.ID `json:"expect,omitempty"`
+	Except []Path     `json:"except,omitempty"`
 	// KeepTimes lets entries take the stamps in their changes, inside folders that
 	// no version has had anything in.
 	KeepTimes bool `json:"keep_times,omitempty"`

@@ -20,6 +20,8 @@ const (
 	// publish2Path is the same call. Release 0.3.0 would ignore a request's Sync,
 	// KeepTimes and Folding and report success, but it refuses this path.
 	publish2Path = "/v1/publish2"
+	// publish3Path does the same for Expect, which release 0.4.0 would ignore.
+	publish3Path = "/v1/publish3"
 	maxRequest   = 64 << 10 // bytes of the line that holds a Request
 
 	// A new connection takes two round trips. That is worth overlapping once an
@@ -90,6 +92,9 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	path := publishPath
 	if request.Sync || request.KeepTimes || request.Folding != nil {
 		path = publish2Path
+	}
+	if request.Expect != nil {
+		path = publish3Path
 	}
 	var outcome Outcome
 	err := c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
@@ -163,4 +168,5 @@ func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Call
 	}
 	handle(mux, publishPath, publish)
 	handle(mux, publish2Path, publish)
+	handle(mux, publish3Path, publish)
 }

@@ -1,9 +1,12 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -19,10 +22,26 @@ func (p *publication) checkExpected(ctx context.Context, head manifest.Tree) err
 		return nil
 	}
 	folder, err := head.Folder(ctx, string(p.Scope))
-	if err != nil || folder == *p.Expect {
+	if err != nil {
 		return err
 	}
-	return fail.As(fail.ErrConflict, "conflict: nothing was published, because another publish changed %q meanwhile, and this one depends on all of it", "/"+p.Scope)
+	for c, err := range manifest.Diff(ctx, p.replica.store.Nodes(), *p.Expect, folder) {
+		if err != nil { // the expected folder may have expired
+			return cmp.Or(ctx.Err(), fail.As(control.ErrHeadMoved, "another publish has changed %q meanwhile", "/"+p.Scope))
+		}
+		if !p.excepts(c) {
+			return fail.As(control.ErrHeadMoved, "another publish has changed %q meanwhile", manifest.Join(string(p.Scope), c.Path))
+		}
+	}
+	return nil
+}
+
+// excepts reports whether a change is in one of the request's exceptions, or to a folder on the way to one.
+func (p *publication) excepts(c manifest.Change) bool {
+	onlyFolders := (c.Old.Kind == manifest.Dir && c.New.Kind == manifest.Absent) || (c.Old.Kind == manifest.Absent && c.New.Kind == manifest.Dir)
+	return slices.ContainsFunc(p.Except, func(except control.Path) bool {
+		return manifest.Within(c.Path, string(except)) || (onlyFolders && manifest.Within(string(except), c.Path))
+	})
 }
 
 // keeps reports whether a change only names an entry of the base, as a sync must for it to stay.

@@ -23,7 +23,10 @@ const volumeDebris = "/lost+found/"
 // Rules say which paths a publish leaves out. As in git, the last pattern that
 // matches decides, a deeper file overrides those above it, and the command line
 // overrides them all. Rules are immutable, and nil excludes nothing.
-type Rules struct{ patterns, overrides []pattern }
+type Rules struct {
+	patterns, overrides []pattern
+	lenient             bool
+}
 
 // NewRules returns the rules that hold before any ignore file is read.
 func NewRules(commandLine []string) (*Rules, error) {
@@ -42,9 +45,11 @@ func NewRules(commandLine []string) (*Rules, error) {
 	return r, nil
 }
 
-// DefaultRules returns the rules of an empty command line.
-func DefaultRules() *Rules {
+// LenientRules returns the rules of an empty command line, which take what they can of a
+// malformed line. They are for a checkout, which may be what brings its correction.
+func LenientRules() *Rules {
 	rules, _ := NewRules(nil) // only the command line can be at fault
+	rules.lenient = true
 	return rules
 }
 
@@ -71,19 +76,33 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, fail.As(fail.ErrUsage, "%q holds a NUL byte: save it as UTF-8", name)
 	}
-	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides}
+	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides, lenient: r.lenient}
 	for i, line := range splitIgnoreFile(string(text)) {
 		comment := strings.HasPrefix(line, "#") && !strings.Contains(line, "\r") // which may hide a pattern
 		if strings.TrimSpace(line) == "" || comment {
 			continue
 		}
 		p, err := compilePattern(dir, line)
+		if err != nil && r.lenient {
+			inside.patterns = append(inside.patterns, salvagePatterns(dir, line)...)
+			continue
+		}
 		if err != nil {
 			return nil, fail.As(fail.ErrUsage, "%q, line %d: %w", name, i+1, err)
 		}
 		inside.patterns = append(inside.patterns, p)
 	}
 	return inside, nil
+}
+
+// salvagePatterns reads a line as if its carriage returns ended lines, and passes over what is still malformed.
+func salvagePatterns(dir, line string) (patterns []pattern) {
+	for part := range strings.SplitSeq(line, "\r") {
+		if p, err := compilePattern(dir, part); err == nil && !strings.HasPrefix(part, "#") {
+			patterns = append(patterns, p)
+		}
+	}
+	return patterns
 }
 
 // splitIgnoreFile takes a carriage return for the end of a line only before a line feed, or in a file that has none.

@@ -69,7 +69,7 @@ func TestOddPatternsMeanWhatTheyDoInGit(t *testing.T) {
 			}
 			if seed == 0 && i < len(known) {
 				text = known[i] + "\n"
-			} else if _, err := DefaultRules().With("", strings.NewReader(text)); errors.Is(err, fail.ErrUsage) {
+			} else if _, err := new(Rules).With("", strings.NewReader(text)); errors.Is(err, fail.ErrUsage) {
 				continue
 			}
 			files[dir] = text

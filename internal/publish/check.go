@@ -32,6 +32,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workc
 	defer again.Close()
 	scan := p.newScan(discard, again)
 	scan.Only = tree.only
+	scan.Build = nil // nothing that it reads is published
 	if err := tree.scan(ctx, scan); err != nil {
 		return err
 	}
@@ -46,7 +47,9 @@ func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workc
 func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in input) error {
 	whole := workcopy.NewEdits(p.StateDir)
 	defer whole.Close()
-	if err := tree.scan(ctx, p.newScan(discard, whole)); err != nil {
+	scan := p.newScan(discard, whole)
+	scan.Build = nil // nothing that it reads is published
+	if err := tree.scan(ctx, scan); err != nil {
 		return err
 	}
 	refuse := func(head manifest.Tree) error {
@@ -92,6 +95,12 @@ func (s *copySource) expectChecked(ctx context.Context, in input) error {
 			return err
 		}
 	}
-	return s.refuseDrift(ctx, in, now.Version, anyChange,
+	drift, err := s.drift(ctx, s.outbox.Copy, now.Version)
+	if err != nil {
+		return err
+	}
+	defer drift.Close()
+	s.Request.Except = drift.Excluded
+	return workcopy.Refuse(drift.Without(in.edits), anyChange,
 		"nothing was published, because --check has not seen other people's changes to these paths; run checkout, or exclude them")
 }

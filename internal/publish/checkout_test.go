@@ -3,11 +3,13 @@ package publish
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/workcopy"
@@ -90,5 +92,51 @@ func TestAPublishOverABaseWaitsItsTurnAndFinishesACheckout(t *testing.T) {
 	}
 	if err := overlay(time.Minute); err != nil || len(u.head()) != 2 {
 		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestASparedFileIsNotPublishedOnceItIsNoLongerIgnored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	author, u := r.user(t), r.user(t)
+	author.mustTar(".slipwayignore=*.deb", "a=", "b=", "c=", "contrib/bad.deb=")
+	check(t, u.checkout(steady()))
+	_, err := author.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{"contrib"} })
+	check(t, errors.Join(err, u.checkout(steady())))
+	u.write("a", "checked")
+	if _, err := u.publish(nil, ignoring, checking(passes)); err != nil || readTree(t, u.dir)["contrib/bad.deb"] == "" {
+		t.Fatalf("got %v, and the copy holds %q", err, readTree(t, u.dir))
+	}
+	author.mustTar(".slipwayignore=")
+	check(t, u.checkout(steady()))
+	if _, err := u.publish(nil, ignoring); err != nil || u.head()["contrib"] != "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+	if err := u.checkout(steady()); err != nil || !maps.Equal(readTree(t, u.dir), u.head()) {
+		t.Errorf("got %v, and the copy holds %q", err, readTree(t, u.dir))
+	}
+}
+
+func TestACheckoutAdoptsACopyThatHasOnlyPublishedAList(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.write("withdrawn", "")
+	u.write("new", "")
+	_, err := u.publish([]string{"new"})
+	check(t, err)
+	if err := u.checkout(steady()); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMalformedIgnoreFileDoesNotBlockItsCorrection(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar(".slipwayignore=/db/\r\r\n", "a=")
+	check(t, u.checkout(steady()))
+	u.write("db/packages", "")
+	u.mustTar(".slipwayignore=")
+	if err := u.checkout(steady(), ""); err != nil || readTree(t, u.dir)["db/packages"] == "" {
+		t.Errorf("got %v, and the copy holds %q", err, readTree(t, u.dir))
 	}
 }

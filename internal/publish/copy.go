@@ -30,6 +30,9 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	if err := s.readTree(ctx, s.tree, copies, in); err != nil {
 		return err
 	}
+	if err := s.refuseLosingIgnoreFiles(ctx, in); err != nil {
+		return err
+	}
 	if !s.Request.AllowMassDelete {
 		if err := wc.GuardMassDelete(in.edits); err != nil {
 			return err
@@ -96,9 +99,9 @@ func (s *copySource) refuseDrift(ctx context.Context, in input, version uint64, 
 }
 
 // drift returns the changes from a copy's record to a version.
-func (p *Publisher) drift(ctx context.Context, wc *workcopy.Copy, version uint64) (*workcopy.Edits, error) {
+func (p *Publisher) drift(ctx context.Context, wc *workcopy.Copy, version uint64) (*workcopy.Drift, error) {
 	if version == 0 {
-		return wc.NewEdits(), nil
+		return &workcopy.Drift{Edits: wc.NewEdits()}, nil
 	}
 	head, err := p.Reader.At(ctx, version)
 	if err != nil {
@@ -124,7 +127,7 @@ func (s *copySource) refuseUnknownDeletions(ctx context.Context, in input, ticke
 	unrecorded := func(c manifest.Change) bool { return c.Old.Kind == manifest.Absent }
 	return s.refuseDrift(ctx, in, ticket.Version, unrecorded,
 		"nothing was published, because this tree has no record, though the repository has some of its files, and it lacks these paths; "+
-			"to delete them give --sync --base %d, to keep them give --base %[1]d, or to fetch them run checkout", ticket.Version)
+			"give --sync --base %d to delete them, or --base %[1]d to keep them, and then run checkout to make a record", ticket.Version)
 }
 
 // sharesFiles reports whether a version already holds one of the files that some edits add.
@@ -191,22 +194,19 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 
 // repeated records what the named version has of the edits. They would otherwise go out again, even after a revert.
 func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
-	if !box.saved {
-		return nil
+	if !box.saved || version == 0 {
+		return box.remove(edits, false)
 	}
 	box.saved = false
 	p := box.publisher
-	drift, err := p.drift(ctx, box.Copy, version)
+	named, err := p.Reader.At(ctx, version)
 	expired := errors.Is(err, fail.ErrExpired)
 	if expired {
-		var head control.Ticket
-		if head, err = p.Origin.Begin(ctx); err == nil {
-			drift, err = p.drift(ctx, box.Copy, head.Version)
-		}
+		named, err = p.Reader.PinOrigin(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	defer drift.Close()
-	return box.Repeated(edits, drift, expired)
+	defer named.Close()
+	return box.Repeated(ctx, edits, named, expired)
 }

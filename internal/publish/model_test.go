@@ -164,11 +164,11 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 			var next tree
 			next, ok = merge(record, head, disk, func(p string) bool { return discard != nil && manifest.Within(p, discard[0]) }, func(string) bool { return true })
 			for p := range next {
-				ok = ok && (!adopting || head[p] != "" || (discard != nil && manifest.Within(p, discard[0])))
+				ok = ok && (!adopting && !partial[who] || head[p] != "" || record[p] != "" || disk[p] == "" || (discard != nil && manifest.Within(p, discard[0])))
 			}
 			if err = u.checkoutAtRandom(random, discard); ok {
 				disk, records[who] = next, head
-				recorded[who], partial[who] = true, partial[who] && !adopting
+				recorded[who], partial[who] = true, false
 			}
 		}
 		if ok && err != nil || !ok && !errors.Is(err, fail.ErrConflict) {

@@ -152,11 +152,20 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 	p.Request.Seen = seen.Note
 	for range maxAttempts {
 		err = p.attempt(ctx, read, box)
+		if errors.Is(err, control.ErrHeadMoved) {
+			err = fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %v", err)
+			if p.reversal == nil { // the path may be an excluded one, which the next comparison will see
+				continue
+			}
+		}
 		// A request that others' decisions overtook while it was uploaded has not landed, and needs a new id.
 		overtaken := errors.Is(err, control.ErrForgotten) && p.Request.Name == ""
 		if !overtaken && !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}
+	}
+	if errors.Is(err, fail.ErrConflict) {
+		return err
 	}
 	return fail.As(fail.ErrUnavailable, "nothing was published: the origin lost the upload %d times: %v", maxAttempts, err)
 }
@@ -263,6 +272,9 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 		body = p.changes(edits)
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)
+	if errors.Is(err, control.ErrNoSuchCall) && request.Expect != nil {
+		return nil, errors.New("nothing was published: revert --to, and --check in a working copy, need an origin of a release later than 0.4.0")
+	}
 	if errors.Is(err, control.ErrIncomplete) {
 		// The leader before this one may have taken the request.
 		settled, landed, settleErr := p.Origin.Settle(ctx, ticket.ID)

@@ -3,9 +3,11 @@ package publish
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -144,5 +146,69 @@ func TestAnIgnoredFolderDoesNotKeepTheFileThatItReplaced(t *testing.T) {
 	u.write("incoming/private", "")
 	if _, err := u.publish(nil, ignoring); err != nil || len(u.head()) != 1 {
 		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+// hounded lets another publish land before each of a publisher's requests.
+type hounded struct {
+	Origin
+	overtake func()
+}
+
+func (o hounded) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	o.overtake()
+	return o.Origin.Publish(ctx, request, all)
+}
+
+func TestACheckedPublishLandsBesideABusyExcludedFolder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	u.write(".slipwayignore", "/contrib/bob/")
+	n := 0
+	busy := func() {
+		n++
+		other.mustTar(fmt.Sprint("contrib/bob/", n, "="))
+	}
+	if _, err := u.publish(nil, ignoring, checking(passes), func(p *Publisher) { p.Origin = hounded{p.Origin, busy} }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFoldersOwnIgnoreFileStillGuardsItsPathsOnceItIsGone(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	base := u.mustTar("a=", "b=", "c=", "d=", "e=", "pool/.slipwayignore=/archive/", "pool/archive/only-copy=")
+	check(t, errors.Join(u.checkout(steady()), os.RemoveAll(filepath.Join(u.dir, "pool"))))
+	if _, err := u.publish(nil, ignoring); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("a working copy got %v", err)
+	}
+	if _, err := u.tar(makeTar(t, "a="), syncing(t, base)); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("a sync got %v", err)
+	}
+	_, err := u.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{"pool/archive"} })
+	check(t, err)
+	if _, err := u.publish(nil, ignoring); err != nil || u.head()["pool"] != "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+// outdated is an origin of release 0.4.0.
+type outdated struct{ Origin }
+
+func (o outdated) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	if request.Expect != nil {
+		return control.Outcome{}, control.ErrNoSuchCall
+	}
+	return o.Origin.Publish(ctx, request, all)
+}
+
+func TestAnOriginThatCannotExpectIsRefused(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.write("f", "")
+	_, err := u.publish(nil, checking(passes), func(p *Publisher) { p.Origin = outdated{p.Origin} })
+	if err == nil || !strings.Contains(err.Error(), "later than 0.4.0") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -3,11 +3,13 @@ package publish
 import (
 	"context"
 	"errors"
+	"path"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // runSync is run for a source that may have Sync. That names the excluded paths as they are in its
@@ -59,6 +61,8 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 	if err != nil {
 		return err
 	}
+	ignoreFiles := workcopy.NewEdits(p.StateDir)
+	defer ignoreFiles.Close()
 	for c, err := range base.DiffTrees(ctx, object.ID{}, folder) {
 		if err != nil {
 			return err
@@ -66,10 +70,20 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 		excluded, err := filter.Excludes(c.Path, c.New.Kind == manifest.Dir)
 		if err == nil && excluded {
 			err = p.kept.Add(c)
+		} else if err == nil && path.Base(c.Path) == pathlist.IgnoreFile {
+			err = ignoreFiles.Add(c)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	guarded, err := p.guardedBy(ctx, base, ignoreFiles.Without(in.edits))
+	if err != nil {
+		return err
+	}
+	defer guarded.Close()
+	return workcopy.Refuse(guarded.Without(in.edits), func(c manifest.Change) bool {
+		kept, _ := filter.Excludes(c.Path, c.New.Kind == manifest.Dir) // it has been asked about every path
+		return !kept
+	}, lostIgnoreFile)
 }

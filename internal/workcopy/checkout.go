@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -44,7 +45,11 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err != nil {
 		return err
 	}
-	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, adopting: wiped || !c.Recorded(), tally: tally}
+	partial, err := c.Partial()
+	if err != nil {
+		return err
+	}
+	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, wiped: wiped, partial: partial, overtaken: c.overtaken(), tally: tally}
 	steps, err := p.plan(ctx)
 	if err != nil {
 		return err
@@ -75,10 +80,14 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.write(ctx, v, steps, results, tally); err != nil {
 		return err
 	}
-	if err := c.recordEdits(results, &base{version, top.Tree}); err != nil {
+	newBase := &base{version, top.Tree, p.spared}
+	if len(p.spared) >= maxMarks {
+		newBase = &base{}
+	}
+	if err := c.recordEdits(results, newBase); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(c.file(sparedName)); err != nil || recoveries == 0 {
+	if err := os.RemoveAll(c.file(sparedName)); err != nil || (recoveries == 0 && !partial) {
 		return err
 	}
 	return c.Compared(version)
@@ -111,19 +120,26 @@ type planner struct {
 	version Version
 	top     object.ID // the version's folder for the prefix
 	discard []string
-	// adopting says that there is no record to tell a local addition from a file that has been deleted since.
-	adopting bool
-	tally    *Tally
+	wiped   bool // the record no longer counts
+	// partial says that no record tells a local addition from a file that has been deleted since.
+	partial bool
+	// overtaken says that the name has been used with another directory since this record was.
+	// What looks like a local edit may then be a copy of that one's.
+	overtaken bool
+	tally     *Tally
 
 	ignored ignoredFiles
+	spared  []control.Path // as in a [base]
 }
 
 // plan returns the steps from what the disk holds, as Old, to what it should.
 func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	var rec record
-	scanned := []string{""}
-	if !p.adopting {
-		scanned = p.discard
+	scanned := p.discard
+	if p.partial || p.overtaken {
+		scanned = []string{""}
+	}
+	if !p.wiped {
 		if rec, err = readRecord(p.file(recordName)); err != nil {
 			return nil, err
 		}
@@ -215,7 +231,7 @@ func (c *Copy) incoming(ctx context.Context, rec record, v Version, tree object.
 		return edits, nil
 	}
 	if from.Version != 0 {
-		edits, err := collect(func(cursor *cursor, into *Edits) error { return sinceBase(ctx, rec, cursor, v, from.Tree, tree, into) })
+		edits, err := collect(func(cursor *cursor, into *Edits) error { return sinceBase(ctx, rec, cursor, v, from, tree, into) })
 		if err == nil || ctx.Err() != nil {
 			return edits, err
 		}
@@ -224,8 +240,8 @@ func (c *Copy) incoming(ctx context.Context, rec record, v Version, tree object.
 }
 
 // sinceBase looks only where the tree differs from the base, or the record may.
-func sinceBase(ctx context.Context, rec record, entries *cursor, v Version, from, to object.ID, into *Edits) (err error) {
-	for change, err := range v.DiffTrees(ctx, from, to) {
+func sinceBase(ctx context.Context, rec record, entries *cursor, v Version, from base, to object.ID, into *Edits) (err error) {
+	for change, err := range v.DiffTrees(ctx, from.Tree, to) {
 		if err == nil {
 			err = addIncoming(into, change.Path, entries.get(change.Path), change.New)
 		}
@@ -233,14 +249,22 @@ func sinceBase(ctx context.Context, rec record, entries *cursor, v Version, from
 			return err
 		}
 	}
+	compare := func(path string) error {
+		wanted, err := manifest.Tree{Nodes: v.Tree().Nodes, Root: to}.Find(ctx, path)
+		if err != nil {
+			return err
+		}
+		return addIncoming(into, path, entries.get(path), wanted)
+	}
+	for _, path := range from.Spared {
+		if err := compare(string(path)); err != nil {
+			return err
+		}
+	}
 	marks := rec.cursor()
 	defer func() { err = errors.Join(err, marks.close()) }()
 	for path := range marks.marks {
-		wanted, err := manifest.Tree{Nodes: v.Tree().Nodes, Root: to}.Lookup(ctx, path)
-		if _, absent := errors.AsType[*manifest.NoPathError](err); err == nil || absent {
-			err = addIncoming(into, path, entries.get(path), wanted)
-		}
-		if err != nil {
+		if err := compare(path); err != nil {
 			return err
 		}
 	}
@@ -291,7 +315,7 @@ func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.E
 func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more []string, tally *Tally) (*Edits, error) {
 	only := c.NewEdits()
 	defer only.Close()
-	rules := pathlist.DefaultRules()
+	rules := pathlist.LenientRules()
 	filter := Filter(c.Tree, rules)
 	wanted := map[string]bool{}
 	outer := ""

@@ -6,14 +6,65 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
 )
 
-// Drift returns the changes from the record to a version, but for excluded
-// paths. They are what others have done since, or what a recovery has lost.
-func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Edits, error) {
+// A Drift is the changes from the record to a version, but for excluded paths. They are
+// what others have done since, or what a recovery has lost. A folder that is made or
+// deleted with something in it counts only through that.
+type Drift struct {
+	*Edits
+	// Excluded has the first few of the outermost excluded paths at which there were changes.
+	Excluded []control.Path
+}
+
+// maxExcludedBytes keeps [Drift.Excluded] small enough for a request, even percent-encoded.
+const maxExcludedBytes = 8 << 10
+
+// Drift compares the record with a version.
+func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Drift, error) {
+	incoming, err := c.changesTo(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Close()
+	drift := &Drift{Edits: c.NewEdits()}
+	if err := drift.collect(incoming, Filter(c.Tree, exclude)); err != nil {
+		drift.Close()
+		return nil, err
+	}
+	return drift, nil
+}
+
+func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter) error {
+	all := newQueue(incoming)
+	defer all.stop()
+	last := ""
+	room := maxExcludedBytes
+	for all.more {
+		e := all.take()
+		excluded, err := filter.Outermost(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
+		filledFolder := !isLeaf(e.Old) && !isLeaf(e.New) && all.within(e.Path)
+		if err == nil && excluded == "" && !filledFolder {
+			err = d.add(e)
+		}
+		if err != nil {
+			return err
+		}
+		if excluded != "" && excluded != last && len(excluded) < room {
+			d.Excluded = append(d.Excluded, control.Path(excluded))
+			last = excluded
+			room -= len(excluded) + 1
+		}
+	}
+	return all.err
+}
+
+// changesTo returns all the changes from the record to a version.
+func (c *Copy) changesTo(ctx context.Context, v Version) (*Edits, error) {
 	top, err := v.Tree().Folder(ctx, c.Prefix)
 	if err != nil {
 		return nil, err
@@ -23,28 +74,7 @@ func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*
 		return nil, err
 	}
 	defer rec.close()
-	incoming, err := c.incoming(ctx, rec, v, top)
-	if err != nil {
-		return nil, err
-	}
-	defer incoming.Close()
-
-	drift := c.NewEdits()
-	filter := Filter(c.Tree, exclude)
-	for e, err := range incoming.all {
-		excluded := false
-		if err == nil {
-			excluded, err = filter.Excludes(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
-		}
-		if err == nil && !excluded {
-			err = drift.add(e)
-		}
-		if err != nil {
-			drift.Close()
-			return nil, err
-		}
-	}
-	return drift, nil
+	return c.incoming(ctx, rec, v, top)
 }
 
 // Without yields the changes whose paths the other set doesn't change.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
 )
 
@@ -24,6 +25,8 @@ type ignoredFiles struct {
 	paths map[string]bool // each stands for all beneath it
 	// neededFiles are the ignore files above a path that only the disk's rules name.
 	neededFiles map[string]bool
+	// holders are the folders above the recorded paths that the version lacks.
+	holders map[string]bool
 }
 
 func (f ignoredFiles) covers(p string) bool {
@@ -37,13 +40,16 @@ func (f ignoredFiles) covers(p string) bool {
 
 // findIgnored looks at every step that would take something off the disk.
 func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, error]) error {
-	p.ignored = ignoredFiles{paths: map[string]bool{}, neededFiles: map[string]bool{}}
+	p.ignored = ignoredFiles{paths: map[string]bool{}, neededFiles: map[string]bool{}, holders: map[string]bool{}}
 	var earlier []control.Path
 	if err := durable.ReadJSON(p.file(sparedName), &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	onDisk := Filter(p.Tree, pathlist.DefaultRules())
-	inVersion := p.versionFilter(ctx)
+	for _, spared := range earlier {
+		p.ignored.paths[string(spared)] = true
+	}
+	onDisk := Filter(p.Tree, pathlist.LenientRules())
+	inVersion := VersionFilter(ctx, p.version, p.Prefix, p.top)
 	for pair, err := range pairs {
 		if err != nil {
 			return err
@@ -63,26 +69,29 @@ func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, erro
 				p.ignored.paths[outermost] = true
 			}
 		}
+		if pair.left != nil && step.removes() && p.ignored.covers(step.Path) {
+			for dir := path.Dir(step.Path); dir != "."; dir = path.Dir(dir) {
+				p.ignored.holders[dir] = true
+			}
+		}
 		for dir := byDisk; byVersion == "" && dir != "" && dir != "."; {
 			dir = path.Dir(dir)
 			p.ignored.neededFiles[path.Join(dir, pathlist.IgnoreFile)] = true
 		}
 	}
-	for _, spared := range earlier {
-		p.ignored.paths[string(spared)] = true
-	}
 	return nil
 }
 
-// versionFilter returns what the version's own ignore files leave out.
-func (p *planner) versionFilter(ctx context.Context) *pathlist.Filter {
-	return &pathlist.Filter{Rules: pathlist.DefaultRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
+// VersionFilter returns what a version's own ignore files leave out of one of its folders, whose node is top.
+func VersionFilter(ctx context.Context, v Version, folder string, top object.ID) *pathlist.Filter {
+	tree := manifest.Tree{Nodes: v.Tree().Nodes, Root: top}
+	return &pathlist.Filter{Rules: pathlist.LenientRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
 		name := manifest.Join(dir, pathlist.IgnoreFile)
-		e, err := p.tree().Find(ctx, name)
+		e, err := tree.Find(ctx, name)
 		if err != nil || e.Kind != manifest.File {
 			return rules, err
 		}
-		file := p.version.Open(ctx, manifest.Item{Path: manifest.Join(p.Prefix, name), Entry: e})
+		file := v.Open(ctx, manifest.Item{Path: manifest.Join(folder, name), Entry: e})
 		defer file.Close()
 		inside, err := rules.With(dir, io.NewSectionReader(file, 0, int64(e.Size)))
 		if errors.Is(err, fail.ErrUsage) || errors.Is(err, fail.ErrTakenDown) { // nobody can be obeying it

@@ -42,7 +42,7 @@ func (c *Copy) newLabel(version uint64, partial bool) label {
 	return label{formatVersion, control.Path(c.Tree), control.Path(c.Prefix), trust.Epoch(version), partial}
 }
 
-// Compared notes that the whole record has been compared with a version from after a recovery.
+// Compared notes that the whole record has been compared with a version.
 func (c *Copy) Compared(version uint64) error { return c.newLabel(version, false).write(c.dir) }
 
 // begin comes before any work is saved. It labels a copy that is about to get its first record.

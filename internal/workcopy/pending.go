@@ -102,13 +102,18 @@ func (c *Copy) Landed(edits *Edits) error {
 }
 
 // Repeated enters in the record those of the saved request's edits that another request has made.
-// Drift is from the record to that request's version. If that has expired it is to the head, and
-// any other edit may have been made and undone since.
-func (c *Copy) Repeated(edits, drift *Edits, expired bool) error {
+// The version is that request's. If that has expired it is the head, and any other
+// edit may have been made and undone since.
+func (c *Copy) Repeated(ctx context.Context, edits *Edits, v Version, expired bool) error {
 	c.stopDraft()
+	held, err := c.changesTo(ctx, v)
+	if err != nil {
+		return err
+	}
+	defer held.Close()
 	made := c.NewEdits()
 	defer made.Close()
-	for pair, err := range align(edits, drift) {
+	for pair, err := range align(edits, held) {
 		switch {
 		case err != nil || pair.left == nil:
 		case pair.right != nil && pair.left.New.Same(pair.right.New):

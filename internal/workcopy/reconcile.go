@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
@@ -28,21 +29,21 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit
 		}
 		incoming := pair.left != nil
 		step := stepOf(pair)
-		if step.removes() && p.ignored.covers(step.Path) {
-			if beneath(step.Path, replacedDir) {
+		if step.removes() && (p.ignored.covers(step.Path) || p.ignored.holders[step.Path]) {
+			if beneath(step.Path, replacedDir) && p.ignored.covers(step.Path) {
 				ignoredInTheWay.addOutermost(step.Path)
 			}
-			if !incoming {
-				continue
+			if incoming {
+				p.spared = append(p.spared, control.Path(step.Path))
 			}
-			step = Edit{Change: manifest.Change{Path: step.Path}} // only the record loses it
+			continue
 		}
 
 		edited := pair.right.changes() && !step.Old.Same(step.New)
 		if edited && !p.discards(step) {
 			if incoming || (step.Old.Kind != manifest.Absent && beneath(step.Path, replacedDir)) {
 				blocked.add(step.Path)
-			} else if p.adopting {
+			} else if p.overtaken || (p.partial && step.removes()) {
 				strays.addOutermost(step.Path)
 			}
 			if isLeaf(step.Old) {
@@ -63,7 +64,7 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit
 	return errors.Join(
 		blocked.err(inTheWay),
 		ignoredInTheWay.err("these ignored paths are in the way, and are never discarded; move them aside"),
-		strays.err("the version lacks these paths, and no record says whether they are new or have been deleted since; move them aside, or give --discard PATH"),
+		strays.err("these paths differ from the version, and no record says whether they are new or out of date; move them aside, or give --discard PATH"),
 	)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
@@ -39,6 +40,9 @@ const (
 type base struct {
 	Version uint64    `json:"version"`
 	Tree    object.ID `json:"tree"` // of the prefix
+	// Spared are the recorded paths that the version lacks, and that stay on disk for being ignored
+	// or for holding something that is. Out of the record they would pass for local additions.
+	Spared []control.Path `json:"spared,omitempty"`
 }
 
 // readRecord opens a record without writing or syncing anything.

@@ -17,6 +17,7 @@ mmap-edit-never-published and image-fingerprints-collide pass.
 **Cost** One more system call for each folder and each file read; on overlayfs that is an fdatasync. On tmpfs and with whole-second times, every scan reads every
 file.
 A first publish of 30,000 files that had just been written took 1.1 to 1.4 s against 0.8 s, on a busy machine; a scan with no change took the same.
+A tester saw a first publish on overlayfs take five times as long.
 
 **What failed, and wrong guesses** Dropping whole-second fingerprints only when a link moves would miss a second image that is mounted in the same place.
 

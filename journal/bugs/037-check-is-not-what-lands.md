@@ -15,7 +15,7 @@ conflict, and the request's `expect` has the origin refuse one that comes later.
 **Test** `TestACheckRunsInTheDirectoryThatWasRead` and `TestOnlyWhatPassedACheckIsPublished`. Both were seen to fail without the fix. The cases
 check-runs-in-another-snapshot, check-sees-unlisted-paths and two-publishers-break-set pass.
 
-**Cost** With `--check`, a list saves no scan, and publishers that share a prefix must check out first. A leader on 0.4.0 ignores `expect`, which leaves the moment
-between the comparison and the commit open. The command can still see excluded files.
+**Cost** With `--check`, a list saves no scan, and publishers that share a prefix must check out first. It needs an upgraded origin. The command can still see
+excluded files.
 
 **For the changelog** With `--check`, a working copy that is behind the head now exits 3: run `checkout` first, or exclude other people's folders.

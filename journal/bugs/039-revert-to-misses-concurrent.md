@@ -12,6 +12,6 @@ State: fixed
 
 **Test** `TestRevertingToAVersionMissesNoPublish`. Seen to fail without the fix. The case revert-to-misses-concurrent passes.
 
-**Cost** A slow `revert --to` on a busy prefix needs publishing paused. A leader on 0.4.0 ignores the field.
+**Cost** A slow `revert --to` on a busy prefix needs publishing paused. It needs an upgraded origin.
 
 **For the changelog** `revert --to` exits 3 if anything is published under its prefix while it runs. That needs the origin upgraded.

@@ -18,3 +18,4 @@ ignore-differs-from-git passes.
 **Cost** None.
 
 **For the changelog** Ignore patterns now match bytes, as git's do, so `?` no longer matches `é`. If yours rely on that, look with `--dry-run` before publishing.
+An ignore file with a carriage return in the middle of a line is now refused.

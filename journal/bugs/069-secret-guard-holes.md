@@ -14,7 +14,8 @@ Slipway certificate near it has its public key. No search can find every encodin
 **Test** `TestASecretIsRefusedBeforeItIsSent`. Seen to fail without the fix. `TestKnownASecretInACompressedMemberIsRefused` shows what remains. The case
 secret-guard-holes passes.
 
-**Cost** Each compressed file that is read is also decoded, eight at a time, which slows an import of xz or bzip2 archives most.
-Reading 25 MB of xz took 2.1 s against 0.06 s.
+**Cost** Each compressed file that is read is also decoded, eight at a time. A tester measured 3 MB of bzip2 and 7 MB of xz a second on a core, about 30 times
+0.4.0's CPU, so an import of such archives takes hours more. That is kept: a search that stopped early would miss the key at the end of a build's tar. The scan after
+`--check` doesn't search again.
 
 **For the changelog** Keys are now found anywhere in a file, and in compressed files. If 0.4.0 may have published one that way, rotate or revoke it.
