@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
@@ -29,7 +28,9 @@ type checkpointState struct {
 	Withdrawals withdrawals `json:",omitempty"`
 	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
 	Carriers    []object.ID `json:",omitempty"`
-	// OldWithdrawals are only read. Release 0.4.0 may have miscounted a store that has any.
+	Overcounted []object.ID `json:",omitempty"`
+	Uncensused  []object.ID `json:",omitempty"`
+	// OldWithdrawals are only read. Release 0.4.0 may have miscounted those objects.
 	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
 
@@ -94,6 +95,8 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Miscounted: s.miscounted,
 
 		Withdrawals: s.withdrawals(),
+		Overcounted: slices.Collect(maps.Keys(s.overcounted)),
+		Uncensused:  slices.Collect(maps.Keys(s.uncensused)),
 		Carriers:    slices.Collect(maps.Keys(s.carriers)),
 		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
 	}
@@ -194,17 +197,15 @@ func (s *Store) checkpointSoon() {
 // checkpointOverdue reports whether the changes since the last checkpoint have reached that
 // many times the amount that calls for one.
 func (s *Store) checkpointOverdue(times int) bool {
+	if s.postponed.Load() {
+		return false
+	}
 	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
 }
 
 // mergeIndex is never urgent, so large merges wait for room.
 func (s *Store) mergeIndex() {
-	room := int64(math.MaxInt64)
-	if free, err := s.dir.FS.Free(s.dir.Path); err == nil {
-		room = int64(free)
-	}
-	room = min(room, s.roomUnderLimit())
-	if err := s.index.Merge(room); err != nil && !disk.IsFull(err) {
+	if err := s.index.Merge(s.room()); err != nil && !disk.IsFull(err) {
 		s.log.Warn("store index merge failed", "error", err)
 	}
 }

@@ -88,7 +88,7 @@ func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
 	defer s.collecting.Unlock()
 	defer s.roots.beginFreeing()()
 	defer s.mergeIndex()
-	err := errors.Join(s.countHeld(ctx), s.relistDamage())
+	err := errors.Join(s.countHeld(ctx), s.relistDamage(), s.applyWithdrawals(ctx))
 	// Until every held tree is counted, a count of zero doesn't prove that an object is
 	// garbage.
 	if err == nil && len(s.uncounted()) == 0 && !s.index.Damaged() {
@@ -161,7 +161,7 @@ func (s *Store) dropRef(item index.Item) {
 func (s *Store) freeGarbage(ctx context.Context) error {
 	var deferred []object.ID
 	var full bool
-	banned := s.withdrawals().banned()
+	banned := s.withdrawals().contents()
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -170,7 +170,8 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 	}()
 	for ctx.Err() == nil {
 		s.mu.Lock()
-		if len(s.garbage) == 0 || s.miscounted {
+		// A census must see the nodes that count a newly withdrawn file.
+		if len(s.garbage) == 0 || s.miscounted || len(s.overcounted) > 0 {
 			s.mu.Unlock()
 			return nil
 		}
@@ -258,17 +259,22 @@ func (s *Store) delete(item index.Item, counted []child) error {
 	s.set(item, index.Entry{})
 	s.nodes.Forget(item.ID)
 	delete(s.carriers, item.ID)
+	delete(s.uncensused, item.ID)
 	return nil
 }
 
-// storedChildren reads a node's children from its pack. It bypasses the node cache, since the
-// node is about to be freed.
-func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, error) {
+// storedNode reads a node from its pack. It bypasses the node cache, since the node is about to
+// be freed or is read only once.
+func (s *Store) storedNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	o, err := s.Get(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	node, err := manifest.Decode(o.Plain)
+	return manifest.Decode(o.Plain)
+}
+
+func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, error) {
+	node, err := s.storedNode(ctx, id)
 	if err != nil {
 		return nil, err
 	}

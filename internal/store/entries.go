@@ -63,6 +63,9 @@ func (s *Store) pointAt(old index.Item, stored index.Entry) {
 	stored.Sealed = old.Sealed
 	stored.Seen = s.epoch.Load()
 	s.set(old, stored)
+	if s.uncensused[old.ID] {
+		s.wakeMaintenance()
+	}
 	if a := s.arrivals[old.ID]; a != nil {
 		close(a.done)
 		delete(s.arrivals, old.ID)

@@ -47,7 +47,7 @@ func (e *erasure) endSearch() {
 // Erase returns once no pack holds withdrawn bytes. It first frees any withdrawn
 // file that has arrived again, as in a publish that was refused.
 func (s *Store) Erase(ctx context.Context) error {
-	if err := s.recount(ctx); err != nil {
+	if err := errors.Join(s.asCollector(func() error { return s.applyWithdrawals(ctx) }), s.recount(ctx)); err != nil {
 		return err
 	}
 	return s.asCollector(func() error {
@@ -133,6 +133,9 @@ func (s *Store) isRotten(item index.Item) bool {
 // Shred is Unpin for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
 func (s *Store) Shred(pin string) error {
+	if err := s.recount(context.Background()); err != nil {
+		return err
+	}
 	return s.asCollector(func() error {
 		s.editing.Lock()
 		defer s.editing.Unlock()
@@ -161,9 +164,9 @@ func (s *Store) asCollector(work func() error) error {
 	return work()
 }
 
-// banned returns what the entries of the files under an order in force point to. The collector
-// leaves those to be shredded.
-func (w withdrawals) banned() map[object.ID]bool {
+// contents returns what the withdrawn entries point to, and whether an order against it is in force.
+// The collector leaves those to be shredded.
+func (w withdrawals) contents() map[object.ID]bool {
 	ids := map[object.ID]bool{}
 	for file, one := range w {
 		for _, ref := range one.content(file) {

@@ -50,11 +50,10 @@ func TestCopiesThatWereFreedEarlierAreErased(t *testing.T) {
 	}
 }
 
-func TestAContainedFileIsErasedWithItsContainer(t *testing.T) {
+func TestAContainedFileIsErasedOnceItsContainerHasGone(t *testing.T) {
 	t.Parallel()
 	outer, inner := nested(t)
 	contained := orderAgainst(t, inner)
-	contained.Objects = nil
 	for name, remove := range map[string]func(*Store) error{
 		"taken down": func(s *Store) error { return s.Withdraw([]trust.Order{contained, orderAgainst(t, outer)}) },
 		"expired":    func(s *Store) error { return errors.Join(s.Expire(1), s.Collect(ctx)) },

@@ -7,3 +7,9 @@ func (s *Store) Needed(id object.ID) bool {
 	found, err := s.index.Get(id)
 	return err == nil && found.Refs > 0
 }
+
+// Sealed is [Store.Whole] for a reader: it waits for nothing, and keeps nothing.
+func (s *Store) Sealed(node object.ID) bool {
+	found, err := s.index.Get(node)
+	return err == nil && found.Sealed
+}

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 )
 
-// No count is ever corrected by itself. Whatever may have made a count or a seal untrue sets
-// [Store.miscounted]: a change in the withdrawals, a lost pack, a node that can't be read, or a
+// Whatever may have made a count too low, or a seal untrue, sets
+// [Store.miscounted]: an order that has gone, a lost pack, a node that can't be read, or a
 // count that would go below zero. Nothing is then freed until all have been made again.
 
 var errMiscounted = fail.As(fail.ErrUnavailable, "the store must count its references again")
@@ -164,9 +164,19 @@ func (s *Store) recountIfNeeded(ctx context.Context) error {
 	if !s.needsRecount() {
 		return nil
 	}
+	// A recount writes every entry twice. On a disk without room for that it works in memory,
+	// and then saves the entries in place of the old index.
+	const indexCopies = 4
+	cramped := s.room() < indexCopies*s.leanIndexSize()
+	s.checkpointing.Lock()
+	s.postponed.Store(cramped)
+	s.index.Supersede(false)
+	s.checkpointing.Unlock()
+	defer s.postponed.Store(false)
 	if err := s.clearCounts(); err != nil {
 		return err
 	}
+	s.index.Supersede(cramped)
 	return s.countHeld(ctx)
 }
 
@@ -179,6 +189,7 @@ func (s *Store) clearCounts() error {
 	s.mu.Lock()
 	s.counted = map[object.ID]bool{}
 	s.carriers = map[object.ID]bool{}
+	s.uncensused = map[object.ID]bool{}
 	s.unreadableNode = nil
 	s.recheckHeld()
 	s.mu.Unlock()

@@ -96,7 +96,7 @@ func TestATakedownSparesWhatTheOriginDidNotKnowToBeShared(t *testing.T) {
 	}
 }
 
-func TestASealFromBeforeATakedownIsNotBelieved(t *testing.T) {
+func TestATakedownSparesAChunkOfAFileThatIsBeingPublished(t *testing.T) {
 	t.Parallel()
 	outer, inner := nested(t)
 	s := open(t, roomy(vfs.NewMem()))
@@ -105,13 +105,8 @@ func TestASealFromBeforeATakedownIsNotBelieved(t *testing.T) {
 	check(t, s.Lease("upload"))
 	pending := putLater(t, s, "outer", outer)
 	check(t, s.Seal(ctx, pending))
-	check(t, s.Withdraw([]trust.Order{orderAgainst(t, inner)}))
-
-	missing, ok := errors.AsType[*MissingError](s.Commit(rootOf(t, 2, pending)))
-	if !ok || !slices.Equal(missing.IDs, []object.ID{object.Sum(inner)}) {
-		t.Fatalf("the commit said that it lacks %v", missing)
-	}
-	check(t, errors.Join(s.Put(object.New(inner)), s.Commit(rootOf(t, 2, pending)), s.Erase(ctx)))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, inner)}), s.Erase(ctx)))
+	check(t, errors.Join(s.Commit(rootOf(t, 2, pending)), s.Erase(ctx)))
 	wantSound(t, s)
 }
 

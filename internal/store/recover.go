@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
@@ -57,20 +59,17 @@ func (s *Store) recover(saved []byte) error {
 			return err
 		}
 	}
-	if s.needsRecount() {
-		if err := s.clearCounts(); err != nil {
-			return err
-		}
-	}
-	if err := s.relistDamage(); err != nil {
-		return err
+	// The census comes first, since it shows whether release 0.4.0 has left any seal untrue.
+	ctx := context.Background()
+	if s.censusIfNeeded(ctx) != nil {
+		s.distrustCounts()
 	}
 	// A store that cannot write must still serve. Maintain tries again.
-	if err := s.countHeld(context.Background()); err != nil {
+	if err := errors.Join(s.recountIfNeeded(ctx), s.countHeld(ctx)); err != nil {
 		s.log.Warn("store could not check its versions", "error", err)
 	}
-	_ = s.shredWithdrawn(context.Background()) // before the collector, which would leave the bytes in their packs
-	return nil
+	_ = s.shredWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
+	return s.relistDamage()
 }
 
 func (s *Store) setRecovering(recovering bool) {
@@ -89,17 +88,16 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	defer s.mu.Unlock()
 	s.epoch.Store(max(s.epoch.Load(), state.Epoch))
 	s.restarted = s.epoch.Load()
-	s.counted = map[object.ID]bool{}
+	s.counted = setOf(state.Counted)
 	s.garbage = nil
-	for _, tree := range state.Counted {
-		s.counted[tree] = true
+	s.miscounted = state.Miscounted
+	s.overcounted = map[object.ID]int{}
+	for _, id := range slices.AppendSeq(state.Overcounted, maps.Keys(state.OldWithdrawals)) {
+		s.overcounted[id]++
 	}
-	s.miscounted = state.Miscounted || len(state.OldWithdrawals) > 0
+	s.uncensused = setOf(state.Uncensused)
 	s.unreadableNode = nil
-	s.carriers = map[object.ID]bool{}
-	for _, node := range state.Carriers {
-		s.carriers[node] = true
-	}
+	s.carriers = setOf(state.Carriers)
 	s.erasure = erasure{}
 	for _, file := range state.Erasing {
 		s.erasure.begin(file)
@@ -138,6 +136,14 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 		err = errors.Join(err, old.file.Close())
 	}
 	return err
+}
+
+func setOf(ids []object.ID) map[object.ID]bool {
+	set := map[object.ID]bool{}
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
 }
 
 // replay indexes the frames that follow the checkpoint in a pack. Of two copies

@@ -65,8 +65,8 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 	}
 	defer s.endChange()
 	type prepared struct {
-		node     index.Found
-		children []child
+		node    index.Found
+		content nodeContent
 	}
 	for group := range slices.Chunk(nodes, sealGroup) {
 		ready := make([]prepared, 0, len(group))
@@ -77,7 +77,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 				p.node, err = s.protect(id)
 			}
 			if err == nil {
-				p.children, err = s.children(decoded)
+				p.content, err = s.contentOf(decoded)
 			}
 			if err != nil {
 				left = append(left, id)
@@ -88,7 +88,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 		w := sealer{store: s, limit: maxMissing}
 		s.mu.Lock()
 		for _, p := range ready {
-			if w.attach(p.node, p.children) != nil {
+			if w.attach(p.node, p.content) != nil {
 				left = append(left, p.node.ID)
 			}
 		}
@@ -155,7 +155,8 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 		}
 		return err
 	}
-	children, err := s.children(decoded)
+	content, err := s.contentOf(decoded)
+	children := content.children
 	if err == nil {
 		err = w.sealChildren(ctx, children, depth)
 	}
@@ -165,7 +166,7 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 	}
 	if err == nil {
 		s.mu.Lock()
-		err = w.attach(node, children)
+		err = w.attach(node, content)
 		s.mu.Unlock()
 	}
 	if err != nil || w.unsaved.Load() {
@@ -212,7 +213,7 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 
 // attach checks a node's children and counts them, in one step as far as the
 // collector can see. That step alone decides whether a subtree is whole. The caller holds mu.
-func (w *sealer) attach(node index.Found, children []child) (err error) {
+func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	s := w.store
 	node, err = s.index.Refresh(node)
 	if err != nil || node.Sealed {
@@ -221,6 +222,12 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 	if !readable(node.Entry) {
 		return w.miss(node.ID)
 	}
+	if content.withdrawn != s.withdrawn.Load() {
+		if content, err = s.contentOf(content.Node); err != nil {
+			return err
+		}
+	}
+	children := content.children
 	if err := s.refresh(children); err != nil {
 		return err
 	}
@@ -237,9 +244,7 @@ func (w *sealer) attach(node index.Found, children []child) (err error) {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(children, func(c child) bool { return !c.ref.File.IsZero() || (c.ref.Node && s.carriers[c.ID]) }) {
-		s.carriers[node.ID] = true
-	}
+	s.observe(node.ID, content.Node)
 	for _, c := range distinct(children) {
 		s.addRef(c.Item)
 	}
@@ -279,9 +284,21 @@ type child struct {
 	index.Found
 }
 
+// nodeContent is a node with its children, as they were under some withdrawals.
+type nodeContent struct {
+	*manifest.Node
+	children  []child
+	withdrawn *withdrawals
+}
+
+func (s *Store) contentOf(node *manifest.Node) (nodeContent, error) {
+	withdrawn := s.withdrawn.Load()
+	children, err := s.children(node)
+	return nodeContent{node, children, withdrawn}, err
+}
+
 // children looks up what a node points to, sorted by ID. An ID repeats only if
 // the node says different things of it: a file's bytes can equal a node's.
-// A reference keeps its File only if an order against that is in force.
 func (s *Store) children(node *manifest.Node) ([]child, error) {
 	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
 	withdrawn := s.withdrawals()
@@ -289,11 +306,7 @@ func (s *Store) children(node *manifest.Node) ([]child, error) {
 		if withdrawn.covers(ref) {
 			continue
 		}
-		if w, found := withdrawn[ref.File]; !found || w.Lifted {
-			ref.File = object.ID{}
-		}
-		ref.Stamp = 0
-		refs = append(refs, ref)
+		refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
 	}
 	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
 	refs = slices.Compact(refs)

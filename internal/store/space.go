@@ -26,6 +26,15 @@ func (s *Store) admit(size int) error {
 	return err
 }
 
+// room is how many more bytes the disk and the limit allow, as far as is known.
+func (s *Store) room() int64 {
+	free, err := s.dir.FS.Free(s.dir.Path)
+	if err != nil {
+		return s.roomUnderLimit()
+	}
+	return min(int64(free), s.roomUnderLimit())
+}
+
 // roomUnderLimit is how many bytes the store's files may grow by.
 func (s *Store) roomUnderLimit() int64 {
 	if s.options.DiskLimit == 0 {

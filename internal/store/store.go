@@ -102,15 +102,18 @@ type Store struct {
 	helpers    chan struct{} // a token for each goroutine that Seal may add
 	background sync.WaitGroup
 
+	withdrawing sync.Mutex
+
 	// gate is shared by everything that changes the store, and held exclusively to
 	// close it or rebuild its index. Reads do not take it.
 	gate       sync.RWMutex
 	closed     atomic.Bool
 	rebuilding atomic.Bool                 // a miss in the index proves nothing
-	withdrawn  atomic.Pointer[withdrawals] // changes only while the gate is held exclusively
+	withdrawn  atomic.Pointer[withdrawals] // changes under mu
 
 	collecting       sync.Mutex
 	checkpointing    sync.Mutex
+	postponed        atomic.Bool // no checkpoint is due until a recount has ended
 	flushing         atomic.Bool // a background checkpoint has been started
 	syncing          sync.Mutex
 	writers          [8]packWriter // for new objects
@@ -131,7 +134,10 @@ type Store struct {
 	garbage        []object.ID        // objects that have lost their last reference
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
-	miscounted     bool // the counts and seals may be untrue; see recount.go
+	miscounted     bool               // the counts and seals may be untrue; see recount.go
+	overcounted    map[object.ID]int  // the changes to each withdrawal that no census has covered
+	census         *census            // nil unless one is under way
+	uncensused     map[object.ID]bool // the sealed nodes that a census couldn't read
 	// carriers are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.
 	carriers   map[object.ID]bool

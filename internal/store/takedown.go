@@ -14,8 +14,8 @@ import (
 // An entry that has been taken down refers to nothing. So no seal, transfer or
 // check asks for its content, and the counts tell what other files still need.
 //
-// Any sealed node may have such an entry, even one that no version holds. So when the set of
-// those entries changes, the store counts everything again. erase.go removes the bytes.
+// Any sealed node may have such an entry, even one that no version holds. uncount.go takes away
+// the counts that those gave, and erase.go removes the bytes.
 
 const (
 	// withdrawalsKey is the catalog's key for the withdrawals, as JSON.
@@ -41,10 +41,8 @@ type withdrawal struct {
 func withdrawalsOf(orders []trust.Order) withdrawals {
 	all := withdrawals{}
 	for _, order := range orders {
-		// Release 0.4.0 ordered nothing erased of a file that another contained. Such an
-		// order may have been lifted since, with the file in use.
-		if len(order.Objects) == 0 && len(order.Versions) == 0 {
-			continue
+		if len(order.Objects) == 0 {
+			continue // another file contained it, and servers that run 0.4.0 go on needing it
 		}
 		w := all[order.File]
 		w.Through = max(w.Through, order.Stamp)
@@ -63,7 +61,7 @@ func (w withdrawal) equal(other withdrawal) bool {
 	return w.Through == other.Through && w.Lifted == other.Lifted && slices.Equal(w.Lists, other.Lists)
 }
 
-// withdrawals returns those that the index's counts allow for.
+// withdrawals returns those in force.
 func (s *Store) withdrawals() withdrawals {
 	if w := s.withdrawn.Load(); w != nil {
 		return *w
@@ -100,11 +98,11 @@ func (l lessWithdrawn) Load(ctx context.Context, id object.ID) (*manifest.Node, 
 	return &manifest.Node{Entries: slices.DeleteFunc(slices.Clone(node.Entries), withdrawn)}, nil
 }
 
-// Withdraw durably takes the orders' files out of every tree, and frees what no
-// other file shares. Their bytes stay in the packs until [Store.Erase].
+// Withdraw durably takes the orders' files out of every tree. Their bytes stay in the
+// packs until [Store.Erase].
 //
-// The orders replace those given before. The versions that list a file whose order has
-// gone are [Store.Incomplete] until it has been put again. Writers wait for the recount.
+// The orders replace those given before. If one has gone, writers wait for a recount, and the
+// versions that list its file are [Store.Incomplete] until that has been put again.
 func (s *Store) Withdraw(orders []trust.Order) error {
 	next := withdrawalsOf(orders)
 	if maps.EqualFunc(s.withdrawals(), next, withdrawal.equal) {
@@ -114,8 +112,15 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 	if err != nil {
 		return err
 	}
-	s.gate.Lock()
-	defer s.gate.Unlock()
+	s.withdrawing.Lock()
+	defer s.withdrawing.Unlock()
+	restores := next.restores(s.withdrawals())
+	gate := s.gate.RLocker()
+	if restores {
+		gate = &s.gate
+	}
+	gate.Lock()
+	defer gate.Unlock()
 	if err := s.usable(); err != nil {
 		return err
 	}
@@ -126,28 +131,30 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 	s.setWithdrawals(next)
 	s.mu.Unlock()
 	defer s.wakeMaintenance()
-	if err := s.recountIfNeeded(context.Background()); err != nil {
-		return err
+	if restores {
+		return s.recountIfNeeded(context.Background())
 	}
-	_ = s.shredWithdrawn(context.Background()) // Erase tries again, and reports
 	return nil
 }
 
-// setWithdrawals puts a set into force, and notes the work that it brings. The caller holds mu,
-// and the gate exclusively.
+// restores reports whether any entry that was withdrawn before needs its content again.
+func (w withdrawals) restores(before withdrawals) bool {
+	for file, was := range before {
+		if now, kept := w[file]; !kept || now.Through < was.Through {
+			return true
+		}
+	}
+	return false
+}
+
+// setWithdrawals puts a set into force, and notes the work that it brings. The caller holds mu.
 func (s *Store) setWithdrawals(next withdrawals) {
 	previous := s.withdrawals()
+	s.miscounted = s.miscounted || next.restores(previous)
 	for file, w := range next {
 		was, known := previous[file]
 		if !known || w.Through != was.Through || (was.Lifted && !w.Lifted) {
-			s.miscounted = true
-			s.erasure.begin(file)
-		}
-	}
-	for file := range previous {
-		if _, kept := next[file]; !kept {
-			s.miscounted = true
-			delete(s.erasure.files, file)
+			s.overcounted[file]++
 		}
 	}
 	s.withdrawn.Store(&next)

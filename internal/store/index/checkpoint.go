@@ -114,6 +114,7 @@ func (x *Index) clear() error {
 		sh.frozen = nil
 	})
 	x.pending.Store(0)
+	x.superseded.Store(false)
 	return errors.Join(err, x.removeStrays())
 }
 
@@ -183,9 +184,32 @@ func (x *Index) save(state []byte) error {
 		added = append(added, r)
 		r.lastSave = x.saves
 	}
+	if x.superseded.Load() {
+		return x.replaceAll(added, state)
+	}
 	x.saving.Lock()
 	defer x.saving.Unlock()
 	return x.writeCheckpoint(slices.Concat(added, *x.runs.Load()), added, state)
+}
+
+// Supersede says whether every entry has been set since the last Freeze. If so, the next Save
+// deletes the older runs, which needs less room than a merge. That Save must not be called within Each.
+func (x *Index) Supersede(all bool) { x.superseded.Store(all) }
+
+func (x *Index) replaceAll(runs []*run, state []byte) error {
+	x.merging.Lock()
+	defer x.merging.Unlock()
+	x.saving.Lock()
+	defer x.saving.Unlock()
+	old := *x.runs.Load()
+	if err := x.writeCheckpoint(runs, runs, state); err != nil {
+		return err
+	}
+	x.superseded.Store(false)
+	for _, r := range old {
+		_ = r.file.Remove() // or else the next start does
+	}
+	return nil
 }
 
 // writeCheckpoint writes a checkpoint and switches readers to its runs. On failure it

@@ -32,12 +32,13 @@ const (
 // Index may be read at any time. The caller must not run Set, Freeze and Reset
 // at once, and must follow each Freeze with Save or Thaw before the next.
 type Index struct {
-	dir     disk.Dir
-	shards  [1 << shardBits]shard
-	runs    atomic.Pointer[[]*run] // newest first
-	pending atomic.Int64           // entries in the table
-	damaged atomic.Bool
-	saves   uint32 // rises with each Save that adds a run
+	dir        disk.Dir
+	shards     [1 << shardBits]shard
+	runs       atomic.Pointer[[]*run] // newest first
+	pending    atomic.Int64           // entries in the table
+	damaged    atomic.Bool
+	superseded atomic.Bool // see [Index.Supersede]
+	saves      uint32      // rises with each Save that adds a run
 
 	merging sync.Mutex // held while runs are read in bulk, so that they stay open
 	saving  sync.Mutex
