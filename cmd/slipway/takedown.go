@@ -98,7 +98,7 @@ func describeOrder(order trust.Order) string {
 	case order.Lifted:
 		standing = "lifted"
 	case len(order.Objects) == 0:
-		standing = "in force; another file contained all of it, and its bytes stay while one does"
+		standing = "in force, but not erased: another file contained all of it. Once none does, and every origin node is up and upgraded, take it down again"
 	}
 	return fmt.Sprintf("takedown %d of SHA-256 %s is %s: %q", order.ID, order.File, standing, order.Reason)
 }

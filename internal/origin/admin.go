@@ -65,8 +65,12 @@ func (s *adminService) refuseUnknownOrder(ctx context.Context, id uint64) error 
 	if err := s.gateway.confirm(ctx); err != nil {
 		return err
 	}
-	if id > uint64(len(s.replica.takedowns().Orders)) {
+	orders := s.replica.takedowns()
+	if id > uint64(len(orders.Orders)) {
 		return fail.As(fail.ErrNotFound, "there is no takedown %d", id)
+	}
+	if latest, _ := orders.Latest(orders.Orders[id-1].File); latest.ID != id && !latest.Lifted {
+		return fail.As(fail.ErrUsage, "takedown %d has been replaced by %d: lift that one", id, latest.ID)
 	}
 	return nil
 }

@@ -16,10 +16,11 @@ import (
 // nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
 type fileFinder struct {
 	store *store.Store
-	file  manifest.Entry
+	file  object.ID // its SHA-256
 
 	visited  map[object.ID]struct{}
 	objects  []object.ID // that its entries point to
+	path     string      // of one of those entries
 	stamps   []int64     // of those entries
 	versions []uint64    // in which each stamp was first met
 	// embedded says that something else needs the whole file's object, as one of
@@ -28,9 +29,8 @@ type fileFinder struct {
 	embedded bool
 }
 
-func newFileFinder(s *store.Store, file manifest.Entry) *fileFinder {
-	ref, _ := file.Ref()
-	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: []object.ID{ref.ID}}
+func newFileFinder(s *store.Store, file object.ID, objects ...object.ID) *fileFinder {
+	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: objects}
 }
 
 // search looks through what it has not yet seen of the versions, and returns the last one's number.
@@ -44,7 +44,7 @@ func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last
 		if err != nil {
 			return 0, awaitRepair(err)
 		}
-		err = f.follow(ctx, manifest.Ref{ID: root.Tree, Node: !root.Tree.IsZero()}, root.Version)
+		err = f.follow(ctx, manifest.Ref{ID: root.Tree, Node: !root.Tree.IsZero()}, "", root.Version)
 		release()
 		if err != nil {
 			return 0, err
@@ -54,7 +54,7 @@ func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last
 }
 
 // follow looks at a reference that is not one of the file's entries, and beneath it.
-func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, version uint64) error {
+func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, dir string, version uint64) error {
 	if slices.Contains(f.objects, ref.ID) {
 		f.embedded = true
 	}
@@ -74,15 +74,22 @@ func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, version uint6
 		return err
 	}
 	for _, link := range node.Links {
-		if err := f.follow(ctx, manifest.Ref{ID: link.ID, Node: node.Height > 0}, version); err != nil {
+		if err := f.follow(ctx, manifest.Ref{ID: link.ID, Node: node.Height > 0}, dir, version); err != nil {
 			return err
 		}
 	}
 	for _, entry := range node.Entries {
 		child, _ := entry.Ref()
-		if entry.Kind == manifest.File && entry.Sum == f.file.Sum {
+		if entry.Kind == manifest.File && entry.Sum == f.file {
 			f.note(child, version)
-		} else if err := f.follow(ctx, child, version); err != nil {
+			f.path = dir + entry.Name
+			continue
+		}
+		below := dir
+		if entry.Kind == manifest.Dir {
+			below += entry.Name + "/"
+		}
+		if err := f.follow(ctx, child, below, version); err != nil {
 			return err
 		}
 	}
@@ -100,7 +107,7 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 }
 
 func (f *fileFinder) order(reason string) trust.Order {
-	order := trust.Order{File: f.file.Sum, Reason: reason, Versions: f.versions}
+	order := trust.Order{File: f.file, Reason: reason, Versions: f.versions}
 	if !f.embedded {
 		order.Objects = f.objects
 	}

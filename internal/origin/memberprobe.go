@@ -20,6 +20,8 @@ type memberProgress struct {
 	Erased uint64 `json:"erased"`           // see [bulletin.State]
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
+	// Replaces says that it can replace an order, which release 0.4.0 can't.
+	Replaces bool `json:"replaces,omitempty"`
 }
 
 // A memberProbe makes and answers the progressCall.
@@ -31,7 +33,7 @@ type memberProbe struct {
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
 	posted := p.board.State()
-	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole}, nil
+	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true}, nil
 }
 
 // memberAnswer is the outcome of a progressCall.

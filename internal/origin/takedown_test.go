@@ -2,17 +2,22 @@ package origin_test
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // rot flips a bit wherever a node's packs have the given bytes.
@@ -53,6 +58,59 @@ func TestATakedownThatIsRetriedKeepsToTheVersionThatItBeganWith(t *testing.T) {
 		version := c.Publish(mended)
 		wantError(t, <-ended, fail.ErrNotFound)
 		wantFiles(t, node, version, mended)
+	})
+}
+
+// Servers that run 0.4.0 erase only the objects that an order names, and need all others.
+func TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		outer := noise(7, 900_000)
+		records, _, err := change{Files: files{"outer": outer}}.Build()
+		check(t, err)
+		inner := outer[:records[0].Size]
+		version := c.Publish(files{"pool/inner": inner, "outer": outer})
+		takeDown := func(path control.Path) trust.Order {
+			return testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "leak"}))
+		}
+		for range 2 {
+			if order := takeDown("pool/inner"); order.ID != 1 || len(order.Objects) > 0 {
+				t.Fatalf("while it is contained, the order is %+v", order)
+			}
+		}
+		wantFiles(t, follower(c), version, files{"outer": outer})
+
+		takeDown("outer")
+		report := testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
+		if order, _ := (trust.Takedowns{Orders: report.Orders}).Latest(records[0].ID); order.Lifted || !slices.Equal(order.Objects, []object.ID{records[0].ID}) {
+			t.Fatalf("once it is not contained, the order is %+v", order)
+		}
+		for _, n := range c.Nodes {
+			packs := testrepo.Must(filepath.Glob(filepath.Join(n.Dir, store.DirName, "packs", "*")))
+			for _, pack := range packs {
+				if data, _ := os.ReadFile(pack); bytes.Contains(data, []byte(inner[:64])) {
+					t.Errorf("%s still has the file", pack)
+				}
+			}
+		}
+		wantError(t, c.Admin.Lift(t.Context(), 1), fail.ErrUsage)
+		wantActs(t, c, control.RecordQuery{Path: "pool/inner"}, `admin publish 1 "" [pool/inner]`,
+			`admin takedown 0 "order 1 o" [pool/inner]`, `admin takedown 0 "order 3 o" [pool/inner]`)
+	})
+}
+
+func TestAnOldEntryWhoseFileIsPartlyBackGives451(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		content, client := files{"bad": noise(7, 900_000)}, c.Client(c.AdminKey)
+		c.Publish(content)
+		order := takeDownBad(t, c)
+		testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
+		check(t, c.Admin.Lift(t.Context(), order))
+		records, _, err := change{Files: content}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), slices.Delete(records, 1, 2)))
+		if status, body := get(c.Leader().URL + "/v/1/bad"); status != http.StatusUnavailableForLegalReasons {
+			t.Fatalf("got %d and %d bytes", status, len(body))
+		}
 	})
 }
 

@@ -40,6 +40,10 @@ func (s *Server) checkTakedown(ctx context.Context, root trust.SignedRoot, path 
 	if errors.Is(outcome, fail.ErrNotFound) {
 		return orders.Explain(file.Sum, s.tree(root).OwnStamp(ctx, path, file), outcome)
 	}
+	// After a lift the store may have only part of the file, and a reply would break off.
+	if _, lifted := orders.Latest(file.Sum); lifted && !file.Tree.IsZero() && !s.Store.Sealed(file.Tree) {
+		return orders.Explain(file.Sum, s.tree(root).OwnStamp(ctx, path, file), outcome)
+	}
 	return outcome
 }
 

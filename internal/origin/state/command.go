@@ -17,6 +17,8 @@ import (
 const (
 	firstFormat  = 1
 	secondFormat = 2
+	// thirdFormat is only for a [Takedown] that replaces an order, which 0.4.0 would ignore.
+	thirdFormat = 3
 )
 
 // A Command is one entry of the log. Exactly one of its actions is set.
@@ -96,6 +98,9 @@ func (c Command) Encode() ([]byte, error) {
 	if c.Takedown != nil || c.Lift != 0 || c.Archive != nil || c.Upgrade {
 		c.Format = secondFormat
 	}
+	if c.Takedown != nil && c.Takedown.Replaces != 0 {
+		c.Format = thirdFormat
+	}
 	return json.Marshal(c)
 }
 
@@ -121,8 +126,8 @@ func (c Command) Tree() object.ID {
 }
 
 func checkFormat(found int) error {
-	if found != firstFormat && found != secondFormat {
-		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, secondFormat)
+	if found < firstFormat || found > thirdFormat {
+		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, thirdFormat)
 	}
 	return nil
 }

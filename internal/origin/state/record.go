@@ -106,6 +106,8 @@ func (s *State) describeOrder(act *control.Act, c Command) {
 	act.Action = control.Lifted
 	if c.Takedown != nil {
 		act.Action = control.TookDown
+	}
+	if c.Takedown != nil && c.Takedown.Path != "" {
 		act.Paths = []control.Path{c.Takedown.Path}
 	}
 }

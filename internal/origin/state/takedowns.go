@@ -14,6 +14,8 @@ type Takedown struct {
 	Order trust.Order  `json:"order"` // with no ID or stamp yet
 	Path  control.Path `json:"path"`  // as the admin named it
 	Head  uint64       `json:"head"`
+	// Replaces is the ID of an order in force against the same file, which is lifted in the same step.
+	Replaces uint64 `json:"replaces,omitempty"`
 }
 
 // Takedowns returns the orders, signed under the current key.
@@ -37,15 +39,24 @@ func (s *State) takeDown(by credential.Identity, t Takedown) error {
 	if _, err := s.Authorize(by, credential.Admin); err != nil {
 		return err
 	}
-	if s.takedowns.Check(t.Order.File) != nil {
-		return nil //nolint:nilerr // it is in force already
+	latest, found := s.takedowns.Latest(t.Order.File)
+	inForce := found && !latest.Lifted
+	if t.Replaces == 0 && inForce {
+		return nil
+	}
+	if t.Replaces != 0 && (!inForce || latest.ID != t.Replaces) {
+		return nil // it has been lifted or replaced meanwhile
 	}
 	if t.Head != s.Head().Version {
 		return ErrStale
 	}
 	t.Order.ID = uint64(len(s.takedowns.Orders)) + 1
 	t.Order.Stamp = s.Head().Stamp
-	return s.signOrders(append(slices.Clip(s.takedowns.Orders), t.Order))
+	orders := slices.Concat(s.takedowns.Orders, []trust.Order{t.Order})
+	if t.Replaces != 0 {
+		orders[t.Replaces-1].Lifted = true
+	}
+	return s.signOrders(orders)
 }
 
 func (s *State) lift(by credential.Identity, id uint64) error {
