@@ -75,7 +75,7 @@ func TestAMirrorGivesUpATargetThatTheOriginCannotSend(t *testing.T) {
 		lost := []byte("lost")
 		u.publish(files{"file": lost})
 		order := trust.Order{ID: 1, File: object.Sum(lost), Objects: []object.ID{object.Sum(lost)}, Stamp: u.head.Stamp}
-		check(t, u.store.Withdraw([]trust.Order{order}))
+		check(t, errors.Join(u.store.Withdraw([]trust.Order{order}), u.store.Erase(t.Context())))
 		m = start(t, c)
 		eventually(t, "the sync to fail", func() bool { return m.health.failing(syncing) })
 		m.await(u.publish(files{"file": {3}}))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -54,7 +53,7 @@ func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 	if err := s.hashPacks(ctx); err != nil {
 		return err
 	}
-	if _, err := s.dir.FS.Stat(s.dir.Join(catalog.FileName)); errors.Is(err, fs.ErrNotExist) && s.Stats().Objects > 0 {
+	if !s.catalog.Stored() && s.Stats().Objects > 0 {
 		report(Problem{File: DirName + "/" + catalog.FileName, Fault: "missing"})
 		return fail.As(fail.ErrCorrupt, "the store has objects, but has lost the list of its versions")
 	}

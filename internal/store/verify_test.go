@@ -34,6 +34,18 @@ func TestVerifyChecksPinnedTrees(t *testing.T) {
 	wantProblems(t, s, Problem{Pin: "record", Object: record.objects[0].ID, Fault: "damaged"})
 }
 
+func TestVerifyRefusesAZeroedCatalog(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	s := open(t, roomy(fs))
+	publish(t, s, 1, release(t, 1))
+	check(t, s.Close())
+	rewrite(t, fs, "/data/store/catalog", func(b []byte) []byte { return make([]byte, len(b)) })
+	s = open(t, roomy(fs))
+	defer kill(s)
+	wantProblems(t, s, Problem{File: "store/catalog", Fault: "missing"})
+}
+
 func TestAShadowIsVerifiedWithNoWriteToTheOriginal(t *testing.T) {
 	t.Parallel()
 	for _, loseIndex := range []bool{false, true} {

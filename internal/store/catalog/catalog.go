@@ -42,6 +42,7 @@ type Catalog struct {
 	mu     sync.RWMutex
 	values map[string][]byte // changed under both locks
 	size   atomic.Int64
+	stored atomic.Bool
 }
 
 // Open reads the catalog in dir, or starts an empty one. It writes nothing, so
@@ -68,6 +69,7 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 		}
 		if key, value, ok := parseLine(line); ok {
 			c.assign(key, value)
+			c.stored.Store(true)
 			previous = line
 		} else {
 			damaged++
@@ -157,6 +159,9 @@ func (c *Catalog) Sync() error {
 	return nil
 }
 
+// Stored reports whether there is a file with any sound line.
+func (c *Catalog) Stored() bool { return c.stored.Load() }
+
 // Size returns about how many bytes a rewrite of the log takes.
 func (c *Catalog) Size() int64 { return c.size.Load() }
 
@@ -175,6 +180,7 @@ func (c *Catalog) rewrite() error {
 		return err
 	}
 	c.unsynced = false
+	c.stored.Store(true)
 	return nil
 }
 
