@@ -20,21 +20,23 @@ import (
 const bulk = 12e6
 
 type disaster struct {
-	name    string
-	origins []int // the sizes that the seed chooses from
-	script  func(*drill) error
+	name      string
+	origins   []int // the sizes that the seed chooses from
+	retention time.Duration
+	script    func(*drill) error
 }
 
 var disasters = []disaster{
-	{"stores", []int{3, 5}, (*drill).replaceStores},
-	{"vouch", []int{3, 5}, (*drill).vouchAfterPowerCut},
-	{"vouch-empty", []int{3}, (*drill).vouchForEmptyDisk},
-	{"survivors", []int{3}, (*drill).recoverOnLaggard},
-	{"backup", []int{1, 3}, (*drill).recoverFromBackup},
-	{"backup-alone", []int{1, 3}, (*drill).recoverWithoutMirrors},
-	{"old-disk", []int{1, 3}, (*drill).startOnBackups},
-	{"left-behind", []int{3, 5}, (*drill).leaveNodesBehind},
-	{"origin-down", []int{3}, (*drill).loseOrigin},
+	{"stores", []int{3, 5}, drillRetention, (*drill).replaceStores},
+	{"vouch", []int{3, 5}, drillRetention, (*drill).vouchAfterPowerCut},
+	{"vouch-empty", []int{3}, drillRetention, (*drill).vouchForEmptyDisk},
+	{"survivors", []int{3}, drillRetention, (*drill).recoverOnLaggard},
+	{"backup", []int{1, 3}, drillRetention, (*drill).recoverFromBackup},
+	{"backup-alone", []int{1, 3}, drillRetention, (*drill).recoverWithoutMirrors},
+	{"backup-expired", []int{1, 3}, shortRetention, (*drill).recoverAfterExpiry},
+	{"old-disk", []int{1, 3}, drillRetention, (*drill).startOnBackups},
+	{"left-behind", []int{3, 5}, drillRetention, (*drill).leaveNodesBehind},
+	{"origin-down", []int{3}, drillRetention, (*drill).loseOrigin},
 }
 
 // Drills returns the names that [Options.Drill] may have.

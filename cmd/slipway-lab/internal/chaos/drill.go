@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// drillRetention outlasts every drill.
+	// drillRetention outlasts a drill.
 	drillRetention = time.Hour
 	// resumeLimit is how soon publishing must go on once the operator has done what the manual says.
 	resumeLimit = 30 * time.Second

@@ -81,7 +81,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	for _, d := range disasters {
 		if d.name == o.Drill {
 			origins = pick(r.lane(ctx, "size"), d.origins)
-			kept = drillRetention
+			kept = d.retention
 			script = d.script
 		}
 	}
@@ -114,6 +114,9 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	}
 	load.CLI.Binary = r.usersProgram()
 	load.Takedowns = helpMentions(ctx, r.firstBinary(), "takedown", "--lift")
+	// An earlier release's own faults in these would hide those of the upgrade.
+	load.Lifts = load.Takedowns && r.UpgradeFrom == ""
+	load.Mounts = r.UpgradeFrom == ""
 	load.ServerURLs = map[string]string{}
 	for _, n := range r.nodes {
 		load.ServerURLs[n.Name] = n.URL

@@ -35,7 +35,7 @@ type Header struct {
 	Origins []string `json:"origins"` // URLs, which name servers throughout
 	Spares  []string `json:"spares,omitempty"`
 	Mirrors []string `json:"mirrors"`
-	// Drill names the disaster of a run that only adds files, and may span a recovery.
+	// Drill names the disaster of a run that never changes a file, and may span a recovery.
 	Drill string `json:"drill,omitempty"`
 	// FaultsKnown says that whatever isn't recorded as a Fault didn't happen.
 	FaultsKnown bool `json:"faults_known"`
@@ -128,6 +128,8 @@ type Read struct {
 	All string `json:"all,omitempty"`
 	// Restricted marks a client that was told which servers to use.
 	Restricted bool `json:"restricted,omitempty"`
+	// Mount marks a client that is a mount, and lasts for the whole run.
+	Mount bool `json:"mount,omitempty"`
 	// New marks a client that had nothing but repo.toml.
 	New bool `json:"new,omitempty"`
 	// Refused is the file that was asked for, if the outcome is TakenDown or CutOff.
@@ -154,6 +156,10 @@ type Takedown struct {
 	Digest string `json:"digest"`
 	// Complied has the servers that the command named as having done so.
 	Complied []string `json:"complied,omitempty"`
+	// Lifted is when the first attempt to lift the order began, or 0. Restored is a version
+	// that then had the bytes published again, or 0.
+	Lifted   time.Duration `json:"lifted,omitempty"`
+	Restored uint64        `json:"restored,omitempty"`
 }
 
 // FaultKind is what was done to a server.

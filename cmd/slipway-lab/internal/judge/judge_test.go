@@ -148,6 +148,18 @@ func TestJudge(t *testing.T) {
 		{"given after a refusal", judge.Takedowns, func(s *story) { takeDown(s); refuse(s, 3.3); s.read(4, "m", named, 2, ok, files{"a": "a2"}) }},
 		{"given after complying", judge.Takedowns, func(s *story) { takeDown(s, "m"); s.read(4, "m", named, 3, ok, files{"a": "a2"}) }},
 		{"given long after", judge.NoStall, func(s *story) { takeDown(s); s.read(14, "m", named, 3, ok, files{"a": "a2"}) }},
+		{"given after a lift", "", func(s *story) {
+			takeDown(s, "m")
+			refuse(s, 3.3)
+			s.Takedowns[0].Lifted = at(3.9, 4).Start
+			s.read(4, "m", named, 3, ok, files{"a": "a2"})
+		}},
+		{"refused once restored", judge.Takedowns, func(s *story) { takeDown(s); s.Takedowns[0].Restored = 3; refuse(s, 3.3) }},
+		{"a mount gives what it has refused", judge.Takedowns, func(s *story) {
+			takeDown(s)
+			s.read(3.3, "c", named, 3, history.TakenDown, nil).Refused = "a"
+			s.read(4, "c", named, 3, ok, files{"a": "a2"}).Mount = true
+		}},
 		{"an unpinned package is lost", judge.Unpinned, func(s *story) { s.read(3, "m", named, 0, history.NotFound, nil).Owed = 2 }},
 		{"a misleading error", judge.ClearErrors, func(s *story) { s.read(3, "c", named, 2, history.NotFound, nil) }},
 		{"slow with a minority down", judge.NoStall, func(s *story) { s.fault(at(3, 20), history.Pause, "o1"); change(s, at(3, 8.1)) }},

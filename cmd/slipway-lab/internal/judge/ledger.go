@@ -1,14 +1,13 @@
 package judge
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 )
 
-// judgeDrill checks the history of a ledger, in which files are only ever added.
+// judgeDrill checks the history of a ledger, in which a path is added once, and deleted at most once.
 func (t *trial) judgeDrill() {
 	if len(t.Publishes) == 0 || t.Publishes[0].Outcome != history.OK {
 		t.fail(0, Sound, "the history has no first publish")
@@ -26,9 +25,16 @@ func (t *trial) judgeDrill() {
 // checkLedger holds each version that was read to every acknowledgement up to its number.
 func (t *trial) checkLedger() {
 	sent := history.Files{}
+	deletions := map[string][]history.Publish{} // the attempts, by path
 	for _, p := range t.Publishes {
 		t.verdict.Publishes[p.Outcome]++
-		maps.Copy(sent, p.New)
+		for path, digest := range p.New {
+			if digest == "" {
+				deletions[path] = append(deletions[path], p)
+			} else {
+				sent[path] = digest
+			}
+		}
 		if p.Outcome == history.Corrupt || p.Outcome == history.NotFound {
 			t.fail(p.End, ClearErrors, "%s failed with %s: %s", p.Tag, p.Outcome, p.Error)
 		}
@@ -48,18 +54,39 @@ func (t *trial) checkLedger() {
 			if p.Outcome != history.OK || p.Version > r.Version || lost[p.Tag] || t.mayLack(r.Version, p) {
 				continue
 			}
-			if path := missing(r, p.New); path != "" {
+			if path := missing(r, p.New, deletions); path != "" {
 				lost[p.Tag] = true
 				t.fail(r.End, Saved, "%s was acknowledged as version %d at %.3f s, but %s found no %s in version %d",
 					p.Tag, p.Version, p.End.Seconds(), reader(r), path, r.Version)
+			} else if path := undeleted(r, p.New); path != "" {
+				lost[p.Tag] = true
+				t.fail(r.End, Saved, "%s deleted %s in version %d at %.3f s, but %s found it in version %d",
+					p.Tag, path, p.Version, p.End.Seconds(), reader(r), r.Version)
 			}
 		}
 	}
 }
 
-// missing returns one of the files that a read shows to be absent, or "".
-func missing(r history.Read, files history.Files) string {
-	for path := range files {
+// undeleted returns one of a change's deletions that a read shows to be present, or "".
+func undeleted(r history.Read, files history.Files) string {
+	for path, digest := range files {
+		if digest == "" && r.Files[path] != "" {
+			return path
+		}
+	}
+	return ""
+}
+
+// missing returns one of a change's files that a read shows to be absent, and that no deletion
+// explains, or "".
+func missing(r history.Read, files history.Files, deletions map[string][]history.Publish) string {
+	explains := func(p history.Publish) bool {
+		return p.Start < r.End && (p.Outcome != history.OK || p.Version <= r.Version)
+	}
+	for path, digest := range files {
+		if digest == "" || slices.ContainsFunc(deletions[path], explains) {
+			continue
+		}
 		got, asked := r.Files[path]
 		if got == "" && (asked || r.All == "." || strings.HasPrefix(path, r.All+"/")) {
 			return path

@@ -39,6 +39,13 @@ func TestDrills(t *testing.T) {
 		"a version lacks its own change": {func(s *story) {
 			s.read(2.5, "m", history.Named, 3, history.OK, files{"c": ""})
 		}, []judge.Promise{judge.Saved}},
+		"a file is deleted":                  {func(s *story) { s.Publishes[3].New["b"] = ""; delete(s.Reads[0].Files, "b") }, nil},
+		"a deleted file comes back":          {func(s *story) { s.Publishes[1].New["a"] = "" }, []judge.Promise{judge.Saved}},
+		"a deletion that nobody had is lost": {func(s *story) { s.Publishes[2].New["a"] = "" }, nil},
+		"a file is gone before its deletion": {func(s *story) {
+			s.Publishes[2].New["a"] = ""
+			s.read(2.5, "m", history.Named, 2, history.OK, files{"a": ""})
+		}, []judge.Promise{judge.Saved}},
 		"wrong bytes": {func(s *story) { s.Reads[0].Files["a"] = "a2" }, []judge.Promise{judge.RightBytes}},
 		"a kept version has expired": {func(s *story) {
 			s.read(8, "o1", history.Named, 2, history.Expired, nil).Final = true

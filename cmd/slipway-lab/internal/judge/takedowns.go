@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 )
@@ -21,18 +22,25 @@ func (t *trial) checkTakedowns() {
 			digest := v.files[r.Refused]
 			if order, given := orders[digest]; !given || order.Start > r.End {
 				t.fail(r.End, Takedowns, "%s was refused %q of version %d with no order: %s", reader(r), r.Refused, r.Version, r.Error)
+			} else if order.Restored != 0 && r.Version >= order.Restored {
+				t.fail(r.End, Takedowns, "%s was refused %q of version %d, though %d restored it: %s", reader(r), r.Refused, r.Version, order.Restored, r.Error)
 			}
-			refusals[subject{r.Server, digest}] = r.Span
+			refusals[subject{reader(r), digest}] = r.Span
 		}
 		for path, digest := range r.Files {
 			order, given := orders[digest]
-			if !given || r.Server == "" {
+			lifted := order.Lifted != 0 && order.Lifted <= r.End
+			if !given || lifted || (r.Server == "" && !r.Mount) {
 				continue
 			}
-			refusal, refused := refusals[subject{r.Server, digest}]
+			refusal, refused := refusals[subject{reader(r), digest}]
 			switch {
 			case refused && refusal.End < r.Start && !t.forgot(r, sighting{Span: refusal}):
-				t.fail(r.End, Takedowns, "%s gave %s, having refused it at %.3f s", r.Server, path, refusal.End.Seconds())
+				t.fail(r.End, Takedowns, "%s gave %s, having refused it at %.3f s", reader(r), path, refusal.End.Seconds())
+			case r.Mount:
+				if t.madeAfter(r.Version, order.End) {
+					t.fail(r.End, Takedowns, "%s gave %s in version %d, which is newer than the order", r.Client, path, r.Version)
+				}
 			case slices.Contains(order.Complied, r.Server) && order.End < r.Start && !t.forgot(r, sighting{Span: order.Span}):
 				t.fail(r.End, Takedowns, "%s gave %s, though it was said to have complied by %.3f s", r.Server, path, order.End.Seconds())
 			case t.FaultsKnown && order.End < r.Start:
@@ -41,6 +49,17 @@ func (t *trial) checkTakedowns() {
 			}
 		}
 	}
+}
+
+// madeAfter reports whether a version is known to have been made after a time. Whoever has
+// been given it has heard of the orders until then.
+func (t *trial) madeAfter(version uint64, at time.Duration) bool {
+	retried := map[string]bool{} // a retry is answered with the number of its first attempt
+	return slices.ContainsFunc(t.Publishes, func(p history.Publish) bool {
+		first := !retried[p.Change]
+		retried[p.Change] = true
+		return first && p.Outcome == history.OK && p.Start > at && p.Version < version
+	})
 }
 
 // overtaken reports whether a response was cut off while its file was being taken down.

@@ -23,8 +23,8 @@ const (
 	addEvery = 300 * time.Millisecond
 )
 
-// Ledger is a workload that only ever adds files, each under a name of its own. So what a
-// version must hold is known without the chain of roots, which a recovery breaks.
+// Ledger is a workload that adds files, each under a name of its own, and deletes some for good.
+// So what a version must hold is known without the chain of roots, which a recovery breaks.
 type Ledger struct {
 	*Workload
 	held atomic.Bool // start no new changes for now
@@ -44,6 +44,7 @@ func StartLedger(ctx context.Context, o Options) (*Ledger, error) {
 	ctx, l.stopRest = context.WithCancel(ctx)
 	l.publishers.Go(func() { l.add(publishing, l.actor("adder"), false) })
 	l.publishers.Go(func() { l.add(publishing, l.actor("stateless adder"), true) })
+	l.publishers.Go(func() { l.addAndDelete(publishing, l.actor("deleter")) })
 	l.publishers.Go(func() { l.growCopy(publishing, l.actor("editor")) })
 	for _, server := range l.servers() {
 		l.readers.Go(func() { l.watch(ctx, l.actor(server).watcher(server)) })
@@ -91,6 +92,23 @@ func (l *Ledger) add(ctx context.Context, a *actor, stateless bool) {
 	}
 }
 
+// addAndDelete deletes each of its files a few changes after adding it, so that a backup has some
+// that are gone later.
+func (l *Ledger) addAndDelete(ctx context.Context, a *actor) {
+	const living = 3
+	var names []string
+	for l.next(ctx, a) {
+		name := fmt.Sprint(addedDir, "/", a.serial.Add(1))
+		change := tree{name: noise(a.Rand, 100)}
+		names = append(names, name)
+		if len(names) > living {
+			change[names[0]] = nil
+			names = names[1:]
+		}
+		l.addFiles(ctx, a, change, false)
+	}
+}
+
 func (l *Ledger) addFiles(ctx context.Context, a *actor, files tree, stateless bool) {
 	p := history.Publish{Client: a.name, Change: a.newChange(), New: files.digests()}
 	args := []string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--timeout", "3s"}
@@ -98,8 +116,8 @@ func (l *Ledger) addFiles(ctx context.Context, a *actor, files tree, stateless b
 		p.Client = ""
 		args = append(args, "--id", p.Change)
 	}
-	archive, _ := files.tar()
-	a.insist(ctx, p, archive, args...)
+	archive, deletions := files.tar()
+	a.insist(ctx, p, archive, append(args, deletions...)...)
 }
 
 // growCopy adds to a working copy. Each acknowledgement is for all of the copy's files.
@@ -183,6 +201,17 @@ func (l *Ledger) Revisit(ctx context.Context, server string, versions []uint64) 
 	for _, version := range versions {
 		w.file(ctx, version, firstEntry, true)
 	}
+}
+
+// Expired reports whether a server has let a version go. A mirror may instead have skipped it.
+func (l *Ledger) Expired(ctx context.Context, server string, version uint64) bool {
+	w := l.actor("historian").watcher(server)
+	defer w.http.CloseIdleConnections()
+	read := history.Read{Ask: history.Named, Version: version}
+	body, got := w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(firstEntry)), "")
+	w.recordFile(&read, firstEntry, history.Digest(body), got)
+	skipped := read.Outcome == history.NotHeld && slices.Contains(l.Recorder.Mirrors, server) && w.latest(ctx).Version > version
+	return read.Outcome == history.Expired || skipped
 }
 
 // Finish lets the publishers settle their changes, reads all of the folder from each

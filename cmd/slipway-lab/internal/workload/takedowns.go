@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 )
 
 const (
-	// withdrawnDir has the files that are taken down soon after they are published. They are never deleted.
+	// withdrawnDir has the files that are taken down soon after they are published. Only those
+	// whose order is lifted are deleted, and their bytes come back in restoredDir.
 	withdrawnDir = "withdrawn"
+	restoredDir  = "restored"
 
 	withdrawEvery = 2 * time.Second
 )
@@ -21,21 +24,16 @@ const (
 // withdraw keeps publishing a file and taking it down, at once or when it has spread.
 func (a *actor) withdraw(ctx context.Context) {
 	for a.carryOn(ctx, withdrawEvery) {
-		name := fmt.Sprint(withdrawnDir, "/", a.serial.Add(1))
-		content := noise(a.Rand, []int{2 << 10, 600 << 10}[a.IntN(2)])
-		file := tree{name: content}
-		archive, _ := file.tar()
-		p := history.Publish{Client: a.name, Change: a.newLastingChange(), New: file.digests()}
-		if a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder) != history.OK {
+		name, content := a.newWithdrawn()
+		if a.publishLasting(ctx, tree{name: content}) == 0 {
 			return
 		}
 		a.mu.Lock()
 		a.withdrawn[name] = content
 		a.mu.Unlock()
-		if a.IntN(2) == 0 {
-			a.rest(ctx, time.Second)
-		}
-		if !a.takeDown(ctx, name, history.Digest(content)) {
+		order, id := a.takeDown(ctx, name, content)
+		a.Recorder.Takedown(order)
+		if id == 0 {
 			return
 		}
 		a.cat(ctx, a.Acked(), name)
@@ -43,13 +41,73 @@ func (a *actor) withdraw(ctx context.Context) {
 	}
 }
 
-// takeDown runs the command until it succeeds, and reports whether it did.
-func (a *actor) takeDown(ctx context.Context, name, digest string) bool {
-	order := history.Takedown{Span: history.Span{Start: a.Recorder.Now(), End: history.Never}, Digest: digest}
-	defer func() { a.Recorder.Takedown(order) }()
+// withdrawAndLift keeps taking a file down and bringing it back under another name. The first
+// name is deleted, so its versions expire while the second needs the bytes.
+func (a *actor) withdrawAndLift(ctx context.Context) {
+	for a.carryOn(ctx, withdrawEvery) {
+		name, content := a.newWithdrawn()
+		if a.publishLasting(ctx, tree{name: content}) == 0 {
+			return
+		}
+		order, id := a.takeDown(ctx, name, content)
+		if id != 0 {
+			a.rest(ctx, 500*time.Millisecond)
+			order.Lifted = a.Recorder.Now()
+			order.Restored = a.restore(ctx, id, name, content)
+		}
+		a.Recorder.Takedown(order)
+	}
+}
+
+// restore lifts an order, and returns the version that has the bytes again, or 0.
+func (a *actor) restore(ctx context.Context, id uint64, name string, content []byte) (version uint64) {
+	for {
+		_, err := command(a.cli, "takedown", "--lift", fmt.Sprint(id)).Output(ctx)
+		if err == nil {
+			break
+		}
+		if !a.rest(ctx, 100*time.Millisecond) {
+			a.Recorder.Incident("order %d was never lifted: %v", id, err)
+			return 0
+		}
+	}
+	again := path.Join(restoredDir, path.Base(name))
+	if a.IntN(2) == 0 {
+		a.publishLasting(ctx, tree{name: nil})
+		return a.publishLasting(ctx, tree{again: content})
+	}
+	defer a.publishLasting(ctx, tree{name: nil})
+	return a.publishLasting(ctx, tree{again: content})
+}
+
+func (a *actor) newWithdrawn() (name string, content []byte) {
+	return fmt.Sprint(withdrawnDir, "/", a.serial.Add(1)), noise(a.Rand, []int{2 << 10, 600 << 10}[a.IntN(2)])
+}
+
+// publishLasting returns a version that has the change, or 0. Readers will ask for its files.
+func (a *actor) publishLasting(ctx context.Context, change tree) uint64 {
+	archive, deletions := change.tar()
+	p := history.Publish{Client: a.name, Change: a.newLastingChange(), New: change.digests()}
+	args := append([]string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder}, deletions...)
+	if a.insist(ctx, p, archive, args...) != history.OK {
+		return 0
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.ordered = slices.AppendSeq(a.ordered, maps.Keys(change))
+	return a.acked
+}
+
+// takeDown runs the command until it succeeds, at once or a second later. The ID is 0 if it never did.
+func (a *actor) takeDown(ctx context.Context, name string, content []byte) (order history.Takedown, id uint64) {
+	if a.IntN(2) == 0 {
+		a.rest(ctx, time.Second)
+	}
+	order = history.Takedown{Span: history.Span{Start: a.Recorder.Now(), End: history.Never}, Digest: history.Digest(content)}
 	for {
 		output, err := command(a.cli, "takedown", a.inFolder(name), "--reason", "a drill", "--json").Output(ctx)
 		var report struct {
+			ID      uint64
 			Servers []struct{ Name, State string }
 		}
 		if err == nil && json.Unmarshal([]byte(output), &report) == nil {
@@ -59,11 +117,11 @@ func (a *actor) takeDown(ctx context.Context, name, digest string) bool {
 					order.Complied = append(order.Complied, url)
 				}
 			}
-			return true
+			return order, report.ID
 		}
 		if !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.Incident("%s was never taken down: %v", name, err)
-			return false
+			return order, 0
 		}
 	}
 }
@@ -85,14 +143,26 @@ func (w *Workload) Withdrawn() map[string][]byte {
 	return maps.Clone(w.withdrawn)
 }
 
-// readWithdrawn asks for one of those files, if there is any.
+// anyOrdered returns the name of a file that is taken down, will be or was, or "".
+func (a *actor) anyOrdered() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.ordered) == 0 {
+		return ""
+	}
+	return a.ordered[a.IntN(len(a.ordered))]
+}
+
+// readWithdrawn asks for two such files, since about half of them are lifted.
 func (w *watcher) readWithdrawn(ctx context.Context, version uint64) {
-	if names := slices.Sorted(maps.Keys(w.Withdrawn())); len(names) > 0 {
-		w.file(ctx, version, names[w.IntN(len(names))], false)
+	for range 2 {
+		if name := w.anyOrdered(); name != "" {
+			w.file(ctx, version, name, false)
+		}
 	}
 }
 
-// auditTakedowns waits for a server to refuse each of those files.
+// auditTakedowns waits for a server to refuse each file whose order is in force.
 func (a *actor) auditTakedowns(ctx context.Context, server string, head uint64) {
 	w := a.watcher(server)
 	defer w.http.CloseIdleConnections()

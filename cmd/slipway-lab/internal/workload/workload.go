@@ -34,6 +34,10 @@ type Options struct {
 	// Takedowns needs the admin's key. ServerURLs has each server's URL, by the name that the origin gives it.
 	Takedowns  bool
 	ServerURLs map[string]string
+	// Lifts has some of the takedowns lifted, and their bytes published again.
+	Lifts bool
+	// Mounts has two users read through FUSE.
+	Mounts bool
 }
 
 // Workload is a run's publishers and clients.
@@ -51,7 +55,8 @@ type Workload struct {
 	acked     uint64
 	decided   time.Duration            // when the last attempt to get a decision began
 	underWay  map[string]time.Duration // when each undecided change was first tried
-	withdrawn tree
+	withdrawn tree                     // the files whose orders are, or will be, in force
+	ordered   []string                 // every name that their bytes have had, lifted or not
 
 	ending                   atomic.Bool // start no new changes
 	publishers, readers      sync.WaitGroup
@@ -77,6 +82,13 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	w.publishers.Go(func() { w.actor("mover").moveSuites(publishing) })
 	if o.Takedowns {
 		w.publishers.Go(func() { w.actor("withdrawer").withdraw(publishing) })
+	}
+	if o.Lifts {
+		w.publishers.Go(func() { w.actor("lifter").withdrawAndLift(publishing) })
+	}
+	if o.Mounts {
+		w.readers.Go(func() { w.actor("mount").useMount(ctx, "") })
+		w.readers.Go(func() { w.actor("mirror's mount").useMount(ctx, w.Recorder.Mirrors[0]) })
 	}
 	if o.Unpinned {
 		for _, server := range w.Recorder.Mirrors {
