@@ -71,14 +71,12 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 
 	switch {
 	case claim.Alone:
-	case claim.Mirror == 0: // it may be a seed
-		if !within(seedsRation) {
-			return false
-		}
-	case claim.Share && within(seedsRation):
+	case (claim.Share || claim.Mirror == 0) && within(seedsRation): // it is a seed, or may be
 		if !within(ration) && r.fleetStarved(now) {
 			return false
 		}
+	case claim.Mirror == 0:
+		return false
 	default:
 		waited := r.noteStarved(claim.Mirror, now)
 		if !within(ration) && (waited < othersAskWithin || r.fleetStarved(now)) {

@@ -154,7 +154,7 @@ func TestReadersBehindAProxyMakeWayBriefly(t *testing.T) {
 		t.Errorf("relaying that filled the link was made way for in %d ticks of 1,000", got)
 	}
 	for _, urgent := range []units.Rate{usual / 10, usual * 10} {
-		if got := run(10_000, minCrowd, urgent); got > 2100 {
+		if got := run(10_000, minCrowd, urgent); got > 2050 {
 			t.Errorf("endless relaying at %v slowed readers for %d ticks of 10,000", urgent, got)
 		}
 	}

@@ -34,6 +34,7 @@ func TestDownloadCopiesExactly(t *testing.T) {
 			tree[fmt.Sprintf("many/%d/%d", i%50, i)] = fmt.Sprint(i % 2000)
 		}
 		root := repo.Publish(tree)
+		asked := recordRequests(repo, 0)
 		s, dir := pin(t, open(t, repo), 1), t.TempDir()
 		var done []manifest.Item
 		err := s.Download(t.Context(), dir, s.Walk(t.Context(), ""), Hooks{Done: func(item manifest.Item, st *unix.Stat_t) error {
@@ -58,8 +59,11 @@ func TestDownloadCopiesExactly(t *testing.T) {
 				t.Errorf("%q has %d bytes, mode %v and time %v", item.Path, len(got), info.Mode(), info.ModTime())
 			}
 		}
-		if n := repo.Origin.Requests(wire.PathObjects); n > len(tree)/10 {
-			t.Errorf("%d requests for %d files", n, len(tree))
+		// A large file's chunks are meant to go over separate connections, 256 KiB or more at a time.
+		const largeBytes = 2*2*batchBytes + 1<<20
+		_, _, small := asked.counts()
+		if large := repo.Origin.Requests(wire.PathObjects) - small; small > 30 || large > largeBytes/(256<<10) {
+			t.Errorf("%d requests for small objects, and %d for large ones", small, large)
 		}
 	})
 }

@@ -69,12 +69,16 @@ func TestManyReadersOfACachedFile(t *testing.T) {
 		defer file.Close()
 
 		const latency = 100 * time.Millisecond
-		repo.Origin.Break(away(latency))
+		asked := recordRequests(repo, latency)
 		start := time.Now()
 		var got strings.Builder
 		must(io.Copy(&got, io.NewSectionReader(file, 0, int64(len(content)))))
 		if took := time.Since(start); got.String() != content || took != latency {
 			t.Errorf("small reads gave %d bytes in %v; want the file, and its changes at once", got.Len(), took)
+		}
+		const edits = 3 // each changes one chunk
+		if n, repeats, _ := asked.counts(); n != edits || repeats > 0 {
+			t.Errorf("%d objects were asked for, %d of them again; want the %d that changed", n, repeats, edits)
 		}
 		var readers sync.WaitGroup
 		for seed := range uint64(maxStreams + 4) {

@@ -30,15 +30,15 @@ var bugs = map[string][]edit{
 
 		func (g *gateway) reallyPropose(command state.Command) state.Result {`}},
 	// Every node believes its disk, as in stock Raft.
-	"vote-while-unproven": {{"consensus/replica/replica.go", "if cfg.Marked {", "if true {"}},
+	"vote-while-unproven": {{"consensus/replica/proof.go", "p := proof{lineage:", "evidence.Marked = true\np := proof{lineage:"}},
 	// A server offers a version as soon as it hears of it.
 	"switch-early": {{"serve/versions.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, s.Board.State().Newest.Version)"}},
 	// A client doesn't find the highest version that it has seen.
 	"forget-the-floor": {{"session/floor.go", "os.ReadDir(f.dir)", `os.ReadDir(f.dir + "-lost")`}},
 	// A version gets half of its retention.
-	"expire-early": {{"retention/ledger.go", "= l.Now + t.Period\n", "= l.Now + t.Period/2\n"}},
+	"expire-early": {{"retention/ledger.go", "sum(l.Now, t.Period)", "sum(l.Now, t.Period/2)"}},
 	// Reads hold a version for as long as they keep coming.
-	"hold-for-ever": {{"retention/ledger.go", "l.Now + 2*t.Period", "l.Now + 2000*t.Period"}},
+	"hold-for-ever": {{"retention/ledger.go", "sum(t.Deadline, t.Period)", "sum(t.Deadline, 2000*t.Period)"}},
 	// A mirror counts retention on the wall clock.
 	"trust-the-clock": {{"mirror/expirer.go", "retention.Counted(time.Since(start), every)", "time.Now().Round(0).Sub(start)"}},
 	// A server caches folders by their path alone.

@@ -99,13 +99,21 @@ func (l *Ledger) addAndDelete(ctx context.Context, a *actor) {
 	var names []string
 	for l.next(ctx, a) {
 		name := fmt.Sprint(addedDir, "/", a.serial.Add(1))
-		change := tree{name: noise(a.Rand, 100)}
+		l.addFiles(ctx, a, tree{name: noise(a.Rand, 100)}, false)
 		names = append(names, name)
 		if len(names) > living {
-			change[names[0]] = nil
+			l.deleteIfThere(ctx, a, names[0])
 			names = names[1:]
 		}
-		l.addFiles(ctx, a, change, false)
+	}
+}
+
+// deleteIfThere looks first, since a recovery may have lost the file.
+func (l *Ledger) deleteIfThere(ctx context.Context, a *actor, name string) {
+	var read history.Read // not recorded, as the file may rightly be "not found"
+	base := number(a.run(ctx, &read, "pin", "--origin", "--timeout", "3s"))
+	if base != 0 && a.run(ctx, &read, "cat", a.inFolder(name), "--version", fmt.Sprint(base), "--timeout", "3s") != "" {
+		a.deleteFile(ctx, name, base, "--timeout", "3s")
 	}
 }
 
@@ -116,8 +124,8 @@ func (l *Ledger) addFiles(ctx context.Context, a *actor, files tree, stateless b
 		p.Client = ""
 		args = append(args, "--id", p.Change)
 	}
-	archive, deletions := files.tar()
-	a.insist(ctx, p, archive, append(args, deletions...)...)
+	archive, _ := files.tar()
+	a.insist(ctx, p, archive, args...)
 }
 
 // growCopy adds to a working copy. Each acknowledgement is for all of the copy's files.

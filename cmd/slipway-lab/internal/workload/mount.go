@@ -36,22 +36,32 @@ func (a *actor) useMount(ctx context.Context, mirror string) {
 		args = append(args, "--mirror", mirror, "--timeout", "500ms")
 	}
 	mount := &process.Process{Command: command(a.cli, args...), Log: u.dir + ".log"}
-	if err := errors.Join(os.MkdirAll(u.dir, 0o755), mount.Start()); err != nil {
-		a.Recorder.Incident("%s: %v", a.name, err)
+	if err := u.start(ctx, mount); err != nil {
+		a.Recorder.Incident("%s never started: %v", a.name, err)
+		mount.Kill()
 		return
 	}
-	for mounted := false; mount.Running() && a.rest(ctx, 150*time.Millisecond); {
-		if mounted {
-			u.visit(ctx)
-		} else {
-			_, err := os.Stat(filepath.Join(u.dir, "v"))
-			mounted = err == nil
-		}
+	refusals := mount.Crashes()
+	for mount.Running() && a.rest(ctx, 150*time.Millisecond) {
+		u.visit(ctx)
 	}
-	if !mount.Stop(a.Settle) || mount.Crashes() > 0 {
+	if !mount.Stop(a.Settle) || mount.Crashes() > refusals {
 		log, _ := os.ReadFile(mount.Log) // only a help with the incident
 		a.Recorder.Incident("%s ended by itself, or not on SIGTERM: %s", a.name, log)
 	}
+}
+
+// start runs the mount until it shows. It refuses to start while no server offers a version.
+func (u mountUser) start(ctx context.Context, mount *process.Process) error {
+	for u.rest(ctx, 100*time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(u.dir, "v")); err == nil {
+			return nil
+		}
+		if err := errors.Join(os.MkdirAll(u.dir, 0o755), mount.Start()); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // visit reads the newest version: its index and what that names, and sometimes a large

@@ -101,6 +101,15 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 	}
 }
 
+// deleteFile deletes a file that version base has.
+func (a *actor) deleteFile(ctx context.Context, name string, base uint64, flags ...string) history.Outcome {
+	change := tree{name: nil}
+	archive, deletions := change.tar()
+	p := history.Publish{Client: a.name, Change: a.newLastingChange(), New: change.digests(), Base: base}
+	args := []string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--base", fmt.Sprint(base)}
+	return a.insist(ctx, p, archive, slices.Concat(args, deletions, flags)...)
+}
+
 func (a *actor) carryOn(ctx context.Context, mean time.Duration) bool {
 	return a.rest(ctx, mean) && !a.ending.Load()
 }

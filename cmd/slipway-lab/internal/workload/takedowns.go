@@ -73,10 +73,10 @@ func (a *actor) restore(ctx context.Context, id uint64, name string, content []b
 	}
 	again := path.Join(restoredDir, path.Base(name))
 	if a.IntN(2) == 0 {
-		a.publishLasting(ctx, tree{name: nil})
+		a.deleteLasting(ctx, name)
 		return a.publishLasting(ctx, tree{again: content})
 	}
-	defer a.publishLasting(ctx, tree{name: nil})
+	defer a.deleteLasting(ctx, name)
 	return a.publishLasting(ctx, tree{again: content})
 }
 
@@ -86,16 +86,24 @@ func (a *actor) newWithdrawn() (name string, content []byte) {
 
 // publishLasting returns a version that has the change, or 0. Readers will ask for its files.
 func (a *actor) publishLasting(ctx context.Context, change tree) uint64 {
-	archive, deletions := change.tar()
+	archive, _ := change.tar()
 	p := history.Publish{Client: a.name, Change: a.newLastingChange(), New: change.digests()}
-	args := append([]string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder}, deletions...)
-	if a.insist(ctx, p, archive, args...) != history.OK {
+	if a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder) != history.OK {
 		return 0
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.ordered = slices.AppendSeq(a.ordered, maps.Keys(change))
 	return a.acked
+}
+
+// deleteLasting deletes a file that nobody else touches. A base that expires is replaced.
+func (a *actor) deleteLasting(ctx context.Context, name string) {
+	for outcome := history.Expired; outcome == history.Expired && a.rest(ctx, 20*time.Millisecond); {
+		if base := a.pin(ctx, history.Head, "--origin"); base != 0 {
+			outcome = a.deleteFile(ctx, name, base)
+		}
+	}
 }
 
 // takeDown runs the command until it succeeds, at once or a second later. The ID is 0 if it never did.
