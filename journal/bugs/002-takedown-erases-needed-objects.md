@@ -12,7 +12,7 @@ whatever their kind.
 **Fix** Each store [counts for itself](../recounts.md), and withdraws entries by the file's SHA-256. Orders still leave out the objects of a contained file, for
 servers on 0.4.0. The origin's search now passes over folders that it can't read, which used to block the order.
 
-**Test** `TestATakedownSparesWhatTheOriginDidNotKnowToBeShared`, `TestASealFromBeforeATakedownIsNotBelieved` and `TestALostFolderHoldsUpNoTakedown`, seen to
+**Test** `TestATakedownSparesWhatTheOriginDidNotKnowToBeShared`, `TestATakedownSparesAChunkOfAFileThatIsBeingPublished` and `TestALostFolderHoldsUpNoTakedown`, seen to
 fail without the fix. The five cases pass.
 
 **Cost** As for [bug 1](001-republished-file-freed.md).

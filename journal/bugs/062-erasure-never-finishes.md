@@ -1,6 +1,6 @@
 # 62. Some taken-down bytes are never erased
 
-State: fixed for orders of this release
+State: fixed
 
 **Found by** a model's independent test of 0.4.0, and the project's own journal.
 
@@ -9,17 +9,17 @@ routes by hash](062-taken-down-bytes-by-hash.md) are the other half.
 
 **Cause** An order for a contained file named no object, so the file's own entries went on counting it. Erasure refused to run while any tree was uncounted.
 
-**Fix** Stores withdraw entries by the file's hash, so its bytes go when the container does. With incomplete trees, erasure walks their unsealed part and spares
-what it finds there.
+**Fix** After each takedown the leader looks again at the orders in force that name no object. One whose file is no longer contained is lifted and given again,
+with its objects, in one log entry. With incomplete trees, erasure walks their unsealed part and spares what it finds there.
 
-**Test** `TestAContainedFileIsErasedWithItsContainer` and `TestErasureDoesNotWaitForLostObjects`, seen to fail without the fix. Both cases pass.
+**Test** `TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown`, `TestAContainedFileIsErasedOnceItsContainerHasGone` and
+`TestErasureDoesNotWaitForLostObjects`, seen to fail without the fix. Both cases pass.
 
-**Cost** A shared chunk beneath a lost node may be erased, and is fetched again. Once the container has gone, a server on 0.4.0 that lacks the contained file
-stops at the versions that list it. If a contained file has a chunk list of its own and its container merely expires, its chunks are freed as that file's,
-without hurry.
+**Cost** That entry has a third log format, which 0.4.0 refuses, so it is proposed only when every member answers on this release. The order gets a new ID. A
+container that merely expires leaves the bytes until the next `takedown`. A shared chunk beneath a lost node may be erased, and is fetched again.
 
-**What failed, and wrong guesses** Applying this to 0.4.0's orders as well was rejected. One of them may have been lifted, with the file in use, and the upgrade
-would then erase it.
+**What failed, and wrong guesses** The first fix had stores erase such a file by themselves. That [stranded mirrors on
+0.4.0](new-contained-takedown-strands-old-mirror.md), and [missed 0.4.0's orders](new-old-contained-order-never-erased.md).
 
-**For the changelog** A taken-down file that another file contained is now erased when that one goes. Orders that 0.4.0 reported as "not erased" stay as they
-are: lift them and give them again.
+**For the changelog** A taken-down file that another file contained is now erased when that one is taken down too. If `slipway takedown` lists an order as "not
+erased", take the file down again once every origin node is upgraded. No origin node can go back to 0.4.0 after that.

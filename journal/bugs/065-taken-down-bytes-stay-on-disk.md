@@ -21,7 +21,7 @@ their variants.
 **Cost** Each order reads the dead space, up to a tenth of the store. A server without the file's chunk list rewrites every pack that has dead space, which may
 be most of them.
 
-**What failed, and wrong guesses** The recount first let a publish that the order overtook keep the file for as long as any upload lasted. Its bytes now go
+**What failed, and wrong guesses** The fix for bug 1 first let a publish that the order overtook keep the file for as long as any upload lasted. Its bytes now go
 within seconds of its end, though a node may say that it has complied before that.
 
 **For the changelog** A server could report a takedown as done with a copy still on its disk, or never finish it because of unrelated damage. At its first
