@@ -12,6 +12,7 @@ State: partly fixed (a restored snapshot of the whole file system still needs th
 version until the origin has given its newest, and it has reached that.
 
 **Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix, and `TestEveryKindOfBackupIsSeenToBeACopy`.
+`TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion` shows what remains.
 The cases restored-mirror-goes-back and mirror-old-disk-offers-older
 pass.
 
