@@ -154,6 +154,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.watch,
 		m.followOffers,
 		m.probeRelays,
+		m.askOriginIfSilent,
 		m.patches.Run,
 		m.enforceTakedowns,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again

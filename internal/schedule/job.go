@@ -147,6 +147,9 @@ func (j *Job) hopeless(choice *choice) bool {
 // Add starts a job for a batch of one or more distinct objects.
 func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	s.supply.advance(now, s.waiting())
+	if len(s.jobs) == 0 {
+		s.supply.heard = false
+	}
 	job := &Job{Version: b.Version, Wait: b.Wait, added: now, strikes: map[*Source]strikes{}}
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {

@@ -43,6 +43,10 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 			continue
 		}
 		r.due = s.deadline(r, now)
+		if r.probe && r.state != released && s.supply.frozen() { // it must not keep objects from the origin
+			s.leaveWindow(r)
+			s.release(r, now)
+		}
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {
 			s.markLate(r)
 		}

@@ -40,6 +40,9 @@ func (s *Scheduler) Offer(peer *Source, whole uint64, hints []object.Hint) (want
 		}
 	}
 	peer.whole = whole
+	if peer.Role != LastResort {
+		s.supply.hear()
+	}
 	for _, hint := range hints {
 		peer.offers.add(hint)
 		for _, want := range s.awaited[hint] {

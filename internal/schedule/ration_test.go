@@ -29,7 +29,8 @@ func (b *bench) refusing(d time.Duration) (refused int, insisted bool) {
 }
 
 func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
-	b, _, origin := mirror(t)
+	b, peer, origin := mirror(t)
+	peer.nextProbe = b.now
 	b.await(1, 100)
 	refused, insisted := b.refusing(desertedAfter - time.Second)
 	b.expect(refused >= 7 && refused <= 18 && !insisted, "it asked %d times; insisted: %v", refused, insisted)
@@ -46,6 +47,7 @@ func TestAMirrorWhosePeersOnlySayNoInsists(t *testing.T) {
 
 func TestAMirrorWhosePeersAreSlowNeverInsists(t *testing.T) {
 	b, peer, _ := mirror(t)
+	peer.nextProbe = b.now
 	b.await(1, 100)
 	for range 20 {
 		_, insisted := b.refusing(10 * time.Second)
@@ -65,10 +67,18 @@ func TestAMirrorWithNoWorkingPeerInsistsAtOnce(t *testing.T) {
 	b.expect(refused == 0 && insisted, "it was refused %d times; insisted: %v", refused, insisted)
 }
 
-func TestARationedObjectIsAskedForWhole(t *testing.T) {
+func TestAMirrorWhosePeersAreFrozenInsistsSoon(t *testing.T) {
 	b, _, _ := mirror(t)
+	b.await(1, 100)
+	_, insisted := b.refusing(frozenAfter + 2*tick)
+	b.expect(insisted, "it is still waiting")
+}
+
+func TestARationedObjectIsAskedForWhole(t *testing.T) {
+	b, peer, origin := mirror(t)
 	b.await(1, 1<<20)
-	b.refusing(patience + widening + tick)
-	asked := b.pass(2 * rationPause).Start
+	alive := func() { b.Offer(peer, 0, nil) }
+	b.end(Rationed, b.pass(patience+widening+tick, alive).Start...)
+	asked := to(origin, b.pass(2*rationPause, alive).Start)
 	b.expect(len(asked) > 0 && asked[0].To == 0, "it asked for parts, or for nothing")
 }

@@ -27,6 +27,9 @@ const (
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
 	desertedAfter = 20 * time.Second
+	// Nor may one whose peers have not said a word in the first frozenAfter, though it probes them.
+	// Later on, a full uplink can make a peer as silent.
+	frozenAfter = patience + widening
 )
 
 // Arc is a stretch of the ring [0, 1), on which every object has a place by its
@@ -56,6 +59,10 @@ type supply struct {
 	updatedAt time.Time
 	// unfed is the time spent waiting since an ordinary source last gave anything.
 	unfed time.Duration
+	// silent is the time spent waiting for the first byte or offer, until heard. It leaves
+	// out time in which this process wasn't run, since its peers may share its cores.
+	silent time.Duration
+	heard  bool // since the receiver last had no job
 }
 
 // SetShare sets the objects for which the origin is as good a source as a peer.
@@ -77,6 +84,9 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	s.food -= eaten
 	if waiting {
 		s.unfed += elapsed
+		if !s.heard {
+			s.silent += min(elapsed, 2*tick)
+		}
 		s.hunger = min(max(s.hunger+elapsed-eaten, 0), s.patience()+widening)
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
@@ -87,6 +97,13 @@ func (s *supply) advance(now time.Time, waiting bool) {
 func (s *supply) fed(bytes int, rate float64) {
 	fedRate := min(max(rate/16, leastFedRate), mostFedRate)
 	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
+	s.hear()
+}
+
+// hear notes that an ordinary source is alive.
+func (s *supply) hear() {
+	s.silent = 0
+	s.heard = true
 }
 
 // gained notes an object or a part that was missing. A refusal's bytes show only that a source is alive.
@@ -97,7 +114,11 @@ func (s *supply) gained(from *Source) {
 }
 
 // deserted reports whether the ordinary sources have given nothing for too long to be merely slow.
-func (s *supply) deserted() bool { return s.unfed >= scale(desertedAfter, 1+2*s.widenFrom) }
+func (s *supply) deserted() bool {
+	return s.frozen() || s.unfed >= scale(desertedAfter, 1+2*s.widenFrom)
+}
+
+func (s *supply) frozen() bool { return s.silent >= frozenAfter }
 
 // satisfied follows a job that needed no help, while the oldest other has waited
 // that long. Small jobs over a long link bring few bytes, yet starve nobody.
