@@ -26,6 +26,7 @@ B and C are in the same state at the end of both, so they publish without x.
 
 Only the other nodes can know. The node had no mark on its next machine, so an entry named that boot, and whoever can be elected holds the entry. The header of an envelope is fixed,
 so the boot id carries the lineage: its upper half, and in its lowest bit whether the log has named it. Boots of 0.4.0 are always odd, which means that they are believed as before.
+A mark that is carried over from 0.4.0 takes the lineage of the last boot that its log names. Leaving it without one kept the loss for every machine that had been left on 0.4.0.
 
 Three details were needed. The node applies the rule to itself, or it could catch up as far as a laggard and then stand. A lineage is believed again only once its new name has
 committed. And a leader names only a boot that has answered it, so that a dead boot can't supersede a live one.

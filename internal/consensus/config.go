@@ -39,6 +39,8 @@ type (
 	Member = replica.Member
 	// Status is what one node knows of its cluster.
 	Status = replica.Status
+	// MemberStatus is what a node has lately heard from a member.
+	MemberStatus = replica.MemberStatus
 	// A NotLeaderError says that a proposal was not made, and who leads.
 	NotLeaderError = replica.NotLeaderError
 )

@@ -24,6 +24,7 @@ const markFormat = "slipway mark 3" // a storedMark, as JSON
 // absence is always safe: what must never happen is that a stale mark stays. So a
 // node has one mark on a machine, whichever folder it is started on.
 type markFile struct {
+	node        uint64
 	path        string
 	machineBoot string
 	lock        *flock.Flock
@@ -60,7 +61,7 @@ func openMark(cfg Config) (*markFile, error) {
 	cluster := sha256.Sum256([]byte(cfg.Cluster))
 	path := filepath.Join(dir, fmt.Sprintf("node%d.%x.mark", cfg.ID, cluster[:12]))
 	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has it
-	m := &markFile{path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
+	m := &markFile{node: cfg.ID, path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
 
 	old, hasOld := m.readOldMark(cfg) // before the lock file exists
 	if locked, err := m.lock.TryLock(); err != nil {
@@ -82,6 +83,9 @@ func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
 	mark, found := m.read()
 	if !found {
 		return replica.Evidence{}, m.erase()
+	}
+	if mark.Lineage.ID == 0 {
+		mark.Lineage = disk.LastLineage(m.node)
 	}
 	evidence, keep := mark.Check(disk)
 	if keep == nil {

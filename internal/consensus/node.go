@@ -126,6 +126,11 @@ func (n *Node) Close() (err error) {
 		n.status.Proven = false
 		n.status.Waiting = ErrStopped.Error()
 		n.announce()
+		if n.replica != nil {
+			for to, e := range n.replica.Farewells() {
+				n.workers.Go(func() { n.sendLast(to, e) })
+			}
+		}
 		n.mu.Unlock()
 		n.workers.Wait()
 		if n.mark != nil {

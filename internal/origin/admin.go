@@ -18,12 +18,13 @@ import (
 
 // The adminService answers the calls that need the admin's credential.
 type adminService struct {
-	config   Config
-	raft     *consensus.Node
-	gateway  *gateway
-	replica  *replica
-	activity *activity
-	probe    *memberProbe
+	config     Config
+	raft       *consensus.Node
+	gateway    *gateway
+	replica    *replica
+	activity   *activity
+	probe      *memberProbe
+	succession *succession
 
 	// unlockHead is set while readKeys holds the head still for a rotation.
 	unlockHead atomic.Pointer[func()]
@@ -125,7 +126,12 @@ func (s *adminService) addMember(ctx context.Context, from control.Caller, m con
 }
 
 func (s *adminService) removeMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
-	return s.changeMembers(ctx, from, func([]control.Member) error { return s.raft.RemoveMember(ctx, m.ID) })
+	return s.changeMembers(ctx, from, func([]control.Member) error {
+		if err := s.succession.checkRoomWithout(ctx, m.ID); err != nil {
+			return err
+		}
+		return s.raft.RemoveMember(ctx, m.ID)
+	})
 }
 
 func (s *adminService) changeMembers(ctx context.Context, from control.Caller, change func([]control.Member) error) (control.None, error) {

@@ -66,6 +66,9 @@ func (n *node) Status() wire.Status {
 	if err := n.replica.disk.Problem(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	if behind == nil && n.succession.isFull() {
+		status.Problems = append(status.Problems, "this node's disk is too full to store publishes")
+	}
 	for _, m := range cluster.Members {
 		self := m.ID == n.members.Self
 		address := peer.ToPublic(m.Member).Address

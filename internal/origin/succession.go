@@ -1,13 +1,16 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -130,6 +133,15 @@ func (s *succession) hasRoom() bool {
 	return err == nil && room > spareRoom
 }
 
+// isFull reports whether the disk answers, and has too little free to count as having room.
+func (s *succession) isFull() bool {
+	if s.disk.Stalled() {
+		return false
+	}
+	free, err := s.disk.Free()
+	return err == nil && free <= spareRoom
+}
+
 // majorityHasRoom reports whether this node and those that it both hears and can
 // call include a majority with room.
 func (s *succession) majorityHasRoom(ctx context.Context) bool {
@@ -138,6 +150,25 @@ func (s *succession) majorityHasRoom(ctx context.Context) bool {
 		needed--
 	}
 	return s.poll(ctx, reviewTimeout, needed, roomFor(0))
+}
+
+// checkRoomWithout refuses a voter's removal unless a majority of the others have room.
+// The log learns of a full disk only when an entry fails, which an idle cluster never shows.
+func (s *succession) checkRoomWithout(ctx context.Context, id uint64) error {
+	voters := slices.DeleteFunc(s.raft.Status().Members, func(m consensus.MemberStatus) bool { return !m.Voter })
+	remaining := slices.DeleteFunc(slices.Clone(voters), func(m consensus.MemberStatus) bool { return m.ID == id })
+	if len(remaining) == len(voters) {
+		return nil
+	}
+	needed := len(remaining)/2 + 1
+	if id != s.members.Self && s.hasRoom() {
+		needed--
+	}
+	if s.pollAmong(ctx, remaining, peer.Timeout, needed, roomFor(0)) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fail.As(fail.ErrUsage,
+		"without node %d there would be no quorum: too few of the other %d voters are up, proven and able to store entries, with room on their disks", id, len(remaining)))
 }
 
 // A question has the answer no if the member gives none.
@@ -161,7 +192,10 @@ func agrees(call control.Call[control.None, bool]) question {
 // poll asks the other proven voters, and reports whether the needed number say
 // yes. The slower calls run on, since cancelling one closes its connection.
 func (s *succession) poll(ctx context.Context, timeout time.Duration, needed int, ask question) bool {
-	members := s.raft.Status().Members
+	return s.pollAmong(ctx, s.raft.Status().Members, timeout, needed, ask)
+}
+
+func (s *succession) pollAmong(ctx context.Context, members []consensus.MemberStatus, timeout time.Duration, needed int, ask question) bool {
 	answers := make(chan bool, len(members))
 	asked := 0
 	for _, m := range members {

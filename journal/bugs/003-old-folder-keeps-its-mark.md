@@ -20,6 +20,6 @@ The cases old-folder-keeps-its-mark and one-node-backup-at-another-path pass, an
 0.4.0, and one of 0.3.0, was upgraded at a bare majority with no vouch.
 `TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere` shows what remains, as an expected failure.
 
-**Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry for each node at the upgrade, and one after a vouch. Nodes on 0.4.0 don't check lineages.
+**Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry after a vouch. Nodes on 0.4.0 don't check lineages.
 
 **For the changelog** An origin node that was started on a folder or machine that it had left could lose acknowledged publishes. If you ever did that, compare `/roots/N` on all nodes and a mirror. Marks are carried over by the upgrade.

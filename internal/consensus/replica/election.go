@@ -82,7 +82,7 @@ func (r *Replica) tickElection() {
 	if r.now < r.election.due || r.now < r.election.restUntil {
 		return
 	}
-	if r.listening() || r.diskError() != nil || r.holdsLostEntry() {
+	if r.listening() || r.awaitsChoice() || r.diskError() != nil || r.holdsLostEntry() {
 		return
 	}
 	firstTry := r.election.due == 0
@@ -118,9 +118,12 @@ func (r *Replica) listening() bool {
 	return r.now < listenTicks && !r.proof.logCurrent && len(r.otherVoters()) == 0
 }
 
+// awaitsChoice reports whether this node has two histories, and no peer to tell it which is the cluster's.
+func (r *Replica) awaitsChoice() bool { return r.proof.rival && len(r.otherVoters()) == 0 }
+
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.diskError() != nil || r.proof.doubt.Forked {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.awaitsChoice() || r.diskError() != nil || r.proof.doubt.Forked {
 		return false
 	}
 	must(r.raft.Campaign())
@@ -173,7 +176,7 @@ func (r *Replica) sendVote(vote reply) {
 		vote.message.Context = value(binary.Append(nil, binary.LittleEndian, former))
 	}
 	e := r.envelope(p, vote.boot, vote.message)
-	e.Proven = vote.proven
+	e.Proven = vote.proven && r.proven()
 	r.host.Send(r.locate(p.id), e)
 }
 

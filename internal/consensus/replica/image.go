@@ -33,6 +33,21 @@ func (im Image) Position() Position {
 	return at
 }
 
+// membershipAt returns the membership once a whole image's entries up to index are applied.
+func (im Image) membershipAt(index uint64) (ms membership, err error) {
+	if im.Snapshot != nil {
+		if ms, _, err = decodeSnapshot(im.Snapshot); err != nil {
+			return ms, err
+		}
+	}
+	for _, e := range im.Entries {
+		if e.GetIndex() <= index {
+			ms = ms.after(e)
+		}
+	}
+	return ms, nil
+}
+
 // Add extends an image by a later part, whose entries replace those from the
 // same index on. It changes nothing if the part doesn't fit.
 func (im *Image) Add(part Image) error {

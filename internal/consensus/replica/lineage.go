@@ -32,7 +32,27 @@ func (l Lineage) nextBoot(random uint64) uint64 {
 
 func lineageOf(boot uint64) Lineage { return Lineage{ID: uint32(boot >> 32), Named: boot%2 == 0} }
 
+// LastLineage returns that of the last boot of a node that the image names, if it names any.
+// A mark from a release that kept no lineages continues it.
+func (im Image) LastLineage(node uint64) Lineage {
+	ms, _ := im.membershipAt(im.Position().LastIndex) // New refuses a bad snapshot
+	boot, named := ms.Boots[node]
+	return Lineage{ID: lineageOf(boot).ID, Named: named}
+}
+
 func sameLineage(a, b uint64) bool { return lineageOf(a).ID == lineageOf(b).ID }
+
+// checkLineage applies the rule to this node, after a change to its log.
+//
+// A boot that has said that it is proven never takes that back, and a leader on
+// 0.4.0 would never name it again. So the node goes on as a new boot of its lineage.
+func (r *Replica) checkLineage() {
+	wasProven := r.proven()
+	r.proof.superseded = r.superseded(r.id, r.proof.lineage)
+	if wasProven && !r.proven() {
+		r.boot = r.proof.lineage.nextBoot(r.random.Uint64())
+	}
+}
 
 // superseded reports whether this log shows that a node may have run since the
 // boots of a lineage. It is so until an entry that names the lineage commits again.

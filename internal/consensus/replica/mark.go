@@ -1,6 +1,9 @@
 package replica
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Mark says what a node's disk holds. It is kept in memory-backed storage, so
 // it outlives the process and cannot be rolled back along with the disk.
@@ -11,6 +14,8 @@ type Mark struct {
 	To   Position `json:"to"`
 	// Lineage is that of the boot that wrote the mark.
 	Lineage Lineage `json:"lineage"`
+	// History is the oldest boot that the log remembers naming, if the node has never had a peer.
+	History bootName `json:"history,omitzero"`
 	// Void is set when a start finds that the log doesn't match, or that the mark is a
 	// copy. From then on it proves nothing. It only records where the log used to be.
 	Void bool `json:"void,omitempty"`
@@ -22,6 +27,9 @@ type Evidence struct {
 	// Marked says that the disk matches a valid mark, and Lineage is that mark's.
 	Marked  bool
 	Lineage Lineage
+	// Rival says that the node last ran alone on another history, with a later term or more entries.
+	// That is nothing against this log, but only the admin knows which of the two is wanted.
+	Rival bool
 	Doubt
 }
 
@@ -56,16 +64,46 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 		return Evidence{Marked: true, Lineage: m.Lineage}, &m
 	}
 
-	evidence.Altered = true
 	// A write may shorten the log, so only the lesser of the two ends is certain.
 	former := m.From.end()
 	if m.To.end().before(former) {
 		former = m.To.end()
 	}
-	if at.end().before(former) {
-		evidence.Former = former
+	behind := at.end().before(former)
+	switch {
+	case (behind || at.LastIndex < former.Index) && disk.departsFrom(m.History):
+		evidence.Rival = true
+	case behind:
+		evidence.Doubt = Doubt{Altered: true, Former: former}
+	default:
+		// A disk is ahead of its mark if the node has run elsewhere, or on an earlier release.
+		evidence.Altered = !at.follows(m.From) && !at.follows(m.To)
 	}
-	return evidence, &Mark{From: m.From, To: m.To, Void: true}
+	return evidence, &Mark{From: m.From, To: m.To, History: m.History, Void: true}
+}
+
+// follows reports whether a disk could have got to p from earlier, with nothing forgotten.
+func (p Position) follows(earlier Position) bool {
+	keepsVote := p.Term > earlier.Term || (p.Term == earlier.Term && (earlier.Vote == 0 || p.Vote == earlier.Vote))
+	return keepsVote && !p.end().before(earlier.end())
+}
+
+// history returns a [Mark.History]. Such a log has taken no snapshot from a peer, so
+// each of its earlier states that has committed that far has the name in its record too.
+func (ms membership) history() bootName {
+	if len(ms.Members) != 1 || len(ms.Removed) > 0 || len(ms.Record.Names) == 0 {
+		return bootName{}
+	}
+	return ms.Record.Names[0]
+}
+
+// departsFrom reports whether the image is known to be no earlier state of a log with that history.
+func (im Image) departsFrom(history bootName) bool {
+	if history == (bootName{}) || im.Commit < history.Index {
+		return false
+	}
+	ms, err := im.membershipAt(history.Index)
+	return err == nil && !slices.Contains(ms.Record.Names, history)
 }
 
 // A LogEnd names the last entry of a log.

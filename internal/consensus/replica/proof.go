@@ -27,12 +27,13 @@ var ErrLost = errors.New("no member has its objects")
 //     every retained version. Nothing is taken on trust here, since a store can be
 //     lost apart from its log. The check costs little if nothing is missing.
 //
-// All of the booleans but superseded only ever go from false to true.
+// All of the booleans but superseded and rival only ever go from false to true.
 type proof struct {
 	doubt   Doubt // none once the log is current, unless it has forked
 	lineage Lineage
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
+	rival      bool // see [Evidence]
 
 	// logCurrent is the first condition.
 	logCurrent bool
@@ -52,7 +53,7 @@ type proof struct {
 }
 
 func newProof(disk Image, evidence Evidence, boot uint64) proof {
-	p := proof{lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked}
+	p := proof{lineage: lineageOf(boot), rival: evidence.Rival, logCurrent: evidence.Marked, marked: evidence.Marked}
 	if !evidence.Marked || disk.Doubt.Forked {
 		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
 	}
@@ -76,6 +77,7 @@ func (r *Replica) trustLog() {
 	}
 	r.proof.logCurrent = true
 	r.proof.doubt = Doubt{}
+	r.proof.rival = false
 	r.disk.dirty = true
 }
 

@@ -106,7 +106,7 @@ func New(cfg Config, host Host) (*Replica, error) {
 	must(r.log.Append(cfg.Disk.Entries))
 	must(r.log.SetHardState(&pb.HardState{Term: new(r.hard.Term), Vote: new(r.hard.Vote), Commit: new(r.hard.Commit)}))
 
-	r.proof.superseded = r.superseded(r.id, r.proof.lineage)
+	r.checkLineage()
 
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -210,7 +210,7 @@ func (r *Replica) drain() {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				r.queueWrite(m)
-				r.proof.superseded = r.superseded(r.id, r.proof.lineage)
+				r.checkLineage()
 			case raft.LocalApplyThread:
 				for _, entry := range m.Entries {
 					r.machine.queue = append(r.machine.queue, task{entry: entry})

@@ -15,7 +15,13 @@ type Write struct {
 	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
 	Marked   bool
 	From, To Position // the disk's, before and after
-	Lineage  Lineage  // for the mark
+	lineage  Lineage
+	history  bootName
+}
+
+// Mark returns the mark of a disk that is at from, or else at w.To.
+func (w Write) Mark(from Position) Mark {
+	return Mark{From: from, To: w.To, Lineage: w.lineage, History: w.history}
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -136,7 +142,8 @@ func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
 		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt},
-		Lineage: r.proof.lineage,
+		lineage: r.proof.lineage,
+		history: r.membership.history(),
 		Whole:   r.disk.rewrite,
 		Marked:  r.proof.marked || r.proof.logCurrent,
 		From:    r.disk.saved,

@@ -229,7 +229,7 @@ func (n *node) Save(w Write, done func(error)) {
 		}
 	}
 	if w.Marked {
-		n.mark = &Mark{From: w.From, To: w.To, Lineage: w.Lineage}
+		n.mark = new(w.Mark(w.From))
 	}
 	n.writing = &w
 	n.soon(2*time.Millisecond+n.slowDisk, func() {
@@ -248,7 +248,7 @@ func (n *node) Save(w Write, done func(error)) {
 		n.write(w)
 		n.synced = n.disk
 		if w.Marked {
-			n.mark = &Mark{From: w.To, To: w.To, Lineage: w.Lineage}
+			n.mark = new(w.Mark(w.To))
 		}
 		done(nil)
 	})

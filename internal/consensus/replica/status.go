@@ -88,6 +88,10 @@ func (r *Replica) waiting(s Status) string {
 	if err := r.localError(); err != nil {
 		return fmt.Sprintf("this node can't %v", err)
 	}
+	if r.awaitsChoice() {
+		return "this node last ran on another folder, with a history of its own: " +
+			"start it on that one or, if this is the right one, vouch for it"
+	}
 	if r.leader == 0 && r.election.regressed {
 		return "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
 			"put the current disks back, or run slipway recover"
@@ -195,7 +199,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			candidates = append(candidates, m.Member)
 		}
 	}
-	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0
+	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0 && !r.awaitsChoice()
 	majority := majorityOf(voters)
 	if everyoneWillDo || proven >= majority || proven+len(candidates) < majority {
 		return nil

@@ -10,16 +10,9 @@ type Roster struct {
 // RosterAt returns the membership once the entries up to index are applied. It
 // is empty if the cluster has not been founded.
 func (im Image) RosterAt(index uint64) (roster Roster, err error) {
-	var ms membership
-	if im.Snapshot != nil {
-		if ms, _, err = decodeSnapshot(im.Snapshot); err != nil {
-			return roster, err
-		}
-	}
-	for _, e := range im.Entries {
-		if e.GetIndex() <= index {
-			ms = ms.after(e)
-		}
+	ms, err := im.membershipAt(index)
+	if err != nil {
+		return roster, err
 	}
 	for _, m := range ms.Members {
 		roster.Members = append(roster.Members, m.Member)
