@@ -105,7 +105,7 @@ func TestLatestStaysPutForOtherCopiers(t *testing.T) {
 	}
 }
 
-func TestANewMountRefusesLatestToACopyThatBeganUnderTheOld(t *testing.T) {
+func TestACopyKeepsItsVersionThroughARestartOfTheMount(t *testing.T) {
 	s := newMountSite(t)
 	stop := s.serve("slipway mount mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
@@ -115,7 +115,7 @@ func TestANewMountRefusesLatestToACopyThatBeganUnderTheOld(t *testing.T) {
 	stop()
 	s.serve("slipway mount mnt")
 	s.awaitOutput("2", "./rsync -c 'read f <mnt/latest/f; echo $f'")
-	if got := resume(); got != "1 failed" {
+	if got := resume(); got != "1 1" {
 		t.Errorf("it read %s", got)
 	}
 }
@@ -158,4 +158,18 @@ func TestAMountThatIsKilledDuringACopyEnds(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() { ended <- mount.Wait() }()
 	s.eventually("the mount and the copy ended", func() bool { return len(ended) > 0 && len(copied) > 0 })
+}
+
+func TestAShellThatIsOlderThanTheMountCanBecomeACopier(t *testing.T) {
+	s := newMountSite(t)
+	shell := s.command(t.Context(), "read _; exec cp mnt/latest/f copy")
+	input := must(shell.StdinPipe())
+	must(shell, shell.Start())
+	time.Sleep(20 * time.Millisecond) // /proc counts in hundredths
+	s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	must(io.WriteString(input, "\n"))
+	if err := shell.Wait(); err != nil {
+		t.Errorf("cp: %v", err)
+	}
 }

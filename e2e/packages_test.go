@@ -117,7 +117,7 @@ var managers = map[string]manager{
 
 // installScript copies one of the packaged scripts, with the site's paths in place of the system's.
 func (s *site) installScript(source, name string) {
-	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >%s; chmod +x %[2]s`, must(filepath.Abs("../packaging/"+source)), name)
+	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/pacman.conf|$W/pacman.conf|" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >%s; chmod +x %[2]s`, must(filepath.Abs("../packaging/"+source)), name)
 }
 
 func payload(release int) string { return testrepo.Binary(byte(release), payloadSize) }

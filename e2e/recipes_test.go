@@ -126,3 +126,14 @@ func TestCmpNamesTheFirstDifference(t *testing.T) {
 		}
 	}
 }
+
+func TestARecipeGetsPastWhatAnEarlierRunLeft(t *testing.T) {
+	need(t, "curl", "rclone")
+	s := newLoneSite(t, time.Hour)
+	s.fill(1)
+	s.sh("cp -r tree/repo copy; cp tree/repo/big.iso big.iso.1; cd tree/repo; rm -r index pool/deep; mkdir index; echo 1 | tee index/f >pool/deep")
+	s.publish()
+	s.sh("slipway pin --for urls --path repo --write urls >version")
+	s.sh("%s\ncmp tree/repo/big.iso big.iso", recipe("curl"))
+	s.sh("%s\ndiff -r tree/repo copy", recipe("rclone"))
+}

@@ -4,8 +4,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testport"
 )
 
 // expiredSite has a pin of release 1, whose package is unchanged in a later version.
@@ -76,4 +79,54 @@ func TestPacmansPinStaysWithItsPackageDatabase(t *testing.T) {
 		}
 	}
 	m.wantInstall(s, 1)
+}
+
+func TestRenewalReplacesDeadServersOfAYoungVersion(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.write("tree/f", "1")
+	s.publish()
+	dead := "http://" + testport.Addr(t, "127.0.0.1") + "/v/1/"
+	const renew = "slipway pin --renew --for urls --write list %s >/dev/null; cat list"
+	s.sh("slipway pin; echo %s >list", dead)
+	if got := s.sh(renew, ""); got != s.origin.Repo.OriginURLs()[0]+"/v/1/" {
+		t.Errorf("the list is %q", got)
+	}
+	s.origin.Leader().Stop()
+	s.sh("echo %s >list", dead)
+	if got := s.sh(renew, "--timeout 1ms"); got != dead {
+		t.Errorf("with no server up the list is %q", got)
+	}
+}
+
+func TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin(t *testing.T) {
+	m := managers["pacman"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	s.sh(`mkdir -p other/db other/cache; sed "s|$W/root|$W/other|" pacman.conf >other.conf; sh pacman --config other.conf -Sy`)
+	m.wantInstall(s, 1)
+
+	// With no server to be found, a local package still installs.
+	s.sh(`mkdir -p rescue/db; mv pacman online; sed "s|$SLIPWAY_REPO|$W/none|" online >pacman
+		sh pacman --root $W/rescue --dbpath $W/rescue/db --noconfirm -U tree/repo/demo-2*; test -e rescue/payload`)
+}
+
+func TestRenewalKeepsToItsTimeoutWhenServersAreSilent(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.write("tree/f", "1")
+	s.publish()
+	var waited atomic.Int64
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		<-r.Context().Done()
+		waited.Store(int64(time.Since(start)))
+	}))
+	s.sh("echo %s/v/1/ >list; slipway pin --renew --timeout 2s --for urls --write list || true", silent.URL)
+	silent.Close()
+	if d := time.Duration(waited.Load()); d > 6*time.Second { // a request's own limit is 8 s
+		t.Errorf("it waited %v", d)
+	}
 }

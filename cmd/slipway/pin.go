@@ -115,16 +115,28 @@ func (o *pinOptions) renewList(cmd *cobra.Command, r *session.Reader, tool pinli
 	if listed == 0 {
 		return o.pin(cmd, r, tool)
 	}
-	lack := r.CheckHeld(cmd.Context(), listed, servers)
+	// A package manager is waiting, so the two searches share the timeout.
+	checking, cancel := context.WithTimeout(cmd.Context(), timeout()/2)
+	defer cancel()
+	finding, cancel := context.WithTimeout(cmd.Context(), timeout())
+	defer cancel()
+	lack := r.CheckHeld(checking, listed, servers)
 	if lack == nil {
 		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
 	}
-	s, err := r.At(cmd.Context(), listed, o.expected...)
+	s, err := r.At(finding, listed)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fail.As(fail.ErrUnavailable, "no server gave version %d in time: %w", listed, err)
+	}
 	if err == nil {
 		err = o.list(cmd, s, tool, func() error { return nil })
 		_ = s.Close()
 	}
-	if err == nil || !errors.Is(errors.Join(lack, err), fail.ErrExpired) {
+	expired := errors.Is(errors.Join(lack, err), fail.ErrExpired)
+	if !expired && errors.Is(err, fail.ErrUnavailable) && r.SeemsYoung(listed) { // as on a machine that is offline
+		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
+	}
+	if err == nil || !expired {
 		return err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "slipway: the package index is from version %d, which has expired. If a package is not found, run: %s\n", listed, tool.UpdateCommand())

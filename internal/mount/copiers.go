@@ -1,14 +1,19 @@
 package mount
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
 )
 
 // copiers keeps latest at one version for each process of a program that copies trees.
@@ -20,11 +25,29 @@ import (
 //
 // Other programs aren't treated so, since a web server or a shell outlives many
 // versions and must see each of them.
+//
+// The versions are also on disk, since a copier can outlast a mount.
 type copiers struct {
-	since uint64 // when the mount began, in clock ticks after boot
+	file string
 
 	mu       sync.Mutex
-	versions map[process]uint64
+	versions map[string]uint64 // by process
+}
+
+// loadCopiers takes up what earlier mounts on a folder noted in the state folder.
+func loadCopiers(stateDir, mountDir string) (*copiers, error) {
+	state, err := session.StateDir(stateDir)
+	if err != nil {
+		return nil, err
+	}
+	c := &copiers{file: filepath.Join(state, "mounts", object.Sum([]byte(mountDir)).String()[:32]), versions: map[string]uint64{}}
+	if err := durable.MkdirAll(filepath.Dir(c.file), 0o700); err != nil {
+		return nil, err
+	}
+	if err := durable.ReadJSON(c.file, &c.versions); !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	return c, nil
 }
 
 // isCopier reports whether a program ends with the one walk that it was started for.
@@ -32,24 +55,15 @@ func isCopier(name string) bool {
 	return strings.HasPrefix(name, "rsync") || slices.Contains([]string{"cp", "scp", "tar", "bsdtar", "cpio", "zip", "diff", "find"}, name)
 }
 
-// process tells apart processes that have had the same id.
-type process struct {
-	pid     uint32
-	started uint64
-}
-
 // latest returns the version that latest leads to for the process that asks.
-func (r *copiers) latest(pid uint32, newest func() (uint64, error)) (uint64, error) {
-	p, name := identify(pid)
+func (c *copiers) latest(pid uint32, newest func() (uint64, error)) (uint64, error) {
+	process, name := identify(strconv.FormatUint(uint64(pid), 10))
 	if !isCopier(name) {
 		return newest()
 	}
-	if p.started < r.since {
-		return 0, fail.As(fail.ErrExpired, "%s began before this mount, and may have read another version", name)
-	}
-	r.mu.Lock()
-	version, known := r.versions[p]
-	r.mu.Unlock()
+	c.mu.Lock()
+	version, known := c.versions[process]
+	c.mu.Unlock()
 	if known {
 		return version, nil
 	}
@@ -58,36 +72,37 @@ func (r *copiers) latest(pid uint32, newest func() (uint64, error)) (uint64, err
 		return 0, err
 	}
 
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.versions, func(other process, _ uint64) bool { return other.ended() })
-	if r.versions == nil {
-		r.versions = map[process]uint64{}
-	}
-	r.versions[p] = version
-	return version, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.versions, func(other string, _ uint64) bool { return ended(other) })
+	c.versions[process] = version
+	return version, durable.WriteJSON(c.file, c.versions)
 }
 
-// ended reports whether no process has p's id. If a later one has, p's record
+// ended reports whether no process has this one's id. If a later one has, the record
 // merely stays until that has ended too.
-func (p process) ended() bool {
-	_, err := os.Stat(procDir(p.pid))
+func ended(process string) bool {
+	pid, _, _ := strings.Cut(process, " ")
+	_, err := os.Stat("/proc/" + pid)
 	return os.IsNotExist(err)
 }
 
-func procDir(pid uint32) string { return "/proc/" + strconv.FormatUint(uint64(pid), 10) }
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc there are no copiers
+	return strings.TrimSpace(string(id))
+})
 
-// identify reads /proc/PID/stat, which is "PID (NAME) STATE ..." with the start
-// time as its 22nd field. NAME may hold spaces and brackets. See proc(5).
-func identify(pid uint32) (p process, name string) {
+// identify returns what tells a process from all others that have had its id, and
+// its name. /proc/PID/stat is "PID (NAME) STATE ..." with the start time as its 22nd
+// field. NAME may hold spaces and brackets. See proc(5).
+func identify(pid string) (process, name string) {
 	const startedAfterName = 22 - 3
-	stat, _ := os.ReadFile(procDir(pid) + "/stat")
+	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
 	_, rest, _ := strings.Cut(string(stat), "(")
 	end := strings.LastIndexByte(rest, ')')
 	fields := strings.Fields(rest[end+1:])
 	if end < 0 || len(fields) <= startedAfterName {
-		return process{}, ""
+		return "", ""
 	}
-	started, _ := strconv.ParseUint(fields[startedAfterName], 10, 64)
-	return process{pid, started}, rest[:end]
+	return pid + " " + fields[startedAfterName] + " " + bootID(), rest[:end]
 }

@@ -47,7 +47,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
 	versions *versions
-	copiers  copiers
+	copiers  *copiers
 	contents *contents
 	warmer   *warmer
 	lister   *lister
@@ -55,12 +55,12 @@ type fileSystem struct {
 	owner    fuse.Owner
 }
 
-func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger) *fileSystem {
+func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log *slog.Logger) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           ctx,
 		versions:      v,
-		copiers:       copiers{since: ticksSinceBoot()},
+		copiers:       c,
 		contents:      newContents(),
 		warmer:        newWarmer(),
 		lister:        l,
@@ -73,6 +73,7 @@ func newFileSystem(ctx context.Context, v *versions, l *lister, log *slog.Logger
 func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	file, err := f.inode(in.NodeId)
 	if err == nil {
+		file.session.Listen(f.ctx)
 		err = file.session.CheckOrders(f.ctx, file.Entry)
 	}
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE

@@ -28,7 +28,7 @@ type kernel struct {
 func newKernel(t *testing.T, repo *testrepo.Repo) *kernel {
 	reader := must(session.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, ShareMemory: true}))
 	k := new(kernel)
-	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
+	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), must(loadCopiers(t.TempDir(), "/mnt")), newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() {
 		synctest.Wait()
 		k.versions.close()
@@ -158,6 +158,25 @@ func TestAFailingServerGivesEIO(t *testing.T) {
 			if status != fuse.EIO {
 				t.Errorf("%s: %v", what, status)
 			}
+		}
+	})
+}
+
+func TestAMountWithEverythingCachedStillHearsOfAnOrder(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(testrepo.Files{"bad": "backdoor"})
+		k := newKernel(t, repo)
+		top, _ := k.lookup(versionsInode, "1")
+		file, _ := k.lookup(top, "bad")
+		open := func() fuse.Status {
+			return k.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: file}}, new(fuse.OpenOut))
+		}
+		before := open()
+		repo.TakeDown("backdoor", false)
+		time.Sleep(9 * time.Second)
+		if after := open(); before != fuse.OK || after != fuse.EACCES {
+			t.Errorf("opening gave %v, and then %v", before, after)
 		}
 	})
 }

@@ -68,8 +68,12 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if _, err := versions.latest(ctx); err != nil {
 		return err
 	}
+	copiers, err := loadCopiers(o.Session.StateDir, absolute)
+	if err != nil {
+		return err
+	}
 
-	server, err := fuse.NewServer(newFileSystem(ctx, versions, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
+	server, err := fuse.NewServer(newFileSystem(ctx, versions, copiers, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
 		Name:                 "slipway",
 		FsName:               o.Session.Repo.Name,
 		Options:              []string{"ro"},

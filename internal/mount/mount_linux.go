@@ -3,7 +3,6 @@ package mount
 import (
 	"os"
 	"os/exec"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,12 +15,4 @@ func detach(dir string) error {
 		return unix.Unmount(dir, unix.MNT_DETACH)
 	}
 	return exec.Command("fusermount3", "-u", "-z", "--", dir).Run()
-}
-
-// ticksSinceBoot is the time now, as /proc gives a process's start.
-func ticksSinceBoot() uint64 {
-	const tick = 10 * time.Millisecond
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an unknown clock
-	return uint64(time.Duration(now.Nano()) / tick)
 }

@@ -7,5 +7,3 @@ import "golang.org/x/sys/unix"
 const noOpendir = 0
 
 func detach(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE) }
-
-func ticksSinceBoot() uint64 { return 0 }

@@ -48,7 +48,7 @@ type host struct {
 	waiting, busy int
 	bodies        *semaphore.Weighted // its share of limits.bodies
 	pages         *semaphore.Weighted // its share of limits.pages
-	lookBacks     *semaphore.Weighted // its share of limits.lookBacks
+	scans         *semaphore.Weighted // its share of limits.scans
 	// turns is its places in each class's queue for a full link.
 	turns [trafficClasses]chan struct{}
 }
@@ -184,10 +184,10 @@ func (t *connTable) enter(c *conn, address netip.Addr, s slot) *host {
 	s.host = t.hosts[address]
 	if s.host == nil {
 		s.host = &host{
-			address:   address,
-			bodies:    semaphore.NewWeighted(t.bodyShare),
-			pages:     semaphore.NewWeighted(maxPages / 2),
-			lookBacks: semaphore.NewWeighted(1),
+			address: address,
+			bodies:  semaphore.NewWeighted(t.bodyShare),
+			pages:   semaphore.NewWeighted(maxPages / 2),
+			scans:   semaphore.NewWeighted(1),
 		}
 		for class := range s.host.turns {
 			s.host.turns[class] = make(chan struct{}, connsPerHost)

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"io"
 	"net/http"
@@ -132,7 +133,7 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) er
 
 // stream sends what write produces, which is of unknown length and the same
 // each time, so that a client can tell if it was cut off.
-func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) error {
+func (s *Server) stream(w *reply, r *http.Request, long bool, write func(io.Writer) error) error {
 	w.Header()["Vary"] = varyOnEncoding
 	if w.settle() {
 		return nil
@@ -141,12 +142,25 @@ func (s *Server) stream(w *reply, r *http.Request, write func(io.Writer) error) 
 		return err
 	}
 	// Chunks wouldn't do: wget takes a connection that ends inside one for a success.
-	var length byteCounter
-	if err := write(&length); err != nil {
+	length, err := s.measure(r.Context(), long, write)
+	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
 	return write(w)
+}
+
+// measure counts what write produces. No client's pace limits that work, so a long count takes its turn.
+func (s *Server) measure(ctx context.Context, long bool, write func(io.Writer) error) (length byteCounter, err error) {
+	if long {
+		release, err := s.limits.acquireScan(ctx)
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+	}
+	err = write(&length)
+	return length, err
 }
 
 type byteCounter int64

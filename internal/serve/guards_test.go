@@ -183,3 +183,18 @@ func TestOneHostsSearchesLeaveRoomForAnothers(t *testing.T) {
 		t.Errorf("%d searches began while the host's first was under way", n-1)
 	}
 }
+
+func TestOnlyAWideListingWaitsItsTurnToBeCounted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	tree := files{"narrow/f": ""}
+	for i := range wideListing + 1 {
+		tree[fmt.Sprint("wide/", i)] = ""
+	}
+	s.publish(tree)
+	check(s.server.limits.scans.Acquire(t.Context(), 2))
+	s.want(s.do("/v/1/narrow/"), 200)
+	s.want(s.do("/v/1/wide/"), 503)
+	s.server.limits.scans.Release(2)
+	s.want(s.do("/v/1/wide/"), 200)
+}

@@ -69,7 +69,7 @@ type limits struct {
 	awaits      *semaphore.Weighted // goroutines waiting for an object
 	earlyChunks *semaphore.Weighted // chunks read ahead
 	gzippers    *semaphore.Weighted // each takes about a MiB, and can fill a core
-	lookBacks   *semaphore.Weighted // searches through all retained versions
+	scans       *semaphore.Weighted // searches through all retained versions, and counts of wide listings
 	// loads are objects being read, before they count against memory. Each class
 	// has its own, so that relaying never queues for the disk behind readers.
 	loads [trafficClasses]*semaphore.Weighted
@@ -98,7 +98,7 @@ func newLimits(connections int, origin bool) *limits {
 		awaits:      semaphore.NewWeighted(scale * 4096),
 		earlyChunks: semaphore.NewWeighted(4 * readAhead),
 		gzippers:    semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
-		lookBacks:   semaphore.NewWeighted(2),
+		scans:       semaphore.NewWeighted(2),
 		nodeSets:    newSharedBodies(int(scale) * 8 << 20),
 		lists:       newSharedBodies(int(scale) * 4 << 20),
 	}
@@ -138,6 +138,11 @@ func acquireShare(ctx context.Context, n int64, all *semaphore.Weighted, shareOf
 // acquirePage takes one of the few places for a reply that is built for its request.
 func (l *limits) acquirePage(ctx context.Context) (release func(), err error) {
 	return acquireShare(ctx, 1, l.pages, func(h *host) *semaphore.Weighted { return h.pages })
+}
+
+// acquireScan takes one of the few places for long work that sends nothing meanwhile.
+func (l *limits) acquireScan(ctx context.Context) (release func(), err error) {
+	return acquireShare(ctx, 1, l.scans, func(h *host) *semaphore.Weighted { return h.scans })
 }
 
 // readBody returns a request's body, which counts against the server's memory

@@ -26,6 +26,9 @@ a{color:light-dark(#0b5cad,#7ab8ff);text-decoration:none}a:hover{text-decoration
                                   <a href="%[4]s">../</a>
 `
 
+// wideListing is how many entries, at any depth, a folder may have and be listed without waiting its turn.
+const wideListing = 4096
+
 // listing streams a folder as a page that wget -r and rclone can copy from.
 // They need each link to be "./" and an escaped name, and a folder's to end in
 // a slash.
@@ -37,12 +40,15 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 		return err
 	}
 	up := "../"
+	if trail[len(trail)-1] == "" {
+		dir.Count = root.Count
+	}
 	if path == "" {
 		up = "../../" // the status page
 	}
 	asPage(w.Header())
 	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
-	return s.stream(w, r, func(out io.Writer) error {
+	return s.stream(w, r, dir.Count > wideListing, func(out io.Writer) error {
 		return s.limits.buffered(out, func(out *bufio.Writer) error {
 			fmt.Fprintf(out, listingHead, html.EscapeString(visible("/"+path)), root.Version, html.EscapeString(root.Repository), up)
 			for entry, err := range tree.List(ctx, dir, "") {

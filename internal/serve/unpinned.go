@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -175,7 +173,7 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 	if searched >= newest {
 		return 0, nil
 	}
-	release, err := acquireShare(ctx, 1, s.limits.lookBacks, func(h *host) *semaphore.Weighted { return h.lookBacks })
+	release, err := s.limits.acquireScan(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -200,7 +198,7 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 // began with, when any retained version has other content at that path.
 func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
 	span := r.Header.Get("Range")
-	if span == "" || strings.HasPrefix(span, "bytes=0-") || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
+	if span == "" || (strings.HasPrefix(span, "bytes=0-") && !strings.Contains(span, ",")) || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
 		return nil
 	}
 	file, err := s.entryIn(r.Context(), root.Version, path)

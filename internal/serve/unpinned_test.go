@@ -129,6 +129,7 @@ func TestAResumeIsRefusedHoweverTheFileCameToDiffer(t *testing.T) {
 	s.publish(files{"undone": "the bytes"})
 	s.want(s.fresh("/d/again", "Range: bytes=4-"), 412)
 	s.want(s.fresh("/d/undone", "Range: bytes=4-"), 412)
+	s.want(s.fresh("/d/again", "Range: bytes=0-1,5-6"), 412)
 }
 
 func TestADeletedEntryPointIsGoneAtOnce(t *testing.T) {

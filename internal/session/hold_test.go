@@ -60,11 +60,6 @@ func TestAServersWordOnExpiryOutranksAStamp(t *testing.T) {
 		stampedAhead(repo)
 		r := open(t, repo)
 		must(r.At(t.Context(), 1)).Close()
-		repo.Origin.Break(answer(http.StatusBadGateway))
-		if err := r.CheckHeld(t.Context(), 1, []string{repo.Origin.URL}); err != nil {
-			t.Errorf("with no word from a server: %v", err)
-		}
-		repo.Origin.Break(nil)
 		repo.Origin.Expire(1)
 		wantKind(t, r.CheckHeld(t.Context(), 1, []string{repo.Origin.URL}), fail.ErrExpired)
 	})

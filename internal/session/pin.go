@@ -224,18 +224,23 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	})
 }
 
-// CheckHeld returns nil if one of some servers still has a version, or if none answers
-// and it seems too young to have expired. The error is fail.ErrExpired if any says so.
+// CheckHeld returns nil if one of some servers still has a version. Otherwise the
+// error is fail.ErrExpired if any says so.
 func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
-	_, _, err := first(ctx, growing(r.servers(urls), 1), r.askRoot(version))
-	said, _ := errors.AsType[refusals](err)
-	if slices.ContainsFunc(said, func(r reply[struct{}]) bool { return errors.Is(r.err, fail.ErrExpired) }) {
-		return errExpired(version)
-	}
-	if root, unsaved := r.floor.saved(version); unsaved == nil && young(offer{root: root}.newestAt(), root.Retention) {
+	replies := hedge(ctx, growing(r.servers(urls), 1), r.askRoot(version), anyAnswer, 0)
+	if slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return r.err == nil }) {
 		return nil
 	}
-	return err
+	if slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return errors.Is(r.err, fail.ErrExpired) }) {
+		return errExpired(version)
+	}
+	return refused(ctx, replies)
+}
+
+// SeemsYoung reports whether a version that this client has seen is, by its stamp, far from expiring.
+func (r *Reader) SeemsYoung(version uint64) bool {
+	root, err := r.floor.saved(version)
+	return err == nil && young(offer{root: root}.newestAt(), root.Retention)
 }
 
 // findRoot returns a version's root and the servers that gave it, or says why

@@ -22,7 +22,13 @@ import (
 // takedownsFile is the newest note of orders, in the state folder.
 const takedownsFile = "takedowns"
 
-const askAgainAfter = 10 * time.Second
+const (
+	askAgainAfter = 10 * time.Second
+	// listenEvery is how long [Session.Listen] goes without a word from a server.
+	listenEvery = 5 * time.Second
+)
+
+var errNoNewerOrders = errors.New("it has no newer takedowns")
 
 // takedowns is what a reader knows of the orders. As a transport, it notes the
 // serial that servers put on their replies.
@@ -31,6 +37,9 @@ type takedowns struct {
 	known atomic.Pointer[trust.SignedTakedowns]
 	// heard is the last serial above the known one that a server has claimed.
 	heard atomic.Uint64
+	// listened is when Listen last asked.
+	listening sync.Mutex
+	listened  time.Time
 
 	fetching sync.Mutex
 	// failedAt is when no server could back a claim up. A false one then costs a
@@ -88,18 +97,23 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 	r := s.reader
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	denied := sync.OnceFunc(func() { time.AfterFunc(hedgeDelay, cancel) })
+	var denied atomic.Bool
 	orders, _, err := first(asking, s.servers.wavesFrom(2), func(ctx context.Context, c server) (orders trust.SignedTakedowns, err error) {
 		note, err := c.Takedowns(ctx)
 		if err == nil {
 			orders, err = verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
 		}
 		if errors.Is(err, fail.ErrNotFound) || (err == nil && orders.Serial <= r.takedowns.known.Load().Serial) {
-			denied()
-			err = errors.New("it has no newer takedowns")
+			if !denied.Swap(true) {
+				time.AfterFunc(hedgeDelay, cancel)
+			}
+			err = errNoNewerOrders
 		}
 		return orders, err
 	})
+	if err != nil && denied.Load() {
+		return errNoNewerOrders
+	}
 	if err != nil {
 		return err
 	}
@@ -110,9 +124,42 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
 }
 
+// Listen asks a server whether there are new orders, unless it has just done so. It is
+// for a reader that may have all that it needs cached, and so would hear of none.
+func (s *Session) Listen(ctx context.Context) {
+	t := s.reader.takedowns
+	t.listening.Lock()
+	defer t.listening.Unlock()
+	if time.Since(t.listened) < listenEvery {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	ask := func(ctx context.Context, c server) (wire.Head, error) { return c.Head(ctx, false) }
+	_, _, _ = first(ctx, s.servers.waves(), ask) // the transport notes what any reply says
+	t.listened = time.Now()
+}
+
 // CheckOrders refuses a file against which an order is in force.
 func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
-	return s.takedowns(ctx).Check(file.Sum)
+	order, found := s.takedowns(ctx).Latest(file.Sum)
+	if !found || order.Lifted {
+		return nil
+	}
+	if file.Stamp <= order.Stamp {
+		return order.Err()
+	}
+	// The entry is newer than the order, so this reader may have missed a lift.
+	t := s.reader.takedowns
+	t.fetching.Lock()
+	defer t.fetching.Unlock()
+	if t.known.Load().Check(file.Sum) == nil {
+		return nil
+	}
+	if err := s.fetchTakedowns(ctx); err != nil && !errors.Is(err, errNoNewerOrders) {
+		return fail.As(fail.ErrUnavailable, "no server can say whether takedown %d has been lifted: %v", order.ID, err)
+	}
+	return t.known.Load().Check(file.Sum)
 }
 
 // noServerGave reports whether a read failed for want of a sound copy, as after an erasure.
@@ -123,9 +170,8 @@ func noServerGave(err error) bool {
 // unlessTakenDown runs a read of some files. If an order is in force against one,
 // or is why the read failed, it returns that order.
 func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, read func() error) error {
-	orders := s.takedowns(ctx)
 	for _, file := range files {
-		if err := orders.Check(file.Sum); err != nil {
+		if err := s.CheckOrders(ctx, file.Entry); err != nil {
 			return fmt.Errorf("%q: %w", file.Path, err)
 		}
 	}
@@ -133,7 +179,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	if !noServerGave(cause) {
 		return cause
 	}
-	orders = s.takedowns(ctx)
+	orders := s.takedowns(ctx)
 	for _, file := range files {
 		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
 			return fmt.Errorf("%q: %w", file.Path, err)

@@ -88,3 +88,19 @@ func TestAnOrderThatIsSlowToComeIsWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsNewerThanItsOrderIsNotRefusedOnOldWord(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"bad": "content"})
+		repo.TakeDown("content", false)
+		r := open(t, repo, repo.Origin)
+		wantKind(t, second(read(t, pin(t, r, 1), "bad")), fail.ErrTakenDown)
+		repo.TakeDown("content", true)
+		repo.Publish(files{"restored": "content"})
+		repo.Origin.Break(on("/takedowns", answer(http.StatusBadGateway)))
+		s := pin(t, r, 2)
+		wantKind(t, second(read(t, s, "restored")), fail.ErrUnavailable)
+		repo.Origin.Break(nil)
+		wantFile(t, s, "restored", "content")
+	})
+}

@@ -9,7 +9,8 @@ import (
 // They erase nothing, like servers that have yet to comply.
 func (r *Repo) TakeDown(content string, lifted bool, mirrors ...*Server) {
 	order := trust.Order{ID: 1, File: object.Sum([]byte(content)), Reason: "bad", Stamp: r.Head.Stamp, Lifted: lifted}
-	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, 1), Orders: []trust.Order{order}}))
+	r.takedowns++
+	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, r.takedowns), Orders: []trust.Order{order}}))
 	for _, s := range append(mirrors, r.Origin) {
 		check(s.board.PostTakedowns(signed.Note))
 	}

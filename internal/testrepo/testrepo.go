@@ -53,6 +53,8 @@ type Repo struct {
 	rootKey  trust.Signer
 	keys     trust.KeyList
 	keyNotes [][]byte
+	// takedowns counts the notes of orders so far.
+	takedowns uint32
 }
 
 // Must returns value, or panics with err.

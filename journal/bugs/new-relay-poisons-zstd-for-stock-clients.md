@@ -13,7 +13,8 @@ refused. `verify` passed.
 
 **Test** `TestAPeersEncodingNeverReachesAStockClient`. Seen to fail without the fix. The tester's script passes.
 
-**Cost** Text sent under zstd is compressed once each time that it enters the cache. Before, it cost no CPU.
+**Cost** Text sent under zstd is compressed once each time that it enters the cache. A tester measured 6.7 s of CPU for 300 MB, where
+0.4.0 took 1.0.
 
 **What failed, and wrong guesses** Checking the frame's form on arrival would stop this one, but not a difference between decoders inside a frame.
 

@@ -8,13 +8,16 @@ State: fixed
 
 **Cause** Each rsync process's version was kept only in the mount's memory.
 
-**Fix** A mount refuses `latest`, with `ESTALE`, to a copier that began before it did. `cp`, `tar` and a few other programs that end with their one
-walk now count as copiers too, which mends the case walker-of-latest-mixes: a request to the mount does name a process. A script that runs many
-commands, and a daemon that the mount can't see, still need `realpath`.
+**Fix** The versions are also kept in the state folder, where the next mount on that folder finds them. `cp`, `tar` and a few other programs that end
+with their one walk now count as copiers too, which mends the case walker-of-latest-mixes: a request to the mount does name a process. A script that
+runs many commands, and a daemon that the mount can't see, still need `realpath`.
 
-**Test** `TestANewMountRefusesLatestToACopyThatBeganUnderTheOld`, `TestLatestStaysPutForOtherCopiers`. Seen to fail without the fix. The tester's
-script passes.
+**Test** `TestACopyKeepsItsVersionThroughARestartOfTheMount`, `TestLatestStaysPutForOtherCopiers`. Seen to fail without the fix. The tester's script
+passes.
 
-**Cost** Such a copy fails, and must be run again.
+**Cost** One synced write for each copier process.
 
-**For the changelog** `cp`, `tar` and `find` on the mount's `latest` get one version, and an rsync that outlives a mount fails rather than mixing two.
+**What failed, and wrong guesses** The first fix refused every copier that was older than the mount, [which hit plain
+scripts](new-mount-refuses-last-command-of-script.md).
+
+**For the changelog** `cp`, `tar` and `find` on the mount's `latest` get one version, and rsync keeps its version through a restart of the mount.
