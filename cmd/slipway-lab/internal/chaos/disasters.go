@@ -158,6 +158,7 @@ func (d *drill) recoverOnLaggard() error {
 		return err
 	}
 	d.note(nodes[0], history.Wipe, "")
+	d.takenAway = nodes[:1]
 	d.wait(time.Second)
 	f, err := d.recoverOn(nodes[2], math.MaxUint64)
 	if err != nil {
@@ -182,6 +183,8 @@ func (d *drill) loseEveryDisk() (n *node, backedUp uint64, err error) {
 	}
 	err = errors.Join(d.cutPower(d.members...), n.restore(n.backups[0]))
 	d.note(n, history.RollBack, "")
+	d.takenAway = d.members
+	d.fromBackup = true
 	return n, backedUp, err
 }
 
@@ -215,6 +218,7 @@ func (d *drill) recoverWithoutMirrors() error {
 	if err != nil {
 		return err
 	}
+	d.takenAway = slices.Concat(d.takenAway, d.mirrors)
 	f, err := d.recoverOn(n, backedUp)
 	if err != nil {
 		return err
@@ -257,6 +261,7 @@ func (d *drill) startOnBackups() error {
 	if err := heal(); err != nil {
 		return err
 	}
+	d.fromBackup = true
 	f, err := d.recoverOn(n, d.newestOffered(d.mirrors...), "--mirror", d.mirrors[0].URL)
 	if err != nil {
 		return err
@@ -282,6 +287,7 @@ func (d *drill) leaveNodesBehind() error {
 		}
 	}
 	d.stop(survivor)
+	d.takenAway = behind
 	f, err := d.recoverOn(survivor, kept)
 	for _, n := range behind {
 		n.Resume()

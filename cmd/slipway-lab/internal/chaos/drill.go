@@ -36,6 +36,9 @@ type drill struct {
 	*lane
 	ledger    *workload.Ledger
 	usersRepo string // the repo.toml that was handed out
+
+	takenAway  []*node // the servers that the script has put out of a recovery's reach
+	fromBackup bool    // the recovery starts from an old disk
 }
 
 // upToAdvice is how "recover" says to go on without a version that nobody has whole.
@@ -43,6 +46,9 @@ var upToAdvice = regexp.MustCompile(`give it up with --up-to (\d+)`)
 
 // withoutAdvice is how it says to go on without a server that is lost or cut off, or an earlier version.
 var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
+
+// unheardServer is how it names each such server.
+var unheardServer = regexp.MustCompile(`(?:origin node|mirror) (\S+) may have later`)
 
 // errAbandoned ends a drill whose record already says what went wrong.
 var errAbandoned = errors.New("the drill was abandoned")
@@ -181,13 +187,16 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
 	output, err := command.Output(d.ctx)
 	// A version that was on its way to the mirrors has to be given up by name. That excuses
-	// nothing: the judge still asks for all up to kept. Nor does giving up a server.
+	// nothing: the judge still asks for all up to kept.
+	given := map[string]bool{}
 	for tries := 1; tries < maxGivenUp && cluster.ExitCode(err) == exitUnavailable; {
 		if advice := upToAdvice.FindStringSubmatch(err.Error()); advice != nil {
 			f.Detail = advice[0]
 			command.Args = append(command.Args, "--up-to", advice[1])
 			tries++
-		} else if advice := withoutAdvice.FindStringSubmatch(err.Error()); advice != nil {
+		} else if advice := withoutAdvice.FindStringSubmatch(err.Error()); advice != nil && !given[advice[1]] && d.mayGiveUp(err.Error(), advice[1]) {
+			given[advice[1]] = true
+			f.Detail += advice[1]
 			command.Args = append(command.Args, strings.Fields(advice[1])...)
 		} else {
 			break
@@ -212,6 +221,23 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 		return f, errAbandoned
 	}
 	return f, nil
+}
+
+// mayGiveUp reports whether a refusal, and the flags that it advises, concern only what
+// the script took away. The liar counts as that, and so do the versions since a backup.
+func (d *drill) mayGiveUp(refusal, flags string) bool {
+	allowed := map[string]bool{"--without": true, "incomplete-versions": d.fromBackup}
+	for _, n := range append(slices.Clone(d.takenAway), d.liar) {
+		allowed[n.URL] = true
+		allowed[address(n)] = true
+	}
+	for _, server := range unheardServer.FindAllStringSubmatch(refusal, -1) {
+		if !allowed[server[1]] {
+			return false
+		}
+		allowed["silent-mirrors"] = true // each of which the refusal names
+	}
+	return !slices.ContainsFunc(strings.Fields(flags), func(word string) bool { return !allowed[word] })
 }
 
 // finishRecovery records a recovery that everyone can now hear of. Nodes that were

@@ -31,6 +31,8 @@ func (d *drill) recoverAfterExpiry() error {
 	if err := n.restore(n.backups[0]); err != nil {
 		return err
 	}
+	d.takenAway = d.members
+	d.fromBackup = true
 	kept := d.newestOffered(d.mirrors...)
 	f, err := d.recoverOn(n, kept, "--mirror", pick(d.lane, d.mirrors).URL)
 	if err != nil {
