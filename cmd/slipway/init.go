@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -32,6 +33,9 @@ Give one, three or five origin nodes. Each uses its PORT and PORT+1.`,
 		Example: "  slipway init harborline --origin a.example:7000 --origin b.example:7000 --origin c.example:7000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if n := len(origins); n != 1 && n != 3 && n != 5 {
+				return fail.As(fail.ErrUsage, "give --origin one, three or five times, not %d; to have another number of nodes, use slipway member add", n)
+			}
 			if err := admin.Init(args[0], name, origins, time.Duration(retention)); err != nil {
 				return err
 			}
