@@ -16,7 +16,7 @@ func TestACheckoutAfterARecoveryDoesNotHideALostDeletion(t *testing.T) {
 	node.Start()
 	s.sh("rm tree/withdrawn; slipway publish tree")
 	node.Stop()
-	s.sh("rm -r %s; mv backup %[1]s; slipway recover --data %[1]s --config %s --root-key %s", node.Dir, node.ConfigFile, s.origin.RootKey)
+	s.sh("rm -r %s; mv backup %[1]s; slipway recover --data %[1]s --config %s --root-key %s --without acknowledged-versions", node.Dir, node.ConfigFile, s.origin.RootKey)
 	node.Start()
 
 	s.sh("slipway pin --origin")

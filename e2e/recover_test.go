@@ -18,7 +18,7 @@ func TestRecoveryHidesNoVersionAndCostsNoWorkingCopyItsFiles(t *testing.T) {
 	node.Start()
 	s.sh("echo 2 >tree/index; echo 2 >tree/lost; slipway publish tree; slipway checkout reader; cp -a tree wanted")
 	node.Stop()
-	s.sh("rm -r %s; mv backup %[1]s; slipway recover --data %[1]s --config %s --root-key %s", node.Dir, node.ConfigFile, s.origin.RootKey)
+	s.sh("rm -r %s; mv backup %[1]s; slipway recover --data %[1]s --config %s --root-key %s --without acknowledged-versions", node.Dir, node.ConfigFile, s.origin.RootKey)
 	node.Start()
 
 	if got := s.sh("slipway log | cut -d' ' -f1"); got != "1000000001\n1" {

@@ -82,3 +82,21 @@ A suspended key is taken out of the state's grants, and resumed by an ordinary g
 
 Takedowns are signed, and mirrors hold them, so `recover` merges all that it finds, along with the admin's own copy. An order that only a stolen key may stand for is the
 operator's to decide: keeping a false one erases a file, and dropping a true one serves it.
+
+## Rehearsals
+
+| Option | Why not, or why |
+|---|---|
+| Have the manual list the state folder among the copies | One slip would still stop the real origin for good. |
+| Have nodes ignore a recovery while all their members are in touch | A backup may be recovered while the whole old cluster is cut off, and that cluster must stop. |
+| Rehearse under a throwaway root key | Every list and root would need signing again, so little of the real path would run. |
+| **`recover --dry-run`, which stops short of signing** | No key list exists, so none can leak. The later steps can't be rehearsed on the real data. |
+
+## Members that the disk never knew
+
+| Option | Why not, or why |
+|---|---|
+| Void every credential issued before the recovery | It would rest on clocks, which nothing else about credentials does. |
+| Name the members' ids in `repo.toml` | The files that 0.4.0 wrote lack them. |
+| **Read the ids from the configs at hand** | Released publishers honour it, but the configs may be elsewhere. |
+| **Put the recovery's key list in `repo.toml`** | It needs no id. It is taken from the running origin, so an abandoned recovery leaves none. |

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/progress"
@@ -89,7 +90,7 @@ func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p.Origin = publish.Fenced(origin, reader.Chain())
+	p.Origin = publish.Fenced(origin, reader.Chain(), credential.Recovery(p.Repo.Authority))
 	p.Reader = reader
 	return p, func() { origin.Close(); reader.Close() }, nil
 }

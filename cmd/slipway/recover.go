@@ -26,7 +26,10 @@ fresh range of version numbers, and rewrites FILE as a cluster of one. Start the
 node, run "slipway grant resume --all", and grow it with "slipway member add".
 
 If a server that may hold more doesn't answer, or something can't be had whole, it
-changes nothing and names the flag that gives that up.`,
+changes nothing and names the flag that gives that up.
+
+Rehearse only with --dry-run. Without it, even a recovery on copies stops the real
+origin for good, as soon as word of it gets there.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
@@ -48,6 +51,7 @@ changes nothing and names the flag that gives that up.`,
 	cmd.Flags().StringArrayVar(&recovery.Without, "without", nil, "give up `WHAT` an earlier run named: a server, or something that none had whole (repeatable)")
 	cmd.Flags().StringArrayVar(&recovery.KeepOrders, "keep-takedown", nil, "keep a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
 	cmd.Flags().StringArrayVar(&recovery.DropOrders, "drop-takedown", nil, "drop a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
+	cmd.Flags().BoolVar(&recovery.DryRun, "dry-run", false, "rehearse: fetch and check what would be kept, and sign nothing")
 	addAbandonFlag(cmd, &recovery.AbandonList)
 	return cmd
 }
@@ -65,7 +69,12 @@ func savedRoot() (note []byte) {
 func recoveryReport(done admin.Recovered) string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
-	line("Version %d holds the content of version %d.", done.Version, done.From)
+	dryRun := done.Version == 0
+	if dryRun {
+		line("This was a dry run. A recovery would keep the content of version %d, and say:", done.From)
+	} else {
+		line("Version %d holds the content of version %d.", done.Version, done.From)
+	}
 	if len(done.Compared) > 0 {
 		line("This node's log was compared with that of %s.", strings.Join(done.Compared, " and "))
 	}
@@ -93,6 +102,9 @@ func recoveryReport(done admin.Recovered) string {
 		line("The versions up to %d were given up: publish the changes since %d again, if they are wanted.", done.Seen, done.From)
 	case done.Answered == 0:
 		line("No other server answered, so it is not known whether later versions were lost.")
+	}
+	if dryRun {
+		return text.String() + "Nothing was signed, and the node's log and config are as they were."
 	}
 	if done.Suspended > 0 {
 		line(`Keys suspended, in case a revocation was missed: %d. Once the node runs, restore them with "slipway grant resume --all".`, done.Suspended)

@@ -61,10 +61,15 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 		return err
 	}
 	grant.Key = key.Key
-	return a.saveAndRegister(ctx, file, key.Save, func() error {
-		_, err := control.AddGrant.Do(ctx, a.origin, grant)
+	return a.saveAndRegister(ctx, file, key.Save, func() error { return a.addGrant(ctx, grant) })
+}
+
+func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
+	if err := a.noteReplaced(ctx, grant); err != nil {
 		return err
-	})
+	}
+	_, err := control.AddGrant.Do(ctx, a.origin, grant)
+	return err
 }
 
 // GrantAgain finishes a grant with no prefixes that was interrupted after its file was
@@ -72,7 +77,7 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 func (a *Admin) GrantAgain(ctx context.Context, file string) error {
 	key, err := credential.Load(file)
 	if err == nil {
-		_, err = control.AddGrant.Do(ctx, a.origin, control.Grant{Name: key.Name, Role: key.Role, Key: key.Key})
+		err = a.addGrant(ctx, control.Grant{Name: key.Name, Role: key.Role, Key: key.Key})
 	}
 	return err
 }

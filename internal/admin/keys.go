@@ -159,19 +159,28 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	}
 }
 
-func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*trust.Chain, error) {
+// readChain returns the origin's key lists and its head, which stands still for a moment.
+func (a *Admin) readChain(ctx context.Context) (_ *trust.Chain, head uint64, _ error) {
 	chain, err := a.repo.Chain()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	keys := control.Keys{More: true}
 	for keys.More {
 		if keys, err = control.ReadKeys.Do(ctx, a.origin, control.KeysQuery{After: chain.Seq()}); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if chain, err = state.Extend(chain, keys.Lists); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
+	}
+	return chain, keys.Head, nil
+}
+
+func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*trust.Chain, error) {
+	chain, head, err := a.readChain(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if len(chain.Note(chain.Seq())) > trust.MaxKeyListNote-recoveryRoom {
 		return nil, fmt.Errorf("key list %d is nearly as long as readers accept, and the rest is kept for recoveries", chain.Seq())
@@ -181,18 +190,18 @@ func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*
 		return nil, err
 	}
 	if next := chain.Seq() + 1; next <= known.Seq() && isRecovery(known.Latest().Keys, next) {
-		return nil, fmt.Errorf("the origin lacks key list %d, which a recovery made: if that was a rehearsal, and its node was never started, "+
+		return nil, fmt.Errorf("the origin lacks key list %d, which a recovery made: if its node was never started, "+
 			"add --abandon-list %[1]d; otherwise this is not the recovered origin, or it has lost data and needs slipway recover", next)
 	} else if next <= known.Seq() {
 		return nil, fmt.Errorf("the origin lacks key list %d, so it has lost data or been replaced: run slipway recover", known.Seq())
 	}
 	current := chain.Latest()
-	chain, secret, err := root.appendKeyList(chain, func(key string) trust.KeyList { return current.Rotate(key, keys.Head) })
+	chain, secret, err := root.appendKeyList(chain, func(key string) trust.KeyList { return current.Rotate(key, head) })
 	if err == nil {
 		err = root.saveLists(known, chain.Note(chain.Seq()))
 	}
 	if err == nil {
-		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: keys.Head})
+		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: head})
 	}
 	return chain, err
 }

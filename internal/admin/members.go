@@ -85,8 +85,14 @@ func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
 	if err != nil {
 		return cluster, err
 	}
+	saved := a.repo.Authority
+	authority, err := a.withLatestRecovery(ctx)
+	if err != nil {
+		return cluster, err
+	}
+	a.repo.Authority = authority
 	now := a.repoOf(cluster)
-	if now.Authority != a.repo.Authority || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) }) {
+	if now.Authority != saved || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) }) {
 		err = a.saveMembership(cluster)
 	}
 	return cluster, err
@@ -111,13 +117,9 @@ func withoutNodes(repo config.Repo, ids []uint64) config.Repo {
 // and last into that, so that the next run mends any failure.
 func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	repo := a.repoOf(cluster)
-	dir := filepath.Dir(a.repoFile)
-	files, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
-	for _, name := range files {
-		file := filepath.Join(dir, name)
-		node, unreadable := readNodeConfig(file)
+	for file, node := range nodeConfigsBeside(a.repoFile, repo.RootKey) {
 		node.Members = cluster.Members
-		if unreadable == nil && node.Repo.RootKey == repo.RootKey && node.Address() != "" {
+		if node.Address() != "" {
 			node.Cluster = cluster.Name // this may be a copy that a recovery didn't rewrite
 			node.Repo = forNodes(repo)
 			node.OnlineKey = "" // only needed to found the cluster
@@ -132,6 +134,20 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	}
 	a.repo = repo
 	return nil
+}
+
+// nodeConfigsBeside returns a repository's node configs in the folder of a file, by their paths.
+func nodeConfigsBeside(file, rootKey string) map[string]origin.Config {
+	nodes := map[string]origin.Config{}
+	dir := filepath.Dir(file)
+	names, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if node, err := readNodeConfig(path); err == nil && node.Repo.RootKey == rootKey {
+			nodes[path] = node
+		}
+	}
+	return nodes
 }
 
 // readNodeConfig is [origin.LoadConfig] for a config that will be saved again. It leaves relative paths as they are.

@@ -27,8 +27,7 @@ import (
 type Recovery struct {
 	ConfigFile, DataDir, RootKeyFile string
 	// RepoFile is the newest repo.toml at hand. If it is empty, one beside the config or
-	// the root key is read. Only one beside the config is rewritten, since the config may be a
-	// copy on which a recovery is being rehearsed.
+	// the root key is read. Only one beside the config is rewritten.
 	RepoFile string
 	// AdminKeyFile is only a place to look for the admin's copy of the takedowns, as
 	// are the config's folder and the root key's.
@@ -40,14 +39,17 @@ type Recovery struct {
 	origin.Decisions
 	// AbandonList, unless 0, is the key list of an earlier recovery whose node was never started.
 	AbandonList uint64
-	Logger      *slog.Logger
+	// DryRun rehearses. It signs nothing, since a recovery's key list stops the origin
+	// that it replaces however it gets there. It may add objects to the store.
+	DryRun bool
+	Logger *slog.Logger
 }
 
 // Recovered says what a recovery kept and lost.
 type Recovered struct {
-	Version uint64 `json:"version"` // the new head
+	Version uint64 `json:"version"` // the new head; 0 after a dry run
 	From    uint64 `json:"from"`    // the version whose content it has
-	// Seen is the newest version that any server knew. Those above From are lost.
+	// Seen is the newest version that any server or the state folder knew. Those above From are lost.
 	Seen     uint64 `json:"seen"`
 	Answered int    `json:"answered"` // how many servers were heard
 	// Adopted counts the versions that no log had, and that servers supplied.
@@ -76,6 +78,8 @@ type recoveryRun struct {
 	root    rootKey
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
+
+	acknowledged uint64 // the version of Acknowledged, if that verifies
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -87,13 +91,16 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 	}
 	defer run.servers.close()
 	done, err := origin.Recovery{
-		Config: run.node, Dir: r.DataDir, Decisions: run.Decisions, Logger: r.Logger,
+		Config: run.node, Dir: r.DataDir, Decisions: run.Decisions, DryRun: r.DryRun, Logger: r.Logger,
 		Meet:   func(disk origin.Disk) (consensus.Survivors, error) { return run.meet(ctx, disk) },
 		Search: func(log origin.Survivor) (origin.Found, error) { return run.search(ctx, log) },
 		Rekey:  func(last uint64) (*trust.Chain, string, error) { return run.rekey(ctx, last) },
 	}.Run(ctx)
 	if err != nil {
 		return Recovered{}, err
+	}
+	if r.DryRun {
+		return run.describe(done), nil
 	}
 	// Nobody can see the new key list until a node is fenced or the new config is used.
 	if err := run.root.saveLists(run.chain, nil); err != nil {
@@ -188,16 +195,29 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 		return old, err
 	}
 	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.news.KeySeq == 0 })
-	if err := refuseIfWorking(ctx, answered, r.Decisions); err != nil {
-		return old, err
+	if !r.DryRun {
+		if err := refuseIfWorking(ctx, answered, r.Decisions); err != nil {
+			return old, err
+		}
 	}
 	old = s.survivors(disk)
+	old.Members = r.membersBeside()
 	for _, log := range append([]consensus.Log{disk.Log}, old.Logs...) {
 		if log.Cluster == old.Cluster && slices.Contains(log.Removed, r.node.ID) {
 			return old, r.errRemoved("the log")
 		}
 	}
 	return old, r.Refuse(append(s.unheard(), s.unknownAddress()...))
+}
+
+// membersBeside returns the nodes whose configs lie beside the files at hand. The disk may be older than some.
+func (r *recoveryRun) membersBeside() (members []consensus.Member) {
+	for _, file := range []string{r.ConfigFile, r.RootKeyFile, cmp.Or(r.RepoFile, r.ConfigFile)} {
+		for _, node := range nodeConfigsBeside(file, r.repo.RootKey) {
+			members = append(members, consensus.Member{ID: node.ID})
+		}
+	}
+	return members
 }
 
 // search settles which key lists count, and takes the servers' roots.
@@ -225,15 +245,24 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
 		return found, err
 	}
-	// It may show that the log's last entries were committed.
-	if root, err := r.chain.OpenRoot(r.Acknowledged); err == nil && root.Version <= log.Head {
-		found.Roots = append(found.Roots, root)
+	if root, err := r.chain.OpenRoot(r.Acknowledged); err == nil {
+		r.acknowledged = root.Version
+		if root.Version <= log.Head { // it may show that the log's last entries were committed
+			found.Roots = append(found.Roots, root)
+		}
 	}
-	return found, r.Refuse(s.unheard())
+	missing := s.unheard()
+	// With every known server heard, only one that nobody has named can have a later version.
+	newest := max(s.newest(), log.Head)
+	if len(missing) == 0 && min(r.acknowledged, cmp.Or(r.UpTo, r.acknowledged)) > newest {
+		why := fmt.Sprintf("this machine's state folder has seen version %d, and no server that was found has one above %d: name a mirror with --mirror", r.acknowledged, newest)
+		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
+	}
+	return found, r.Refuse(missing)
 }
 
 // refuseIfCutOff fails if a recovery that no server has announced would cost a version.
-// Only the operator knows whether that recovery was rehearsed, or lost with its node.
+// Only the operator knows whether that recovery was abandoned, or lost with its node.
 func (r *recoveryRun) refuseIfCutOff(announced *trust.Chain, log origin.Survivor) error {
 	keys := r.chain.Latest().Keys // list N added the N'th
 	for seq := announced.Seq() + 1; seq <= r.chain.Seq(); seq++ {
@@ -296,7 +325,7 @@ func (r *recoveryRun) saveConfigs(done origin.Recovered) error {
 
 func (r *recoveryRun) describe(done origin.Recovered) Recovered {
 	report := Recovered{
-		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest()),
+		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest(), r.acknowledged),
 		Unreadable: done.Lost, Forked: done.Plan.Forked, Takedowns: done.Orders, Suspended: len(done.Suspended),
 	}
 	if len(done.Plan.Adopted) == 0 && done.Plan.Certain < report.From {

@@ -29,10 +29,21 @@ func (a *Admin) noteRevoked(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	grants = append(grants, suspended...)
+	a.noteKeyOf(name, append(grants, suspended...))
+	return nil
+}
+
+// noteReplaced adds the suspended key, if there is one, that a grant would revoke.
+func (a *Admin) noteReplaced(ctx context.Context, by control.Grant) error {
+	suspended, err := a.Suspended(ctx)
+	a.noteKeyOf(by.Name, slices.DeleteFunc(suspended, func(g control.Grant) bool { return g.Key == by.Key }))
+	return err
+}
+
+func (a *Admin) noteKeyOf(name string, grants []control.Grant) {
 	i := slices.IndexFunc(grants, func(g control.Grant) bool { return g.Name == name })
 	if i < 0 {
-		return nil
+		return
 	}
 	file, err := os.OpenFile(a.revokedFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err == nil {
@@ -42,7 +53,6 @@ func (a *Admin) noteRevoked(ctx context.Context, name string) error {
 	if err != nil { // which must not keep a leaked key in force
 		slog.Warn("the revocation can't be noted beside the admin's key, so after a recovery resume the other keys by name", "error", err)
 	}
-	return nil
 }
 
 // Suspended returns the keys that a recovery took out of force, by name.
@@ -70,7 +80,11 @@ func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ err
 	if _, err := a.readCluster(ctx); err != nil { // this also tells repo.toml of the recovery
 		return done, err
 	}
-	suspended, err := a.Suspended(ctx)
+	suspended, err := control.ReadSuspended.Do(ctx, a.origin, control.None{})
+	if errors.Is(err, control.ErrNoSuchCall) {
+		return done, fail.As(fail.ErrUsage, "the origin runs a release that doesn't know of suspended keys, so none was resumed: "+
+			"start it with the release that recovered it and run this again, and grant anew any key that is still missing then")
+	}
 	if err != nil {
 		return done, err
 	}

@@ -43,6 +43,24 @@ func IsRemoved(authority, name string) bool {
 	return false
 }
 
+// recovery is the type of a further PEM block, which holds a signed key list from after a recovery.
+const recovery = "SLIPWAY RECOVERY V1"
+
+// WithRecovery returns an authority that carries such a list.
+func WithRecovery(authority string, keyList []byte) string {
+	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: recovery, Bytes: keyList}))
+}
+
+// Recovery returns the last list that [WithRecovery] added, unverified, or nil.
+func Recovery(authority string) (keyList []byte) {
+	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == recovery {
+			keyList = block.Bytes
+		}
+	}
+	return keyList
+}
+
 // ClientTLS returns the settings for reaching an origin node. The server must hold
 // an Origin credential that the authority still stands by; its host name doesn't matter.
 func (c *Credential) ClientTLS(authority string) (*tls.Config, error) {

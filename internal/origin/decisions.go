@@ -18,17 +18,18 @@ type Decisions struct {
 	// mirror's URL, or one of the words below.
 	Without []string
 	// KeepOrders and DropOrders name, by the file's SHA-256 or as [OtherOrders], the
-	// takedowns that a stolen key may have signed.
+	// takedowns that a stolen key may have signed or lifted.
 	KeepOrders, DropOrders []string
 }
 
 // What a recovery can be told to do without, besides single servers.
 const (
-	SilentMirrors      = "silent-mirrors"
-	IncompleteVersions = "incomplete-versions"
-	DamagedFiles       = "damaged-files"
-	PermanentRecord    = "record"
-	KnownAddress       = "known-address"
+	SilentMirrors        = "silent-mirrors"
+	IncompleteVersions   = "incomplete-versions"
+	DamagedFiles         = "damaged-files"
+	PermanentRecord      = "record"
+	KnownAddress         = "known-address"
+	AcknowledgedVersions = "acknowledged-versions"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.
@@ -72,16 +73,21 @@ func (d Decisions) chooseOrders(found []state.FoundOrder) (orders []trust.Order,
 			name = OtherOrders
 		}
 		keep := slices.Contains(d.KeepOrders, name)
+		drop := slices.Contains(d.DropOrders, name)
 		switch {
-		case order.Doubtful && keep == slices.Contains(d.DropOrders, name):
+		case order.Doubtful && keep == drop:
 			fmt.Fprintf(&undecided, "\n  %s  %q", order.File, order.Reason)
+		// Whoever drops all of a thief's orders doesn't mean to lift the true ones.
+		case !order.Doubtful && order.MaybeLifted && (keep == drop || drop && name == OtherOrders):
+			fmt.Fprintf(&undecided, "\n  %s  %q was lifted; to drop it, name it", order.File, order.Reason)
 		case !order.Doubtful || keep:
+			order.Lifted = order.Lifted || order.MaybeLifted && drop
 			order.ID = uint64(len(orders)) + 1
 			orders = append(orders, order.Order)
 		}
 	}
 	if undecided.Len() > 0 {
-		return nil, fail.As(fail.ErrUsage, "nothing has changed, because a server has takedowns that the log lacks, and that a stolen key may have signed:%s\n"+
+		return nil, fail.As(fail.ErrUsage, "nothing has changed, because a server has takedowns or lifts that the log lacks, and that a stolen key may have signed:%s\n"+
 			"for each, add either --keep-takedown SHA256, which erases the file, or --drop-takedown SHA256, which serves it again; %q stands for all the rest",
 			undecided.String(), OtherOrders)
 	}

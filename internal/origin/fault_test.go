@@ -369,6 +369,7 @@ func TestRecoverFromAnOldDisk(t *testing.T) {
 
 		c.Nodes[1].Wipe()
 		c.Nodes[2].Wipe()
+		recovery = recoveryOf(c, survivor)
 		for epoch := range uint64(2) { // the same disk again gets new numbers again
 			restore()
 			recovered, err := recovery.Run(ctx)

@@ -38,9 +38,14 @@ type Recovery struct {
 	Search func(Survivor) (Found, error)
 	// Rekey extends the chain that was found with a list that ends the current key at
 	// version last and opens a fresh range. It returns the new key's secret, and saves nothing.
-	Rekey  func(last uint64) (chain *trust.Chain, secret string, err error)
+	Rekey func(last uint64) (chain *trust.Chain, secret string, err error)
+	// DryRun stops short of Rekey. The result then has no Head.
+	DryRun bool
 	Logger *slog.Logger
 }
+
+// errDryRun leaves the log as it is.
+var errDryRun = errors.New("this is a dry run")
 
 // A Disk is what the stopped node's folder says of the origin.
 type Disk struct {
@@ -119,6 +124,9 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 		}
 		return state.Command{Recover: command, Time: time.Now().UTC().Truncate(time.Second)}.Encode()
 	})
+	if errors.Is(err, errDryRun) {
+		return done, nil
+	}
 	if err != nil {
 		return done, err
 	}
@@ -142,7 +150,7 @@ func (r Recovery) meet(board *bulletin.Board) (old consensus.Survivors, err erro
 			return old, err
 		}
 	}
-	old.Members = settings.Members
+	old.Members = append(old.Members, settings.Members...)
 	return old, nil
 }
 
@@ -214,6 +222,10 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 		return nil, err
 	}
 
+	if r.DryRun {
+		return nil, errDryRun
+	}
+
 	// The old key stays good for whatever other servers are offering.
 	last := done.Seen
 	if r.UpTo > 0 {
@@ -247,7 +259,7 @@ func allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, 
 		from = versions[0].Tree
 		versions = versions[1:]
 	}
-	command.Undone, err = kept.undoneChanges(ctx, from, versions)
+	command.Undone, err = kept.adoptedChanges(ctx, from, versions)
 	return err
 }
 

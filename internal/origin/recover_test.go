@@ -17,11 +17,13 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// recoveryOf gives up any other node that doesn't answer.
+// recoveryOf gives up the other nodes that the test has stopped by now.
 func recoveryOf(c *cluster, n *testcluster.Node) admin.Recovery {
 	recovery := admin.Recovery{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
 	for _, other := range othersThan(c, n) {
-		recovery.Without = append(recovery.Without, other.Address)
+		if !other.Running() {
+			recovery.Without = append(recovery.Without, other.Address)
+		}
 	}
 	return recovery
 }

@@ -12,11 +12,13 @@ import (
 
 // A root doesn't say which --id made it, so a recovery can't learn the names of the versions
 // that it takes from mirrors. A job that runs again does no harm while the head still shows its
-// changes. Those that later versions undid are noted, and a named publish may not redo them.
+// changes. But any later version may undo them, so they are noted, and a named publish may not redo them.
 
-// undoneChanges returns the digests of the changes that were made on the way from one tree
-// through the adopted versions, and that the last of those no longer shows.
-func (s *salvage) undoneChanges(ctx context.Context, from object.ID, adopted []trust.SignedRoot) (undone []string, _ error) {
+// adoptedChanges returns the digests of the changes that were made on the way from one tree
+// through the adopted versions. The state remembers only so many, from the end: there come
+// those that are undone already, and before them the newest of the others.
+func (s *salvage) adoptedChanges(ctx context.Context, from object.ID, adopted []trust.SignedRoot) ([]string, error) {
+	var made, undone []string
 	last := map[string]string{} // the digest of each path's latest change
 	for _, root := range adopted {
 		for c, err := range manifest.Diff(ctx, s.store.Nodes(), from, root.Tree) {
@@ -27,11 +29,14 @@ func (s *salvage) undoneChanges(ctx context.Context, from object.ID, adopted []t
 			if earlier, changed := last[c.Path]; changed && earlier != digest {
 				undone = append(undone, earlier)
 			}
+			if c.New.Kind != manifest.Dir {
+				made = append(made, digest)
+			}
 			last[c.Path] = digest
 		}
 		from = root.Tree
 	}
-	return undone, nil
+	return state.NewestDigests(append(made, undone...)), nil
 }
 
 // refuseRedo refuses a change of a named publish that may have landed before a recovery.
@@ -39,6 +44,6 @@ func (p *publication) refuseRedo(c manifest.Change) error {
 	if p.Name == "" || !view(p.replica, func(s *state.State) bool { return s.WasUndone(c) }) {
 		return nil
 	}
-	return fail.As(fail.ErrConflict, "nothing was published: this change to %q was made and undone in versions whose ids a recovery lost, "+
+	return fail.As(fail.ErrConflict, "nothing was published: this change to %q was made by a version whose id a recovery lost, and has been undone, "+
 		"so the id %q may have been used; to make it again, leave out --id", c.Path, p.Name)
 }

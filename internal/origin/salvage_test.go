@@ -159,6 +159,7 @@ func TestRecoveryOfAnOldBackupFindsTodaysMembers(t *testing.T) {
 		survivor.Reboot()
 		survivor.Start()
 		recovery.Mirrors = []string{survivor.URL}
+		recovery.Without = []string{c.Nodes[1].Address}
 		done, err := recovery.Run(t.Context())
 		if err != nil || done.From != 3 || !slices.Equal(done.Compared, []string{survivor.Address}) || !slices.Equal(done.Unheard, []string{c.Nodes[1].Address}) {
 			t.Fatalf("%+v, %v", done, err)
@@ -391,6 +392,7 @@ func TestARecoveryOnABackupTakesTheLogOfTheNodeThatItReplaces(t *testing.T) {
 		node.AwaitVersion(c.Publish(files{"f": "two"}))
 		c.Nodes[1].Wipe()
 		c.Nodes[2].Wipe()
+		recovery.Without = []string{c.Nodes[1].Address, c.Nodes[2].Address}
 		if done, err := recovery.Run(t.Context()); err != nil || done.Suspended != 1 || !slices.Equal(done.Compared, []string{node.Address}) {
 			t.Errorf("%+v, %v", done, err)
 		}

@@ -11,13 +11,16 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, or
-// a server that this machine reaches, knows of the recovery, each publish carries the signed
+// Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, one of
+// keyLists or a server that this machine reaches, knows of the recovery, each publish carries the signed
 // key list that proves it. A node of the old cluster then stops, and the publisher tries the
 // other nodes. The list of a rotation likewise stops an origin that has lost it.
-func Fenced(origin Origin, chain *trust.Chain) Origin {
+func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 	f := &fenced{Origin: origin, chain: chain, newest: chain.Through(1).Latest()}
 	f.learn(chain.Note(chain.Seq()))
+	for _, note := range keyLists {
+		f.learn(note)
+	}
 	return f
 }
 

@@ -38,6 +38,7 @@ type Node struct {
 
 	cluster *Cluster
 	stop    func(cause error)
+	running atomic.Bool
 	cuts    sync.Map                     // the addresses that it can't reach
 	perByte atomic.Int64                 // the nanoseconds that each takes to arrive
 	shared  atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
@@ -77,11 +78,16 @@ func (n *Node) Start() {
 			c.t.Errorf("origin node %s: %v", n.Address, err)
 		}
 	})
+	n.running.Store(true)
 	n.stop = func(cause error) {
 		cancel(cause)
 		running.Wait()
+		n.running.Store(false)
 	}
 }
+
+// Running reports whether the node has been started, and not stopped since.
+func (n *Node) Running() bool { return n.running.Load() }
 
 // Stop stops the node, if it is running, with no word to its peers.
 func (n *Node) Stop() { n.stop(errors.New("stopped by the test")) }

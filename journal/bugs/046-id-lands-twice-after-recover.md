@@ -9,7 +9,7 @@ State: partly fixed (a job that is run again and makes other bytes)
 **Cause** A root doesn't say which request made it, so versions taken from a mirror come without their names.
 
 **Fix** `recover` notes the changes that those versions made and then undid. A named publish that would make one again exits 3, and says to leave out `--id`
-(`origin/redo.go`). While the head still shows a job's changes, running it again changes nothing anyway.
+(`origin/redo.go`). While the head still shows a job's changes, running it again changes nothing anyway. [A later find](new-id-relands-after-later-revert.md) made it note all their changes.
 
 **What remains** If the second run makes other bytes, nothing tells it from a new job. The name was only on the lost disks. A field for it in the root would be
 refused by every released reader, and would still miss the versions that mirrors skipped.

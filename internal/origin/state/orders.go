@@ -13,6 +13,8 @@ type FoundOrder struct {
 	trust.Order
 	// Doubtful says that only a key which may have been stolen stands for it.
 	Doubtful bool
+	// MaybeLifted says that only such a key stands for the lifting of an order in force.
+	MaybeLifted bool
 }
 
 // MergeOrders returns the log's orders, and after them those that only the notes have.
@@ -30,10 +32,11 @@ func (s *State) MergeOrders(trusted, doubtful []trust.Takedowns) (merged []Found
 			id := identity{order.File, order.Stamp}
 			if met[id] == len(places[id]) {
 				places[id] = append(places[id], len(merged))
-				merged = append(merged, FoundOrder{order, !trusted})
+				merged = append(merged, FoundOrder{Order: order, Doubtful: !trusted})
 			}
-			if trusted && order.Lifted {
-				merged[places[id][met[id]]].Lifted = true
+			if known := &merged[places[id][met[id]]]; order.Lifted && !known.Lifted {
+				known.Lifted = trusted
+				known.MaybeLifted = !trusted
 			}
 			met[id]++
 		}

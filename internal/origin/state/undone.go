@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -12,14 +13,24 @@ func ChangeDigest(c manifest.Change) string {
 	return digest("", "change", fmt.Sprintf("%q %v %v %q", c.Path, c.New.Kind, c.New.Sum, c.New.Target))
 }
 
-// noteUndone remembers as many changes as requests.
-func (s *State) noteUndone(digests []string) {
-	all := slices.Concat(s.Undone, digests)
-	s.Undone = slices.Clone(all[max(0, len(all)-MaxRequests):])
-	slices.Sort(s.Undone)
+// NewestDigests returns, in sorted order, as many of the last distinct digests as the state remembers requests.
+func NewestDigests(digests []string) []string {
+	kept := map[string]bool{}
+	for _, digest := range slices.Backward(digests) {
+		if len(kept) == MaxRequests {
+			break
+		}
+		kept[digest] = true
+	}
+	return slices.Sorted(maps.Keys(kept))
 }
 
-// WasUndone reports whether a recovery found the change made and undone, by requests whose names it lost.
+func (s *State) noteUndone(digests []string) {
+	s.Undone = NewestDigests(slices.Concat(s.Undone, digests))
+}
+
+// WasUndone reports whether a recovery found the change made by a request whose name it lost.
+// The caller has found that the head no longer shows it.
 func (s *State) WasUndone(c manifest.Change) bool {
 	if len(s.Undone) == 0 || c.New.Kind == manifest.Dir { // other jobs make the same folders
 		return false

@@ -1,0 +1,114 @@
+package origin_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+// recoverFromBeforeMembers grows a one-node origin to three, and recovers a backup from before that.
+// It returns the repo.toml to hand out. The two newer nodes are stopped, and keep their configs in dir.
+func recoverFromBeforeMembers(t *testing.T, c *cluster, dir string) config.Repo {
+	first := c.Nodes[0]
+	c.Publish(files{"f": "one"})
+	restore := backUp(t, first)
+	restoreConfig := keepFiles(t, first.ConfigFile)
+	c.AddMember().AwaitVersion(1)
+	c.AddMember().AwaitVersion(1)
+	time.Sleep(time.Minute) // for both to get a vote
+	stopAll(c, c.Publish(files{"f": "two"}))
+	for _, n := range c.Nodes[1:] {
+		moved := filepath.Join(dir, filepath.Base(n.ConfigFile))
+		check(t, os.Rename(n.ConfigFile, moved))
+		n.ConfigFile = moved
+	}
+	restore()
+	restoreConfig()
+	_, err := recoveryOf(c, first).Run(t.Context())
+	check(t, err)
+	first.Start()
+	_, err = c.Admin.Resume(t.Context(), nil)
+	check(t, err)
+	repo, err := config.LoadRepo(c.RepoFile)
+	check(t, err)
+	return repo
+}
+
+func TestRecoveryVoidsNewerMembersWhoseConfigsAreAtHand(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		repo := recoverFromBeforeMembers(t, c, c.Dir)
+		for _, n := range c.Nodes[1:] {
+			node, err := origin.LoadConfig(n.ConfigFile)
+			if err != nil || !credential.IsRemoved(repo.Authority, origin.NodeName(node.ID)) {
+				t.Errorf("%s is not void: %v", n.Address, err)
+			}
+		}
+	})
+}
+
+func TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *cluster, config.Repo) error{
+		"publisher": func(t *testing.T, c *cluster, repo config.Repo) error {
+			client, err := control.Open(repo, c.AdminKey, 20*time.Second)
+			check(t, err)
+			defer client.Close()
+			first, err := repo.Chain()
+			check(t, err)
+			fenced := publish.Fenced(client, first, credential.Recovery(repo.Authority))
+			_, err = fenced.Publish(t.Context(), request{ID: begin(t, client)}, testcluster.Sequence(nil))
+			return err
+		},
+		"admin": func(t *testing.T, c *cluster, repo config.Repo) error {
+			check(t, repo.Save(c.RepoFile))
+			a, err := admin.Open(c.RepoFile, c.AdminKey, 20*time.Second)
+			check(t, err)
+			defer a.Close()
+			return a.Grant(t.Context(), credential.Mirror, "m", nil, filepath.Join(c.Dir, "m.key"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				repo := recoverFromBeforeMembers(t, c, t.TempDir())
+				c.Nodes[0].Stop()
+				for _, n := range c.Nodes[1:] {
+					n.Start()
+					repo.Origins = append(repo.Origins, n.Address) // as when their addresses are added again
+				}
+				wantRefusal(t, change(t, c, repo), "left behind")
+			})
+		})
+	}
+}
+
+func TestAKeyThatAGrantReplacedStaysRevokedThroughASecondRecovery(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		old := c.Grant(credential.Publisher, "builder")
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		recoverBackup := func() {
+			restore()
+			_, err := recoveryOf(c, node).Run(ctx)
+			check(t, err)
+			node.Start()
+		}
+		recoverBackup()
+		check(t, c.Admin.Grant(ctx, credential.Publisher, "builder", nil, filepath.Join(c.Dir, "new.key")))
+		recoverBackup()
+		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] [builder]}" {
+			t.Errorf("%+v, %v", done, err)
+		}
+		_, err := c.Client(old).Begin(ctx)
+		wantError(t, err, control.ErrDenied)
+	})
+}
