@@ -1,7 +1,7 @@
 # The journal
 
 Why each design was chosen: the problem, the options with their numbers, and the wrong guesses. A page's figures are from the code of
-its time; [the manual](../README.md#documentation) describes today's. [`experiments/`](experiments) has the designs that lost.
+its time; [the manual](../README.md#documentation) describes today's. [`experiments/`](experiments) has the designs that lost, and [`bugs/`](bugs/README.md) a page for each bug.
 
 | Area | Page | Question |
 |---|---|---|
@@ -11,9 +11,12 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Store | [store-layout](store-layout.md) | What holds 30 million objects in little memory: an index of its own, or Pebble? |
 | | [collector](collector.md) | Reference counts, or mark and sweep? |
 | | [full-disks](full-disks.md) | How is an expiry recorded when there is no room to write it? |
+| | [recounts](recounts.md) | What may a seal be trusted for after a takedown or a lost pack? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
+| | [old-evidence](old-evidence.md) | What must end a proof, why did witnesses go, and what can't be told from a restart? |
+| | [stuck-nodes](stuck-nodes.md) | How does a node that is behind, full or hung obey orders, make room and give way? |
 | | [retained-versions](retained-versions.md) | What makes a restart, a rejoin and memory grow with the versions kept? |
 | | [recovery](recovery.md) | What does a recovery keep, and what stops the nodes that it left behind? |
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
@@ -25,6 +28,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
+| | [records](records.md) | What is a record of, and when does a command refuse to guess? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | | [whole-sets](whole-sets.md) | How does a publish that sends part of a tree avoid signing a broken one? |
 | | [source-trees](source-trees.md) | What do real trees and archives need: exclusions, times, secrets and the guard on deletions? |
@@ -34,6 +38,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [link-rates](link-rates.md) | How does the plan learn links and distances, and follow a change? |
 | | [fleet-rival](fleet-rival.md) | One tree, or stripes over every uplink? |
 | | [register](register.md) | What should the origin believe about a mirror, and how does it choose seeds? |
+| | [mirror-list-order](mirror-list-order.md) | How are mirror lists ordered when the leader's clock is wrong? |
 | | [transfer](transfer.md) | How does a copy fill a long link in bounded memory? |
 | | [pacing](pacing.md) | Why was a long, fast link not full, and how fast should a mirror ask? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
@@ -59,6 +64,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |
 | | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
 | | [client-mount](client-mount.md) | How can rsync read whole versions without a second copy? |
+| | [mount-only-answers](mount-only-answers.md) | Why does the mount no longer push pages into the kernel? |
 | | [takedowns](takedowns.md) | How is a file erased from signed, whole versions, and where does a record live that never stops growing? |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |

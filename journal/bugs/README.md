@@ -1,0 +1,227 @@
+# Bugs
+
+A page for each bug: who found it, how it showed, its cause, the fix, its test and what it cost. The testers and the developers are all models.
+A "case" is a tester's script that shows the bug on the real programs. A test that ends in `testbug.Known` is expected to fail, and fails the suite once it passes.
+
+## Known in 0.4.0
+
+A number with several causes has a page for each.
+
+| Bug | State |
+|---|---|
+| [1. A file that is published again after a lift is freed](001-republished-file-freed.md) | fixed |
+| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed |
+| [3. An old data folder keeps a mark of its own](003-old-folder-keeps-its-mark.md) | partly fixed |
+| [4. A checkout through a repointed link mixes two versions](004-checkout-through-repointed-link.md) | fixed |
+| [5. `--sync --overwrite` undoes publishes in an excluded folder](005-sync-overwrite-undoes-excluded.md) | fixed |
+| [6. `checkout` deletes ignored local files](006-checkout-deletes-ignored.md) | fixed |
+| [7. Removing a folder deletes the excluded paths in it](007-excluded-deleted-with-parent.md) | fixed |
+| [8. `TREE --delete X --base N` rolls back other people's changes](008-delete-with-base-rolls-back.md) | fixed |
+| [9. An adopted copy brings deleted files back](009-adopted-copy-restores-deleted.md) | fixed |
+| [10. A working copy forgets its prefix](010-copy-forgets-prefix.md) | fixed |
+| [11. An edit is never published](011-edit-never-published.md) | fixed |
+| [12. A new command is taken for a retry](012-new-command-taken-for-retry.md) | fixed |
+| [13. A retry lands twice](013-retry-lands-twice.md) | fixed |
+| [14. After one restart, `member vouch` accepts a damaged log](014-vouch-accepts-damaged-log.md) | fixed |
+| [15. A witness testifies to an old disk after a vouch](015-witness-proves-old-disk.md) | fixed |
+| [16. `recover` keeps a damaged file, and fences the survivor that has it whole](016-recover-keeps-damaged-file.md) | fixed |
+| [17. `recover` silently misses versions that a running mirror has](017-recover-misses-mirrors-versions.md) | fixed |
+| [18. `recover` on an old backup neither asks nor fences today's members](018-recover-skips-newer-members.md) | fixed |
+| [19. A rehearsed or abandoned `recover` blocks `rotate`, and makes the next one drop versions](019-abandoned-recovery.md) | fixed |
+| [20. `recover` takes its irreversible step while a member that has more is only silent](020-recover-ignores-silent-member.md) | fixed |
+| [21. A `recover` that refuses has already erased files](021-failed-recover-erases-files.md) | fixed |
+| [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed |
+| [23. A node with another history counts as a follower, and can lead](023-forked-node-counts.md) | fixed |
+| [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | partly fixed |
+| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | partly fixed |
+| [26. A mark that was restored with its log proves an old disk](026-mark-restored-with-log.md) | partly fixed |
+| [27. A publish is acknowledged over a rotten chunk](027-publish-acknowledged-over-rot.md) | fixed |
+| [28. `verify` passes a backup that can't be used, and a hard-linked backup is spoilt](028-verify-passes-unusable-backup.md) | fixed |
+| [29. Versions expire early](029-versions-expire-early.md) | fixed |
+| [30. After `recover`, an acknowledged version's number reads as expired](030-acknowledged-number-lost.md) | partly fixed |
+| [31. A failed read in the mount is an empty or cut file](031-mount-failed-read.md) | fixed |
+| [32. The rclone recipe deletes most of a good copy](032-rclone-recipe.md) | fixed |
+| [33. The curl and wget recipes replace a good copy with something else](033-curl-and-wget-recipes.md) | fixed |
+| [34. The tar recipe publishes what a failed tar wrote](034-piped-tar-that-failed.md) | fixed |
+| [35. A server offers a version whose packs are lost](035-version-offered-with-lost-packs.md) | fixed |
+| [36. A mirror offers a version with a hole, after the order that made it is gone](036-hole-after-order-has-gone.md) | fixed |
+| [37. What passed `--check` is not what is published](037-check-is-not-what-lands.md) | fixed |
+| [38. `publish TREE --base` ignores the record and its lock](038-base-publish-ignores-record.md) | fixed |
+| [39. `revert --to` misses a change that lands meanwhile](039-revert-to-misses-concurrent.md) | fixed |
+| [40. A checkout after a recovery hides a lost deletion](040-checkout-after-recover.md) | fixed |
+| [40. A publish under way skips the comparison after a recovery](040-publish-waits-through-recover.md) | fixed |
+| [41. A deletion or revert through a symlink does nothing](041-undo-through-symlink.md) | fixed |
+| [42. `revert --run` drops what it writes to an ignored path](042-revert-run-drops-ignored.md) | fixed |
+| [43. Deletions are dropped with exit 0](043-deletions-dropped.md) | fixed |
+| [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | partly fixed |
+| [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed |
+| [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
+| [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | partly fixed |
+| [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
+| [48. A mirror that ran `--once` calls live versions expired](048-once-mirror-says-expired.md) | fixed |
+| [49. `pin --write` can race to a lower version](049-pin-write-race.md) | fixed |
+| [50. A restored mirror offers an older version](050-restored-mirror-goes-back.md) | partly fixed |
+| [51. 0.3.0 goes below the floor that a later release stored](051-old-release-ignores-floor.md) | fixed |
+| [52. `get` exits 0 without a named file, or with one name's bytes under another](052-get-wrong-success.md) | fixed |
+| [53. `fs.Glob` takes an outage for no matches](053-glob-hides-outage.md) | fixed |
+| [54. An unpinned URL splices a file, keeps a dropped `InRelease`, or gives a new connection an old version](054-unpinned-wrong-answers.md) | fixed |
+| [55. `log` leaves out retained versions, and `log --all --path` a takedown](055-log-omits-versions.md) | fixed |
+| [56. `--dry-run` lists paths that won't change](056-dry-run-lists-unchanged.md) | fixed |
+| [57. One wrong clock leaves every later time in the future](057-clock-jump-stays-in-stamps.md) | fixed |
+| [58. A conflict on very long paths says "try again"](058-long-conflict-exits-6.md) | fixed |
+| [58. A revert that can never work says "try again"](058-revert-says-try-again.md) | fixed |
+| [58. A taken-down file says "try again"](058-takedown-says-unavailable.md) | fixed |
+| [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
+| [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | fixed |
+| [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
+| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
+| [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | fixed |
+| [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
+| [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
+| [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | fixed |
+| [65. Taken-down bytes stay on disk](065-taken-down-bytes-stay-on-disk.md) | fixed |
+| [66. One mirror's URL wedges every client's pinned list](066-pin-list-wedged.md) | fixed |
+| [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
+| [68. A tar's ignored members are uploaded](068-ignored-tar-member-uploaded.md) | fixed |
+| [69. Slipway's own keys can be published](069-secret-guard-holes.md) | partly fixed |
+| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | partly fixed |
+| [71. A false takedown outlasts `rotate`, and a false serial blocks real orders](071-false-takedown-outlasts-rotate.md) | fixed |
+| [72. A mirror can redirect origin nodes to their own loopback](072-mirror-redirects-origin.md) | fixed |
+| [73. A publish that is refused in the log strands every node that must replay it](073-refused-entry-strands-follower.md) | fixed |
+| [74. After a planned shutdown, a majority on its own disks can't publish](074-planned-shutdown-stalls.md) | fixed |
+| [75. A follower whose disk fills never frees expired versions](075-full-follower-never-frees.md) | partly fixed |
+| [76. A node whose store hangs or fails keeps or takes the lead](076-hung-store-keeps-lead.md) | fixed |
+| [77. An entry that no majority can fetch blocks the log](077-unfetchable-entry-blocks-log.md) | partly fixed |
+| [78. A mirror that filled its disk stays stuck](078-full-mirror-stays-stuck.md) | fixed |
+| [79. A mirror keeps retrying a target that nobody has](079-unfetchable-target.md) | fixed |
+| [80. A killed mount can't die, and hangs its readers](080-killed-mount-hangs.md) | fixed |
+| [82. One publisher crashes the leader with a nested chunk list](082-nested-list-crashes-leader.md) | fixed |
+| [82. One publisher exhausts the leader's memory](082-publisher-exhausts-leaders-memory.md) | fixed |
+| [83. One publisher stops or fails the others](083-publisher-stops-others.md) | fixed |
+| [84. `member remove` counts a stuck follower, and publishing stops](084-remove-counts-stuck-follower.md) | fixed |
+| [85. Expiry stalls a leader with a slow disk](085-expiry-stalls-slow-leader.md) | fixed |
+| [86. Many long messages keep a new node from joining](086-long-messages-block-new-node.md) | fixed |
+| [87. The configs or credentials that an admin command leaves don't work](087-configs-after-admin-commands.md) | fixed |
+| [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | fixed |
+| [89. An excluded path stops a checkout or a sync](089-stuck-on-excluded-path.md) | fixed |
+| [90. Installs get 404 or 410 though live servers have the packages](090-installs-fail.md) | fixed |
+| [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed |
+| [92. One mirror or host holds up or bloats the others](092-one-server-holds-up-others.md) | fixed |
+| [93. A piped publish fails when the leader dies](093-pipe-fails-with-leader.md) | fixed |
+| [94. A page of the record passes 16 MiB](094-record-page-too-large.md) | fixed |
+| [94. A reply past 16 MiB breaks `rotate` for good](094-rotate-fails-after-548.md) | fixed |
+| [95. Publishing waits after a restart: the mark's file was deleted, or two members never started](095-publishing-waits-after-restart.md) | fixed |
+| [96. Mirrors ignore `origin_urls`, and look up a host named `https`](096-mirrors-ignore-origin-urls.md) | fixed |
+| [97. `takedown` sometimes exits 6 beside a publish](097-takedown-fails-beside-a-publish.md) | fixed |
+| [98. A key held to a prefix is denied its own changes](098-held-key-denied.md) | fixed |
+| [99. Three departures from HTTP](099-http-departures.md) | fixed |
+| [99. Opening a named pipe ignores a signal](099-named-pipe-ignores-signal.md) | fixed |
+| [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | partly fixed |
+| [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | fixed |
+| [101. `recover` on a member that was added seconds earlier strands every mirror](101-recover-on-new-member-strands-mirrors.md) | fixed |
+| [102. `status` shows a stuck origin node as sound](102-status-hides-stuck-node.md) | fixed |
+| [103. `--unpinned /debian=repo` also opens the rest of the tree](103-alias-opens-the-tree.md) | fixed |
+| [104. `--https-only` uses a plain mirror](104-https-only.md) | fixed |
+| [105. With the origin down, a new mirror doesn't sync from those in `repo.toml`](105-new-mirror-without-origin.md) | fixed |
+| [106. A leader with a slow disk keeps the lead](106-slow-leader-keeps-lead.md) | fixed |
+| [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed |
+| [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
+| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed |
+| [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
+
+## Found while those were fixed
+
+Some were in 0.4.0, and some came from a fix.
+
+| Bug | State |
+|---|---|
+| [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
+| [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
+| [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
+| [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
+| [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
+| [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
+| [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
+| [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
+| [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
+| [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
+| [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
+| [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | fixed |
+| [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
+| [An ignored folder hides the deletion of what it replaced](new-ignored-folder-hides-deletion.md) | fixed |
+| [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
+| [An interrupted `up` leaves a mirror that is never granted](new-interrupted-up-never-grants-mirror.md) | fixed |
+| [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
+| [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
+| [An old entry of a lifted file breaks off, and doesn't give 451](new-lifted-file-cut-not-451.md) | fixed |
+| [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
+| [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
+| [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
+| [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
+| [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
+| [`member add` and `recover` spoil a relative `access_log`](new-member-add-breaks-relative-access-log.md) | fixed |
+| [`member remove` replaces a symlinked `repo.toml`](new-member-remove-replaces-symlinked-repo.md) | fixed |
+| [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
+| [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
+| [The mount refuses `cp` as a script's last command](new-mount-refuses-last-command-of-script.md) | fixed |
+| [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
+| [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
+| [An origin on 0.4.0 ignores `expect`](new-old-origin-ignores-expect.md) | fixed |
+| [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
+| [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
+| [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
+| [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
+| [Parallel `ReadAt` calls on one file panic](new-parallel-readat-panics.md) | fixed |
+| [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
+| [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
+| [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
+| [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
+| [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
+| [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
+| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | fixed |
+| [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
+| [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
+| [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
+| [`member remove` counts an idle follower whose disk is full](new-remove-counts-idle-full-follower.md) | fixed |
+| [`pin --renew` keeps a list whose servers are all down](new-renew-keeps-dead-list.md) | fixed |
+| [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
+| [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
+| [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
+| [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
+| [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
+| [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
+| [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
+| [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
+| [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
+| [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
+| [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | fixed |
+| [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | fixed |
+| [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
+| [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
+| [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
+| [A sync's `--id` fails once its base has expired](new-sync-id-with-expired-base.md) | fixed |
+| [Folders that stay hide a mass delete](new-sync-skeleton-passes-mass-delete.md) | fixed |
+| [A takedown takes an origin with one rotten chunk list off the air](new-takedown-blacks-out-damaged-origin.md) | fixed |
+| [A takedown's own retry erases the mended file](new-takedown-retry-erases-the-fix.md) | fixed |
+| [Every takedown stalls publishing](new-takedown-stalls-publishing.md) | fixed |
+| [A takedown wedges a server whose disk is full](new-takedown-wedges-full-disk.md) | fixed |
+| [`--exclude` switches off a tar's ignore file](new-tar-exclude-disables-ignore-file.md) | fixed |
+| [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
+| [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
+| [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
+| [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
+| [Acts from while some nodes ran 0.3.0 vanish from the record](new-upgrade-drops-recorded-acts.md) | fixed |
+| [Counting a listing's length lets one host keep every core busy](new-wide-listing-burns-cpu.md) | fixed |
+
+## With no known fix
+
+| Bug | State |
+|---|---|
+| [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | open |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | open |
+| [An excluded path stays published](limit-excluded-path-stays.md) | open |
+| [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
+| [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | open |
+| [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | open |
+| [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | open |
+| [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | open |
