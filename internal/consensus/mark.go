@@ -25,6 +25,7 @@ const markFormat = "slipway mark 3" // a storedMark, as JSON
 // node has one mark on a machine, whichever folder it is started on.
 type markFile struct {
 	node        uint64
+	listed      []Member
 	path        string
 	machineBoot string
 	lock        *flock.Flock
@@ -61,7 +62,7 @@ func openMark(cfg Config) (*markFile, error) {
 	cluster := sha256.Sum256([]byte(cfg.Cluster))
 	path := filepath.Join(dir, fmt.Sprintf("node%d.%x.mark", cfg.ID, cluster[:12]))
 	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has it
-	m := &markFile{node: cfg.ID, path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
+	m := &markFile{node: cfg.ID, listed: cfg.Members, path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
 
 	old, hasOld := m.readOldMark(cfg) // before the lock file exists
 	if locked, err := m.lock.TryLock(); err != nil {
@@ -87,6 +88,7 @@ func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
 	if mark.Lineage.ID == 0 {
 		mark.Lineage = disk.LastLineage(m.node)
 	}
+	mark.Void = mark.Void || disk.Outgrown(m.listed)
 	evidence, keep := mark.Check(disk)
 	if keep == nil {
 		return evidence, m.erase()

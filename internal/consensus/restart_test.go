@@ -65,6 +65,31 @@ func TestTheFolderThatANodeLeftIsAnOldDisk(t *testing.T) {
 	}
 }
 
+func TestAFounderOnTheMachineThatItLeftWaitsForTheNodesThatItLists(t *testing.T) {
+	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+		founder, _ := c.commit("a")
+		c.stop(founder)
+		oldMarks := founder.markDir
+		founder.markDir = c.TempDir()
+		oldDir := c.move(founder)
+		for range 2 {
+			m := c.addMachine()
+			_, err := c.onLeader(func(n *Node) error { return n.AddMember(c.Context(), m.Member) })
+			c.must(err)
+			c.start(m)
+			c.await("its vote", func() bool { return founder.status().Members[m.ID-1].Voter })
+		}
+		c.commit("b")
+
+		c.stop(c.machines...)
+		founder.dir, founder.markDir = oldDir, oldMarks
+		c.start(founder)
+		c.expectNoQuorum()
+		c.start(c.machines[1:]...)
+		c.expect("a", "b")
+	})
+}
+
 func TestASoleVoterWontLeadFromABackupAtAnotherPath(t *testing.T) {
 	onCluster(t, 1, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")

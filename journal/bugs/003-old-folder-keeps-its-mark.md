@@ -1,6 +1,6 @@
 # 3. An old data folder keeps a mark of its own
 
-State: partly fixed (two histories remain that no node can tell from a restart)
+State: partly fixed (three histories remain that no node can tell from a restart)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -10,9 +10,10 @@ State: partly fixed (two histories remain that no node can tell from a restart)
 
 **Fix** A node has one mark on a machine, and locks it. For other machines, boots that are linked by a mark share a lineage, and nobody counts a lineage that
 its log has left behind (`replica/lineage.go`). The last mark of 0.3.0 or 0.4.0 is carried over, unless another folder's is newer.
+A node that finds its own lineage left behind saves that as a doubt, so a reboot doesn't open it to a vouch.
 
 What remains needs a machine that was left and never rebooted. If the node was vouched for on the next machine, or two nodes of five return to
-such machines at once, the nodes that are up hold no trace of it. A node that returns also answers reads from its old disk until it hears a leader. See [the design entry](../old-evidence.md).
+such machines at once, the nodes that are up hold no trace of it. The third is [a sole voter's](new-left-founder-ignores-its-config.md). A node that returns also answers reads from its old disk until it hears a leader. See [the design entry](../old-evidence.md).
 
 **Test** `TestTheFolderThatANodeLeftIsAnOldDisk`, `TestASoleVoterWontLeadFromABackupAtAnotherPath`, `TestANodeRunsOnceOnAMachine` and
 `TestAMarkProvesNothingOnceTheNodeHasRunElsewhere` fail on 0.4.0. Also `TestRandomHistoriesWithASpareMachine` and `TestMarksOfEarlierReleasesAreCarriedOver`.

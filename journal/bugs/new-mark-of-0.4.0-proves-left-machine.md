@@ -13,6 +13,6 @@ State: fixed
 **Test** `TestAnEarlierReleasesMarkProvesNothingOnceTheNodeHasRunElsewhere` fails without the fix. Also `TestABareMajorityStartsOnAnEarlierReleasesMarks`. The tester's script passes.
 
 **Cost** On 0.4.0 every restart looks like a new lineage. So a node that restarted on 0.4.0, and was upgraded before it had stored the entry that names that boot, counts only once a
-quorum has named it again. Beside a dead node that takes a reboot and a vouch.
+quorum has named it again. Beside a dead node, publishing then waits for that one, or for `recover`.
 
 **For the changelog** Part of bug 3. Let a node catch up before you stop it for the upgrade.

@@ -111,11 +111,11 @@ func (r *Replica) learnCommits() {
 // listenTicks is long enough to be greeted by any node that is up and knows of this one.
 const listenTicks = 5
 
-// listening reports whether this node has only just started, on a disk that may
-// be old. Its log and the operator's list may both be from when it was the sole
+// listening reports whether this node has only just started, on a disk that may be old
+// or a machine that it had left. Its log and the operator's list may both be from when it was the sole
 // voter, so it gives any later members time to object.
 func (r *Replica) listening() bool {
-	return r.now < listenTicks && !r.proof.logCurrent && len(r.otherVoters()) == 0
+	return r.now < listenTicks && len(r.otherVoters()) == 0
 }
 
 // awaitsChoice reports whether this node has two histories, and no peer to tell it which is the cluster's.

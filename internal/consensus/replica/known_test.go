@@ -54,6 +54,15 @@ func TestAFounderThatHearsNobodyDoesNotFoundAgain(t *testing.T) {
 	}))
 }
 
+func TestAFounderThatHearsNobodyDoesNotLeadOnTheMachineThatItLeft(t *testing.T) {
+	testbug.Known(t, "003-old-folder-keeps-its-mark", lossIn(t, 1, func(w *world) {
+		founder := w.growElsewhere()
+		w.isolate(founder)
+		w.listed = w.listed[:1]
+		founder.start()
+	}))
+}
+
 func TestASoleVoterDoesNotLeadFromABackupAfterAReboot(t *testing.T) {
 	testbug.Known(t, "025-one-node-backup-reuses-numbers", lossIn(t, 1, func(w *world) {
 		n := w.found()[0]

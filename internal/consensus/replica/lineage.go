@@ -1,5 +1,7 @@
 package replica
 
+import "slices"
+
 // A mark proves a disk only against what has happened on one machine. If the node
 // has since run on another, the first still has an old disk and a mark that fits it.
 //
@@ -38,6 +40,18 @@ func (im Image) LastLineage(node uint64) Lineage {
 	ms, _ := im.membershipAt(im.Position().LastIndex) // New refuses a bad snapshot
 	boot, named := ms.Boots[node]
 	return Lineage{ID: lineageOf(boot).ID, Named: named}
+}
+
+// Outgrown reports whether the image has one voter, and lacks a node that the operator lists.
+// The cluster may then have grown since that voter left this machine. Its mark must not
+// count, for a majority of one has nobody in it who would know.
+func (im Image) Outgrown(listed []Member) bool {
+	ms, _ := im.membershipAt(im.Commit) // New refuses a bad snapshot
+	logged, _ := im.membershipAt(im.Position().LastIndex)
+	return len(ms.confState().Voters) == 1 && slices.ContainsFunc(listed, func(m Member) bool {
+		_, known := logged.member(m.ID)
+		return !known && !logged.isRemoved(m.ID)
+	})
 }
 
 func sameLineage(a, b uint64) bool { return lineageOf(a).ID == lineageOf(b).ID }

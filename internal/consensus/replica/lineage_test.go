@@ -89,6 +89,39 @@ func TestANodeThatLearnsItHasRunElsewhereStopsCountingItself(t *testing.T) {
 			moved.crash()
 			moved.start()
 		}
+		moved.reboot() // nor does a reboot
+		moved.start()
+		if moved.replica.Vouch() == nil {
+			violated("vouched for the old disk after a reboot")
+		}
+		w.heal(5 * second)
+	})
+}
+
+// growElsewhere moves a sole voter to a spare machine, adds two nodes, and brings it back, stopped.
+func (w *world) growElsewhere() (founder *node) {
+	founder = w.found()[0]
+	moveBack := founder.moveAway()
+	founder.start()
+	w.commit(5 * second)
+	for _, n := range w.addLearners(2) {
+		n.start()
+		w.await(5*second, "its vote", func() bool { return founder.replica.isVoter(n.ID) })
+	}
+	w.commit(second)
+	moveBack()
+	return founder
+}
+
+func TestAFounderOnTheMachineThatItLeftHeedsPeersThatItsListLacks(t *testing.T) {
+	run(t, 1, false, func(w *world) {
+		founder := w.growElsewhere()
+		current := w.listed
+		w.listed = current[:1]
+		w.withhold(func(_, to *node, _ pb.MessageType) bool { return to == founder }) // all but greetings
+		founder.start()
+		w.listed = current
+		w.wait(5 * second)
 		w.heal(5 * second)
 	})
 }

@@ -101,10 +101,17 @@ func TestPlannedStopsKeepTheirMarks(t *testing.T) {
 			}
 			w.wait(w.upTo(20 * second))
 		}
-		for _, n := range nodes[:majorityOf(len(nodes))] {
-			n.start()
+		majority := nodes[:majorityOf(len(nodes))]
+		for range 2 { // the second stop is at a bare majority
+			for _, n := range majority {
+				n.start()
+			}
+			w.commit(5 * second)
+			for _, n := range majority {
+				n.stop()
+				w.wait(w.upTo(second))
+			}
 		}
-		w.commit(5 * second)
 	})
 }
 

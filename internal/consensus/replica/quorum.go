@@ -36,11 +36,19 @@ func (r *Replica) quorum(claimOf func(id uint64) claim) uint64 {
 	}
 	slices.Sort(provenClaims)
 	voters := len(provenClaims)
+	if voters == 1 && slices.ContainsFunc(r.peers, r.knowsMore) {
+		return 0 // its mark is on a machine that it had left
+	}
 	byProvenMajority := provenClaims[voters-majorityOf(voters)]
 	if byEveryone > byProvenMajority && len(r.awaitedNonVoters()) == 0 {
 		return byEveryone
 	}
 	return byProvenMajority
+}
+
+// knowsMore reports whether a node of this history knows of a commit that this log lacks.
+func (r *Replica) knowsMore(p *peer) bool {
+	return !p.forked && !r.membership.isRemoved(p.id) && !r.holds(p.last.Commit, p.last.CommitTerm)
 }
 
 func majorityOf(voters int) int { return voters/2 + 1 }

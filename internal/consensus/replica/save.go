@@ -141,7 +141,7 @@ func (r *Replica) runDisk() {
 func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
-		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt},
+		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt.and(Doubt{Altered: r.proof.superseded})},
 		lineage: r.proof.lineage,
 		history: r.membership.history(),
 		Whole:   r.disk.rewrite,

@@ -64,6 +64,7 @@ func (n *node) start() {
 	}
 	var evidence Evidence
 	if n.mark != nil {
+		n.mark.Void = n.mark.Void || n.disk.Outgrown(n.listed)
 		evidence, n.mark = n.mark.Check(n.disk)
 	}
 	if n.stock {
