@@ -26,7 +26,7 @@ func newInitCommand() *cobra.Command {
 
   repo.toml      public: where the origin is, and what to trust
   origin-N.toml  secret: one for each origin node
-  admin.key      secret: grants keys, and may do everything
+  admin.key      secret: grants keys, and may do all but rotate and recover
   root.key       secret: keep it offline; only rotate and recover need it
 
 Give one, three or five origin nodes. Each uses its PORT and PORT+1.`,

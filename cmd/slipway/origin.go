@@ -24,7 +24,8 @@ func newOriginCommand() *cobra.Command {
 		Long: `Run one origin node. Public reads are plain HTTP on its PORT. Peers,
 publishers, mirrors' check-ins and admins use authenticated TLS on PORT+1.
 
-The same command restarts a node, whether its disk is current, old or empty.`,
+The same command restarts a node, whether its disk is current, old or empty, while
+a majority is sound. Otherwise, and for one node on a backup, use recover first.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			settings, err := origin.LoadConfig(configFile)
