@@ -45,6 +45,7 @@ func TestARecoveryAsksAboutALiftThatAThiefMayHaveSigned(t *testing.T) {
 			d := newDisaster(t)
 			node := d.origin.Nodes[0]
 			d.sh("slipway takedown file --reason mistaken")
+			d.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/v/1/file", d.mirror)
 			node.Stop()
 			d.sh("rm -r backup; cp -a %s backup", node.Dir)
 			node.Start()
