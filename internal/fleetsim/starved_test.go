@@ -1,8 +1,11 @@
 package fleetsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testbug"
 )
 
 // starved returns a fleet of 48 whose relays can each send only a hundredth of what they could.
@@ -36,4 +39,26 @@ func TestAStarvedFleetFinishesWithNoSeedAlive(t *testing.T) {
 		f.SetFault(i, Dead)
 	}
 	expectBounded(t, f.Spread(3e6, 10*time.Minute, 0))
+}
+
+// Relays that answer and give nothing look like relays that are starved.
+func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
+	const relays, limit = 4, 10 * time.Second
+	specs := make([]Spec, relays+12)
+	for i := range specs {
+		specs[i] = Spec{Link: Fast, Relay: i < relays}
+	}
+	f := settled(t, specs)
+	for i := range relays {
+		f.SetFault(i, Withholding)
+	}
+	took := f.Spread(Routine, 10*time.Minute, 0).Lag(1)
+	if took > 70*time.Second {
+		t.Fatalf("the last mirror took %v", took)
+	}
+	var fault error
+	if took > limit {
+		fault = fmt.Errorf("the last mirror took %v", took)
+	}
+	testbug.Known(t, "110-mirror-lacks-a-version-for-too-long", fault)
 }

@@ -1,7 +1,6 @@
 package slow
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -26,9 +25,10 @@ func (s *stage) distinctBytes() func(oldest, newest uint64) uint64 {
 	return func(oldest, newest uint64) uint64 { return s.treeBytes(oldest) + added[newest] - added[oldest] }
 }
 
-// The disk is measured often, and is never over its limit for the versions that the server counts
-// as retained. It counts an expired one until that has been collected, which could hide a late
-// collection. So without those the disk may be over for no longer than collectWithin.
+// The disk is measured often. Bytes can be freed only after their version has expired, so no server
+// can keep every sample within the limit for the versions that are readable at that moment. Each must
+// be within it for those that were readable collectWithin before, and those that aren't within it for
+// their own moment may last for collectWithin in the whole run.
 const (
 	sampleEvery   = 25 * time.Millisecond
 	collectWithin = 250 * time.Millisecond
@@ -63,17 +63,18 @@ func disk(s *stage) {
 	for _, server := range servers {
 		var worst, peak float64
 		var most uint64
-		var span, longestOver time.Duration
-		var overSince time.Time
+		var span, over time.Duration
+		earlier := samples[server] // from collectWithin ago
+		recentOldest := uint64(1)
 		fewest := retained * 2
-		for _, at := range samples[server] {
-			worst = max(worst, float64(at.used)/float64(distinct(at.Oldest, at.Version)))
+		for i, at := range samples[server] {
+			for ; at.taken.Sub(earlier[0].taken) >= collectWithin; earlier = earlier[1:] {
+				recentOldest = earlier[0].Oldest + uint64(earlier[0].Freeing)
+			}
+			worst = max(worst, float64(at.used)/float64(distinct(max(at.Oldest, recentOldest), at.Version)))
 			ratio := float64(at.used) / float64(distinct(at.Oldest+uint64(at.Freeing), at.Version))
-			if ratio <= limit {
-				overSince = time.Time{}
-			} else {
-				overSince = cmp.Or(overSince, at.taken)
-				longestOver = max(longestOver, at.taken.Sub(overSince)+sampleEvery)
+			if ratio > limit {
+				over += max(at.taken.Sub(samples[server][max(i-1, 0)].taken), sampleEvery)
 			}
 			peak = max(peak, ratio)
 			most = max(most, at.used)
@@ -83,8 +84,8 @@ func disk(s *stage) {
 		s.expect(span > 40*time.Second && fewest >= retained && worst <= limit,
 			"%s retained %d versions or more in at most %v, at worst %.2f times their distinct bytes in %d samples over %.0f s; %v were published",
 			server.Name, fewest, units.Bytes(most), worst, len(samples[server]), span.Seconds(), units.Bytes(distinct(1, head)))
-		s.expect(longestOver <= collectWithin, "without the versions that it was freeing, that is at worst %.2f times, and over %v for at most %v at a time",
-			peak, limit, longestOver.Round(time.Millisecond))
+		s.expect(over <= collectWithin, "without the versions that it was freeing, that is at worst %.2f times, and over %v for %v in all",
+			peak, limit, over.Round(time.Millisecond))
 		server.checkWhole(server.await(head).Version)
 	}
 }
