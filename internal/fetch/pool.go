@@ -52,6 +52,7 @@ type PoolOptions struct {
 // runs nothing while no call is under way.
 type Pool struct {
 	id       uint64 // lets the origin count the mirrors that are starved
+	relays   atomic.Bool
 	log      *slog.Logger
 	received atomic.Uint64 // by all requests, verified or not
 

@@ -54,6 +54,9 @@ func (p *Pool) SetShare(share schedule.Arc) {
 	p.update(func(time.Time) { p.scheduler.SetShare(share) })
 }
 
+// SetRelays says whether the caller passes objects on, for which a rationing origin prefers it.
+func (p *Pool) SetRelays(relays bool) { p.relays.Store(relays) }
+
 // SourceStats is what a pool has seen of one source.
 type SourceStats struct {
 	Source    Source

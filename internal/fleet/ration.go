@@ -28,6 +28,8 @@ type Claim struct {
 	Mirror uint64
 	// Share says that they are in its share. Otherwise its peers are slow to give them.
 	Share bool
+	// Leaf says that it passes nothing on.
+	Leaf bool
 	// Alone says that no peer will give them.
 	Alone bool
 }
@@ -79,6 +81,9 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		return false
 	default:
 		waited := r.noteStarved(claim.Mirror, now)
+		if claim.Leaf {
+			ration = 1 // the rest is for mirrors that will pass it on
+		}
 		if !within(ration) && (waited < othersAskWithin || r.fleetStarved(now)) {
 			return false
 		}

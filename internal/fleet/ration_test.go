@@ -24,6 +24,7 @@ func copiesGiven(r *Ration, mirrors int, claim func(number uint64) Claim, nodes 
 func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 	starved := func(n uint64) Claim { return Claim{Mirror: n} }
 	seed := func(n uint64) Claim { return Claim{Mirror: n, Share: true} }
+	leaf := func(n uint64) Claim { return Claim{Mirror: n, Leaf: true} }
 	alone := func(uint64) Claim { return Claim{Alone: true} }
 	silent := func(uint64) Claim { return Claim{} }
 	for _, c := range []struct {
@@ -36,6 +37,8 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 		{"a starved fleet", starved, 600, 1, time.Minute, 5},
 		{"at one node of three", starved, 600, 3, 5 * time.Minute, 2},
 		{"it is never starved for good", starved, 600, 1, 5 * time.Minute, 7},
+		{"leaves, which pass nothing on", leaf, 600, 1, time.Minute, 1},
+		{"a few leaves with bad peers", leaf, 8, 1, 2 * time.Second, 8},
 		{"a few with bad peers", starved, 8, 3, 2 * time.Second, 8},
 		{"every group's seed at once", seed, 3, 5, time.Second, 3},
 		{"shares that keep moving", seed, 600, 1, time.Minute, 5},

@@ -147,6 +147,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
 	group.Go(func() error { return m.store.Maintain(ctx) })
+	m.sources.pool.SetRelays(m.config.relays())
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
 		m.follow,

@@ -29,7 +29,7 @@ func askFor(ctx context.Context, c *wire.Client, id object.ID) error {
 
 func copiesToStarved(t *testing.T, s *site, id object.ID, mirrors uint64) (copies int) {
 	for n := range mirrors {
-		err := askFor(wire.Refusable(t.Context(), n+1, false), wire.NewMirrorClient(s.url, nil), id)
+		err := askFor(wire.Refusable(t.Context(), wire.Claim{Mirror: n + 1}), wire.NewMirrorClient(s.url, nil), id)
 		if err == nil {
 			copies++
 		} else if !errors.Is(err, wire.ErrRationed) {

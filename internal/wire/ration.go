@@ -19,21 +19,22 @@ var ErrRationed = fail.As(ErrBusy, "the origin has sent enough copies, and other
 const (
 	relayShare   = "share"
 	relayStarved = "starved"
+	relayLeaf    = "leaf"
 	relayAlone   = "alone"
 )
 
 // Claim is what a mirror says of its need for some objects. See fleet.Claim.
 type Claim struct {
-	Mirror       uint64
-	Share, Alone bool
+	Mirror             uint64
+	Share, Leaf, Alone bool
 }
 
 type claimKey struct{}
 
 // Refusable returns a context in which a mirror's requests for objects say that it has peers,
-// so that the origin may refuse them. mirror, which isn't 0, tells it from others.
-func Refusable(ctx context.Context, mirror uint64, share bool) context.Context {
-	return context.WithValue(ctx, claimKey{}, Claim{Mirror: mirror, Share: share})
+// so that the origin may refuse them. The claim's Mirror isn't 0.
+func Refusable(ctx context.Context, claim Claim) context.Context {
+	return context.WithValue(ctx, claimKey{}, claim)
 }
 
 // relayQuery begins the query of a request for objects.
@@ -48,6 +49,8 @@ func (c *Client) relayQuery(ctx context.Context) url.Values {
 	need := relayStarved
 	if claim.Share {
 		need = relayShare
+	} else if claim.Leaf {
+		need = relayLeaf
 	}
 	return url.Values{QueryRelay: {need}, "mirror": {strconv.FormatUint(claim.Mirror, 10)}}
 }
@@ -56,5 +59,5 @@ func (c *Client) relayQuery(ctx context.Context) url.Values {
 func ParseClaim(q url.Values) Claim {
 	mirror, _ := strconv.ParseUint(q.Get("mirror"), 10, 64) // 0 if there is none
 	need := q.Get(QueryRelay)
-	return Claim{Mirror: mirror, Share: need == relayShare, Alone: need == relayAlone}
+	return Claim{Mirror: mirror, Share: need == relayShare, Leaf: need == relayLeaf, Alone: need == relayAlone}
 }
