@@ -23,7 +23,9 @@ import (
 type floor struct {
 	version atomic.Uint64
 	// unknown says that the folder is a copy, and that the origin has yet to give its newest version.
-	unknown  atomic.Bool
+	unknown atomic.Bool
+	// possible is that version. Nothing says that it was offered, so it stays out of the mark.
+	possible atomic.Uint64
 	identity string // the path of the identityFile
 
 	log  *slog.Logger
@@ -76,24 +78,28 @@ func (f *floor) raise(version uint64) uint64 {
 
 // admit returns an error if the newest version on the disk must not be offered as the current one.
 func (f *floor) admit(version uint64) error {
-	unknown := f.unknown.Load()
 	floor := f.raise(version)
 	switch {
 	case version == 0:
 		return nil
 	case version < floor:
 		return fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", version, floor)
-	case unknown:
+	case f.inDoubt(version):
 		return fail.As(fail.ErrUnavailable, "this mirror's folder is a copy, which may be older than what the mirror has offered; "+
-			"it offers no current version until the origin answers, or it is started without the file %s/%s in that folder", store.DirName, identityFile)
+			"it offers no current version until it has caught up with the origin, or is started without the file %s/%s in that folder", store.DirName, identityFile)
 	}
 	return nil
+}
+
+// inDoubt reports whether the folder is a copy that may have offered more than that version.
+func (f *floor) inDoubt(version uint64) bool {
+	return f.unknown.Load() || version < f.possible.Load()
 }
 
 // bound takes the origin's newest version, as asked for since the start.
 func (f *floor) bound(newest uint64) {
 	if f.unknown.Load() {
-		f.raise(newest)
+		f.possible.Store(newest)
 		f.unknown.Store(false)
 	}
 }
@@ -102,7 +108,7 @@ func (f *floor) bound(newest uint64) {
 func (f *floor) markOriginal(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.unknown.Load() || version < f.version.Load() {
+	if f.inDoubt(version) || version < f.version.Load() {
 		return
 	}
 	if err := writeIdentity(f.identity); err != nil {

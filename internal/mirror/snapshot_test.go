@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
@@ -27,7 +26,7 @@ func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 		m.expect("/latest", http.StatusOK, []byte("2\n"))
 		m.stop()
 
-		u.refuse(wire.PathObjects)
+		u.refuseContent()
 		var fault error
 		if status, body := start(t, snapshot).get("/latest"); status == http.StatusOK {
 			fault = fmt.Errorf("it had offered version 2, and offers %q", body)

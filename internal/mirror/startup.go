@@ -13,7 +13,7 @@ import (
 const (
 	// startupWait is the longest that readers wait after a start for sources that are silent.
 	startupWait = 5 * time.Second
-	// othersWait is how long other sources get once one has answered, in case that one is cut off.
+	// othersWait is how long other sources get once an origin node has answered, in case that one is cut off.
 	othersWait = 600 * time.Millisecond
 )
 
@@ -26,9 +26,7 @@ func (m *Mirror) askWhatWasMissed(ctx context.Context) {
 	if m.version() > 0 { // otherwise it has nothing to give, and hears of any order before a root
 		asking, cancel := context.WithTimeout(ctx, startupWait)
 		defer cancel()
-		if !m.takeOrders(asking, m.sources.origins(), serialInHead) {
-			m.takeOrders(asking, m.sources.relays(), serialAnnounced)
-		} else if m.floor.unknown.Load() {
+		if m.takeOrders(asking) && m.floor.unknown.Load() {
 			m.askForFloor(asking, othersWait) // which usually spares readers a 503
 		}
 	}
@@ -39,20 +37,28 @@ func (m *Mirror) askWhatWasMissed(ctx context.Context) {
 	}
 }
 
-// takeOrders asks each source for its takedowns, and reports whether any answered.
-func (m *Mirror) takeOrders(ctx context.Context, sources []*wire.Client, askSerial func(context.Context, *wire.Client) (uint64, error)) bool {
+// takeOrders asks the origin's nodes and the peers for their takedowns, all at once, and reports
+// whether an origin node answered. A peer's answer hurries nobody, since it may have missed them too.
+func (m *Mirror) takeOrders(ctx context.Context) bool {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answered atomic.Bool
 	var requests sync.WaitGroup
-	for _, source := range sources {
+	for _, origin := range m.sources.origins() {
 		requests.Go(func() {
-			serial, err := askSerial(asking, source)
+			serial, err := serialInHead(asking, origin)
 			if err == nil {
-				err = m.board.CatchUpTakedowns(ctx, serial, source)
+				err = m.board.CatchUpTakedowns(ctx, serial, origin)
 			}
 			if err == nil && !answered.Swap(true) {
 				time.AfterFunc(othersWait, cancel)
+			}
+		})
+	}
+	for _, relay := range m.sources.relays() {
+		requests.Go(func() {
+			if serial, err := serialAnnounced(asking, relay); err == nil {
+				_ = m.board.CatchUpTakedowns(ctx, serial, relay) // the others are asked too
 			}
 		})
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // order signs and adopts a takedown of a small file, as the first change under the current key.
@@ -73,7 +72,7 @@ func TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp(t *testing.T) {
 		m = start(t, restored)
 		m.expect("/latest", http.StatusServiceUnavailable, nil)
 		m.expect("/v/1/file", http.StatusOK, []byte{1})
-		u.refuse(wire.PathObjects)
+		u.refuseContent()
 		eventually(t, "the origin's answer", func() bool { return !m.floor.unknown.Load() })
 		m.expect("/latest", http.StatusServiceUnavailable, nil)
 		u.intercept.Store(nil)
