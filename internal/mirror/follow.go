@@ -171,8 +171,12 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	next := f.board.State().Newest
 	err := f.holdAtOrigin(ctx, job.target.Version)
 	switch {
-	case full, errors.Is(err, fail.ErrExpired), f.originLacks(cause):
+	case errors.Is(err, fail.ErrExpired), f.originLacks(cause):
 		// Nothing more of the target can come, so a jump loses no time.
+	case full:
+		if !f.fitsSooner(ctx, next) {
+			next = job.target
+		}
 	case err == nil:
 		next = job.target // or a mirror on a poor link would chase versions
 	default:
@@ -184,6 +188,9 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	}
 	if next.Version != job.target.Version {
 		f.jump(next, nil)
+	}
+	if full {
+		f.saveTarget(f.job) // or a restart would begin with a version that may never fit
 	}
 	// Making room walks the target, and the store searches its packs. So it isn't repeated in vain.
 	if full && (f.stuckAt() != f.roomMadeAt || f.lease.keepingAll()) {

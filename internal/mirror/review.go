@@ -24,9 +24,7 @@ const (
 // review returns errNewPlan if the transfer should start over in another way.
 func (f *follower) review(ctx context.Context, t *syncJob) error {
 	period := t.target.Retention
-	if time.Since(t.savedAt) > retention.Extension(period) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by}) == nil {
-		t.savedAt = time.Now()
-	}
+	f.saveTarget(t)
 	f.measure(ctx, t)
 	newest := f.board.State().Newest
 	if newest.Version <= t.target.Version {
@@ -63,6 +61,13 @@ func (f *follower) review(ctx context.Context, t *syncJob) error {
 		}
 	}
 	return nil
+}
+
+// saveTarget saves the plan, unless that was done lately. A failure is tried again the next time.
+func (f *follower) saveTarget(t *syncJob) {
+	if time.Since(t.savedAt) > retention.Extension(t.target.Retention) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by}) == nil {
+		t.savedAt = time.Now()
+	}
 }
 
 func outOfReach(t *syncJob) error {

@@ -56,6 +56,7 @@ type syncJob struct {
 	superseded time.Duration // running time since a newer version was heard of
 	expired    atomic.Bool   // at the origin
 	compared   uint64        // the newest version that has been measured against the target
+	tooLarge   uint64        // the newest that needs more room than the target
 	replaced   replaced
 }
 

@@ -15,8 +15,8 @@ judges each object. Adoption lists the wanted chunks of any file, at eight bytes
 **Test** `TestAFullMirrorTakesARevertThatIsNoSmaller`, `TestOnceFreesWhatAnEarlierRunFetchedInVain`, `TestAFullStoreFreesIdleObjectsBesideThoseInUse` and
 `TestAdoptKeepsNothingOfAStaleCopyOfAHugeFile`, seen to fail without the fix. All five cases pass.
 
-**Cost** A full mirror walks each new version, and searches the packs that hold unfinished work. It gives up a target that would have fitted later, even if the
-newest won't. A long chain of patches can still fill a tight disk for about 45 s.
+**Cost** A full mirror walks each new version, and searches the packs that hold unfinished work. Always taking the newest version was
+[a mistake](new-full-mirror-chases-newest.md), and has been replaced. A long chain of patches can still fill a tight disk for about 45 s.
 
 **What failed, and wrong guesses** A test of the shared packs through a whole mirror passed without the store's fix, so the store has its own.
 

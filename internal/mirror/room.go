@@ -1,0 +1,115 @@
+package mirror
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A demand is the room that a version needs, in bytes of content.
+type demand struct {
+	// beside is what the served version doesn't have. No expiry makes that less.
+	beside uint64
+	// lacking is the part of it that the store doesn't have either.
+	lacking uint64
+}
+
+// fitsSooner reports whether a full mirror should give up its target for a newer version. One
+// that needs more room may never fit beside the served version, where the target would after
+// an expiry. If it can't tell, the mirror keeps its target and asks again later.
+func (f *follower) fitsSooner(ctx context.Context, newer trust.SignedRoot) bool {
+	job := f.job
+	if newer.Version <= max(job.target.Version, job.tooLarge) {
+		return false
+	}
+	served, _ := f.store.Newest()
+	if served.Version == 0 {
+		return true // no expiry will come
+	}
+	var shared []uint64
+	err := f.walk(ctx, served.Tree, func(ref manifest.Ref) bool {
+		shared = append(shared, shortID(ref.ID))
+		return true
+	})
+	if err != nil {
+		return false
+	}
+	slices.Sort(shared)
+	target, err := f.demandOf(ctx, job.target.Tree, shared)
+	if err != nil {
+		return f.originLacks(err)
+	}
+	other, err := f.demandOf(ctx, newer.Tree, shared)
+	if err != nil {
+		return false
+	}
+	if other.beside <= target.beside || other.lacking < target.lacking {
+		return true
+	}
+	job.tooLarge = newer.Version
+	return false
+}
+
+// shortID tells objects apart well enough to add up their sizes.
+func shortID(id object.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// demandOf measures a tree against the sorted short IDs of the served version's objects.
+func (m *Mirror) demandOf(ctx context.Context, tree object.ID, shared []uint64) (d demand, err error) {
+	seen := map[uint64]bool{}
+	err = m.walk(ctx, tree, func(ref manifest.Ref) bool {
+		id := shortID(ref.ID)
+		if _, found := slices.BinarySearch(shared, id); found || seen[id] {
+			return false
+		}
+		seen[id] = true
+		if !ref.Node {
+			d.beside += ref.Size
+			if held, _ := m.store.Has(ref.ID); !held { // what can't be read must be fetched too
+				d.lacking += ref.Size
+			}
+		}
+		return true
+	})
+	return d, err
+}
+
+// walk visits a tree's objects, and those beneath a node if visit returns true. Unlike a survey
+// it works on a full disk: the nodes that the store lacks are fetched, and not kept.
+func (m *Mirror) walk(ctx context.Context, tree object.ID, visit func(manifest.Ref) bool) error {
+	var next []object.ID
+	if !tree.IsZero() && visit(manifest.Ref{ID: tree, Node: true}) {
+		next = append(next, tree)
+	}
+	expand := func(o object.Object) error {
+		node, err := manifest.Decode(o.Plain)
+		if err != nil {
+			return err
+		}
+		for ref := range node.Refs() {
+			if !m.store.Withdrawn(ref) && visit(ref) && ref.Node {
+				next = append(next, ref.ID)
+			}
+		}
+		return ctx.Err()
+	}
+	for len(next) > 0 {
+		level := next
+		next = nil
+		var remote []object.ID
+		for _, id := range level {
+			if o, err := m.store.Get(ctx, id); err != nil {
+				remote = append(remote, id)
+			} else if err := expand(o); err != nil {
+				return err
+			}
+		}
+		if err := m.sources.pool.Fetch(ctx, remote, expand); err != nil {
+			return err
+		}
+	}
+	return nil
+}
