@@ -11,6 +11,14 @@ import (
 // Between servers a patch travels as a folder of ordinary objects, whose one file has this name.
 const fileName = "patch"
 
+// MaxTreeSize bounds the bytes of that folder's node.
+const MaxTreeSize = 128
+
+// IsTree reports whether a node has the form of a patch's folder.
+func IsTree(node *manifest.Node) bool {
+	return len(node.Entries) == 1 && node.Entries[0].Name == fileName && node.Entries[0].Kind == manifest.File && node.Entries[0].Stamp == 1
+}
+
 // WriteTree cuts a patch into objects, which are only lent to put. It returns
 // their folder, or the zero ID if the patch is empty.
 func WriteTree(ctx context.Context, patch io.Reader, put func(object.Object) error) (object.ID, error) {

@@ -118,7 +118,7 @@ func (s shelf) drop(version uint64) error {
 	if err := s.store.SetMeta(nameOf(version), nil); err != nil {
 		return err
 	}
-	return s.store.Unpin(nameOf(version))
+	return s.store.Scrap(nameOf(version))
 }
 
 // Run sweeps until ctx ends. It sleeps while there is no patch.

@@ -30,6 +30,8 @@ type checkpointState struct {
 	Carriers    []object.ID `json:",omitempty"`
 	Overcounted []object.ID `json:",omitempty"`
 	Uncensused  []object.ID `json:",omitempty"`
+	// MarksScraps is false for release 0.4.0, any of whose dead frames may be scraps.
+	MarksScraps bool
 	// OldWithdrawals are only read. Release 0.4.0 may have miscounted those objects.
 	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
@@ -97,6 +99,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Withdrawals: s.withdrawals(),
 		Overcounted: slices.Collect(maps.Keys(s.overcounted)),
 		Uncensused:  slices.Collect(maps.Keys(s.uncensused)),
+		MarksScraps: true,
 		Carriers:    slices.Collect(maps.Keys(s.carriers)),
 		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
 	}

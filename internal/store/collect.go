@@ -158,7 +158,8 @@ func (s *Store) dropRef(item index.Item) {
 
 // freeGarbage frees the objects in s.garbage, and then, depth first, the children that this
 // leaves unreferenced. Protected objects stay listed for a later collection.
-func (s *Store) freeGarbage(ctx context.Context) error {
+// scraps says that they were found by a search, and so may never have been in a version.
+func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 	var deferred []object.ID
 	var full bool
 	banned := s.withdrawals().contents()
@@ -183,7 +184,7 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 			continue
 		}
 
-		protected, err := s.free(ctx, id)
+		protected, err := s.free(ctx, id, scraps)
 		if err != nil {
 			return err
 		}
@@ -206,7 +207,7 @@ func (s *Store) freeGarbage(ctx context.Context) error {
 // node, its children's counts fall in the same step.
 //
 // The node is read without the lock, so everything is checked again once the lock is held.
-func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err error) {
+func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected bool, err error) {
 	found, err := s.index.Get(id)
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
@@ -237,6 +238,9 @@ func (s *Store) free(ctx context.Context, id object.ID) (protected bool, err err
 	}
 	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.roots.isHeld(id) {
 		return true, nil
+	}
+	if p := s.packs.get(found.Pack); scrap || p.Suspect {
+		p.markScrap()
 	}
 	return false, s.delete(found.Item, distinct(children))
 }
@@ -290,11 +294,12 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.damage.listed))
 	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.carriers)) // which wait for no lease
 	s.mu.Unlock()
-	if err := s.freeGarbage(ctx); err != nil {
+	if err := s.freeGarbage(ctx, false); err != nil {
 		return err
 	}
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
+		p.Suspect = p.Suspect && p.Loose > 0
 		idleBelow := min(quietSince, s.oldestLeaseEpoch())
 		allIdle := p.seen < idleBelow
 		// A full store can't wait for the last of a pack's objects to fall idle.
@@ -315,6 +320,7 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 			}
 			s.mu.Lock()
 			s.garbage = append(s.garbage, item.ID)
+			p.Scraps = true // even if a lease keeps it for now
 			s.mu.Unlock()
 			return nil
 		})
@@ -324,7 +330,7 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 			s.mu.Unlock()
 			return err
 		}
-		if err := s.freeGarbage(ctx); err != nil {
+		if err := s.freeGarbage(ctx, true); err != nil {
 			return err
 		}
 	}

@@ -134,6 +134,8 @@ func (s *Store) move(item pack.Item) error {
 			if moved := old.Entry; old.Place == item.Place {
 				moved.Place = stored.Place
 				s.set(old, moved)
+				to := s.packs.get(moved.Pack)
+				to.Suspect = to.Suspect || (old.Refs == 0 && s.packs.get(old.Pack).Suspect)
 			}
 		})
 	})

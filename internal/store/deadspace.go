@@ -17,7 +17,8 @@ import (
 type extent struct{ from, to uint32 }
 
 // searchDeadSpace marks each pack that has a dead copy of a part of a newly shredded file.
-// The index knows nothing of those copies. The collector must be kept out.
+// The index knows nothing of those copies, and nothing tells what a scrap holds.
+// The collector must be kept out.
 func (s *Store) searchDeadSpace(ctx context.Context) error {
 	s.mu.Lock()
 	if len(s.erasure.parts) == 0 {
@@ -27,9 +28,10 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 	parts := s.erasure.parts
 	sizes := map[uint32]int64{}
 	for _, p := range s.packs.all() {
+		p.Suspect = p.Loose > 0
 		switch {
 		case p.Withdrawn || p.waste() == 0:
-		case s.erasure.partsUnknown:
+		case s.erasure.partsUnknown || p.Scraps:
 			p.markToErase()
 		default:
 			sizes[p.Number] = p.Size

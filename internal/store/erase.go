@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/slipway/internal/delta"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -54,6 +55,9 @@ func (s *Store) Erase(ctx context.Context) error {
 		if err := s.shredWithdrawn(ctx); err != nil {
 			return err
 		}
+		if err := s.shredLoosePatches(ctx); err != nil {
+			return err
+		}
 		if err := s.searchDeadSpace(ctx); err != nil || len(s.packsToErase()) == 0 {
 			return err
 		}
@@ -74,6 +78,14 @@ func (s *Store) Erase(ctx context.Context) error {
 func (p *packFile) markToErase() {
 	p.Flawed = true
 	p.Withdrawn = true
+}
+
+// markScrap notes that a scrap is freed. The caller holds mu.
+func (p *packFile) markScrap() {
+	p.Scraps = true
+	if p.Suspect {
+		p.markToErase()
+	}
 }
 
 func (s *Store) packsToErase() []*packFile {
@@ -132,24 +144,57 @@ func (s *Store) isRotten(item index.Item) bool {
 
 // Shred is Unpin for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
-func (s *Store) Shred(pin string) error {
+func (s *Store) Shred(pin string) error { return s.unpinAndFree(pin, (*packFile).markToErase) }
+
+// Scrap is Unpin for a tree whose objects hold other files' bytes, as a patch's do. What only it
+// used is freed at once, and leaves the packs when any file is next taken down, if not before.
+func (s *Store) Scrap(pin string) error { return s.unpinAndFree(pin, (*packFile).markScrap) }
+
+// shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
+// publisher uploaded, or that was made for a tree which never became a version, may have any file's
+// bytes, and a lease may keep it for an hour. Whoever still needs one does without it.
+func (s *Store) shredLoosePatches(ctx context.Context) error {
+	s.mu.Lock()
+	due := len(s.erasure.parts) > 0
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	var patches []manifest.Ref
+	err := s.index.Each(func(item index.Item) error {
+		if item.Refs > 0 || item.Size > delta.MaxTreeSize {
+			return nil
+		}
+		if node, err := s.storedNode(ctx, item.ID); err == nil && delta.IsTree(node) {
+			patches = append(patches, manifest.Ref{ID: item.ID, Node: true})
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	return s.shred(ctx, patches, (*packFile).markToErase)
+}
+
+func (s *Store) unpinAndFree(pin string, mark func(*packFile)) error {
 	if err := s.recount(context.Background()); err != nil {
 		return err
 	}
 	return s.asCollector(func() error {
 		s.editing.Lock()
-		defer s.editing.Unlock()
 		tree := s.roots.pins[pin]
-		if err := s.unpin(pin, s.catalog.Set); err != nil {
+		err := s.unpin(pin, s.catalog.Set)
+		s.editing.Unlock()
+		if err != nil {
 			return err
 		}
 		s.mu.Lock()
-		err := s.uncountTree(tree)
+		err = s.uncountTree(tree)
 		s.mu.Unlock()
 		if err != nil {
 			return err
 		}
-		return s.shred(context.Background(), []manifest.Ref{{ID: tree, Node: true}})
+		return s.shred(context.Background(), []manifest.Ref{{ID: tree, Node: true}}, mark)
 	})
 }
 
@@ -208,7 +253,7 @@ func (s *Store) shredWithdrawn(ctx context.Context) error {
 	if err := s.noteParts(ctx, fresh); err != nil {
 		return err
 	}
-	if err := s.shred(ctx, append(roots, fresh...)); err != nil {
+	if err := s.shred(ctx, append(roots, fresh...), (*packFile).markToErase); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -234,9 +279,9 @@ func (s *Store) noteParts(ctx context.Context, content []manifest.Ref) error {
 }
 
 // shred frees those of the roots that no held tree needs, and whatever that lets go, and marks
-// their packs to be rewritten. It heeds no lease: a writer that relied on one of them finds it
+// their packs. It heeds no lease: a writer that relied on one of them finds it
 // missing when it seals. The collector must be kept out.
-func (s *Store) shred(ctx context.Context, roots []manifest.Ref) error {
+func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*packFile)) error {
 	s.checkpointing.Lock() // so that no restart finds it half done
 	defer s.checkpointing.Unlock()
 	doomed := map[object.ID]bool{}
@@ -254,7 +299,7 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref) error {
 		return err
 	}
 	for _, root := range roots {
-		if err := s.shredDoomed(ctx, root, doomed); err != nil {
+		if err := s.shredDoomed(ctx, root, doomed, mark); err != nil {
 			return err
 		}
 	}
@@ -275,7 +320,7 @@ func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) e
 	return err
 }
 
-func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool) error {
+func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool, mark func(*packFile)) error {
 	if !doomed[ref.ID] {
 		return nil
 	}
@@ -293,11 +338,11 @@ func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[ob
 			return err
 		}
 	}
-	if err := s.freeNow(ref.ID, found.Sealed, distinct(slices.Clone(children))); err != nil {
+	if err := s.freeNow(ref.ID, found.Sealed, distinct(slices.Clone(children)), mark); err != nil {
 		return err
 	}
 	for _, c := range children {
-		if err := s.shredDoomed(ctx, c.ref, doomed); err != nil {
+		if err := s.shredDoomed(ctx, c.ref, doomed, mark); err != nil {
 			return err
 		}
 	}
@@ -305,7 +350,7 @@ func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[ob
 }
 
 // freeNow frees an object that nothing counts, unless it has been sealed since it was read.
-func (s *Store) freeNow(id object.ID, wasSealed bool, children []child) error {
+func (s *Store) freeNow(id object.ID, wasSealed bool, children []child, mark func(*packFile)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.miscounted {
@@ -321,7 +366,7 @@ func (s *Store) freeNow(id object.ID, wasSealed bool, children []child) error {
 	if err := s.delete(found.Item, children); err != nil {
 		return err
 	}
-	s.packs.get(found.Pack).markToErase()
+	mark(s.packs.get(found.Pack))
 	return nil
 }
 

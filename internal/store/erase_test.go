@@ -127,3 +127,41 @@ func TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused(t *testing.T) {
 		kill(s)
 	}
 }
+
+// A patch holds a file's new bytes among others, under an ID that no order names.
+func TestPatchesThatWereLetGoAreErased(t *testing.T) {
+	t.Parallel()
+	file := noise(1, 3000)
+	patch := build(t, files{"patch": append([]byte("insert "), file...)})
+	for name, test := range map[string]struct{ before, after func(*Store) error }{
+		"dropped": {before: func(s *Store) error {
+			return errors.Join(s.Pin("patch", patch.id), s.Scrap("patch"), s.Release("maker"), s.Collect(ctx))
+		}},
+		"abandoned":     {before: func(s *Store) error { return errors.Join(s.Release("maker"), s.Collect(ctx)) }},
+		"under a lease": {before: func(*Store) error { return nil }},
+		"unfinished, under a lease": {
+			before: func(s *Store) error { return s.freeNow(patch.id, false, nil, func(*packFile) {}) },
+			after:  func(s *Store) error { return errors.Join(s.Release("maker"), s.Collect(ctx), s.Erase(ctx)) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, ballast := onePack(), noise(9, 100_000)
+			s := open(t, options)
+			publish(t, s, 1, build(t, files{"file": file}))
+			check(t, s.Close()) // so that the patch is in another pack
+
+			s = open(t, options)
+			defer kill(s)
+			publish(t, s, 2, build(t, files{"ballast": ballast, "file": file}))
+			check(t, errors.Join(s.Lease("maker"), putAll(s, patch), test.before(s)))
+			check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+			if test.after != nil {
+				check(t, test.after(s))
+			}
+			if packsHold(t, s, file) {
+				t.Fatal("a pack still holds withdrawn bytes")
+			}
+			wantSound(t, s)
+		})
+	}
+}

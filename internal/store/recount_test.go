@@ -142,7 +142,7 @@ func TestAStoreThatAnOldReleaseMiscountedHealsWhenOpened(t *testing.T) {
 		e.Refs = 0
 		s.set(found.Item, e)
 		if freed {
-			check(t, s.freeNow(order.File, false, nil))
+			check(t, s.freeNow(order.File, false, nil, (*packFile).markToErase))
 		}
 		old := []byte(`{"` + order.File.String() + `":{"Through":1,"Node":false,"Lifted":false}}`)
 		check(t, errors.Join(s.catalog.Set(oldOrdersKey, orders.Note), s.catalog.Set(oldWithdrawalsKey, old), s.syncAll()))

@@ -119,6 +119,7 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 		}
 	}
 	for _, p := range state.Packs {
+		p.Scraps = p.Scraps || (!state.MarksScraps && p.waste() > 0)
 		states[p.Number] = p
 	}
 	var packs []*packFile
