@@ -32,6 +32,7 @@ take far longer; that wasn't measured. Afterwards every open lease protects all 
   A store of 0.4.0 draws them again from its saved orders, and takes a census when it is first opened.
 - **Dead space is searched.** The index forgets a freed object, but its frame stays. Rewriting every pack with dead bytes would be most of a 400 GB store for each order, and tombstones would do nothing for
   stores that exist. Reading only the gaps between live frames is a tenth at most. Without the chunk list there is nothing to search for, and the packs are all rewritten.
+- **Patches hold a file's bytes under other IDs.** An order shreds those that nothing holds. A pack remembers that it has dead frames which were in no version, and the next order has it rewritten.
 - **A publish that the order overtook** rightly counts the file until it is unpinned. Its nodes are marked, and no lease keeps them after that.
 
 ## What it costs in availability

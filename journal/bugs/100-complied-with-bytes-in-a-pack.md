@@ -6,13 +6,21 @@ State: fixed, as far as can be told
 
 **How it showed** At the end of the run a taken-down file's bytes were in a pack on every origin node.
 
-**Cause** Not confirmed. That run brings old contents back after they expire, which leaves the dead copy of [bug 65](065-taken-down-bytes-stay-on-disk.md) on
-every node alike.
+**Cause** A publisher on a slow link sends a patch, which holds the file's new bytes under IDs that no order names. It stayed on every origin node, under a
+lease and then as dead space. That was reproduced on 0.4.0 and fits the run, which had slow links and left the mirrors clean, but the run's own packs weren't
+kept. Patches that a server has dropped, or made for a tree that was never committed, leak in the same way.
 
-**Fix** That of bug 65.
+**Fix** An order shreds every patch that nothing holds. A pack remembers having dead frames that were in no version, and an order has it rewritten. What is
+unreferenced when the order comes is erased if it is later freed. What a publisher sends *after* the order, as a patch or in an upload that breaks off, waits
+for the next order or for compaction.
 
-**Test** `TestCopiesThatWereFreedEarlierAreErased`. The same seed passed in one run afterwards, but a seed doesn't fix the interleaving.
+**Test** `TestPatchesThatWereLetGoAreErased`, which needs the new code. On the real programs a script left the bytes on all three nodes with 0.4.0 and just
+before this fix, and on none after it.
 
-**Cost** As for bug 65.
+**Cost** An order rewrites the packs that held patches or abandoned uploads; the first after an upgrade, all that have dead space. A patch that is in transit
+when an order comes is sent again or done without.
 
-**For the changelog** Nothing beyond bug 65.
+**What failed, and wrong guesses** It was first put down to the dead copies of [bug 65](065-taken-down-bytes-stay-on-disk.md). The same seed failed again after
+that fix, in one run of ten.
+
+**For the changelog** A taken-down file's bytes could stay on a server's disk inside a patch.
