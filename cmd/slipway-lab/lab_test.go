@@ -93,9 +93,6 @@ func TestCommands(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
 			t.Skip("needs root, namespaces and ip")
 		}
-		if _, err := os.Stat("/dev/fuse"); err != nil {
-			t.Skip("needs FUSE")
-		}
 		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
 		shell(t, "slipway-lab faults --drill survivors,backup,backup-expired --parallel 2 --out drills")
 	})

@@ -43,7 +43,7 @@ func TestAStarvedFleetFinishesWithNoSeedAlive(t *testing.T) {
 
 // Relays that answer and give nothing look like relays that are starved.
 func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
-	const relays, limit = 4, 10 * time.Second
+	const relays, limit = 8, 10 * time.Second
 	specs := make([]Spec, relays+12)
 	for i := range specs {
 		specs[i] = Spec{Link: Fast, Relay: i < relays}

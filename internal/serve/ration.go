@@ -3,27 +3,45 @@ package serve
 import (
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// rationed reports whether an origin node must refuse a mirror some objects, or that part of
-// one. In a fleet with no relay every mirror needs its own copy.
+// enoughRelays is how many working relays a fleet must have to be left to feed itself. With fewer,
+// mirrors that turn to the origin more likely do so because those relays can't carry them.
+const enoughRelays = 8
+
+// rationed reports whether an origin node must refuse a mirror some objects, or that part of one.
 func (s *Server) rationed(query url.Values, ids []object.ID, part float64) bool {
-	if s.Fleet == nil || !query.Has(wire.QueryRelay) {
+	ping := len(ids) == 1 && ids[0] == object.ID{}
+	if s.Fleet == nil || !query.Has(wire.QueryRelay) || ping {
 		return false
 	}
-	list := s.Board.State().Mirrors
-	hasRelay := slices.ContainsFunc(list.Mirrors, func(m trust.Mirror) bool { return m.Relay })
-	ping := len(ids) == 1 && ids[0] == object.ID{}
+	nodes := max(len(s.Board.State().Mirrors.Origins), 1)
 	claim := fleet.Claim(wire.ParseClaim(query))
-	claim.Alone = claim.Alone || ping || !hasRelay
-	return !s.ration.Admit(claim, ids, part, max(len(list.Origins), 1), time.Now())
+	return !s.ration.Admit(claim, ids, part, nodes, time.Now()) && s.workingRelays() >= enoughRelays
+}
+
+// workingRelays asks the leader. The signed list stands in while none can tell, but may name dead relays.
+func (s *Server) workingRelays() (count int) {
+	view, err := s.fleetView()
+	if err == nil && view.Settled {
+		for _, m := range view.Mirrors {
+			if m.Relay && m.Listed && !m.Stopped {
+				count++
+			}
+		}
+		return count
+	}
+	for _, m := range s.Board.State().Mirrors.Mirrors {
+		if m.Relay {
+			count++
+		}
+	}
+	return count
 }
 
 // refuseCopy answers a request that is rationed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,11 +15,23 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// originOf returns an origin node that lists one mirror, and an object that it holds.
-func originOf(t *testing.T, relay bool) (*site, object.ID) {
-	s := newSite(t, func(c *Config) { c.Fleet = func(context.Context) (fleet.View, error) { return fleet.View{}, nil } })
-	list := trust.MirrorList{Repository: "harborline", Time: time.Now(), Origins: []string{s.url},
-		Mirrors: []trust.Mirror{{Name: "m", URL: "http://mirror.example", Relay: relay}}}
+var workingRelay = fleet.MirrorView{Alive: true, Relay: true, Listed: true}
+
+// originOf returns an origin node that lists so many relays, and an object that it holds.
+// Its leader sees each relay as seen, or there is no leader if that is nil.
+func originOf(t *testing.T, relays int, seen *fleet.MirrorView) (*site, object.ID) {
+	s := newSite(t, func(c *Config) {
+		c.Fleet = func(context.Context) (fleet.View, error) {
+			if seen == nil {
+				return fleet.View{}, errors.New("no leader")
+			}
+			return fleet.View{Settled: true, Mirrors: slices.Repeat([]fleet.MirrorView{*seen}, relays)}, nil
+		}
+	})
+	list := trust.MirrorList{Repository: "harborline", Time: time.Now(), Origins: []string{s.url}}
+	for i := range relays {
+		list.Mirrors = append(list.Mirrors, trust.Mirror{Name: fmt.Sprint("m", i), URL: fmt.Sprintf("http://m%d.example", i), Relay: true})
+	}
 	check(s.board.PostMirrors(must(s.signer.SignMirrors(list))))
 	return s, s.publish(files{"a": "1"}).Tree
 }
@@ -40,7 +53,7 @@ func copiesToStarved(t *testing.T, s *site, id object.ID, mirrors uint64) (copie
 }
 
 func TestAnOriginRationsStarvedMirrorsAndNobodyElse(t *testing.T) {
-	s, id := originOf(t, true)
+	s, id := originOf(t, enoughRelays, &workingRelay)
 	if copies := copiesToStarved(t, s, id, 40); copies > 8 {
 		t.Errorf("it sent %d copies", copies)
 	}
@@ -52,15 +65,27 @@ func TestAnOriginRationsStarvedMirrorsAndNobodyElse(t *testing.T) {
 	}
 }
 
-func TestAFleetWithNoRelayIsNotRationed(t *testing.T) {
-	s, id := originOf(t, false)
-	if copies := copiesToStarved(t, s, id, 40); copies != 40 {
-		t.Errorf("it sent %d copies", copies)
+func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
+	for name, c := range map[string]struct {
+		relays   int
+		seen     *fleet.MirrorView
+		rationed bool
+	}{
+		"no relay":                   {0, &workingRelay, false},
+		"a few, which may be slow":   {enoughRelays - 1, &workingRelay, false},
+		"dead ones that stay listed": {enoughRelays, &fleet.MirrorView{Relay: true}, false},
+		"full disks":                 {enoughRelays, &fleet.MirrorView{Alive: true, Relay: true, Listed: true, Stopped: true}, false},
+		"no leader to ask":           {enoughRelays, nil, true},
+	} {
+		s, id := originOf(t, c.relays, c.seen)
+		if copies := copiesToStarved(t, s, id, 40); (copies < 40) != c.rationed {
+			t.Errorf("%s: it sent %d copies", name, copies)
+		}
 	}
 }
 
 func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
-	s, id := originOf(t, true)
+	s, id := originOf(t, enoughRelays, &workingRelay)
 	statuses := map[int]int{}
 	for range 40 {
 		response, err := plainClient.Get(fmt.Sprintf("%s/parts/%s?from=0&to=1&of=2&relay=", s.url, id))

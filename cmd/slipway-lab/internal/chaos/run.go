@@ -116,7 +116,8 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	load.Takedowns = helpMentions(ctx, r.firstBinary(), "takedown", "--lift")
 	// An earlier release's own faults in these would hide those of the upgrade.
 	load.Lifts = load.Takedowns && r.UpgradeFrom == ""
-	load.Mounts = r.UpgradeFrom == ""
+	_, noFUSE := os.Stat("/dev/fuse")
+	load.Mounts = noFUSE == nil && r.UpgradeFrom == ""
 	load.ServerURLs = map[string]string{}
 	for _, n := range r.nodes {
 		load.ServerURLs[n.Name] = n.URL
