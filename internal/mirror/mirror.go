@@ -138,7 +138,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	m.server = serve.New(serve.Config{
-		Store: m.store, Board: m.board, Node: node{m}, Logger: m.log,
+		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Logger: m.log,
 		PublicURL: string(m.config.Advertise), UploadLimit: m.config.UploadLimit, Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())

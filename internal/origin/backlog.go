@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/origin/replication"
@@ -22,16 +21,26 @@ const askForOrdersEvery = time.Second
 type orderWatcher struct {
 	probe   *memberProbe
 	fetcher *replication.Fetcher
-	// asked says that the first round is over. Until then the node may have been down during an order.
-	asked atomic.Bool
+	// asked is closed when the first round is over. Until then the node may have been down during an order.
+	asked chan struct{}
 	// versions has, by address, the newest version that each member held when it last answered.
 	versions sync.Map
+}
+
+func (w *orderWatcher) hasAsked() bool {
+	select {
+	case <-w.asked:
+		return true
+	default:
+		return false
+	}
 }
 
 // run asks the members until ctx ends.
 func (w *orderWatcher) run(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
+	endFirstRound := sync.OnceFunc(func() { close(w.asked) })
 	// An order binds readers before it is saved. Rounds overlap, so that a disk
 	// which hangs on one order doesn't keep the next from doing so.
 	every(ctx, askForOrdersEvery, func() {
@@ -44,7 +53,7 @@ func (w *orderWatcher) run(ctx context.Context) {
 				}
 			}
 			_ = w.fetcher.RequireTakedowns(ctx, newest) // the next round tries again
-			w.asked.Store(true)
+			endFirstRound()
 		})
 	})
 }

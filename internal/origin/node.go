@@ -186,7 +186,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		disk: r.disk, leases: r.leases,
 	}
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
-	n.orders = &orderWatcher{probe: probe, fetcher: r.fetcher}
+	n.orders = &orderWatcher{probe: probe, fetcher: r.fetcher, asked: make(chan struct{})}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
 		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
@@ -206,7 +206,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 
 	n.public = serve.New(serve.Config{
-		Store: r.store, Board: r.board, Node: n, Logger: r.log, Registry: prometheus.NewRegistry(),
+		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

@@ -22,7 +22,7 @@ func (n *node) Ready() error {
 		return fail.As(fail.ErrUnavailable, "this node is no longer a member of the origin")
 	case !status.Proven:
 		return fail.As(fail.ErrUnavailable, "this origin node is not yet proven current: %s", cmp.Or(status.Waiting, "starting"))
-	case !n.orders.asked.Load():
+	case !n.orders.hasAsked():
 		return fail.As(fail.ErrUnavailable, "this origin node has just started, and is asking the others for takedowns")
 	}
 	return nil
@@ -78,7 +78,7 @@ func (n *node) Status() wire.Status {
 			member.State = "unreachable"
 		case !m.Voter:
 			member.State = "joining"
-		case !m.Proven, m.CatchingUp, self && !n.orders.asked.Load():
+		case !m.Proven, m.CatchingUp, self && !n.orders.hasAsked():
 			member.State = "catching up"
 		}
 		member.Healthy = member.State == ""

@@ -16,6 +16,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -72,6 +73,9 @@ type Config struct {
 	Store Store
 	Board *bulletin.Board
 	Node  Node
+	// Informed, if set, is closed once the node has asked for the takedowns that were
+	// ordered while it was stopped. Requests for objects and patches wait for that.
+	Informed <-chan struct{}
 	// Fleet is set on an origin node. It returns the leader's view of the
 	// mirrors, or says why it can't, and is called at most once a second.
 	Fleet  func(context.Context) (fleet.View, error)
@@ -180,6 +184,9 @@ var routes = []route{
 	{"/changes/", "page", http.MethodGet, reading, (*Server).changesPage},
 }
 
+// pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
+var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathLookup, wire.PathPatches}
+
 var noRoute = route{name: "other"}
 
 var knownMethods = strings.Fields("GET HEAD POST PUT DELETE CONNECT OPTIONS TRACE PATCH")
@@ -268,6 +275,16 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
+	}
+	if s.Informed != nil && slices.Contains(pathsByHash, rt.path) {
+		select {
+		case <-s.Informed:
+			s.mentionTakedowns(w.Header())
+		case <-r.Context().Done():
+			return r.Context().Err()
+		case <-s.stopping.Done():
+			return unavailable{errors.New("this server is stopping")}
+		}
 	}
 	return rt.handle(s, w, r, rest)
 }
