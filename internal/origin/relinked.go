@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// maxRelinked bounds the differences that one publish's symlinks are followed through.
+// maxRelinked bounds the paths that one publish's symlinks are followed through.
 const maxRelinked = 16 << 20
 
 // relinks reports whether a change may make other files appear at its path and beneath it.
@@ -19,17 +19,40 @@ func relinks(c manifest.Change) bool {
 }
 
 // checkRelinkedDates is [publication.checkIndexDate] for the files that readers reach
-// through a symlink which the publish changes.
+// through a symlink, if the publish changes that or what it leads to.
 func (p *publication) checkRelinkedDates(ctx context.Context, before manifest.Tree, after object.ID) error {
 	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}, compared: map[[2]object.ID]bool{}}
-	return r.compare(ctx, "", before.Root, after)
+	if err := r.compare(ctx, "", before.Root, after); err != nil || !p.otherDateFell {
+		return err
+	}
+	// Nothing lists the symlinks that lead to a file, so only this rare case pays for a search.
+	for item, err := range r.after.Walk(ctx, "") {
+		if err == nil {
+			err = r.count()
+		}
+		if err == nil && item.Kind == manifest.Symlink && isRelease(item.Path) {
+			err = r.follow(ctx, item.Path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type relinked struct {
 	*publication
 	before, after manifest.Tree
 	compared      map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
-	differences   int
+	paths         int
+}
+
+func (r *relinked) count() error {
+	r.paths++
+	if r.paths > maxRelinked {
+		return fail.As(errOlderIndex, "nothing was published: there are too many paths to check the dates of apt's indexes through symlinks; add --allow-older-index")
+	}
+	return nil
 }
 
 func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) error {
@@ -41,9 +64,8 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 		if err != nil {
 			return err
 		}
-		r.differences++
-		if r.differences > maxRelinked {
-			return fail.As(errOlderIndex, "nothing was published: its symlinks change too many paths to check the dates of apt's indexes; add --allow-older-index")
+		if err := r.count(); err != nil {
+			return err
 		}
 		c.Path = manifest.Join(dir, c.Path)
 		if relinks(c) {

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -58,9 +59,13 @@ var errOlderIndex = errors.New("older index")
 // Date. apt would silently keep the index that it has, and then get 404 for the
 // packages that only that index names.
 func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) error {
-	name := path.Base(c.Path)
-	isRelease := name == "Release" || name == "InRelease"
-	if !isRelease || p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
+	if p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
+		return nil
+	}
+	if !isRelease(c.Path) {
+		if unread := p.datesReadAt == 0 || c.Old.Stamp > p.datesReadAt; unread && !p.DryRun && !p.otherDateFell {
+			p.otherDateFell = p.dateMayFall(ctx, c)
+		}
 		return nil
 	}
 	if old, _ := c.Old.Ref(); p.replica.store.Withdrawn(old) {
@@ -86,6 +91,22 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 		c.Path, current.UTC().Format(time.RFC3339), next.UTC().Format(time.RFC3339))
 }
 
+func isRelease(file string) bool {
+	name := path.Base(file)
+	return name == "Release" || name == "InRelease"
+}
+
+// dateMayFall reports whether a change takes a file's Date back, or that can't be told. A new
+// file that can't be read fails the publish later.
+func (p *publication) dateMayFall(ctx context.Context, c manifest.Change) bool {
+	next, _ := p.releaseDate(ctx, c.New)
+	if next.IsZero() {
+		return false
+	}
+	current, err := p.releaseDate(ctx, c.Old)
+	return err != nil || next.Before(current)
+}
+
 var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
 
 // releaseDate returns the Date in a file's first chunk, or the zero time.
@@ -102,6 +123,9 @@ func (p *publication) releaseDate(ctx context.Context, file manifest.Entry) (tim
 }
 
 func parseReleaseDate(text []byte) time.Time {
+	if !bytes.Contains(text, []byte("Date:")) { // as in most files, and far quicker to find out
+		return time.Time{}
+	}
 	field := dateField.FindSubmatch(text)
 	if field == nil {
 		return time.Time{}
