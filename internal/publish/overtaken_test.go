@@ -30,3 +30,17 @@ func TestAnUploadThatOutlastsTheOriginsMemoryLandsUnderANewID(t *testing.T) {
 		t.Errorf("got %+v, %v", outcome, err)
 	}
 }
+
+func TestAnUploadWithAnIDThatOutlastsTheOriginsMemoryLandsOnce(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	for _, made := range []bool{true, false} {
+		outcome, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) {
+			p.Request.Name = "job-1"
+			p.Origin = &busyOrigin{Origin: p.Origin}
+		})
+		if err != nil || outcome.Version != 1 || outcome.Repeated == made {
+			t.Errorf("got %+v, %v", outcome, err)
+		}
+	}
+}

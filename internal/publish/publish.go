@@ -150,6 +150,7 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 		return err
 	}
 	p.Request.Seen = seen.Note
+	renewed := false
 	for range maxAttempts {
 		err = p.attempt(ctx, read, box)
 		if errors.Is(err, control.ErrHeadMoved) {
@@ -159,7 +160,12 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 			}
 		}
 		// A request that others' decisions overtook while it was uploaded has not landed, and needs a new id.
-		overtaken := errors.Is(err, control.ErrForgotten) && p.Request.Name == ""
+		// A name that is too old gets the same error under every id, so one with a name is sent only once more.
+		overtaken := errors.Is(err, control.ErrForgotten)
+		if overtaken && p.Request.Name != "" {
+			overtaken = !renewed
+			renewed = true
+		}
 		if !overtaken && !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}

@@ -19,7 +19,7 @@ State: fixed
 **Fix**
 - A refusal stands (59).
 - Each publisher gets 5,000 decisions that make no version, and then one a second. If real versions overtake a long upload, `publish` takes a new id and goes
-  on, unless it has an `--id`: that one must be run again.
+  on. With an `--id` it does so once, since a name that is too old gets the same error.
 - What publishers hold is saved in the store at each rotation of the leases, at a refusal and at a stop.
 - The leader lists an upload's objects, up to 262,144 for a publisher, and moves them to the new lease. Only a publisher that holds more than the refused one,
   or is past that number, still loses a paused upload.
@@ -27,10 +27,11 @@ State: fixed
 The manifests that the leader makes for a publish, as for a fold or a revert, now count towards its share too.
 
 **Test** `TestARefusedStreamThatStaysOpenHoldsUpNobody`, `TestAFloodOfSettlesVoidsNobodyElsesRequest`,
-`TestAnUploadThatOutlastsTheOriginsMemoryLandsUnderANewID`, `TestARestartGivesNoPublisherANewShare` and `TestAFullDiskCostsTheUploadsOfThoseWhoHoldMost`, seen
+`TestAnUploadThatOutlastsTheOriginsMemoryLandsUnderANewID`, `TestAnUploadWithAnIDThatOutlastsTheOriginsMemoryLandsOnce`,
+`TestARestartGivesNoPublisherANewShare` and `TestAFullDiskCostsTheUploadsOfThoseWhoHoldMost`, seen
 to fail without the fix. The four cases pass.
 
 **Cost** Up to 8 MiB of memory for each publisher that is uploading, and a synced write every few seconds during a large upload. A refused upload's bytes can
-stay longer where they share a pack with one that was moved.
+stay longer where they share a pack with one that was moved. An `--id` that is too old is refused only after its source has been read twice.
 
 **For the changelog** A publisher that ran wild could hold up or void other publishers' work in four ways, and no longer can.
