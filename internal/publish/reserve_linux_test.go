@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
@@ -25,27 +27,47 @@ func (o followed) Publish(ctx context.Context, request control.Request, all chan
 	return o.Origin.Publish(ctx, request, all)
 }
 
-func TestAStateFolderThatFillsAfterTheSaveFailsNoPublish(t *testing.T) {
-	t.Parallel()
+// userWithSmallState returns a user whose state folder is a file system of 1 MiB.
+func userWithSmallState(t *testing.T) *user {
 	u := &user{rig: newRig(t), t: t, state: t.TempDir()}
 	if err := unix.Mount("tmpfs", u.state, "tmpfs", 0, "size=1m"); err != nil {
 		t.Skip("can't mount a small file system: ", err)
 	}
-	defer func() { check(t, unix.Unmount(u.state, unix.MNT_DETACH)) }()
+	t.Cleanup(func() { check(t, unix.Unmount(u.state, unix.MNT_DETACH)) })
 	var err error
 	u.reader, err = session.Open(session.Options{Repo: u.repo, StateDir: u.state, Timeout: testcluster.Timeout})
 	check(t, err)
-	defer u.reader.Close()
+	t.Cleanup(func() { _ = u.reader.Close() })
+	return u
+}
 
-	got, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) {
-		p.Origin = followed{p.Origin, func() {
-			if err := os.WriteFile(filepath.Join(u.state, "filler"), make([]byte, 2<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
-				t.Errorf("filling the folder gave %v", err)
-			}
-		}}
-	})
+func (u *user) fillState() {
+	if err := os.WriteFile(filepath.Join(u.state, "filler"), make([]byte, 2<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		u.t.Errorf("filling the folder gave %v", err)
+	}
+}
+
+func TestAStateFolderThatFillsAfterTheSaveFailsNoPublish(t *testing.T) {
+	t.Parallel()
+	u := userWithSmallState(t)
+	got, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) { p.Origin = followed{p.Origin, u.fillState} })
 	floor, floorErr := u.reader.Floor()
 	if err != nil || floorErr != nil || got.Version != 1 || floor.Version != 1 {
 		t.Errorf("got version %d, %v; the floor is %d, %v", got.Version, err, floor.Version, floorErr)
 	}
+}
+
+func TestKnownAPublishSucceedsThoughAnotherWriterTakesItsReserve(t *testing.T) {
+	t.Parallel()
+	u := userWithSmallState(t)
+	_, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) {
+		p.Origin = followed{p.Origin, func() {
+			check(t, os.Remove(filepath.Join(u.state, reserveName)))
+			u.fillState()
+		}}
+	})
+	if err != nil && !errors.Is(err, fail.ErrUnknownOutcome) {
+		t.Fatal(err)
+	}
+	testbug.Known(t, "109-full-state-folder-exits-8", err)
 }

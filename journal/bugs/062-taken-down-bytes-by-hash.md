@@ -1,6 +1,6 @@
 # 62. Servers give taken-down bytes by hash
 
-State: fixed
+State: partly fixed (the chunks of a large file that is uploaded again, until the next erasure)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -11,8 +11,10 @@ bytes that were never erased.
 
 **Fix** `GET /objects/HEX` refuses whatever an order in force names. The batch routes, `/parts` and `/lookup` treat it as absent, unless another file
 counts it: that file's readers and mirrors need it. Origin nodes still give each other everything, or a log entry could wait for ever. The erasure is
-[bug 2](002-takedown-erases-needed-objects.md)'s. The chunks of a large file that is uploaded again can be had by their own hashes until the next
-erasure, within 5 s: an order doesn't list them, and a mended file may share them.
+[bug 2](002-takedown-erases-needed-objects.md)'s.
+
+**What remains** The chunks of a large file that is uploaded again can be had by their own hashes until the next erasure, within 5 s. An order doesn't list them,
+and a mended file may share them. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
 
 **Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
 

@@ -1,6 +1,6 @@
 # 64. `recover` drops takedown orders
 
-State: fixed
+State: partly fixed (an order that no log, server or copy at hand has)
 
 **Found by** a model's independent test of 0.4.0, and in part the project's own manual.
 
@@ -11,10 +11,13 @@ State: fixed
 **Fix** The survey takes every server's orders, and a failure must be given up by name. Notes are merged, so none takes an order away. `takedown` also keeps a
 copy in `admin.key.takedowns`, which `recover` reads. If only a key that may be stolen stands for an order, `recover` refuses until it is kept or dropped.
 
+**What remains** An order that is in no log, on no server that is heard, and in no copy at hand is unknown to `recover`, whose input is then the same as if it
+had never been given. `TestKnownATakedownThatNothingRecordsOutlastsARecovery` shows it.
+
 **Test** `TestATakedownOutlastsARecoveryUnlessItIsDropped`, `TestATakedownThatNoServerHasOutlastsARecovery`. Seen to fail with the fix taken out. The cases
 recover-misses-takedown-on-distant-mirror and up-to-forgets-takedown pass.
 
-**Cost** A file beside `admin.key`. An order that is in no log, on no server that is heard, and in no copy at hand is still unknown to `recover`.
+**Cost** A file beside `admin.key`.
 
 **What failed, and wrong guesses** Keeping every order by default erases sound files on a thief's word (bug 21). A real order and a thief's have the same
 signature, so there is no safe default.

@@ -1,6 +1,6 @@
 # 109. A state folder that fills after the save gives exit 8
 
-State: fixed
+State: partly fixed (if another writer takes the reserve's room first)
 
 **Found by** a model's test of 0.4.0, with no case.
 
@@ -12,6 +12,7 @@ State: fixed
 version above the floor would let this client read an older one.
 
 **Test** `TestAStateFolderThatFillsAfterTheSaveFailsNoPublish`. Seen to fail without the fix.
+`TestKnownAPublishSucceedsThoughAnotherWriterTakesItsReserve` shows what remains.
 
 **Cost** 64 KiB.
 

@@ -1,6 +1,6 @@
 # Two mirrors on one key blank the slower
 
-State: fixed
+State: partly fixed (if the slower one starts while it is behind)
 
 **Found by** a model's independent test in this round.
 
@@ -10,9 +10,11 @@ State: fixed
 
 **Fix** A disk goes back only while the mirror is stopped, so only a run's first advice raises the floor. A later rise is reported as a shared key.
 
+**What remains** If the slower one starts while it is behind, it gives 503 until it has reached the other's version of that moment: it can't tell that from a
+restore. `TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind` shows it.
+
 **Test** `TestAMirrorThatSharesItsKeyServesWhileBehindAndSaysSo`, seen to fail without the fix. The find's script passes.
 
-**Cost** If the slower one starts while it is behind, it still gives 503 until it has reached the other's version of that moment: it can't tell that from a
-restore.
+**Cost** None.
 
 **For the changelog** Two mirrors with one key now say so, and the slower goes on serving.

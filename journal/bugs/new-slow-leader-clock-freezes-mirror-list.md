@@ -1,6 +1,6 @@
 # A leader's slow clock freezes the mirror list
 
-State: fixed
+State: partly fixed (a last list that only clients and keyless mirrors hold)
 
 **Found by** a model's independent test in this round.
 
@@ -11,6 +11,9 @@ over the current one.
 
 **Fix** Each list is dated after the latest that its key is known to have signed, and readers keep the latest. See [the mirror list's
 order](../mirror-list-order.md).
+
+**What remains** Only a mirror with a key shows the leader a list that it lacks. If none has the last list, the clients and keyless mirrors that do keep it until
+the new leader's clock has passed its time. `TestKnownARevocationOutranksAListThatOnlyAKeylessMirrorHolds` shows it.
 
 **Test** `TestARevocationOutranksAListThatTheLeaderHasForgotten` and `TestTheOriginsListReplacesOneFromTheFuture`, seen to fail without the fix. The find's
 script passes.

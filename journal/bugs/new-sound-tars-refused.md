@@ -10,7 +10,8 @@ State: partly fixed (xz with a filter is refused, with the way on)
 
 **Fix** It knows three of them. The xz decoder has no such filters, so the error now says to pipe the tar through its decompressor.
 
-**Test** `TestUnusualTarsAreAccepted` and `TestAnIgnoredMemberNeverLeavesThePublisher`. Neither passes without the fix. The tester's script still shows the xz tar.
+**Test** `TestUnusualTarsAreAccepted` and `TestAnIgnoredMemberNeverLeavesThePublisher`. Neither passes without the fix. The tester's script still shows the xz tar,
+as does `TestKnownAnXzTarWithAFilterIsAccepted`, an expected failure.
 
 **Cost** None.
 
