@@ -72,13 +72,13 @@ A number with several causes has a page for each.
 | [58. A revert that can never work says "try again"](058-revert-says-try-again.md) | fixed |
 | [58. A taken-down file says "try again"](058-takedown-says-unavailable.md) | fixed |
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
-| [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | fixed |
+| [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
-| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
-| [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | fixed |
+| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | partly fixed |
+| [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | partly fixed |
 | [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
-| [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | fixed |
+| [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | partly fixed |
 | [65. Taken-down bytes stay on disk](065-taken-down-bytes-stay-on-disk.md) | fixed |
 | [66. One mirror's URL wedges every client's pinned list](066-pin-list-wedged.md) | fixed |
 | [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
@@ -126,7 +126,7 @@ A number with several causes has a page for each.
 | [106. A leader with a slow disk keeps the lead](106-slow-leader-keeps-lead.md) | fixed |
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
-| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed |
+| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | partly fixed |
 | [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
 
 ## Found while those were fixed
@@ -146,7 +146,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
-| [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | fixed |
+| [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | partly fixed |
 | [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
 | [An ignored folder hides the deletion of what it replaced](new-ignored-folder-hides-deletion.md) | fixed |
 | [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
@@ -194,8 +194,8 @@ Some were in 0.4.0, and some came from a fix.
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
-| [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | fixed |
-| [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | fixed |
+| [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
+| [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
