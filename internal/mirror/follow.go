@@ -168,25 +168,7 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	f.retry.pause(ctx)
 	f.reviewSources()
 
-	next := f.board.State().Newest
-	err := f.holdAtOrigin(ctx, job.target.Version)
-	switch {
-	case errors.Is(err, fail.ErrExpired), f.originLacks(cause):
-		// Nothing more of the target can come, so a jump loses no time.
-	case full:
-		if !f.fitsSooner(ctx, next) {
-			next = job.target
-		}
-	case err == nil:
-		next = job.target // or a mirror on a poor link would chase versions
-	default:
-		// Without the origin, the newest root may name objects that it never
-		// sent. Whatever a source holds whole is within reach.
-		if offered := f.bestOffer(ctx); offered.Version > f.version() {
-			next = offered
-		}
-	}
-	if next.Version != job.target.Version {
+	if next := f.nextTarget(ctx, cause); next.Version != job.target.Version {
 		f.jump(next, nil)
 	}
 	if full {
@@ -202,10 +184,51 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	}
 }
 
-// originLacks reports whether a sync failed for an object that an origin node said it can't give.
-func (f *follower) originLacks(cause error) bool {
-	incomplete, ok := errors.AsType[*fetch.IncompleteError](cause)
-	return ok && slices.ContainsFunc(incomplete.Refusers, f.sources.isOrigin)
+// nextTarget returns the version to try after a failure. Silence is no reason to change, or a
+// mirror on a poor link would chase versions.
+func (f *follower) nextTarget(ctx context.Context, cause error) trust.SignedRoot {
+	target, newest := f.job.target, f.board.State().Newest
+	err := f.holdAtOrigin(ctx, target.Version)
+	switch {
+	case errors.Is(err, fail.ErrExpired), f.originLacks(ctx, cause):
+		return newest // nothing more of the target can come
+	case errors.Is(cause, store.ErrFull):
+		if f.fitsSooner(ctx, newest) {
+			return newest
+		}
+	case err != nil:
+		// Without the origin, the target may name objects that it never sent. Whatever a source
+		// holds whole is within reach. The origin is asked again in case only the link was down.
+		offered := f.bestOffer(ctx)
+		useful := offered.Version > f.version() && (offered.Version < target.Version || len(refusers(cause)) > 0)
+		if useful && f.holdAtOrigin(ctx, target.Version) != nil {
+			return offered
+		}
+	}
+	return target
+}
+
+// refusers names the sources which said that they can't give an object that a sync failed for.
+func refusers(cause error) []string {
+	if incomplete, ok := errors.AsType[*fetch.IncompleteError](cause); ok {
+		return incomplete.Refusers
+	}
+	return nil
+}
+
+// originLacks reports whether each origin node that answers for the target has refused
+// one of its objects. One node alone may be behind or damaged.
+func (f *follower) originLacks(ctx context.Context, cause error) bool {
+	var refused, others []*wire.Client
+	for _, origin := range f.sources.origins() {
+		if slices.Contains(refusers(cause), origin.String()) {
+			refused = append(refused, origin)
+		} else {
+			others = append(others, origin)
+		}
+	}
+	version := f.job.target.Version
+	return len(refused) > 0 && holdAt(ctx, refused, version) == nil && (len(others) == 0 || holdAt(ctx, others, version) != nil)
 }
 
 // A fullState is what decides how much room a full mirror can make.
@@ -236,8 +259,11 @@ func (f *follower) makeRoom(ctx context.Context) error {
 
 // holdAtOrigin names a version to every origin node, which extends its retention: the first
 // to answer may be cut off from the leader. It returns nil as soon as one has the version.
-func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) (err error) {
-	origins := m.sources.origins()
+func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) error {
+	return holdAt(ctx, m.sources.origins(), version)
+}
+
+func holdAt(ctx context.Context, origins []*wire.Client, version uint64) (err error) {
 	answers := make(chan error, len(origins))
 	for _, origin := range origins {
 		go func() {

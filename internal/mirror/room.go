@@ -41,7 +41,7 @@ func (f *follower) fitsSooner(ctx context.Context, newer trust.SignedRoot) bool 
 	slices.Sort(shared)
 	target, err := f.demandOf(ctx, job.target.Tree, shared)
 	if err != nil {
-		return f.originLacks(err)
+		return f.originLacks(ctx, err)
 	}
 	other, err := f.demandOf(ctx, newer.Tree, shared)
 	if err != nil {

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** It kept its target whenever the origin still had the root.
 
-**Fix** It takes the newest version if an origin node said that it lacks one of the objects. A relay's refusal, a timeout or a busy origin moves nothing, so a
+**Fix** It takes the newest version if each origin node that answers has said that it lacks one of the objects. A relay's refusal, a timeout or a busy origin moves nothing, so a
 slow mirror doesn't chase versions.
 
 **Test** `TestAMirrorGivesUpATargetThatTheOriginCannotSend`, seen to fail without the fix. `TestAMirrorKeepsItsTargetWhileTheOriginIsOnlyBusy` holds the other
