@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -163,7 +164,11 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 }
 
 // noServerGave reports whether a read failed for want of a sound copy, as after an erasure.
+// If no server answered at all, the bytes may have been published again.
 func noServerGave(err error) bool {
+	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok && incomplete.Refusals == 0 {
+		return false
+	}
 	return errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt)
 }
 

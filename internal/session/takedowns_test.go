@@ -2,11 +2,13 @@ package session
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -14,11 +16,17 @@ import (
 // erase leaves a server with no content to give.
 func erase(s *testrepo.Server) {
 	s.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if r.Method == http.MethodPost {
+		switch {
+		case r.URL.Path == wire.PathObjects:
+			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+			for _, id := range must(wire.ParseIDs(must(io.ReadAll(r.Body)))) {
+				_, _ = w.Write(object.Record{ID: id, Codec: object.Missing}.Append(nil)) // the client has left
+			}
+		case r.Method == http.MethodPost:
 			w.WriteHeader(http.StatusNotFound)
-			return
+		default:
+			honest.ServeHTTP(w, r)
 		}
-		honest.ServeHTTP(w, r)
 	})
 }
 
