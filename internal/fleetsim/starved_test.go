@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -61,4 +62,13 @@ func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
 		fault = fmt.Errorf("the last mirror took %v", took)
 	}
 	testbug.Known(t, "110-mirror-lacks-a-version-for-too-long", fault)
+}
+
+// Relays that are all slow look like a starved fleet, though the origin could feed everyone.
+func TestKnownManySlowRelaysHoldNobodyBack(t *testing.T) {
+	var fault error
+	if took := starved(t).Spread(3e6, 20*time.Second, 0).Lag(1); took > 10*time.Second {
+		fault = errors.New("a mirror lacked the version for over 10 s")
+	}
+	testbug.Known(t, "new-slow-relay-holds-back-fleet", fault)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -96,4 +97,25 @@ func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 	if given := statuses[http.StatusOK]; given < 6 || given > 16 || given+statuses[http.StatusNotFound] != 40 {
 		t.Errorf("the statuses were %v", statuses)
 	}
+}
+
+func TestKnownAStarvedFleetWithFewRelaysIsBounded(t *testing.T) {
+	s, id := originOf(t, enoughRelays-1, &workingRelay)
+	var fault error
+	if copies := copiesToStarved(t, s, id, 40); copies > 8 {
+		fault = fmt.Errorf("the origin sent %d copies", copies)
+	}
+	testbug.Known(t, "081-starved-fleet-floods-origin", fault)
+}
+
+// With no leader, nobody can tell that the listed relays have died.
+func TestKnownOldMirrorsOutliveTheRelaysAndTheLeader(t *testing.T) {
+	s, id := originOf(t, enoughRelays, nil)
+	var fault error
+	for range 8 {
+		if err := askFor(wire.Refusable(t.Context(), wire.Claim{}), wire.NewMirrorClient(s.url, nil), id); err != nil {
+			fault = err
+		}
+	}
+	testbug.Known(t, "new-dead-relay-rations-old-mirrors", fault)
 }

@@ -25,7 +25,7 @@ A mirror that has no working peer is never refused. [The design](../ration.md) h
 for the first time have no peers yet, and took 12 copies. A fleet that is all on 0.4.0 can take three copies from each of several nodes.
 
 **Test** `TestAStarvedFleetSparesTheOrigin`, `TestAStarvedFleetFinishesWithNoSeedAlive`, `TestCopiesAreRationedOnlyAmongMany`, `TestAnOriginRationsStarvedMirrorsAndNobodyElse`, and
-those of `schedule/ration_test.go`. The case starved-fleet-floods-origin failed before the fix and passes. So does trickling-relays, as before.
+those of `schedule/ration_test.go`. The case starved-fleet-floods-origin failed before the fix and passes. So does trickling-relays, as before. `TestKnownAStarvedFleetWithFewRelaysIsBounded` shows what remains.
 
 **Cost** A starved fleet takes up to twice as long. Followers of eight or more stuck relays [may wait a minute](110-mirror-lacks-a-version-for-too-long.md). An origin node holds up to 10 MB of counts.
 Requests for objects have new values of `relay`, and `mirror`, which 0.4.0 ignores. A refusal is a 429, which it retries.

@@ -1,6 +1,6 @@
 # One slow relay holds back every mirror, beside an idle origin
 
-State: fixed for fleets with fewer than eight working relays; see below for the rest
+State: partly fixed (eight or more relays that are all slow still set the pace)
 
 **Found by** a model's independent test of the fix for [bug 81](081-starved-fleet-floods-origin.md). 0.4.0 doesn't have it.
 
@@ -12,7 +12,7 @@ State: fixed for fleets with fewer than eight working relays; see below for the 
 
 Eight or more relays that are all slow still set their followers' pace. That is a starved fleet: the origin can't both bound its copies and feed everyone.
 
-**Test** `TestOnlyAFleetWithEnoughWorkingRelaysIsRationed`. The tester's script passes.
+**Test** `TestOnlyAFleetWithEnoughWorkingRelaysIsRationed`. The tester's script passes. `TestKnownManySlowRelaysHoldNobodyBack` shows what remains.
 
 **Cost** A fleet with fewer than eight relays isn't rationed, so if it starves each mirror may take a copy, as with 0.4.0.
 
