@@ -89,6 +89,8 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			if time.Since(refusedSince[node.node]) >= timeout {
 				break
 			}
+			// So the wait ends at a refusal. One that cut a try short would leave its outcome unknown.
+			stalled.Reset(timeout)
 		}
 		s.pause(ctx)
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -42,5 +43,18 @@ func TestAStretchedCallGetsThroughAFullLink(t *testing.T) {
 		}
 		client.Close()
 		time.Sleep(time.Minute) // for the writes that are still queued
+	})
+}
+
+func TestAPublishThatIsRefusedAgainAndAgainIsKnownNotToHaveLanded(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		node := f.node("", func(context.Context, Caller, Request, io.Reader) (Outcome, error) {
+			time.Sleep(1900 * time.Millisecond) // so the timeout falls within a try
+			return Outcome{}, &RetryError{Reason: "no room"}
+		})
+		_, err := f.client(5*time.Second, node).Publish(t.Context(), Request{}, nil)
+		if !errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
+			t.Errorf("got %v", err)
+		}
 	})
 }
