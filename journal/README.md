@@ -46,6 +46,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
+| | [ration](ration.md) | How do the origin's copies stay bounded when every mirror is starved? |
 | | [scheduler-rules](scheduler-rules.md) | What is each rule of the scheduler worth, and which test would miss it? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
@@ -79,3 +80,4 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
+| | [weakened-tests](weakened-tests.md) | What became of the tests that the audit found looser? |

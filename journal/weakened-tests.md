@@ -12,3 +12,6 @@
 
 The fault runner now reads through two mounts and lifts takedowns, and every drill deletes files. On 0.4.0 its first seed showed the mount's empty files, and on newer code it found
 [a wrong error](bugs/new-outage-blamed-on-lifted-order.md). The drill `backup-expired` has versions expire before and after `recover`.
+
+`slow abandoned` left a pipe open to keep an upload unfinished. A piped tar is now read to its end before anything is sent, so the scenario kills the publisher
+early in an upload of a gigabyte. Its limits are unchanged.

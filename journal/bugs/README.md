@@ -95,6 +95,7 @@ A number with several causes has a page for each.
 | [78. A mirror that filled its disk stays stuck](078-full-mirror-stays-stuck.md) | fixed |
 | [79. A mirror keeps retrying a target that nobody has](079-unfetchable-target.md) | fixed |
 | [80. A killed mount can't die, and hangs its readers](080-killed-mount-hangs.md) | fixed |
+| [81. Starved mirrors flood the origin](081-starved-fleet-floods-origin.md) | partly fixed |
 | [82. One publisher crashes the leader with a nested chunk list](082-nested-list-crashes-leader.md) | fixed |
 | [82. One publisher exhausts the leader's memory](082-publisher-exhausts-leaders-memory.md) | fixed |
 | [83. One publisher stops or fails the others](083-publisher-stops-others.md) | fixed |
@@ -127,7 +128,12 @@ A number with several causes has a page for each.
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
 | [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | partly fixed |
+| [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
+| [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
+| [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
+| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | only slow |
 | [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
+| [115. The leader's memory grows with retained versions, and slow peers can hold a fast mirror](115-memory-and-slow-peers.md) | only costly and slow |
 
 ## Found while those were fixed
 
@@ -138,13 +144,16 @@ Some were in 0.4.0, and some came from a fix.
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
+| [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | partly fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
+| [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
+| [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
 | [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | partly fixed |
 | [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
@@ -152,6 +161,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
 | [An interrupted `up` leaves a mirror that is never granted](new-interrupted-up-never-grants-mirror.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
+| [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
 | [An old entry of a lifted file breaks off, and doesn't give 451](new-lifted-file-cut-not-451.md) | fixed |
 | [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
@@ -164,11 +174,13 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
 | [The mount refuses `cp` as a script's last command](new-mount-refuses-last-command-of-script.md) | fixed |
+| [A moved mirror can't be accepted once it has heard the origin](new-moved-mirror-cannot-be-accepted.md) | fixed |
 | [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
 | [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
 | [An origin on 0.4.0 ignores `expect`](new-old-origin-ignores-expect.md) | fixed |
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
+| [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
 | [Parallel `ReadAt` calls on one file panic](new-parallel-readat-panics.md) | fixed |
@@ -180,6 +192,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
+| [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
 | [`member remove` counts an idle follower whose disk is full](new-remove-counts-idle-full-follower.md) | fixed |
@@ -195,7 +208,9 @@ Some were in 0.4.0, and some came from a fix.
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
+| [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
+| [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |

@@ -3,6 +3,7 @@ package slow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -112,10 +113,8 @@ func abandoned(s *stage) {
 	publishing, kill := context.WithCancel(s.ctx)
 	defer kill()
 	ended := s.beside(func() {
-		_, _ = s.cluster.Import(publishing, func(yield func(standin.File) bool) {
-			yield(s.state(1).Next(standin.Large).Payload[0])
-			<-publishing.Done()
-		})
+		// It is killed long before it has sent this gigabyte.
+		_, _ = s.cluster.Import(publishing, slices.Values(s.state(1).Next(standin.Large).Payload))
 	})
 	freed("an upload", origin, func() { kill(); ended() })
 	wrong := s.publish(standin.Routine)
