@@ -1,11 +1,14 @@
 package origin_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testbug"
 )
 
@@ -42,5 +45,36 @@ func TestAFileThatOnlyALostVersionReplacedGetsALaterTime(t *testing.T) {
 			fault = fmt.Errorf("a client with the lost file is told that it is that of version %d", done.Version)
 		}
 		testbug.Known(t, "044-recover-leaves-stock-index", fault)
+	})
+}
+
+func TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere(t *testing.T) {
+	// The client goes by credentials alone and shows no key list, like a publisher on 0.4.0.
+	publishToNewerMembers := func(t *testing.T, c *cluster, configs string) error {
+		repo := recoverFromBeforeMembers(t, c, configs)
+		c.Nodes[0].Stop()
+		for _, n := range c.Nodes[1:] {
+			n.Start()
+			repo.Origins = append(repo.Origins, n.Address)
+		}
+		client, err := control.Open(repo, c.AdminKey, 20*time.Second)
+		check(t, err)
+		defer client.Close()
+		_, err = change{Files: files{"g": "lost"}}.Send(t.Context(), client)
+		return err
+	}
+	t.Run("at hand", func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, c *cluster) {
+			wantError(t, publishToNewerMembers(t, c, c.Dir), fail.ErrUnavailable)
+		})
+	})
+	t.Run("elsewhere", func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, c *cluster) {
+			var fault error
+			if publishToNewerMembers(t, c, t.TempDir()) == nil {
+				fault = errors.New("they acknowledged a publish under the new repo.toml")
+			}
+			testbug.Known(t, "new-recover-leaves-newer-members-valid", fault)
+		})
 	})
 }

@@ -19,9 +19,10 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// scratchedFS fails every read that touches a range of the first pack.
+// scratchedFS fails every read that touches a range of one file.
 type scratchedFS struct {
 	FS
+	name     string
 	from, to atomic.Int64
 }
 
@@ -32,7 +33,7 @@ type scratchedFile struct {
 
 func (s *scratchedFS) Open(path string) (disk.Handle, error) {
 	h, err := s.FS.Open(path)
-	if err == nil && strings.HasSuffix(path, pack.Name(1)) {
+	if err == nil && strings.HasSuffix(path, s.name) {
 		h = scratchedFile{h, s}
 	}
 	return h, err
@@ -40,7 +41,7 @@ func (s *scratchedFS) Open(path string) (disk.Handle, error) {
 
 func (f scratchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if offset < f.fs.to.Load() && offset+int64(len(p)) > f.fs.from.Load() {
-		return 0, &fs.PathError{Op: "read", Path: pack.Name(1), Err: syscall.EIO}
+		return 0, &fs.PathError{Op: "read", Path: f.fs.name, Err: syscall.EIO}
 	}
 	return f.Handle.ReadAt(p, offset)
 }
@@ -54,7 +55,7 @@ func scratched(t *testing.T, loseIndex bool) (setup, *scratchedFS, *tree) {
 	if loseIndex {
 		check(t, options.FS.Remove("/data/store/index/checkpoint"))
 	}
-	bad := &scratchedFS{FS: options.FS}
+	bad := &scratchedFS{FS: options.FS, name: pack.Name(1)}
 	bad.from.Store(8192)
 	bad.to.Store(8192 + 512)
 	options.FS = bad

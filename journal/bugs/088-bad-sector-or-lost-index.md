@@ -1,6 +1,6 @@
 # 88. A server can't start after one bad sector, or sync after losing its index folder
 
-State: fixed
+State: partly fixed (a bad sector in the catalog stops a start)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -13,6 +13,7 @@ at each start and scrub. A lost index folder is rebuilt, and a lost store ends t
 gives the way on: to go on without those lines would free what they keep.
 
 **Test** The tests in `internal/store/badsector_test.go`, all seen to fail without the fix. Both cases pass, with their variants.
+`TestKnownAStoreOpensWithABadSectorInItsCatalog` shows what remains, and is expected to fail.
 
 **Cost** None.
 

@@ -1,6 +1,6 @@
 # 100. Every origin node had complied, and still had the bytes in a pack
 
-State: fixed, as far as can be told
+State: partly fixed (pieces that a publisher sends after the order stay on disk until a later takedown or compaction)
 
 **Found by** a model's fault run on 0.4.0, once.
 
@@ -15,7 +15,7 @@ unreferenced when the order comes is erased if it is later freed. What a publish
 for the next order or for compaction.
 
 **Test** `TestPatchesThatWereLetGoAreErased`, which needs the new code. On the real programs a script left the bytes on all three nodes with 0.4.0 and just
-before this fix, and on none after it.
+before this fix, and on none after it. `TestKnownPiecesThatArriveAfterTheOrderAreErased` shows what remains, and is expected to fail.
 
 **Cost** An order rewrites the packs that held patches or abandoned uploads; the first after an upgrade, all that have dead space. A patch that is in transit
 when an order comes is sent again or done without.

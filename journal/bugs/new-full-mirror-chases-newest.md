@@ -1,6 +1,6 @@
 # A full mirror gives up a target that would fit
 
-State: fixed
+State: partly fixed (a mirror that chooses a new target takes the newest version, and stays behind if only a smaller step would fit)
 
 **Found by** a model's independent test of the fix for bug 78, which caused it. No release has it.
 
@@ -13,6 +13,7 @@ bytes left to fetch. The measuring stores nothing, so it works on a full disk. A
 
 **Test** `TestAFullMirrorKeepsATargetThatWillFit`, seen to fail without the fix, with and without a restart. `TestAFullMirrorTakesALargerVersionThatItStillHolds`
 and `TestAFullMirrorCountsNoRoomForCopiesOfWhatItServes` hold the other side. The tester's script and the five cases of bug 78 pass.
+`TestKnownAMirrorTakesASmallerStepWhenTheNewestCannotFit` shows what remains, and is expected to fail.
 
 **Cost** A full mirror reads the served version's manifest once for each newer version that it weighs, and keeps eight bytes for each object meanwhile. Sizes
 are those before compression, so a newest version that fits only because it compresses better waits until the target has arrived or expired. As in 0.4.0, a

@@ -1,6 +1,6 @@
 # `recover` from an old backup leaves newer members valid
 
-State: fixed
+State: partly fixed (where `recover` had no config at hand, the credential of a member that it never knew is not void)
 
 **Found by** a model's independent test of this round's fixes.
 
@@ -12,6 +12,7 @@ State: fixed
 to the leader. That stops an old node whatever its id. See [the options](../recovery.md#members-that-the-disk-never-knew).
 
 **Test** `TestRecoveryVoidsNewerMembersWhoseConfigsAreAtHand`, `TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew`, both seen to fail with the fix taken out. The tester's script passes.
+`TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere` shows what remains, and is expected to fail.
 
 **Cost** `repo.toml`'s authority gains a PEM block, which 0.4.0 ignores. So where no config was at hand, a publisher on 0.4.0 is not protected, and a stolen disk's credential is not
 void. Reading the list holds the head for up to a second, once after each recovery.
