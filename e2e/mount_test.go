@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -171,5 +172,25 @@ func TestAShellThatIsOlderThanTheMountCanBecomeACopier(t *testing.T) {
 	must(io.WriteString(input, "\n"))
 	if err := shell.Wait(); err != nil {
 		t.Errorf("cp: %v", err)
+	}
+}
+
+func TestACopierKeepsItsVersionWithTheStateDiskFull(t *testing.T) {
+	s := newMountSite(t)
+	if out, err := s.try("mkdir state; mount -t tmpfs -o size=1m tmpfs state"); err != nil {
+		t.Skip(out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", s.dir+"/state").Run() })
+	stop := s.serve("slipway mount mnt --state state")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	s.sh("cat /dev/zero >state/filler || true; cp mnt/latest/f copy")
+	resume := s.pausedReader("rsync")
+	stop()
+	s.sh("rm state/filler; echo 2 >tree/f")
+	s.publish()
+	s.serve("slipway mount mnt --state state")
+	s.awaitOutput("2", "cat mnt/latest/f")
+	if got := resume(); got != "1 1" {
+		t.Errorf("it read %s", got)
 	}
 }

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -44,10 +46,29 @@ func loadCopiers(stateDir, mountDir string) (*copiers, error) {
 	if err := durable.MkdirAll(filepath.Dir(c.file), 0o700); err != nil {
 		return nil, err
 	}
-	if err := durable.ReadJSON(c.file, &c.versions); !errors.Is(err, fs.ErrNotExist) {
-		return c, err
+	text, err := os.ReadFile(c.file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
+	// Only a power cut garbles the file, and no copier outlasts that.
+	_ = json.NewDecoder(bytes.NewReader(text)).Decode(&c.versions)
+	_ = c.save() // takes the room; on a disk that is full already, only copiers are refused
 	return c, nil
+}
+
+// save writes over the file in place, which works on a disk that has filled since.
+func (c *copiers) save() error {
+	const room = 64 << 10 // for about a thousand
+	text, err := json.Marshal(c.versions)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(c.file, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, bytes.Repeat([]byte{' '}, max(0, room-len(text)))...))
+	return errors.Join(err, file.Close())
 }
 
 // isCopier reports whether a program ends with the one walk that it was started for.
@@ -76,7 +97,11 @@ func (c *copiers) latest(pid uint32, newest func() (uint64, error)) (uint64, err
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.versions, func(other string, _ uint64) bool { return ended(other) })
 	c.versions[process] = version
-	return version, durable.WriteJSON(c.file, c.versions)
+	if err := c.save(); err != nil {
+		delete(c.versions, process)
+		return 0, err
+	}
+	return version, nil
 }
 
 // ended reports whether no process has this one's id. If a later one has, the record

@@ -103,7 +103,7 @@ A number with several causes has a page for each.
 | [85. Expiry stalls a leader with a slow disk](085-expiry-stalls-slow-leader.md) | fixed |
 | [86. Many long messages keep a new node from joining](086-long-messages-block-new-node.md) | fixed |
 | [87. The configs or credentials that an admin command leaves don't work](087-configs-after-admin-commands.md) | fixed |
-| [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | fixed |
+| [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | partly fixed |
 | [89. An excluded path stops a checkout or a sync](089-stuck-on-excluded-path.md) | fixed |
 | [90. Installs get 404 or 410 though live servers have the packages](090-installs-fail.md) | fixed |
 | [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed |
@@ -118,7 +118,7 @@ A number with several causes has a page for each.
 | [99. Three departures from HTTP](099-http-departures.md) | fixed |
 | [99. Opening a named pipe ignores a signal](099-named-pipe-ignores-signal.md) | fixed |
 | [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | partly fixed |
-| [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | fixed |
+| [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | partly fixed |
 | [101. `recover` on a member that was added seconds earlier strands every mirror](101-recover-on-new-member-strands-mirrors.md) | fixed |
 | [102. `status` shows a stuck origin node as sound](102-status-hides-stuck-node.md) | fixed |
 | [103. `--unpinned /debian=repo` also opens the rest of the tree](103-alias-opens-the-tree.md) | fixed |
@@ -153,7 +153,8 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
-| [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
+| [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | partly fixed |
+| [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
 | [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | partly fixed |
 | [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
@@ -190,7 +191,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
-| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | fixed |
+| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |

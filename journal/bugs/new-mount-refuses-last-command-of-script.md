@@ -13,6 +13,6 @@ keeps the shell's start time.
 
 **Test** `TestAShellThatIsOlderThanTheMountCanBecomeACopier`. Seen to fail without the fix.
 
-**Cost** One synced write for each copier process.
+**Cost** One small write for each copier process.
 
 **For the changelog** None: 0.4.0 didn't have it.

@@ -15,7 +15,7 @@ runs many commands, and a daemon that the mount can't see, still need `realpath`
 **Test** `TestACopyKeepsItsVersionThroughARestartOfTheMount`, `TestLatestStaysPutForOtherCopiers`. Seen to fail without the fix. The tester's script
 passes.
 
-**Cost** One synced write for each copier process.
+**Cost** One small write for each copier process.
 
 **What failed, and wrong guesses** The first fix refused every copier that was older than the mount, [which hit plain
 scripts](new-mount-refuses-last-command-of-script.md).
