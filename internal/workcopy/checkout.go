@@ -135,8 +135,12 @@ type planner struct {
 // plan returns the steps from what the disk holds, as Old, to what it should.
 func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	var rec record
+	later, err := p.laterRecords()
+	if err != nil {
+		return nil, err
+	}
 	scanned := p.discard
-	if p.partial || p.overtaken {
+	if p.partial || p.overtaken || len(later) > 0 {
 		scanned = []string{""}
 	}
 	if !p.wiped {
@@ -161,8 +165,10 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	if err := p.findIgnored(ctx, align(incoming, local)); err != nil {
 		return nil, err
 	}
+	kept := p.NewEdits()
+	defer kept.Close()
 	steps := p.NewEdits()
-	err = p.reconcile(align(incoming, local), func(step Edit, fromRecord bool) error {
+	err = p.reconcile(align(incoming, local), kept, func(step Edit, fromRecord bool) error {
 		if step.downloads() && fromRecord { // which has no stamp to go by
 			e, err := p.tree().Find(ctx, step.Path)
 			if err != nil {
@@ -172,6 +178,11 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		}
 		return steps.add(step)
 	})
+	for _, dir := range later {
+		if err == nil {
+			err = p.refuseCopied(ctx, dir, kept)
+		}
+	}
 	if err != nil {
 		steps.Close()
 		return nil, err

@@ -15,7 +15,8 @@ import (
 // reconcile decides a checkout. It takes the incoming changes paired with the
 // local edits, both from the record, and emits steps from the disk's entry to
 // the wanted one. A step whose two entries are the same is only to be recorded.
-func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit, fromRecord bool) error) error {
+// The steps that it leaves out so as to keep a local edit go into kept.
+func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit func(step Edit, fromRecord bool) error) error {
 	var (
 		blocked, ignoredInTheWay, strays conflicts
 
@@ -45,6 +46,8 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit
 				blocked.add(step.Path)
 			} else if p.overtaken || (p.partial && step.removes()) {
 				strays.addOutermost(step.Path)
+			} else if err := kept.add(step); err != nil {
+				return err
 			}
 			if isLeaf(step.Old) {
 				obstacle = step.Path
