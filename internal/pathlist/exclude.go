@@ -45,12 +45,19 @@ func NewRules(commandLine []string) (*Rules, error) {
 	return r, nil
 }
 
+// Lenient returns the same rules, but ones that take what they can of a malformed line.
+func (r *Rules) Lenient() *Rules {
+	if r == nil {
+		return nil
+	}
+	return &Rules{patterns: r.patterns, overrides: r.overrides, lenient: true}
+}
+
 // LenientRules returns the rules of an empty command line, which take what they can of a
 // malformed line. They are for a checkout, which may be what brings its correction.
 func LenientRules() *Rules {
 	rules, _ := NewRules(nil) // only the command line can be at fault
-	rules.lenient = true
-	return rules
+	return rules.Lenient()
 }
 
 // CommandLine returns just the rules that no ignore file can override.

@@ -30,9 +30,6 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	if err := s.readTree(ctx, s.tree, copies, in); err != nil {
 		return err
 	}
-	if err := s.refuseLosingIgnoreFiles(ctx, in); err != nil {
-		return err
-	}
 	if !s.Request.AllowMassDelete {
 		if err := wc.GuardMassDelete(in.edits); err != nil {
 			return err

@@ -3,8 +3,8 @@ package publish
 import (
 	"context"
 	"path"
-	"strings"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -15,18 +15,45 @@ import (
 // An ignore file leaves the disk with its folder, and its rules with it. The published one still
 // says which paths the repository may have the only copy of.
 
-const lostIgnoreFile = "nothing was published, because it would delete a published ignore file along with these paths, which that excludes; " +
-	"keep that file, or first remove them with --delete PATH --base N and no tree"
+// guard returns a source's filter, with a version's ignore files wherever the source has none.
+// The folder is the version's for the prefix.
+func (p *Publisher) guard(ctx context.Context, source *pathlist.Filter, version *session.Session, folder object.ID) *pathlist.Filter {
+	published := workcopy.VersionFilter(ctx, version, string(p.Request.Scope), folder)
+	return &pathlist.Filter{Rules: source.Rules.Lenient(), Enter: func(dir string, above *pathlist.Rules) (*pathlist.Rules, error) {
+		if inside, err := source.Enter(dir, above); err != nil || inside != above {
+			return inside, err
+		}
+		return published.Enter(dir, above)
+	}}
+}
 
-// refuseLosingIgnoreFiles is for a working copy's edits.
-func (p *Publisher) refuseLosingIgnoreFiles(ctx context.Context, in input) error {
+// refuseGuarded refuses to delete a published entry that a guard excludes.
+func refuseGuarded(guard *pathlist.Filter, name string, kind manifest.Kind) error {
+	if path.Base(name) == pathlist.IgnoreFile {
+		return nil
+	}
+	if excluded, err := guard.Excludes(name, kind == manifest.Dir); !excluded || err != nil {
+		return err
+	}
+	return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because it would delete %q, which a published ignore file excludes; "+
+		"put that file back in the tree, or first remove the path with --delete PATH --base N and no tree", name)
+}
+
+// refuseGuardedDeletions is for the edits that a scan of a tree has found.
+func (p *Publisher) refuseGuardedDeletions(ctx context.Context, in input, tree *pathlist.Filter) error {
 	deleted := workcopy.NewEdits(p.StateDir)
 	defer deleted.Close()
+	outer := ""
 	for c, err := range in.edits.Changes("") {
-		if err == nil && c.New.Kind == manifest.Absent && path.Base(c.Path) == pathlist.IgnoreFile {
-			err = deleted.Add(c)
-		}
 		if err != nil {
+			return err
+		}
+		removes := c.New.Kind == manifest.Absent || (c.Old.Kind == manifest.Dir && c.New.Kind != manifest.Dir)
+		if !removes || p.deletes(c.Path) || (outer != "" && manifest.Within(c.Path, outer)) {
+			continue
+		}
+		outer = c.Path
+		if err := deleted.Add(manifest.Change{Path: c.Path}); err != nil {
 			return err
 		}
 	}
@@ -34,50 +61,34 @@ func (p *Publisher) refuseLosingIgnoreFiles(ctx context.Context, in input) error
 		return nil
 	}
 	return p.withHead(ctx, in, func(head *session.Session) error {
-		guarded, err := p.guardedBy(ctx, head, deleted.Changes(""))
+		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
 		if err != nil {
 			return err
 		}
-		defer guarded.Close()
-		return workcopy.Refuse(in.edits.Shared(guarded), func(c manifest.Change) bool { return c.New.Kind == manifest.Absent }, lostIgnoreFile)
+		guard := p.guard(ctx, tree, head, top)
+		refuse := func(name string, kind manifest.Kind) error {
+			// What the tree itself excludes is there only if others have added it, which is a conflict of its own.
+			if own, err := tree.Excludes(name, kind == manifest.Dir); own || err != nil {
+				return err
+			}
+			return refuseGuarded(guard, name, kind)
+		}
+		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, deleted.Changes(""), func(c manifest.Change) error {
+			if c.Old.Kind == manifest.Absent {
+				return nil
+			}
+			if err := refuse(c.Path, c.Old.Kind); err != nil || c.Old.Kind != manifest.Dir {
+				return err
+			}
+			for inside, err := range head.DiffTrees(ctx, object.ID{}, c.Old.Tree) {
+				if err == nil {
+					err = refuse(manifest.Join(c.Path, inside.Path), inside.New.Kind)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	})
-}
-
-// guardedBy returns what a version has that some of its own ignore files exclude.
-func (p *Publisher) guardedBy(ctx context.Context, version *session.Session, ignoreFiles changes) (*workcopy.Edits, error) {
-	guarded := workcopy.NewEdits(p.StateDir)
-	for c, err := range ignoreFiles {
-		if err == nil {
-			dir, _ := path.Split(c.Path)
-			err = p.addGuarded(ctx, version, strings.TrimSuffix(dir, "/"), guarded)
-		}
-		if err != nil {
-			guarded.Close()
-			return nil, err
-		}
-	}
-	return guarded, nil
-}
-
-func (p *Publisher) addGuarded(ctx context.Context, version *session.Session, dir string, into *workcopy.Edits) error {
-	published := manifest.Join(string(p.Request.Scope), dir)
-	folder, err := version.Tree().Folder(ctx, published)
-	if err != nil {
-		return err
-	}
-	filter := workcopy.VersionFilter(ctx, version, published, folder)
-	for c, err := range version.DiffTrees(ctx, object.ID{}, folder) {
-		excluded := false
-		if err == nil && path.Base(c.Path) != pathlist.IgnoreFile {
-			excluded, err = filter.Excludes(c.Path, c.New.Kind == manifest.Dir)
-		}
-		if err == nil && excluded {
-			c.Path = manifest.Join(dir, c.Path)
-			err = into.Add(c)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -72,8 +73,9 @@ func (o *overlay) read(ctx context.Context, in input) error {
 	if err != nil {
 		return err
 	}
-	filter := workcopy.Filter(o.tree.dir, o.Exclude)
+	newFilter := func() *pathlist.Filter { return workcopy.Filter(o.tree.dir, o.Exclude) }
 	if o.copy != nil {
+		filter := newFilter()
 		if err := o.refuseRollback(ctx, in); err != nil {
 			return err
 		}
@@ -89,7 +91,7 @@ func (o *overlay) read(ctx context.Context, in input) error {
 			return err
 		}
 	}
-	return o.completeSync(ctx, in, filter)
+	return o.completeSync(ctx, in, newFilter)
 }
 
 // refuseRollback is for a working copy that is given a base so as to delete a

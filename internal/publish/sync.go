@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"path"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -26,7 +25,7 @@ func (p *Publisher) runSync(ctx context.Context, read source, box outbox) (err e
 
 // completeSync adds what a request with Sync must name besides its source: the
 // prefix itself, and the excluded paths that are published already, which stay.
-func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist.Filter) error {
+func (p *Publisher) completeSync(ctx context.Context, in input, newFilter func() *pathlist.Filter) error {
 	if !p.Request.Sync {
 		return nil
 	}
@@ -61,8 +60,10 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 	if err != nil {
 		return err
 	}
-	ignoreFiles := workcopy.NewEdits(p.StateDir)
-	defer ignoreFiles.Close()
+	filter := newFilter()
+	guard := p.guard(ctx, newFilter(), base, folder) // a tar's filter caches its rules, and a guard's differ
+	guarded := workcopy.NewEdits(p.StateDir)
+	defer guarded.Close()
 	for c, err := range base.DiffTrees(ctx, object.ID{}, folder) {
 		if err != nil {
 			return err
@@ -70,20 +71,22 @@ func (p *Publisher) completeSync(ctx context.Context, in input, filter *pathlist
 		excluded, err := filter.Excludes(c.Path, c.New.Kind == manifest.Dir)
 		if err == nil && excluded {
 			err = p.kept.Add(c)
-		} else if err == nil && path.Base(c.Path) == pathlist.IgnoreFile {
-			err = ignoreFiles.Add(c)
+		} else if err == nil {
+			if excluded, err = guard.Excludes(c.Path, c.New.Kind == manifest.Dir); excluded {
+				err = guarded.Add(c)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	guarded, err := p.guardedBy(ctx, base, ignoreFiles.Without(in.edits))
-	if err != nil {
-		return err
+	for c, err := range guarded.Without(in.edits) {
+		if err == nil {
+			err = refuseGuarded(guard, c.Path, c.New.Kind)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	defer guarded.Close()
-	return workcopy.Refuse(guarded.Without(in.edits), func(c manifest.Change) bool {
-		kept, _ := filter.Excludes(c.Path, c.New.Kind == manifest.Dir) // it has been asked about every path
-		return !kept
-	}, lostIgnoreFile)
+	return nil
 }

@@ -52,7 +52,7 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 		if err := p.check(ctx, "."); err != nil {
 			return err
 		}
-		return p.completeSync(ctx, in, a.filter())
+		return p.completeSync(ctx, in, a.filter)
 	})
 }
 

@@ -127,6 +127,9 @@ func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workc
 	if err := p.addUnknown(ctx, in, unknown, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
 		return err
 	}
+	if err := p.refuseGuardedDeletions(ctx, in, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
+		return err
+	}
 	if path := example.Load(); path != nil && tree.recorded {
 		p.Logger.Warn("listed paths are neither in the tree nor in its record", "example", *path)
 	}
