@@ -13,7 +13,7 @@ edit, and the next publish sent it again.
 Naming every edit would refuse plain work in two copies. Noting the directory's inode would miss a refill by rsync. Following the links' notes would miss slots that
 are only ever given by their own names.
 
-**Test** `refill.txt`. Seen to fail without the fix. The tester's script passes.
+**Test** `refill.txt`. Seen to fail without the fix. The tester's script passes. `TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert` shows what remains.
 
 **Cost** Such a checkout scans the whole tree, and with local edits it waits for the other copy's lock. It also refuses a true edit that happens to match, such as
 deleting a file that the other copy has not yet fetched.
