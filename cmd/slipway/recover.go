@@ -1,12 +1,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/session"
 )
 
@@ -35,7 +39,7 @@ origin for good, as soon as word of it gets there.`,
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
 			recovery.RepoFile, _ = repoPath() // both are optional
 			recovery.AdminKeyFile, _ = keyPath()
-			recovery.Acknowledged = savedRoot()
+			recovery.Acknowledged = savedRoot
 			recovery.Logger = newLogger()
 			done, err := recovery.Run(cmd.Context())
 			if err != nil {
@@ -56,14 +60,22 @@ origin for good, as soon as word of it gets there.`,
 	return cmd
 }
 
-// savedRoot returns the newest signed root in the state folder, or nil.
-func savedRoot() (note []byte) {
-	_ = new(readFlags).withReader(func(r *session.Reader) error { // a machine need have neither repo.toml nor that folder
-		root, err := r.Floor()
-		note = root.Note
-		return err
-	})
-	return note
+// savedRoot returns the newest signed root in the state folder, or nil if there is none.
+func savedRoot(repo config.Repo) ([]byte, error) {
+	dir, err := session.StateDir(stateDir())
+	if err != nil {
+		return nil, nil // a user with no home has no such folder
+	}
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	reader, err := session.Open(session.Options{Repo: repo, StateDir: dir})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	root, err := reader.Floor()
+	return root.Note, err
 }
 
 func recoveryReport(done admin.Recovered) string {
@@ -91,7 +103,11 @@ func recoveryReport(done admin.Recovered) string {
 		line("Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", done.Renumbered)
 	}
 	for _, order := range done.Takedowns {
-		line("Takedown %d, of SHA-256 %s, was not in the log, and stands: %q.", order.ID, order.File, order.Reason)
+		standing := "stands"
+		if order.Lifted {
+			standing = "was lifted"
+		}
+		line("Takedown %d, of SHA-256 %s, was not in the log, and %s: %q.", order.ID, order.File, standing, order.Reason)
 	}
 	if done.Forked > 0 {
 		line("Version %d was published twice, with different contents, and only one of the two histories is in the new head: "+

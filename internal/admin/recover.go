@@ -34,8 +34,8 @@ type Recovery struct {
 	AdminKeyFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
-	// Acknowledged, unless nil, is a signed root that a publisher or client has saved.
-	Acknowledged []byte
+	// Acknowledged, unless nil, returns any signed root of the repository that a publisher or client has saved.
+	Acknowledged func(config.Repo) ([]byte, error)
 	origin.Decisions
 	// AbandonList, unless 0, is the key list of an earlier recovery whose node was never started.
 	AbandonList uint64
@@ -79,7 +79,7 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
-	acknowledged uint64 // the version of Acknowledged, if that verifies
+	acknowledged uint64 // the version that Acknowledged gave, if that verifies
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -90,6 +90,9 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 		return Recovered{}, err
 	}
 	defer run.servers.close()
+	if err := errors.Join(checkWritable(run.root.listsFile), checkWritable(r.ConfigFile)); err != nil {
+		return Recovered{}, err
+	}
 	done, err := origin.Recovery{
 		Config: run.node, Dir: r.DataDir, Decisions: run.Decisions, DryRun: r.DryRun, Logger: r.Logger,
 		Meet:   func(disk origin.Disk) (consensus.Survivors, error) { return run.meet(ctx, disk) },
@@ -245,13 +248,20 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
 		return found, err
 	}
-	if root, err := r.chain.OpenRoot(r.Acknowledged); err == nil {
+	missing := s.unheard()
+	var saved []byte
+	if r.Acknowledged != nil {
+		if saved, err = r.Acknowledged(r.repo); err != nil {
+			why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", err)
+			missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
+		}
+	}
+	if root, err := r.chain.OpenRoot(saved); err == nil {
 		r.acknowledged = root.Version
 		if root.Version <= log.Head { // it may show that the log's last entries were committed
 			found.Roots = append(found.Roots, root)
 		}
 	}
-	missing := s.unheard()
 	// With every known server heard, only one that nobody has named can have a later version.
 	newest := max(s.newest(), log.Head)
 	if len(missing) == 0 && min(r.acknowledged, cmp.Or(r.UpTo, r.acknowledged)) > newest {
@@ -286,9 +296,6 @@ func (r *recoveryRun) refuseIfCutOff(announced *trust.Chain, log origin.Survivor
 func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, secret string, err error) {
 	// Fetching may have taken long enough for a lost node to come back.
 	if err := refuseIfWorking(ctx, r.servers.originNodes(), r.Decisions); err != nil {
-		return nil, "", err
-	}
-	if err := errors.Join(checkWritable(r.root.listsFile), checkWritable(r.ConfigFile)); err != nil {
 		return nil, "", err
 	}
 	current := r.chain.Latest()

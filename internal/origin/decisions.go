@@ -75,6 +75,8 @@ func (d Decisions) chooseOrders(found []state.FoundOrder) (orders []trust.Order,
 		keep := slices.Contains(d.KeepOrders, name)
 		drop := slices.Contains(d.DropOrders, name)
 		switch {
+		case order.Doubtful && order.MaybeLifted && keep == drop:
+			fmt.Fprintf(&undecided, "\n  %s  %q was given and then lifted; to keep it undoes the lift", order.File, order.Reason)
 		case order.Doubtful && keep == drop:
 			fmt.Fprintf(&undecided, "\n  %s  %q", order.File, order.Reason)
 		// Whoever drops all of a thief's orders doesn't mean to lift the true ones.

@@ -1,7 +1,10 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"strconv"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -41,9 +44,18 @@ func (s *salvage) adoptedChanges(ctx context.Context, from object.ID, adopted []
 
 // refuseRedo refuses a change of a named publish that may have landed before a recovery.
 func (p *publication) refuseRedo(c manifest.Change) error {
-	if p.Name == "" || !view(p.replica, func(s *state.State) bool { return s.WasUndone(c) }) {
+	if p.Name == "" || !view(p.replica, func(s *state.State) bool { return s.WasUndone(c) }) || p.revertsSinceRecovery() {
 		return nil
 	}
 	return fail.As(fail.ErrConflict, "nothing was published: this change to %q was made by a version whose id a recovery lost, and has been undone, "+
 		"so the id %q may have been used; to make it again, leave out --id", c.Path, p.Name)
+}
+
+// revertsSinceRecovery reports whether the request is a revert that names a version
+// from after the last recovery, and so can't have been made before it.
+func (p *publication) revertsSinceRecovery() bool {
+	_, number, _ := strings.Cut(p.Undoes, " ")
+	named, _ := strconv.ParseUint(number, 10, 64) // 0 if there is none
+	named = cmp.Or(p.Revert, named)
+	return named != 0 && trust.Epoch(named) == trust.Epoch(p.replica.head().Version)
 }

@@ -13,7 +13,7 @@ type FoundOrder struct {
 	trust.Order
 	// Doubtful says that only a key which may have been stolen stands for it.
 	Doubtful bool
-	// MaybeLifted says that only such a key stands for the lifting of an order in force.
+	// MaybeLifted says that only such a key stands for the lifting of the order.
 	MaybeLifted bool
 }
 
@@ -28,11 +28,16 @@ func (s *State) MergeOrders(trusted, doubtful []trust.Takedowns) (merged []Found
 	places := map[identity][]int{}
 	merge := func(orders []trust.Order, trusted bool) {
 		met := map[identity]int{}
-		for _, order := range orders {
+		for i, order := range orders {
 			id := identity{order.File, order.Stamp}
 			if met[id] == len(places[id]) {
 				places[id] = append(places[id], len(merged))
-				merged = append(merged, FoundOrder{Order: order, Doubtful: !trusted})
+				found := FoundOrder{Order: order, Doubtful: !trusted}
+				// The last order against a file decides, so its lift is weighed below like any other.
+				if !slices.ContainsFunc(orders[i+1:], func(later trust.Order) bool { return later.File == order.File }) {
+					found.Lifted = false
+				}
+				merged = append(merged, found)
 			}
 			if known := &merged[places[id][met[id]]]; order.Lifted && !known.Lifted {
 				known.Lifted = trusted
