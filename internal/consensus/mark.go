@@ -86,7 +86,9 @@ func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
 		return replica.Evidence{}, m.erase()
 	}
 	if mark.Lineage.ID == 0 {
-		mark.Lineage = disk.LastLineage(m.node)
+		lineage, settled := disk.LastLineage(m.node)
+		mark.Lineage = lineage
+		mark.Void = mark.Void || !settled
 	}
 	mark.Void = mark.Void || disk.Outgrown(m.listed)
 	evidence, keep := mark.Check(disk)

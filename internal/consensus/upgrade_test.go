@@ -94,3 +94,27 @@ func TestANodeThatStopsTellsAPeerOnTheEarlierRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEarlierReleasesMarkWithAnUncommittedNameTakesAVouch(t *testing.T) {
+	onCluster(t, 3, func(_ *testing.T, c *cluster) {
+		leader, others := c.commit("a")
+		c.expect("a")
+		follower, dead := others[0], others[1]
+		c.stop(dead)
+		c.reboot(follower)
+		c.start(follower)
+		c.expectNoQuorum() // meanwhile it stores the entry that names it
+		c.reboot(leader)
+		c.must(follower.node.Load().Vouch())
+		c.awaitProven(follower)
+		c.stop(follower)
+		c.downgradeMark(follower)
+
+		c.start(leader, follower)
+		c.must(leader.node.Load().Vouch())
+		c.expectNoQuorum()
+		c.must(follower.node.Load().Vouch())
+		c.commit("b")
+		c.expect("a", "b")
+	})
+}

@@ -119,7 +119,9 @@ func (r *Replica) listening() bool {
 }
 
 // awaitsChoice reports whether this node has two histories, and no peer to tell it which is the cluster's.
-func (r *Replica) awaitsChoice() bool { return r.proof.rival && len(r.otherVoters()) == 0 }
+func (r *Replica) awaitsChoice() bool {
+	return (r.proof.rival || r.proof.doubt.Branched) && len(r.otherVoters()) == 0
+}
 
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {

@@ -81,6 +81,12 @@ func (im *Image) Add(part Image) error {
 	return nil
 }
 
+// The values of an encoded image's RejectHint.
+const (
+	hintForked   = 1
+	hintBranched = 2
+)
+
 // Append appends the image's encoding to dst.
 func (im Image) Append(dst []byte) []byte {
 	m := &pb.Message{Term: &im.Term, Vote: &im.Vote, Commit: &im.Commit, Snapshot: im.Snapshot, Entries: im.Entries}
@@ -90,7 +96,9 @@ func (im Image) Append(dst []byte) []byte {
 		m.Index = &im.Doubt.Former.Index
 	}
 	if im.Doubt.Forked {
-		m.RejectHint = new(uint64(1))
+		m.RejectHint = new(uint64(hintForked))
+	} else if im.Doubt.Branched {
+		m.RejectHint = new(uint64(hintBranched))
 	}
 	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
 }
@@ -103,7 +111,12 @@ func ParseImage(b []byte) (Image, error) {
 		HardState: HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()},
 		Snapshot:  m.Snapshot,
 		Entries:   m.Entries,
-		Doubt:     Doubt{Altered: m.GetReject(), Former: LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()}, Forked: m.GetRejectHint() != 0},
+		Doubt: Doubt{
+			Altered:  m.GetReject(),
+			Former:   LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()},
+			Forked:   m.GetRejectHint() == hintForked,
+			Branched: m.GetRejectHint() == hintBranched,
+		},
 	}, err
 }
 

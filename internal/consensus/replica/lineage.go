@@ -35,11 +35,13 @@ func (l Lineage) nextBoot(random uint64) uint64 {
 func lineageOf(boot uint64) Lineage { return Lineage{ID: uint32(boot >> 32), Named: boot%2 == 0} }
 
 // LastLineage returns that of the last boot of a node that the image names, if it names any.
-// A mark from a release that kept no lineages continues it.
-func (im Image) LastLineage(node uint64) Lineage {
+// A mark from a release that kept no lineages continues it, but only if that name is
+// settled, which means committed: until then the log may yet name a boot on another machine instead.
+func (im Image) LastLineage(node uint64) (l Lineage, settled bool) {
 	ms, _ := im.membershipAt(im.Position().LastIndex) // New refuses a bad snapshot
 	boot, named := ms.Boots[node]
-	return Lineage{ID: lineageOf(boot).ID, Named: named}
+	committed, _ := im.membershipAt(im.Commit)
+	return Lineage{ID: lineageOf(boot).ID, Named: named}, committed.Boots[node] == boot
 }
 
 // Outgrown reports whether the image has one voter, and lacks a node that the operator lists.

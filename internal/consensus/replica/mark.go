@@ -16,6 +16,7 @@ type Mark struct {
 	Lineage Lineage `json:"lineage"`
 	// History is the oldest boot that the log remembers naming, if the node has never had a peer.
 	History bootName `json:"history,omitzero"`
+	Trail   trail    `json:"trail,omitzero"`
 	// Void is set when a start finds that the log doesn't match, or that the mark is a
 	// copy. From then on it proves nothing. It only records where the log used to be.
 	Void bool `json:"void,omitempty"`
@@ -42,11 +43,15 @@ type Doubt struct {
 	Former LogEnd
 	// Forked says that the log has another history than the cluster's. Nothing ends that.
 	Forked bool
+	// Branched says that a sole voter has run on a copy of this log, or this is the copy, and
+	// both have gone on since. Either may be an old backup, so only a vouch ends that.
+	Branched bool
 }
 
 func (d Doubt) and(other Doubt) Doubt {
 	d.Altered = d.Altered || other.Altered
 	d.Forked = d.Forked || other.Forked
+	d.Branched = d.Branched || other.Branched
 	if d.Former.before(other.Former) {
 		d.Former = other.Former
 	}
@@ -70,16 +75,19 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 		former = m.To.end()
 	}
 	behind := at.end().before(former)
+	outdone := behind || at.LastIndex < former.Index
 	switch {
-	case (behind || at.LastIndex < former.Index) && disk.departsFrom(m.History):
+	case outdone && disk.departsFrom(m.History):
 		evidence.Rival = true
+	case outdone && disk.branchesFrom(m.Trail):
+		evidence.Branched = true
 	case behind:
 		evidence.Doubt = Doubt{Altered: true, Former: former}
 	default:
 		// A disk is ahead of its mark if the node has run elsewhere, or on an earlier release.
 		evidence.Altered = !at.follows(m.From) && !at.follows(m.To)
 	}
-	return evidence, &Mark{From: m.From, To: m.To, History: m.History, Void: true}
+	return evidence, &Mark{From: m.From, To: m.To, History: m.History, Trail: m.Trail, Void: true}
 }
 
 // follows reports whether a disk could have got to p from earlier, with nothing forgotten.
@@ -91,7 +99,7 @@ func (p Position) follows(earlier Position) bool {
 // history returns a [Mark.History]. Such a log has taken no snapshot from a peer, so
 // each of its earlier states that has committed that far has the name in its record too.
 func (ms membership) history() bootName {
-	if len(ms.Members) != 1 || len(ms.Removed) > 0 || len(ms.Record.Names) == 0 {
+	if !ms.alwaysAlone() || len(ms.Record.Names) == 0 {
 		return bootName{}
 	}
 	return ms.Record.Names[0]

@@ -17,11 +17,12 @@ type Write struct {
 	From, To Position // the disk's, before and after
 	lineage  Lineage
 	history  bootName
+	trail    trail
 }
 
 // Mark returns the mark of a disk that is at from, or else at w.To.
 func (w Write) Mark(from Position) Mark {
-	return Mark{From: from, To: w.To, Lineage: w.lineage, History: w.history}
+	return Mark{From: from, To: w.To, Lineage: w.lineage, History: w.history, Trail: w.trail}
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -144,6 +145,7 @@ func (r *Replica) nextWrite() Write {
 		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt.and(Doubt{Altered: r.proof.superseded})},
 		lineage: r.proof.lineage,
 		history: r.membership.history(),
+		trail:   r.trail(),
 		Whole:   r.disk.rewrite,
 		Marked:  r.proof.marked || r.proof.logCurrent,
 		From:    r.disk.saved,

@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+)
+
+// copyFolder returns a copy of what a node's folder holds now.
+func (c *cluster) copyFolder(m *machine) string {
+	dir := c.TempDir()
+	c.must(os.CopyFS(dir, os.DirFS(m.dir)))
+	return dir
+}
+
+func TestAStartOnACopyDoesNotLockASoleVoterOutOfItsFolder(t *testing.T) {
+	for _, since := range []int{1, 10} {
+		for _, restartedSince := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d entries since, restarted %v", since, restartedSince), func(t *testing.T) {
+				onCluster(t, 1, func(t *testing.T, c *cluster) {
+					m, _ := c.commit("a")
+					own, copied := m.dir, c.copyFolder(m)
+					if restartedSince {
+						c.stop(m)
+						c.start(m)
+					}
+					later := slices.Repeat([]string{"b"}, since)
+					c.commit(later...)
+					m.dir = copied
+					for range 3 {
+						c.reboot(m)
+						c.start(m)
+						c.awaitProven(m)
+					}
+
+					c.stop(m)
+					m.dir = own
+					c.start(m)
+					c.expectNoQuorum()
+					if offered := m.status().Vouchable; len(offered) != 1 {
+						t.Errorf("the status offers a vouch for %v", offered)
+					}
+					c.must(m.node.Load().Vouch())
+					c.commit("c")
+					c.stop(m)
+					c.start(m)
+					c.expect(slices.Concat([]string{"a"}, later, []string{"c"})...)
+				})
+			})
+		}
+	}
+}
+
+// To the node this looks the same as a return to the right folder.
+func TestABackupThatWasOnceStartedDoesNotLeadEvenAfterAReboot(t *testing.T) {
+	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+		m, _ := c.commit("a")
+		own, backup := m.dir, c.copyFolder(m)
+		for _, dir := range []string{backup, own} {
+			c.reboot(m)
+			m.dir = dir
+			c.start(m)
+			c.awaitProven(m)
+		}
+		c.commit("b")
+		c.stop(m)
+		m.dir = backup
+		for range 2 {
+			c.start(m)
+			c.expectNoQuorum()
+			c.reboot(m)
+		}
+	})
+}
+
+func TestAPlainBackupIsNoBranchAndTakesNoVouch(t *testing.T) {
+	onCluster(t, 1, func(t *testing.T, c *cluster) {
+		var backups []string
+		m := c.machines[0]
+		for _, end := range []func(...*machine){c.stop, c.reboot, c.stop, c.reboot} {
+			backups = append(backups, c.copyFolder(m))
+			c.commit("a")
+			backups = append(backups, c.copyFolder(m))
+			end(m)
+			c.start(m)
+			c.awaitProven(m)
+		}
+		c.commit("b")
+		for i, backup := range backups {
+			c.stop(m)
+			m.dir = backup
+			c.start(m)
+			c.expectNoQuorum()
+			if m.node.Load().Vouch() == nil {
+				t.Fatalf("vouched for backup %d", i)
+			}
+		}
+	})
+}

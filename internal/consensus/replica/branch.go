@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+)
+
+// A sole voter that is started on a copy of its folder after a reboot goes on from
+// there, and its mark follows. The folder that it left is then no earlier state of
+// the marked log, though it may have a lower term: the two are branches of one history.
+
+// maxTrail bounds each list of a trail, which is written with every mark.
+const maxTrail = 16
+
+// A trail holds the latest points at which a log can have branched from another.
+// It is empty if the node has ever had a peer.
+type trail struct {
+	Names []bootName `json:"names,omitempty"`
+	// Terms holds the first entry of each term.
+	Terms []LogEnd `json:"terms,omitempty"`
+}
+
+func (r *Replica) trail() (t trail) {
+	if !r.membership.alwaysAlone() {
+		return t
+	}
+	names := r.membership.Record.Names
+	t.Names = names[max(0, len(names)-maxTrail):]
+
+	base := r.firstIndex() - 1 // the earliest entry whose term is known
+	for end := r.endAt(r.lastIndex()); len(t.Terms) < maxTrail && end.Term > r.endAt(base).Term; {
+		first := base + uint64(sort.Search(int(end.Index-base), func(i int) bool { return r.endAt(base+uint64(i)).Term == end.Term }))
+		t.Terms = append(t.Terms, r.endAt(first))
+		end = r.endAt(first - 1)
+	}
+	return t
+}
+
+// branchesFrom reports whether the image is a sole voter's, with entries that a log with that trail never had.
+func (im Image) branchesFrom(t trail) bool {
+	end := im.Position().end()
+	if ms, err := im.membershipAt(end.Index); err != nil || !ms.alwaysAlone() {
+		return false
+	}
+	return slices.ContainsFunc(t.Names, im.departsFrom) || slices.ContainsFunc(t.Terms, func(first LogEnd) bool {
+		return (end.Index >= first.Index) != (end.Term >= first.Term)
+	})
+}
+
+func (ms membership) alwaysAlone() bool { return len(ms.Members) == 1 && len(ms.Removed) == 0 }
