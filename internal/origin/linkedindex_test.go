@@ -1,35 +1,83 @@
 package origin_test
 
 import (
+	"errors"
+	"path"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
+const (
+	datedMonday  = "Date: Mon, 01 Jan 2024 10:00:00 UTC\n"
+	datedTuesday = "Date: Tue, 02 Jan 2024 10:00:00 UTC\n"
+	indexSums    = "SHA256:\n e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855 0 Packages\n"
+)
+
+func publishSymlink(t *testing.T, c *cluster, path, target string) error {
+	client := c.Client(c.AdminKey)
+	request := control.Request{ID: begin(t, client), Overwrite: true}
+	_, err := client.Publish(t.Context(), request, testcluster.Sequence([]manifest.Change{{Path: path, New: manifest.Entry{Kind: manifest.Symlink, Target: target}}}))
+	return err
+}
+
 func TestAnIndexBehindAnUnchangedSymlinkKeepsItsDate(t *testing.T) {
-	const monday, tuesday = "Date: Mon, 01 Jan 2024 10:00:00 UTC\n", "Date: Tue, 02 Jan 2024 10:00:00 UTC\n"
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		client, force := c.Client(c.AdminKey), control.Request{Overwrite: true}
-		link := func(path, target string) error {
-			request := force
-			request.ID = begin(t, client)
-			_, err := client.Publish(t.Context(), request, testcluster.Sequence([]manifest.Change{{Path: path, New: manifest.Entry{Kind: manifest.Symlink, Target: target}}}))
-			return err
-		}
-		c.Publish(files{"signed/new": tuesday, "signed/old": monday, "letter": tuesday})
-		check(t, link("current", "signed/new"))
-		check(t, link("dists/stable/InRelease", "../../current"))
+		client := c.Client(c.AdminKey)
+		const changesFile = "Distribution: stable\nChecksums-Sha256:\n"
+		c.Publish(files{"signed/new": datedTuesday + indexSums, "signed/old": datedMonday + indexSums, "letter": datedTuesday, "a.changes": datedTuesday + changesFile})
+		check(t, publishSymlink(t, c, "current", "signed/new"))
+		check(t, publishSymlink(t, c, "dists/stable/InRelease", "../../current"))
 
-		edit := change{Request: force, Files: files{"signed/new": monday}}
+		edit := change{Request: control.Request{Overwrite: true}, Files: files{"signed/new": datedMonday + indexSums}}
 		_, err := edit.Send(t.Context(), client)
-		wantRefusal(t, err, "dists/stable/InRelease")
-		wantRefusal(t, link("current", "signed/old"), "dists/stable/InRelease")
+		wantRefusal(t, err, `"signed/new" would go back`)
+		wantRefusal(t, publishSymlink(t, c, "current", "signed/old"), `"current" would go back`)
 
-		c.Publish(files{"letter": monday}) // which no index leads to
+		c.Publish(files{"letter": datedMonday, "a.changes": datedMonday + changesFile}) // which are no indexes
 		edit.AllowOlderIndex = true
 		_, err = edit.Send(t.Context(), client)
 		check(t, err)
 	})
+}
+
+// relinkToOlder makes two snapshots, each with an index and a symlink to it, and moves
+// "stable" from a folder of the newer one to that of the older.
+func relinkToOlder(t *testing.T, c *cluster, index, link, target, folder string) error {
+	for snapshot, text := range map[string]string{"1": datedMonday, "2": datedTuesday} {
+		c.Publish(files{path.Join(snapshot, index): text})
+		check(t, publishSymlink(t, c, path.Join(snapshot, link), target))
+	}
+	check(t, publishSymlink(t, c, "stable", path.Join("1", folder)))
+	check(t, publishSymlink(t, c, "stable", path.Join("2", folder)))
+	return publishSymlink(t, c, "stable", path.Join("1", folder))
+}
+
+func TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed(t *testing.T) {
+	for name, test := range map[string]struct{ index, link, target, folder, want string }{
+		"beside it":          {"idx", "Release", "idx", "", "stable/Release"},
+		"further down":       {"d/idx", "d/InRelease", "idx", "", "stable/d/InRelease"},
+		"outside the folder": {"idx", "pub/Release", "../idx", "pub", "stable/Release"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				wantRefusal(t, relinkToOlder(t, c, test.index, test.link, test.target, test.folder), test.want)
+			})
+		})
+	}
+}
+
+func TestKnownASymlinkThatLeadsOutFromDeepInARelinkedFolderIsFollowed(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		if err := relinkToOlder(t, c, "idx", "pub/d/Release", "../../idx", "pub"); err != nil {
+			wantRefusal(t, err, "stable/d/Release")
+		} else {
+			fault = errors.New("the date of stable/d/Release went back")
+		}
+	})
+	testbug.Known(t, "new-relinked-folder-hides-older-release", fault)
 }

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"path"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -19,25 +20,10 @@ func relinks(c manifest.Change) bool {
 }
 
 // checkRelinkedDates is [publication.checkIndexDate] for the files that readers reach
-// through a symlink, if the publish changes that or what it leads to.
+// through a symlink which the publish changes.
 func (p *publication) checkRelinkedDates(ctx context.Context, before manifest.Tree, after object.ID) error {
 	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}, compared: map[[2]object.ID]bool{}}
-	if err := r.compare(ctx, "", before.Root, after); err != nil || !p.otherDateFell {
-		return err
-	}
-	// Nothing lists the symlinks that lead to a file, so only this rare case pays for a search.
-	for item, err := range r.after.Walk(ctx, "") {
-		if err == nil {
-			err = r.count()
-		}
-		if err == nil && item.Kind == manifest.Symlink && isRelease(item.Path) {
-			err = r.follow(ctx, item.Path)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.compare(ctx, "", before.Root, after)
 }
 
 type relinked struct {
@@ -60,6 +46,7 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 		return nil
 	}
 	r.compared[[2]object.ID{from, to}] = true
+	checked := dir
 	for c, err := range manifest.Diff(ctx, r.before.Nodes, from, to) {
 		if err != nil {
 			return err
@@ -68,6 +55,12 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 			return err
 		}
 		c.Path = manifest.Join(dir, c.Path)
+		if folder := path.Dir(c.Path); dir != "" && folder != checked && c.Old.Kind != manifest.Absent && c.New.Kind != manifest.Absent {
+			checked = folder
+			if err := r.checkReleasesIn(ctx, folder); err != nil {
+				return err
+			}
+		}
 		if relinks(c) {
 			err = r.follow(ctx, c.Path)
 		} else if dir != "" {
@@ -81,15 +74,39 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 }
 
 func (r *relinked) follow(ctx context.Context, link string) error {
-	before, oldErr := resolveOwn(ctx, r.before, link)
-	after, newErr := resolveOwn(ctx, r.after, link)
-	if err := errors.Join(oldErr, newErr); err != nil {
+	c, err := r.resolve(ctx, link)
+	if err != nil {
 		return err
 	}
-	if before.Kind == manifest.Dir && after.Kind == manifest.Dir {
-		return r.compare(ctx, link, before.Tree, after.Tree)
+	if c.Old.Kind != manifest.Dir || c.New.Kind != manifest.Dir {
+		return r.checkIndexDate(ctx, c)
 	}
-	return r.checkIndexDate(ctx, manifest.Change{Path: link, Old: before, New: after})
+	if err := r.checkReleasesIn(ctx, link); err != nil {
+		return err
+	}
+	return r.compare(ctx, link, c.Old.Tree, c.New.Tree)
+}
+
+// checkReleasesIn checks a folder's indexes as a reader finds them. Two symlinks that are
+// spelled alike are no difference between two folders, and yet may lead to different files.
+func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
+	for _, name := range releaseNames {
+		c, err := r.resolve(ctx, manifest.Join(folder, name))
+		if err == nil {
+			err = r.checkIndexDate(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resolve returns what a path leads to before and after.
+func (r *relinked) resolve(ctx context.Context, path string) (manifest.Change, error) {
+	before, oldErr := resolveOwn(ctx, r.before, path)
+	after, newErr := resolveOwn(ctx, r.after, path)
+	return manifest.Change{Path: path, Old: before, New: after}, errors.Join(oldErr, newErr)
 }
 
 // resolveOwn returns what a path leads to, with its own stamp, or else an absent entry.

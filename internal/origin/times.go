@@ -8,6 +8,7 @@ import (
 	"net/mail"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,10 +63,7 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 	if p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
 		return nil
 	}
-	if !isRelease(c.Path) {
-		if unread := p.datesReadAt == 0 || c.Old.Stamp > p.datesReadAt; unread && !p.DryRun && !p.otherDateFell {
-			p.otherDateFell = p.dateMayFall(ctx, c)
-		}
+	if !isRelease(c.Path) && !p.readsAsRelease(ctx, c.New) {
 		return nil
 	}
 	if old, _ := c.Old.Ref(); p.replica.store.Withdrawn(old) {
@@ -91,35 +89,37 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 		c.Path, current.UTC().Format(time.RFC3339), next.UTC().Format(time.RFC3339))
 }
 
-func isRelease(file string) bool {
-	name := path.Base(file)
-	return name == "Release" || name == "InRelease"
-}
+var releaseNames = []string{"InRelease", "Release"}
 
-// dateMayFall reports whether a change takes a file's Date back, or that can't be told. A new
-// file that can't be read fails the publish later.
-func (p *publication) dateMayFall(ctx context.Context, c manifest.Change) bool {
-	next, _ := p.releaseDate(ctx, c.New)
-	if next.IsZero() {
-		return false
-	}
-	current, err := p.releaseDate(ctx, c.Old)
-	return err != nil || next.Before(current)
+func isRelease(file string) bool { return slices.Contains(releaseNames, path.Base(file)) }
+
+// releaseField matches the fields that tell a Release file from mail, a patch or a .changes file.
+var releaseField = regexp.MustCompile(`(?m)^(Suite:|Codename:|(MD5Sum|SHA1|SHA256|SHA512):[ \t]*\r?$)`)
+
+// readsAsRelease reports whether a file's content is that of a Release file. A symlink anywhere
+// may give it that name, and only a search of the whole tree could rule that out.
+func (p *publication) readsAsRelease(ctx context.Context, file manifest.Entry) bool {
+	text, _ := p.firstChunk(ctx, file) // one that can't be read fails the publish later
+	return !parseReleaseDate(text).IsZero() && releaseField.Match(text)
 }
 
 var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
 
 // releaseDate returns the Date in a file's first chunk, or the zero time.
 func (p *publication) releaseDate(ctx context.Context, file manifest.Entry) (time.Time, error) {
+	text, err := p.firstChunk(ctx, file)
+	return parseReleaseDate(text), err
+}
+
+func (p *publication) firstChunk(ctx context.Context, file manifest.Entry) ([]byte, error) {
 	objects := filecheck.Uploaded{Store: p.replica.store}
 	for chunk, err := range manifest.Chunks(ctx, objects, file, 0) {
 		if err != nil {
-			return time.Time{}, err
+			return nil, err
 		}
-		text, err := manifest.ReadChunk(ctx, objects, chunk)
-		return parseReleaseDate(text), err
+		return manifest.ReadChunk(ctx, objects, chunk)
 	}
-	return time.Time{}, nil
+	return nil, nil
 }
 
 func parseReleaseDate(text []byte) time.Time {
