@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delta"
@@ -128,6 +129,8 @@ func makePatch(ctx context.Context, older, newer io.Reader) (records []object.Re
 		records = append(records, compressor.Compress(o).Clone().Record)
 		return nil
 	})
+	// Each node goes before what it lists, so that a takedown can find a patch whose upload broke off.
+	slices.Reverse(records)
 	return records, tree, err
 }
 

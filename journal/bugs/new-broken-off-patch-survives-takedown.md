@@ -1,0 +1,26 @@
+# A patch whose upload broke off outlasted a takedown
+
+State: partly fixed (a 0.4.0 publisher's patch, and an unpublished edition of the file, stay until their upload's lease ends)
+
+**Found by** a model's independent test of the fix for [bug 100](100-complied-with-bytes-in-a-pack.md). 0.4.0 has it too.
+
+**How it showed** A publisher on a slow link was killed while it sent a patch. The file was then published and taken down. The origin reported that it had
+complied, and had pieces of the file in a pack 100 s later.
+
+**Cause** An order finds a loose patch by its folder node, which was sent last.
+
+**Fix** The publisher sends each node before what it lists, and the origin stores them in that order. So the folder leads to whatever has arrived.
+
+A 0.4.0 publisher's chunks can't be told from those of any other upload, and are erased when their lease ends. Erasing all that no version holds would make each
+order restart every upload and every mirror's first copy. Holding the report back would make it wait for them all.
+
+**Test** `TestAPatchIsSentFromTheTopDown`, seen to fail without the fix, and `TestAPatchThatBrokeOffIsErased`. On the real programs, a killed run's patch was left before the
+fix and not after it. The tester's own script still fails, for the reason below.
+`TestKnownAPatchThatBrokeOffBeforeItsFolderIsErased` shows what remains, and is expected to fail.
+
+**Cost** None.
+
+**What failed, and wrong guesses** The killed run in that script has no earlier copy to make a patch from, so it sends plain chunks. What stays is the one chunk
+in which that edition differs from the file that was taken down. Like a 0.4.0 publisher's patch, nothing ties it to the order.
+
+**For the changelog** A takedown erases a patch whose upload broke off. Upgrade the publishers too: what one that runs 0.4.0 left stays until its lease ends.
