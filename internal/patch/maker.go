@@ -141,18 +141,26 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 
 // work does a job, and shields its patch until the job is cancelled.
 func (m *Maker) work(ctx context.Context, j *job) {
+	erased := m.board.State().Erased
+	var written []object.ID
 	var err error
 	j.plan, err = planPatch(ctx, m.store, j.from, j.to)
 	close(j.planned)
 	if len(j.plan.pairs) > 0 {
 		defer m.lease()()
-		j.result, err = m.make(ctx, j.plan.pairs)
+		j.result, err = m.make(ctx, j.plan.pairs, func(id object.ID) { written = append(written, id) })
 	}
 	close(j.made)
 	if err != nil && ctx.Err() == nil {
 		m.log.Warn("making a patch failed", "error", err)
 	}
 	<-ctx.Done()
+	// An order can't find what is written after it, nor a patch that it broke off.
+	if len(written) > 0 && m.board.State().Takedowns.Serial > erased {
+		if err := m.store.ShredLoose(written); err != nil {
+			m.log.Warn("an unused patch can't be erased", "error", err)
+		}
+	}
 }
 
 // announce posts a job's notes as it gets on.
@@ -186,8 +194,8 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 	return m.keep(outcome)
 }
 
-// make puts a patch's tree in the store. The result is zero if the patch is empty.
-func (m *Maker) make(ctx context.Context, pairs []delta.Pair) (trust.Patch, error) {
+// make puts a patch's tree in the store, and calls note for each object. The result is zero if the patch is empty.
+func (m *Maker) make(ctx context.Context, pairs []delta.Pair, note func(object.ID)) (trust.Patch, error) {
 	if err := m.turn.Acquire(ctx, 1); err != nil {
 		return trust.Patch{}, err
 	}
@@ -196,6 +204,7 @@ func (m *Maker) make(ctx context.Context, pairs []delta.Pair) (trust.Patch, erro
 	var p trust.Patch
 	var compressor object.Compressor
 	put := func(o object.Object) error {
+		note(o.ID)
 		o = compressor.Compress(o)
 		p.Size += uint64(object.MaxHeaderSize + len(o.Data))
 		return m.store.Put(o)

@@ -150,6 +150,18 @@ func (s *Store) Shred(pin string) error { return s.unpinAndFree(pin, (*packFile)
 // used is freed at once, and leaves the packs when any file is next taken down, if not before.
 func (s *Store) Scrap(pin string) error { return s.unpinAndFree(pin, (*packFile).markScrap) }
 
+// ShredLoose is [Store.Shred] for objects that were put and may be in no tree. It spares those that a held tree needs.
+func (s *Store) ShredLoose(ids []object.ID) error {
+	refs := make([]manifest.Ref, len(ids))
+	for i, id := range ids {
+		refs[i].ID = id
+	}
+	if err := s.recount(context.Background()); err != nil {
+		return err
+	}
+	return s.asCollector(func() error { return s.shred(context.Background(), refs, (*packFile).markToErase) })
+}
+
 // shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
 // publisher uploaded, or that was made for a tree which never became a version, may have any file's
 // bytes, and a lease may keep it for an hour. Whoever still needs one does without it.
