@@ -10,7 +10,7 @@ import (
 
 // ChangeDigest stands for a path and what a change leaves there.
 func ChangeDigest(c manifest.Change) string {
-	return digest("", "change", fmt.Sprintf("%q %v %v %q", c.Path, c.New.Kind, c.New.Sum, c.New.Target))
+	return digest("", "change", fmt.Sprintf("%q %v %v %v %q", c.Path, c.New.Kind, c.New.Exec, c.New.Sum, c.New.Target))
 }
 
 // NewestDigests returns, in sorted order, as many of the last distinct digests as the state remembers requests.
