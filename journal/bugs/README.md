@@ -141,12 +141,15 @@ Some were in 0.4.0, and some came from a fix.
 
 | Bug | State |
 |---|---|
+| [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
+| [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
 | [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | partly fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
+| [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
@@ -161,6 +164,8 @@ Some were in 0.4.0, and some came from a fix.
 | [An ignored folder hides the deletion of what it replaced](new-ignored-folder-hides-deletion.md) | fixed |
 | [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
 | [An interrupted `up` leaves a mirror that is never granted](new-interrupted-up-never-grants-mirror.md) | fixed |
+| [A published ignore file guards only if the publish deletes it](new-kept-ignore-file-guards-nothing.md) | fixed |
+| [`recover --keep-takedown` keeps an order as lifted](new-kept-takedown-stays-lifted.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
 | [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
@@ -176,15 +181,19 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
 | [The mount refuses `cp` as a script's last command](new-mount-refuses-last-command-of-script.md) | fixed |
 | [A moved mirror can't be accepted once it has heard the origin](new-moved-mirror-cannot-be-accepted.md) | fixed |
+| [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | open |
+| [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
 | [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
 | [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
 | [An origin on 0.4.0 ignores `expect`](new-old-origin-ignores-expect.md) | fixed |
+| [A file with an earlier `Date:` made the origin read the whole tree](new-older-date-scans-whole-tree.md) | fixed |
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
 | [Parallel `ReadAt` calls on one file panic](new-parallel-readat-panics.md) | fixed |
+| [A patch that the origin was still making outlasted a takedown](new-patch-being-made-survives-takedown.md) | partly fixed |
 | [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
 | [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
@@ -193,9 +202,11 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
+| [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
+| [Repointing a folder hid an older `Release` behind a second symlink](new-relinked-folder-hides-older-release.md) | partly fixed |
 | [`member remove` counts an idle follower whose disk is full](new-remove-counts-idle-full-follower.md) | fixed |
 | [`pin --renew` keeps a list whose servers are all down](new-renew-keeps-dead-list.md) | fixed |
 | [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
@@ -210,10 +221,12 @@ Some were in 0.4.0, and some came from a fix.
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
+| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
 | [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
+| [A start on a copy locks a one-node origin out of its own folder](new-start-on-copy-locks-out-right-disk.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
 | [A sync's `--id` fails once its base has expired](new-sync-id-with-expired-base.md) | fixed |
 | [Folders that stay hide a mass delete](new-sync-skeleton-passes-mass-delete.md) | fixed |
@@ -226,6 +239,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
+| [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
 | [Acts from while some nodes ran 0.3.0 vanish from the record](new-upgrade-drops-recorded-acts.md) | fixed |
 | [Counting a listing's length lets one host keep every core busy](new-wide-listing-burns-cpu.md) | fixed |
 
