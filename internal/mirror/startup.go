@@ -23,12 +23,11 @@ const (
 func (m *Mirror) askWhatWasMissed(ctx context.Context) {
 	inform := sync.OnceFunc(func() { close(m.informed) })
 	defer inform()
-	if m.version() > 0 { // otherwise it has nothing to give, and hears of any order before a root
-		asking, cancel := context.WithTimeout(ctx, startupWait)
-		defer cancel()
-		if m.takeOrders(asking) && m.floor.unknown.Load() {
-			m.askForFloor(asking, othersWait) // which usually spares readers a 503
-		}
+	// Even with no version yet, it gives the objects of an unfinished first copy.
+	asking, cancel := context.WithTimeout(ctx, startupWait)
+	defer cancel()
+	if m.takeOrders(asking) && m.floor.unknown.Load() {
+		m.askForFloor(asking, othersWait) // which usually spares readers a 503
 	}
 	inform()
 	for m.floor.unknown.Load() && ctx.Err() == nil {
