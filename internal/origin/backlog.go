@@ -21,7 +21,8 @@ const askForOrdersEvery = time.Second
 type orderWatcher struct {
 	probe   *memberProbe
 	fetcher *replication.Fetcher
-	// asked is closed when the first round is over. Until then the node may have been down during an order.
+	// asked is closed once a round has left the node with every order that it heard of. Until then it
+	// may have been down during an order.
 	asked chan struct{}
 	// versions has, by address, the newest version that each member held when it last answered.
 	versions sync.Map
@@ -40,7 +41,7 @@ func (w *orderWatcher) hasAsked() bool {
 func (w *orderWatcher) run(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	endFirstRound := sync.OnceFunc(func() { close(w.asked) })
+	inform := sync.OnceFunc(func() { close(w.asked) })
 	// An order binds readers before it is saved. Rounds overlap, so that a disk
 	// which hangs on one order doesn't keep the next from doing so.
 	every(ctx, askForOrdersEvery, func() {
@@ -52,8 +53,9 @@ func (w *orderWatcher) run(ctx context.Context) {
 					w.versions.Store(m.address, m.Whole)
 				}
 			}
-			_ = w.fetcher.RequireTakedowns(ctx, newest) // the next round tries again
-			endFirstRound()
+			if w.fetcher.RequireTakedowns(ctx, newest) == nil { // otherwise the next round tries again
+				inform()
+			}
 		})
 	})
 }

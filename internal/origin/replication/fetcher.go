@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -40,7 +41,7 @@ func (f *Fetcher) tree(ctx context.Context, tree object.ID, pool *fetch.Pool, wa
 	err = transfer.Sync(ctx, f.Store, pool, tree, transfer.SyncOptions{Wait: wait})
 	// The others may lack a file because it has been taken down. A node that is
 	// behind meets the entries that name a file before the one that withdraws it.
-	if Refusals(err) > 0 && f.updateTakedowns(ctx) {
+	if Refusals(err) > 0 && f.updateTakedowns(ctx, f.Board.State().Takedowns.Serial+1) {
 		return transfer.Sync(ctx, f.Store, pool, tree, transfer.SyncOptions{Wait: wait})
 	}
 	return err
@@ -80,7 +81,7 @@ func Refusals(err error) int {
 // file which was published after that order was lifted.
 func (f *Fetcher) RequireTakedowns(ctx context.Context, serial uint64) error {
 	if f.Board.State().Takedowns.Serial < serial {
-		f.updateTakedowns(ctx)
+		f.updateTakedowns(ctx, serial)
 	}
 	if f.Board.State().Takedowns.Serial < serial {
 		return fail.As(fail.ErrUnavailable, "no other member gave the takedown orders")
@@ -88,18 +89,23 @@ func (f *Fetcher) RequireTakedowns(ctx context.Context, serial uint64) error {
 	return nil
 }
 
-// updateTakedowns asks the other members for their orders, and reports whether any had newer ones.
-func (f *Fetcher) updateTakedowns(ctx context.Context) bool {
+// updateTakedowns asks the other members for their orders, and reports whether they reach that
+// serial. It asks them all at once, or a silent one would use up the time of the rest.
+func (f *Fetcher) updateTakedowns(ctx context.Context, serial uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	before := f.Board.State().Takedowns.Serial
+	var reached atomic.Bool
+	var requests sync.WaitGroup
 	for _, source := range f.Clients.Readers() {
-		err := f.Board.FetchTakedowns(ctx, source)
-		if err == nil && f.Board.State().Takedowns.Serial > before {
-			return true
-		}
+		requests.Go(func() {
+			if f.Board.FetchTakedowns(ctx, source) == nil && f.Board.State().Takedowns.Serial >= serial {
+				reached.Store(true)
+				cancel()
+			}
+		})
 	}
-	return false
+	requests.Wait()
+	return reached.Load()
 }
 
 // InterruptedUpload makes a tree whole on a new leader, from what the other members
