@@ -7,6 +7,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -140,7 +141,7 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		return nil, err
 	}
 	scanned := p.discard
-	if p.partial || p.overtaken || len(later) > 0 {
+	if p.partial || p.overtaken {
 		scanned = []string{""}
 	}
 	if !p.wiped {
@@ -158,6 +159,11 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	}
 	defer incoming.Close()
 	local, err := p.localEdits(ctx, rec, incoming, scanned, p.tally)
+	if err == nil && len(later) > 0 && !slices.Contains(scanned, "") {
+		// What the checkout touches has proved readable. The rest is only searched for copied edits.
+		local.Close()
+		local, err = p.scanAround(ctx, rec, incoming, []string{""}, Scan{Tally: p.tally, lenient: true})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -180,7 +186,7 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	})
 	for _, dir := range later {
 		if err == nil {
-			err = p.refuseCopied(ctx, dir, kept)
+			err = p.refuseCopied(ctx, dir, rec, kept, steps)
 		}
 	}
 	if err != nil {
@@ -324,6 +330,10 @@ func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.E
 // localEdits scans the paths of some edits and some more, with whatever lies
 // beneath them or stands in their way.
 func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more []string, tally *Tally) (*Edits, error) {
+	return c.scanAround(ctx, rec, around, more, Scan{Tally: tally})
+}
+
+func (c *Copy) scanAround(ctx context.Context, rec record, around *Edits, more []string, how Scan) (*Edits, error) {
 	only := c.NewEdits()
 	defer only.Close()
 	rules := pathlist.LenientRules()
@@ -357,7 +367,7 @@ func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more [
 		}
 	}
 	local := c.NewEdits()
-	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: tally, obstacles: true, wanted: wanted}
+	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: how.Tally, lenient: how.lenient, obstacles: true, wanted: wanted}
 	if err := scan.run(ctx, c.Tree, rec); err != nil {
 		local.Close()
 		return nil, fmt.Errorf("look for local edits: %w", err)

@@ -119,6 +119,9 @@ func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool,
 	if statErr == nil && old.provesUnchanged(now) {
 		return now, true, nil
 	}
+	if statErr != nil && w.lenient {
+		return now, true, nil
+	}
 	excluded, err := dir.excludes(now.Name, cmp.Or(now.Kind, old.Kind))
 	if err != nil || !excluded {
 		return now, false, cmp.Or(err, statErr)

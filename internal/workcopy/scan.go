@@ -3,7 +3,9 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"slices"
 	"sync"
@@ -71,6 +73,8 @@ type Scan struct {
 	// wanted makes this a checkout's scan. That compares the excluded paths which are recorded
 	// or in this set, and adds the others as they stand, unread.
 	wanted map[string]bool
+	// lenient passes over names that a tree cannot hold, such as pipes, and what may not be read.
+	lenient bool
 }
 
 // Unrecorded scans a tree that has no record, so that everything in it is new.
@@ -274,7 +278,7 @@ func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted 
 		return w.submit(dir, func(w *worker) error {
 			sub, err := dir.enter(name)
 			if err != nil {
-				return err
+				return w.unlessExcused(err)
 			}
 			defer sub.release()
 			sub.isNew = !recorded
@@ -304,9 +308,16 @@ func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 		now, err = w.files.read(w.ctx, dir, file)
 	}
 	if err != nil {
-		return err
+		return w.unlessExcused(err)
 	}
 	return w.addEdit(dir, old, now)
+}
+
+func (w *worker) unlessExcused(err error) error {
+	if w.lenient && errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // addEdit adds an edit unless the record needs none.

@@ -16,7 +16,7 @@ are only ever given by their own names.
 **Test** `refill.txt`. Seen to fail without the fix. The tester's script passes. `TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert` shows what remains.
 
 **Cost** Such a checkout scans the whole tree, and with local edits it waits for the other copy's lock. It also refuses a true edit that happens to match, such as
-deleting a file that the other copy has not yet fetched.
+deleting a file that the other copy has not yet fetched (narrowed in new-other-copy-breaks-checkout.md).
 
 **What remains** No record shows where copied files came from if their source has another state folder, or has itself been checked out between the refill and this
 checkout. They can't be told from edits then. Nor does a deletion count if the source was never checked out. `checkout --discard .` after a refill is always right.
