@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"sort"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A sole voter that is started on a copy of its folder after a reboot goes on from
@@ -39,12 +41,29 @@ func (r *Replica) trail() (t trail) {
 // branchesFrom reports whether the image is a sole voter's, with entries that a log with that trail never had.
 func (im Image) branchesFrom(t trail) bool {
 	end := im.Position().end()
-	if ms, err := im.membershipAt(end.Index); err != nil || !ms.alwaysAlone() {
+	if !im.alwaysAlone() {
 		return false
 	}
 	return slices.ContainsFunc(t.Names, im.departsFrom) || slices.ContainsFunc(t.Terms, func(first LogEnd) bool {
 		return (end.Index >= first.Index) != (end.Term >= first.Term)
 	})
+}
+
+// bypasses reports whether the image is a sole voter's, and has got past end without that entry.
+// A sole voter never truncates its log, so each later state of the log that ended there has it.
+func (im Image) bypasses(end LogEnd) bool {
+	at := im.Position().end()
+	if at.before(end) || !im.alwaysAlone() {
+		return false
+	}
+	return at.Index < end.Index || slices.ContainsFunc(im.Entries, func(e *pb.Entry) bool {
+		return e.GetIndex() == end.Index && e.GetTerm() != end.Term
+	})
+}
+
+func (im Image) alwaysAlone() bool {
+	ms, err := im.membershipAt(im.Position().LastIndex)
+	return err == nil && ms.alwaysAlone()
 }
 
 func (ms membership) alwaysAlone() bool { return len(ms.Members) == 1 && len(ms.Removed) == 0 }

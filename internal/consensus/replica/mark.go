@@ -79,7 +79,7 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 	switch {
 	case outdone && disk.departsFrom(m.History):
 		evidence.Rival = true
-	case outdone && disk.branchesFrom(m.Trail):
+	case outdone && disk.branchesFrom(m.Trail), disk.bypasses(former):
 		evidence.Branched = true
 	case behind:
 		evidence.Doubt = Doubt{Altered: true, Former: former}
