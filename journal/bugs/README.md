@@ -152,11 +152,13 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
+| [A mirror that restarts in its first copy gives a taken-down object](new-first-copy-gives-taken-down-object.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
 | [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | partly fixed |
+| [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | open |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
 | [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | partly fixed |
@@ -189,6 +191,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A file with an earlier `Date:` made the origin read the whole tree](new-older-date-scans-whole-tree.md) | fixed |
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
+| [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | partly fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
@@ -220,6 +223,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
+| [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
@@ -235,6 +239,7 @@ Some were in 0.4.0, and some came from a fix.
 | [Every takedown stalls publishing](new-takedown-stalls-publishing.md) | fixed |
 | [A takedown wedges a server whose disk is full](new-takedown-wedges-full-disk.md) | fixed |
 | [`--exclude` switches off a tar's ignore file](new-tar-exclude-disables-ignore-file.md) | fixed |
+| [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | partly fixed |
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |

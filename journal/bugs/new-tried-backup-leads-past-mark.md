@@ -1,6 +1,6 @@
 # A backup that was tried on another machine leads past the mark
 
-State: fixed
+State: partly fixed (not if the backup ran elsewhere until its log was compacted past the mark; read in the code, and no test shows it)
 
 **Found by** a model's independent test of this round's fixes.
 
