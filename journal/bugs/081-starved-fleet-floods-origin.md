@@ -35,3 +35,17 @@ took the ration and the fleet then took 8 to 11 copies. Keeping half of it for s
 
 **For the changelog** When many mirrors were short of CPU or bandwidth at once, each fetched its own copy from the origin. The origin now sends about six, and the fleet finishes more slowly.
 Upgrade first any mirror that can reach no relay: on 0.4.0 it can't say so, and may wait minutes for a version.
+
+**With 600 processes on 32 cores** One run each of `slipway-lab fleet --count 6 --settle 30s --warm-up 3 --drain 10m`, the first at commit 1f27f98.
+
+| | Now | 0.4.0 |
+|---|---|---|
+| The origin's copies of a change | 7.0 | 23.1 |
+| Its copies of the first seeding | 13.7 | 15.4 |
+| p99 lag at 100 Mbit/s or more | 50 s | 24 s |
+| Updates unfinished at the end, at 10 Mbit/s | 4 of 900 | 365 of 900 |
+| The same at 1 Mbit/s | 180 of 180 | 180 of 180 |
+| Clients' sessions that failed | 105 of 2,754 | 4 of 2,026 |
+
+By the lab's own rule neither run counts, because sessions failed. The one message that each printed is the lab's limit on sessions under way; the others weren't
+read. None mixed versions or went back. So the bound on copies is met, but that every mirror finishes is not shown, and the rise in failed sessions is not traced.
