@@ -10,7 +10,7 @@ State: fixed
 
 **Fix** The script makes an empty one.
 
-**Test** `TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin`.
+**Test** `TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin`. Seen to fail without the fix.
 
 **Cost** None.
 
