@@ -97,6 +97,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err := server.WaitMount(); err != nil {
 		return fmt.Errorf("mount %s: %w", dir, err)
 	}
+	own := deviceAt(dir)
 	if o.Ready != nil {
 		o.Ready()
 	}
@@ -104,6 +105,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-unmounted:
 		return nil
 	case <-ctx.Done():
+	}
+	if deviceAt(dir) != own { // it has been detached or covered, and what is there now is another's
+		return nil
 	}
 	// Unmounting fails while a reader is inside. Detaching doesn't; that reader
 	// gets errors from now on.
@@ -121,7 +125,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 // one behind that answers nothing, and it is detached.
 func checkMountPoint(dir string) error {
 	// The kernel answers stat from its cache, also for a dead mount, but not statfs.
-	if errors.Is(syscall.Statfs(dir, new(syscall.Statfs_t)), syscall.ENOTCONN) {
+	for errors.Is(syscall.Statfs(dir, new(syscall.Statfs_t)), syscall.ENOTCONN) {
 		if err := detach(dir); err != nil {
 			return fmt.Errorf("detach the dead mount there: %w", err)
 		}
