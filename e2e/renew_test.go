@@ -130,3 +130,14 @@ func TestRenewalKeepsToItsTimeoutWhenServersAreSilent(t *testing.T) {
 		t.Errorf("it waited %v", d)
 	}
 }
+
+func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
+	m := managers["pacman"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	got := s.sh(`unset HOME SLIPWAY_STATE XDG_STATE_HOME; mkdir db
+		sh pacman --config pacman.conf -Syb $W/db; sh pacman --config pacman.conf -Slb $W/db`)
+	if !strings.Contains(got, "demo 1-1") {
+		t.Errorf("that database has %q", got)
+	}
+}

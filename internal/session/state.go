@@ -63,8 +63,8 @@ func openState(chosen string, repo config.Repo) (*state, error) {
 	}
 	// Only repos is private. The folder above it often holds a package manager's
 	// list too, which is read by another user.
-	if err := errors.Join(durable.MkdirAll(base, 0o755), durable.MkdirAll(s.dir, 0o700)); err != nil {
-		return nil, fmt.Errorf("client state: %w", err)
+	if err := cmp.Or(durable.MkdirAll(base, 0o755), durable.MkdirAll(s.dir, 0o700)); err != nil {
+		return nil, fmt.Errorf("client state: %w; give --state or set SLIPWAY_STATE to use another folder", err)
 	}
 	return s, s.reloadKeys()
 }
