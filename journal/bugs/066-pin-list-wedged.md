@@ -11,7 +11,7 @@ State: fixed
 **Fix** It is the number that every line names, which also frees lists that are wedged already. A listed mirror whose address has `/v/N` is left out
 of new lists. The register and the mirror's own settings refuse such an address, which protects clients that still run 0.4.0.
 
-**Test** `TestAURLThatLooksPinnedIsRefused`, for the register, and `TestAServersAddressCantChooseTheListsVersion`, which was seen to fail without the fix. The case pin-list-wedged-by-mirror-url passes.
+**Test** `TestAURLThatLooksPinnedIsRefused`, for the register, and `TestAServersAddressCantChooseTheListsVersion`, each seen to fail without its fix. The case pin-list-wedged-by-mirror-url passes.
 
 **Cost** A mirror whose advertised path holds `/v/N` doesn't start until that is changed.
 

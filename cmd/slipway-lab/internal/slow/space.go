@@ -113,10 +113,13 @@ func abandoned(s *stage) {
 	publishing, kill := context.WithCancel(s.ctx)
 	defer kill()
 	ended := s.beside(func() {
-		// It is killed long before it has sent this gigabyte.
-		_, _ = s.cluster.Import(publishing, slices.Values(s.state(1).Next(standin.Large).Payload))
+		_, err := s.cluster.Import(publishing, slices.Values(s.state(1).Next(standin.Large).Payload))
+		s.expect(err != nil && publishing.Err() != nil, "the publish of a gigabyte ran until it was killed (%v)", err)
 	})
 	freed("an upload", origin, func() { kill(); ended() })
+	newest, err := s.cluster.Version(s.ctx, "pin", "--origin")
+	s.must(err)
+	s.expect(newest == 1, "the origin is then at version %d", newest)
 	wrong := s.publish(standin.Routine)
 	freed("a target", m, func() { m.await(s.makeVersion(s.state(1), s.cluster.Command("revert", fmt.Sprint(wrong)))) })
 	m.checkWhole(s.head())
