@@ -61,7 +61,7 @@ func (m *Mirror) probeOneRelay(ctx context.Context) {
 	defer cancel()
 	known := m.board.State()
 	for _, url := range trust.Draw(m.otherRelays(), 1, rand.ExpFloat64) {
-		root, err := askHead(ctx, wire.NewClient(url, m.sources.http), m.board, false)
+		root, err := askHead(ctx, wire.NewClient(url, m.sources.relayHTTP), m.board, false)
 		if err == nil && (root.Version > known.Newest.Version || (root.Version > m.version() && m.health.failing(syncing))) {
 			m.sources.setFound(url)
 		}

@@ -25,7 +25,7 @@ func (s *sources) setOrigins(listed []string) {
 	unlisted := slices.DeleteFunc(s.repo.OriginURLs(), func(url string) bool { return slices.Contains(listed, url) })
 	for _, urls := range [][]string{listed, unlisted} {
 		for _, i := range rand.Perm(len(urls)) { // spreads the fleet over the nodes
-			s.originNodes = append(s.originNodes, wire.NewMirrorClient(urls[i], s.http))
+			s.originNodes = append(s.originNodes, wire.NewMirrorClient(urls[i], s.originHTTP))
 		}
 	}
 	s.arrange()

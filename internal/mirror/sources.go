@@ -30,9 +30,10 @@ const (
 // the candidates, and the origin's nodes are its last resort.
 type sources struct {
 	pool  *fetch.Pool
-	http  *http.Client
 	repo  config.Repo
 	close func()
+	// originHTTP reaches the origin's nodes, and relayHTTP the addresses that mirrors chose.
+	originHTTP, relayHTTP *http.Client
 	// rearranged wakes whoever keeps a stream of offers open to each peer.
 	rearranged chan struct{}
 
@@ -52,9 +53,11 @@ type sources struct {
 
 func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
 	direct := wire.NewLimitedHTTPClient(downloadLimit)
+	metered := &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}
 	s := &sources{
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
-		http:       &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)},
+		originHTTP: metered,
+		relayHTTP:  wire.Confine(metered, repo.Origins, nil),
 		repo:       repo,
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
@@ -105,7 +108,7 @@ func (s *sources) arrange() {
 		if i := slices.IndexFunc(previous, named(url)); i >= 0 {
 			s.peers = append(s.peers, previous[i])
 		} else {
-			s.peers = append(s.peers, wire.NewMirrorClient(url, s.http))
+			s.peers = append(s.peers, wire.NewMirrorClient(url, s.relayHTTP))
 		}
 	}
 	s.pool.Use(fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)})

@@ -75,7 +75,8 @@ type Reader struct {
 	cache     *diskCache
 	takedowns *takedowns
 	pool      *fetch.Pool
-	shared    *memory // nil unless sessions share one
+	confined  *http.Client // for addresses that mirrors may have chosen
+	shared    *memory      // nil unless sessions share one
 	// sweepFailed is when the whole mirror list was last asked in vain.
 	sweepFailed atomic.Pointer[time.Time]
 
@@ -124,6 +125,7 @@ func Open(o Options) (*Reader, error) {
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
 		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
+		confined:  wire.Confine(&metered, o.Repo.Origins, slices.Concat(o.Mirrors, o.Repo.OriginURLs())),
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()

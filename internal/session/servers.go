@@ -330,9 +330,14 @@ func learn[T any](ctx context.Context, r *Reader, set serverSet, replies []reply
 }
 
 func (r *Reader) servers(urls []string) (servers []server) {
+	list, _ := r.mirrorList()
 	for _, url := range urls {
+		hc := r.confined
+		if slices.Contains(list.Origins, url) {
+			hc = r.opts.HTTPClient
+		}
 		if !slices.ContainsFunc(servers, func(c server) bool { return c.String() == strings.TrimRight(url, "/") }) {
-			servers = append(servers, wire.NewClient(url, r.opts.HTTPClient))
+			servers = append(servers, wire.NewClient(url, hc))
 		}
 	}
 	return servers

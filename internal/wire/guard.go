@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,14 @@ func scopeOf(address netip.Addr) scope {
 	return public
 }
 
+// checkScope refuses an address that is narrower than the origin's.
+func checkScope(address netip.Addr, originScope func() scope) error {
+	if s := scopeOf(address); s != public && s < originScope() {
+		return fmt.Errorf("%s is a %v address, %w", address.Unmap(), s, ErrBadAddress)
+	}
+	return nil
+}
+
 // A Guard makes the HTTP client for addresses that a mirror chose, in the signed list or
 // by a redirect. It connects only within the origin's scope, whatever names resolve to,
 // and bounds a reply's headers. It uses no proxy, which would do the resolving itself.
@@ -81,7 +90,7 @@ func (g Guard) Client() *http.Client {
 
 func (g Guard) clientOn(n network) *http.Client {
 	direct := &http.Transport{DialContext: n.dial, MaxResponseHeaderBytes: maxHeaderBytes, MaxIdleConnsPerHost: 16}
-	t := &guardedTransport{guarded: direct.Clone(), plain: direct}
+	t := &guardedTransport{guarded: direct.Clone(), plain: direct, trusted: hostsOf(g.Trusted)}
 	t.guarded.DisableCompression = true
 	if !g.Direct {
 		t.plain.Proxy = http.ProxyFromEnvironment
@@ -89,12 +98,17 @@ func (g Guard) clientOn(n network) *http.Client {
 	t.guarded.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return n.dialWithin(ctx, g.Origins, address)
 	}
-	for _, trusted := range g.Trusted {
-		if parsed, err := url.Parse(trusted); err == nil {
-			t.trusted = append(t.trusted, parsed.Host)
+	return &http.Client{Transport: t}
+}
+
+// hostsOf returns the host of each URL, with any port.
+func hostsOf(urls []string) (hosts []string) {
+	for _, text := range urls {
+		if parsed, err := url.Parse(text); err == nil {
+			hosts = append(hosts, parsed.Host)
 		}
 	}
-	return &http.Client{Transport: t}
+	return hosts
 }
 
 type guardedTransport struct {
@@ -129,9 +143,10 @@ func (n network) dialWithin(ctx context.Context, origins []string, hostPort stri
 	if err != nil {
 		return nil, err
 	}
+	originScope := func() scope { return cmp.Or(n.widestScope(ctx, origins), public) }
 	for _, address := range addresses { // a client might use any of them
-		if s := scopeOf(address); s != public && s < n.scopeOfOrigin(ctx, origins) {
-			return nil, fmt.Errorf("%s is a %v address, %w", address.Unmap(), s, ErrBadAddress)
+		if err := checkScope(address, originScope); err != nil {
+			return nil, err
 		}
 	}
 	for _, address := range addresses {
@@ -145,8 +160,8 @@ func (n network) dialWithin(ctx context.Context, origins []string, hostPort stri
 	return conn, err
 }
 
-// scopeOfOrigin returns the widest scope of any origin node.
-func (n network) scopeOfOrigin(ctx context.Context, origins []string) scope {
+// widestScope returns the widest scope of any origin node, or unusable if none can be found.
+func (n network) widestScope(ctx context.Context, origins []string) scope {
 	widest := unusable
 	for _, origin := range origins {
 		parsed, err := url.Parse(origin)
@@ -163,9 +178,6 @@ func (n network) scopeOfOrigin(ctx context.Context, origins []string) scope {
 			}
 			widest = max(widest, s)
 		}
-	}
-	if widest == unusable {
-		return public
 	}
 	return widest
 }

@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// The origin is never contacted: its address only sets the rule.
+var publicOrigin = []string{"192.0.2.9:7000"}
+
+// counting returns a server on loopback, and how many requests it has had.
+func counting(t *testing.T) (string, *atomic.Int64) {
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1) }))
+	t.Cleanup(server.Close)
+	return server.URL, &asked
+}
+
+func askForList(t *testing.T, url string, hc *http.Client) error {
+	_, err := NewClient(url, hc).Mirrors(t.Context())
+	return err
+}
+
+func TestAConfinedClientSendsNothingToANarrowerAddress(t *testing.T) {
+	local, asked := counting(t)
+	for _, target := range []string{local, strings.Replace(local, "127.0.0.1", "localhost", 1)} {
+		redirector := httptest.NewServer(http.RedirectHandler(target+PathMirrors, http.StatusFound))
+		defer redirector.Close()
+		hc := Confine(NewHTTPClient(), publicOrigin, []string{redirector.URL})
+		for _, url := range []string{target, redirector.URL} {
+			if err := askForList(t, url, hc); !errors.Is(err, ErrBadAddress) || asked.Load() != 0 {
+				t.Errorf("%s: %v, after %d requests", url, err, asked.Load())
+			}
+		}
+	}
+}
+
+func TestAConfinedClientReachesWhatIsTrustedOrAsWideAsTheOrigin(t *testing.T) {
+	local, _ := counting(t)
+	named := strings.Replace(local, "127.0.0.1", "localhost", 1)
+	for _, url := range []string{local, named} {
+		trusting := Confine(NewHTTPClient(), publicOrigin, []string{url})
+		beside := Confine(NewHTTPClient(), []string{"127.0.0.1:7000"}, nil)
+		if err := errors.Join(askForList(t, url, trusting), askForList(t, url, beside)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Every request goes to the proxy, which answers it itself.
+func TestAConfinedClientKeepsItsProxy(t *testing.T) {
+	proxy, asked := counting(t)
+	proxyURL, err := url.Parse(proxy)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hc := NewHTTPClient()
+	hc.Transport.(*http.Transport).Proxy = http.ProxyURL(proxyURL)
+	for _, c := range []struct {
+		origins []string
+		url     string
+		allowed bool
+	}{
+		{publicOrigin, "http://mirror.test", true},
+		{publicOrigin, "http://10.0.0.1", false},
+		{nil, "http://10.0.0.1", true}, // the origin can't be found
+		{nil, "http://127.0.0.1:1", false},
+	} {
+		asked.Store(0)
+		err := askForList(t, c.url, Confine(hc, c.origins, nil))
+		if (err == nil) != c.allowed || (asked.Load() > 0) != c.allowed {
+			t.Errorf("%+v: %v, after %d requests", c, err, asked.Load())
+		}
+	}
+}
