@@ -48,8 +48,10 @@ func SyncDir(dir string) error {
 // MkdirAll is [os.MkdirAll] with each new directory's name made durable.
 func MkdirAll(dir string, perm fs.FileMode) error {
 	dir = filepath.Clean(dir)
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(dir); err == nil {
 		return os.MkdirAll(dir, perm) // reports a file in the way
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err // mkdir would only say that it exists
 	}
 	parent := filepath.Dir(dir)
 	if err := MkdirAll(parent, perm); err != nil {
