@@ -140,7 +140,9 @@ func TestADeletedMarkIsWrittenAgain(t *testing.T) {
 
 func TestAVouchIsRefusedUntilADamagedLogHasCaughtUp(t *testing.T) {
 	onCluster(t, 3, func(t *testing.T, c *cluster) {
-		_, others := c.commit("a", "spoilt", "c")
+		c.commit("a", "spoilt")
+		c.expect("a", "spoilt") // so that every log has the next entry in a later record
+		_, others := c.commit("c")
 		c.expect("a", "spoilt", "c")
 		c.reboot(c.machines...)
 		patient := others[0]
@@ -162,5 +164,26 @@ func TestAVouchIsRefusedUntilADamagedLogHasCaughtUp(t *testing.T) {
 		c.reboot(c.machines...)
 		c.start(patient)
 		c.must(patient.node.Load().Vouch())
+	})
+}
+
+func TestNoNodeOffersAVouchForAPeerThatWouldRefuseIt(t *testing.T) {
+	onCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, others := c.commit("a")
+		c.expect("a")
+		restored := others[0]
+		c.stop(others[1])
+		backup := c.copyFolder(restored)
+		c.commit("b")
+		c.stop(restored)
+		restored.dir = backup
+		c.start(restored)
+		c.expectNoQuorum()
+		if restored.node.Load().Vouch() == nil {
+			t.Fatal("it took a vouch")
+		}
+		if offered := leader.status().Vouchable; len(offered) > 0 {
+			t.Errorf("the status offers a vouch for %v", offered)
+		}
 	})
 }

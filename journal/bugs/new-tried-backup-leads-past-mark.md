@@ -1,6 +1,6 @@
 # A backup that was tried on another machine leads past the mark
 
-State: partly fixed (not if the backup ran elsewhere until its log was compacted past the mark; read in the code, and no test shows it)
+State: fixed
 
 **Found by** a model's independent test of this round's fixes.
 
@@ -11,10 +11,15 @@ State: partly fixed (not if the backup ran elsewhere until its log was compacted
 **Fix** A sole voter never truncates its log, so every later state holds the mark's last entry. A disk that is past that entry and lacks it has branched, and waits for a vouch (`bypasses` in `replica/branch.go`).
 Counting entries would not do: a trial adds some, and can outnumber a short real history.
 
+That left two gaps, which a model found by reading and then showed by tests. A copy of a stopped node and the node itself both go on in the same term, so the entry's term told nothing,
+and a trial as long as the real log even matched the mark. The mark now has the last boot that its log names, and the disk must name the same (`namesOtherBoots`).
+And a snapshot can hide the entry. Such a disk now waits for a vouch too (`hasDropped`).
+
 **Test** `TestABackupThatWasTriedOnAnotherMachineWaitsForAVouch` fails without the fix, with fewer entries than the mark and with more. `TestASoleVoterThatComesBackFromAnotherMachineNeedsNoVouch` guards the other side.
+`TestATriedBackupWithTheSameTermAsTheMarkWaitsForAVouch` and `TestATriedBackupThatWasCompactedPastTheMarkWaitsForAVouch` fail without the second fix.
 The tester's script passes, as do those of the two lock-outs.
 
-**Cost** The right folder may need one vouch after a start on a copy or on an empty folder, even if it has the higher term and more entries. No format changes.
-A copy that ran elsewhere long enough to compact its log past the mark's last entry can't be compared, and still passes for the node's own disk.
+**Cost** The right folder may need one vouch after a start on a copy or on an empty folder, even if it has the higher term and more entries. So may a one-node origin that comes back
+from another machine to one that has not rebooted since it left. The mark has one more field. After a reboot there is no mark, which is [bug 25](025-one-node-backup-reuses-numbers.md).
 
 **For the changelog** A one-node origin no longer leads unasked from a backup that was once started on another machine.

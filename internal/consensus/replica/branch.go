@@ -20,6 +20,8 @@ type trail struct {
 	Names []bootName `json:"names,omitempty"`
 	// Terms holds the first entry of each term.
 	Terms []LogEnd `json:"terms,omitempty"`
+	// Last is the log's last name, applied or not, as [bootRecord.lastThrough] gives it.
+	Last bootName `json:"last,omitzero"`
 }
 
 func (r *Replica) trail() (t trail) {
@@ -28,6 +30,12 @@ func (r *Replica) trail() (t trail) {
 	}
 	names := r.membership.Record.Names
 	t.Names = names[max(0, len(names)-maxTrail):]
+	t.Last = r.membership.Record.lastThrough(r.lastIndex())
+	for _, e := range r.entriesFrom(r.membershipIndex() + 1) {
+		if _, boot, namesBoot := parseBootEntry(e); namesBoot {
+			t.Last = bootName{Index: e.GetIndex(), Boot: boot}
+		}
+	}
 
 	base := r.firstIndex() - 1 // the earliest entry whose term is known
 	for end := r.endAt(r.lastIndex()); len(t.Terms) < maxTrail && end.Term > r.endAt(base).Term; {
@@ -59,6 +67,24 @@ func (im Image) bypasses(end LogEnd) bool {
 	return at.Index < end.Index || slices.ContainsFunc(im.Entries, func(e *pb.Entry) bool {
 		return e.GetIndex() == end.Index && e.GetTerm() != end.Term
 	})
+}
+
+// namesOtherBoots reports whether the image is a sole voter's, and differs from a log with that trail
+// in the last boot that it names up to index. Two branches that began at one stop have the same terms.
+func (im Image) namesOtherBoots(t trail, index uint64) bool {
+	if t.Last == (bootName{}) || t.Last.Index > index || im.Position().LastIndex < index || !im.alwaysAlone() {
+		return false
+	}
+	ms, _ := im.membershipAt(index) // alwaysAlone has read the snapshot
+	return ms.Record.lastThrough(index).differsFrom(t.Last)
+}
+
+// hasDropped reports whether the image is a sole voter's, and has a snapshot in place of
+// the entry at end. Nothing then shows that it ever had that entry.
+func (im Image) hasDropped(end LogEnd) bool {
+	snapshot := im.Snapshot.GetMetadata()
+	last := LogEnd{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	return end.Index > 0 && last.Index >= end.Index && last != end && im.alwaysAlone()
 }
 
 func (im Image) alwaysAlone() bool {

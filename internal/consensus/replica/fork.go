@@ -55,12 +55,25 @@ func (b bootRecord) lastThrough(index uint64) bootName {
 	return b.Names[after-1]
 }
 
+// differsFrom reports whether two results of lastThrough, for one index, are from different logs.
+func (n bootName) differsFrom(other bootName) bool {
+	switch {
+	case n.Index > other.Index:
+		return n.Boot != 0
+	case n.Index < other.Index:
+		return other.Boot != 0
+	}
+	return n.Boot != 0 && other.Boot != 0 && n.Boot != other.Boot
+}
+
 // A Sample says that the entry at Index names Boot, unless that is zero, and that
 // no later one up to Through names any. The zero value says nothing.
 type Sample struct {
 	Index, Boot, Through uint64
 	// Differs says that the sender has found the receiver's history to be another.
 	Differs bool
+	// Unvouchable says that the sender would refuse a vouch. The header has no room for it.
+	Unvouchable bool
 }
 
 // membershipIndex is the index as of which r.membership stands.
@@ -70,7 +83,7 @@ func (r *Replica) membershipIndex() uint64 { return max(r.machine.applied, r.mac
 func (r *Replica) sample(commit uint64) Sample {
 	through := min(commit, r.membershipIndex())
 	last := r.membership.Record.lastThrough(through)
-	return Sample{Index: last.Index, Boot: last.Boot, Through: through}
+	return Sample{Index: last.Index, Boot: last.Boot, Through: through, Unvouchable: r.unvouchable()}
 }
 
 // contradicts reports whether an envelope's sender has committed other entries than this node.
@@ -83,15 +96,10 @@ func (r *Replica) contradicts(e Envelope) bool {
 	if order := cmp.Compare(e.CommitTerm, nearest.Term); order != 0 && order != cmp.Compare(e.Commit, nearest.Index) {
 		return true
 	}
-	theirs := e.Sample
-	mine := r.sample(theirs.Through)
-	switch {
-	case mine.Index > theirs.Index:
-		return mine.Boot != 0
-	case mine.Index < theirs.Index:
-		return theirs.Boot != 0 && theirs.Index <= mine.Through
-	}
-	return mine.Boot != 0 && theirs.Boot != 0 && mine.Boot != theirs.Boot
+	theirs := bootName{Index: e.Sample.Index, Boot: e.Sample.Boot}
+	through := min(e.Sample.Through, r.membershipIndex())
+	mine := r.membership.Record.lastThrough(through)
+	return theirs.Index <= max(through, mine.Index) && mine.differsFrom(theirs)
 }
 
 // noteFork stops counting a peer, and perhaps this node.

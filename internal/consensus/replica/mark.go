@@ -62,18 +62,19 @@ func (d Doubt) and(other Doubt) Doubt {
 // store keep in the mark's place before it starts the replica, or erase the
 // mark if keep is nil.
 func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
-	at := disk.Position()
-	if same := at.LastIndex > 0 && (at == m.From || at == m.To); same && m.Void {
-		return Evidence{}, nil
-	} else if same {
-		return Evidence{Marked: true, Lineage: m.Lineage}, &m
-	}
-
 	// A write may shorten the log, so only the lesser of the two ends is certain.
 	former := m.From.end()
 	if m.To.end().before(former) {
 		former = m.To.end()
 	}
+	at := disk.Position()
+	otherBoots := disk.namesOtherBoots(m.Trail, former.Index)
+	if same := at.LastIndex > 0 && (at == m.From || at == m.To) && !otherBoots; same && m.Void {
+		return Evidence{}, nil
+	} else if same {
+		return Evidence{Marked: true, Lineage: m.Lineage}, &m
+	}
+
 	behind := at.end().before(former)
 	outdone := behind || at.LastIndex < former.Index
 	switch {
@@ -83,6 +84,8 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 		evidence.Branched = true
 	case behind:
 		evidence.Doubt = Doubt{Altered: true, Former: former}
+	case (otherBoots || disk.hasDropped(former)) && !disk.departsFrom(m.History):
+		evidence.Branched = true
 	default:
 		// A disk is ahead of its mark if the node has run elsewhere, or on an earlier release.
 		evidence.Altered = !at.follows(m.From) && !at.follows(m.To)

@@ -32,6 +32,7 @@ type peer struct {
 	saysProven, superseded bool
 	forked                 bool // it has another history: see fork.go
 	sendsSamples           bool // which release 0.4.0 doesn't
+	unvouchable            bool // as its latest sample says
 }
 
 func (p *peer) proven() bool { return p.saysProven && !p.superseded && !p.forked }
@@ -105,6 +106,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	p.last = e.Header
 	p.disconnected = false
 	p.sendsSamples = p.sendsSamples || e.Sample != Sample{}
+	p.unvouchable = e.Sample.Unvouchable
 	p.saysProven = p.saysProven || e.Proven
 	p.superseded = r.superseded(p.id, lineageOf(p.boot))
 	if !p.forked && r.contradicts(e) {

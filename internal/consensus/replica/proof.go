@@ -110,6 +110,9 @@ func (r *Replica) Vouch() error {
 	return nil
 }
 
+// unvouchable reports whether Vouch would refuse. A log that has forked counts as altered.
+func (r *Replica) unvouchable() bool { return r.proof.doubt.Altered || r.proof.superseded }
+
 // runProof starts the next check of the store, if one is due.
 func (r *Replica) runProof() {
 	p := &r.proof

@@ -182,10 +182,10 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 		}
 		voters++
 		h := r.header()
-		knownOld := r.proof.doubt.Altered || r.proof.superseded
+		knownOld := r.unvouchable()
 		if p := r.peer(m.ID); p != nil {
 			h = p.last
-			knownOld = h.Commit == 0 || p.superseded || p.forked
+			knownOld = h.Commit == 0 || p.unvouchable || p.superseded || p.forked
 		}
 		// Fetching a snapshot's objects can take hours.
 		if !m.Reachable || h.DiskFailing || h.Snapshot != 0 {
