@@ -57,7 +57,7 @@ func listSlowMirror(t *testing.T, c *cluster, version uint64) (freeze func()) {
 	})
 	return func() {
 		kept := map[string]string{}
-		for _, path := range []string{wire.PathHead, "/keys/2"} {
+		for _, path := range []string{wire.PathHead, wire.PathTakedowns, "/keys/2"} {
 			if status, body := get(node.URL + path); status == http.StatusOK {
 				kept[path] = body
 			}

@@ -39,6 +39,7 @@ func (p *memberProbe) serveProgress(context.Context, control.Caller, control.Non
 // memberAnswer is the outcome of a progressCall.
 type memberAnswer struct {
 	memberProgress
+	id       uint64
 	address  string
 	answered bool
 	tooOld   bool
@@ -58,7 +59,7 @@ func (p *memberProbe) askAll(ctx context.Context) []memberAnswer {
 }
 
 func (p *memberProbe) ask(ctx context.Context, m consensus.Member) memberAnswer {
-	answer := memberAnswer{address: peer.ToPublic(m).Address}
+	answer := memberAnswer{id: m.ID, address: peer.ToPublic(m).Address}
 	var err error
 	if m.ID == p.members.Self {
 		answer.memberProgress, err = p.serveProgress(ctx, control.Caller{}, control.None{})

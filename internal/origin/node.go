@@ -186,7 +186,6 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		disk: r.disk, leases: r.leases,
 	}
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
-	n.orders = &orderWatcher{probe: probe, fetcher: r.fetcher, asked: make(chan struct{})}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
 		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
@@ -203,10 +202,12 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
 		replicator: replicator,
 	}
+	n.orders = &orderWatcher{probe: probe, replica: r, members: members, fence: n.fence, mirrors: n.leadership.mirrorsToSurvey, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 
 	n.public = serve.New(serve.Config{
-		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Logger: r.log, Registry: prometheus.NewRegistry(),
+		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Forked: func() bool { return members.Status().Forked },
+		Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

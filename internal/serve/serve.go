@@ -76,6 +76,9 @@ type Config struct {
 	// Informed, if set, is closed once the node has asked for the takedowns that were
 	// ordered while it was stopped. Requests for objects and patches wait for that.
 	Informed <-chan struct{}
+	// Forked, if set, reports whether the node has another history than its cluster. Its
+	// roots and orders are well signed, so it must then tell nobody of them.
+	Forked func() bool
 	// Fleet is set on an origin node. It returns the leader's view of the
 	// mirrors, or says why it can't, and is called at most once a second.
 	Fleet  func(context.Context) (fleet.View, error)
@@ -275,6 +278,8 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
+	case rt.class == announcing && s.forked():
+		return unavailable{errors.New("this origin node has another history than its cluster")}
 	}
 	if s.Informed != nil && slices.Contains(pathsByHash, rt.path) {
 		select {
@@ -288,6 +293,8 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 	}
 	return rt.handle(s, w, r, rest)
 }
+
+func (s *Server) forked() bool { return s.Forked != nil && s.Forked() }
 
 // untilStopping returns a context for a long poll.
 func (s *Server) untilStopping(r *http.Request) (context.Context, context.CancelFunc) {

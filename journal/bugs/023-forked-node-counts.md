@@ -19,7 +19,6 @@ which covers forks from before the upgrade's record begins. `recover` prefers an
 
 **What failed, and wrong guesses** At first each side had to find the difference for itself. The one with the shorter log may have nothing to compare, so the other now tells it.
 
-A model suspected that takedown orders given on a fork could reach the sound nodes, and hide a real order with the same serial. Ten runs of the real programs with an empty founder
-didn't show it. The code doesn't rule it out, since a node takes orders from any member, forked or not. A fork from wrongly vouched disks was not tried.
+Takedown orders and announcements went round the check at first: see [their page](new-fork-spreads-its-orders.md).
 
 **For the changelog** An origin node that has published a history of its own no longer counts, and `status` says what to do. Before upgrading, check that `/latest` is the same on all nodes, and start any that is stuck on an empty folder.

@@ -18,4 +18,7 @@ script and the case backlogged-follower-ignores-takedown pass.
 
 **Cost** A node that lacks orders asks every member for them. One that has just started serves nothing while a member tells of orders that it can't fetch.
 
+**What failed, and wrong guesses** A model suspected that a peer's orders under a retired key would now keep a starting node unavailable. They don't: a node that has the rotation
+has a note with a higher serial (`TestAStartingNodeIsNotHeldUpByAPeersOrdersUnderARetiredKey`).
+
 **For the changelog** An origin node that was down during a takedown, and started while another node was silent, went on giving the file by hash.

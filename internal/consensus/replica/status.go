@@ -16,6 +16,7 @@ type Status struct {
 	// Proven says that this node may answer.
 	Proven  bool
 	Removed bool // from the membership
+	Forked  bool // from the cluster's history, for good
 	Commit  uint64
 	Applied uint64
 	Members []MemberStatus // by ID
@@ -38,12 +39,14 @@ type MemberStatus struct {
 	Proven    bool
 	// CatchingUp says that this peer is, or may soon be, fetching the objects of old versions.
 	CatchingUp bool
+	// Forked says that this peer has another history, which shows as soon as it is reachable.
+	Forked bool
 }
 
 // Status reports what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{
-		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(),
+		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(), Forked: r.proof.doubt.Forked,
 		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.membership.Removed,
 	}
@@ -73,6 +76,7 @@ func (r *Replica) memberStatus(s member) MemberStatus {
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p) && !p.disconnected
 		status.Proven = status.Reachable && p.proven()
+		status.Forked = p.forked
 		status.CatchingUp = status.Reachable && (!p.proven() || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status

@@ -62,6 +62,7 @@ type Clients struct {
 
 	mu      sync.Mutex
 	sources []consensus.Member         // of Pool, best first
+	forked  []consensus.Member         // as of the last Update
 	control map[string]*control.Client // by address
 }
 
@@ -101,14 +102,19 @@ func (c *Clients) Prefer(members ...consensus.Member) {
 // Update makes the present members the only ones that Pool asks, their leader first.
 func (c *Clients) Update(status consensus.Status) {
 	members := []consensus.Member{status.Leader}
+	var forked []consensus.Member
 	catchingUp := false
 	for _, m := range status.Members {
 		members = append(members, m.Member)
+		if m.Forked {
+			forked = append(forked, m.Member)
+		}
 		catchingUp = catchingUp || m.CatchingUp
 	}
 	c.catchingUp.Store(catchingUp)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forked = forked
 	c.setSources(members)
 }
 
@@ -131,12 +137,14 @@ func (c *Clients) setSources(members []consensus.Member) {
 	}
 }
 
-// Readers returns a Reader for each other member, best first.
+// Readers returns a Reader for each other member that is not known to have another history, best first.
 func (c *Clients) Readers() (readers []*wire.Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.sources {
-		readers = append(readers, c.Reader(m))
+		if !slices.Contains(c.forked, m) {
+			readers = append(readers, c.Reader(m))
+		}
 	}
 	return readers
 }

@@ -72,18 +72,24 @@ func (m *Membership) Until(ctx context.Context, met func(consensus.Status) bool)
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for ctx.Err() == nil {
-			changed := m.log.Changed()
-			if met(m.log.Status()) {
-				return
-			}
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-		}
+		m.Await(ctx, met)
 	}()
 	return ctx, cancel
+}
+
+// Await returns the log's status once that meets a condition, or ctx has ended.
+func (m *Membership) Await(ctx context.Context, met func(consensus.Status) bool) consensus.Status {
+	for {
+		changed := m.log.Changed()
+		status := m.log.Status()
+		if ctx.Err() != nil || met(status) {
+			return status
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // AwaitQuorum reads the answers of the members that were asked. It returns true
