@@ -39,7 +39,7 @@ origin for good, as soon as word of it gets there.`,
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
 			recovery.RepoFile, _ = repoPath() // both are optional
 			recovery.AdminKeyFile, _ = keyPath()
-			recovery.Acknowledged = savedRoot
+			recovery.Acknowledged = savedNotes
 			recovery.Logger = newLogger()
 			done, err := recovery.Run(cmd.Context())
 			if err != nil {
@@ -60,22 +60,23 @@ origin for good, as soon as word of it gets there.`,
 	return cmd
 }
 
-// savedRoot returns the newest signed root in the state folder, or nil if there is none.
-func savedRoot(repo config.Repo) ([]byte, error) {
+// savedNotes returns the newest signed root and key list in the state folder, if there is one.
+func savedNotes(repo config.Repo) (root, keyList []byte, _ error) {
 	dir, err := session.StateDir(stateDir())
 	if err != nil {
-		return nil, nil // a user with no home has no such folder
+		return nil, nil, nil // a user with no home has no such folder
 	}
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	reader, err := session.Open(session.Options{Repo: repo, StateDir: dir})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer reader.Close()
-	root, err := reader.Floor()
-	return root.Note, err
+	floor, err := reader.Floor()
+	chain := reader.Chain()
+	return floor.Note, chain.Note(chain.Seq()), err
 }
 
 func recoveryReport(done admin.Recovered) string {

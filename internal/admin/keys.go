@@ -83,6 +83,36 @@ func (k rootKey) withUnconfirmed(chain *trust.Chain, newest uint64) (*trust.Chai
 	return chain, err
 }
 
+// extendTo extends chain to a key list that was found by itself, if there is one. The lists between
+// are signed again: that gives the same bytes, which the hashes up to the last one confirm.
+// A list of another chain matters only if this chain's next recovery would use its numbers.
+func (k rootKey) extendTo(chain *trust.Chain, note []byte) (*trust.Chain, error) {
+	if len(note) == 0 {
+		return chain, nil
+	}
+	last, err := chain.OpenKeyList(note)
+	if err != nil {
+		return nil, err
+	}
+	longer := chain
+	for err == nil && len(longer.Latest().Keys)+1 < len(last.Keys) {
+		var between []byte
+		if between, err = k.SignKeyList(longer.Latest().Toward(last)); err == nil {
+			longer, err = longer.Extend(between)
+		}
+	}
+	if err == nil {
+		longer, err = longer.Extend(note)
+	}
+	switch {
+	case err == nil:
+		return longer, nil
+	case last.Epoch() <= chain.Latest().Epoch():
+		return chain, nil
+	}
+	return nil, fmt.Errorf("its key list %d is a recovery's, and doesn't continue those of the servers and this disk", last.Seq)
+}
+
 // loadLists extends chain with the lists that were remembered, short of list
 // abandon unless that is 0.
 func (k rootKey) loadLists(chain *trust.Chain, abandon uint64) (*trust.Chain, error) {
@@ -108,7 +138,7 @@ func checkUnused(chain *trust.Chain, notes [][]byte) error {
 			return err
 		}
 		if bytes.Equal(chain.Note(list.Seq), note) {
-			return fail.As(fail.ErrUsage, "key list %d can't be abandoned, since a server or this data folder has it", list.Seq)
+			return fail.As(fail.ErrUsage, "key list %d can't be abandoned, since a server, this data folder, repo.toml or the state folder has it", list.Seq)
 		}
 		if !isRecovery(list.Keys, list.Seq) {
 			return fail.As(fail.ErrUsage, "key list %d can't be abandoned, since a rotation put it into force", list.Seq)

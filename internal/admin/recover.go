@@ -34,8 +34,9 @@ type Recovery struct {
 	AdminKeyFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
-	// Acknowledged, unless nil, returns any signed root of the repository that a publisher or client has saved.
-	Acknowledged func(config.Repo) ([]byte, error)
+	// Acknowledged, unless nil, returns the newest signed root and key list of the
+	// repository that a publisher or client has saved. Either may be empty.
+	Acknowledged func(config.Repo) (root, keyList []byte, err error)
 	origin.Decisions
 	// AbandonList, unless 0, is the key list of an earlier recovery whose node was never started.
 	AbandonList uint64
@@ -79,6 +80,7 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
+	fence        []byte // the key list that stopped this node, if one has
 	acknowledged uint64 // the version that Acknowledged gave, if that verifies
 }
 
@@ -192,6 +194,7 @@ func (r *recoveryRun) errRemoved(source string) error {
 func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus.Survivors, err error) {
 	s := r.servers
 	s.chain = disk.Chain
+	r.fence = disk.Fence
 	s.addListed(disk.Mirrors)
 	s.addMembers(disk.Log)
 	if err := s.discover(ctx); err != nil {
@@ -226,17 +229,12 @@ func (r *recoveryRun) membersBeside() (members []consensus.Member) {
 // search settles which key lists count, and takes the servers' roots.
 func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found origin.Found, err error) {
 	s := r.servers
-	announced := s.chain
-	if r.chain, err = state.Extend(announced, state.Lists(log.Chain)); err != nil {
-		return found, fmt.Errorf("the log's key lists are not the servers': %w", err)
+	var savedRoot, savedList []byte
+	var unreadable error
+	if r.Acknowledged != nil {
+		savedRoot, savedList, unreadable = r.Acknowledged(r.repo)
 	}
-	if r.chain, err = r.root.loadLists(r.chain, r.AbandonList); err != nil {
-		return found, err
-	}
-	if r.chain, err = r.root.withUnconfirmed(r.chain, max(s.newest(), log.Head)); err != nil {
-		return found, err
-	}
-	if err := r.refuseIfCutOff(announced, log); err != nil {
+	if err := r.settleChain(log, savedList); err != nil {
 		return found, err
 	}
 	s.chain = r.chain
@@ -249,43 +247,75 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		return found, err
 	}
 	missing := s.unheard()
-	var saved []byte
-	if r.Acknowledged != nil {
-		if saved, err = r.Acknowledged(r.repo); err != nil {
-			why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", err)
-			missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
-		}
+	if unreadable != nil {
+		why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", unreadable)
+		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
 	}
-	if root, err := r.chain.OpenRoot(saved); err == nil {
+	if root, err := r.chain.OpenRoot(savedRoot); err == nil {
 		r.acknowledged = root.Version
 		if root.Version <= log.Head { // it may show that the log's last entries were committed
 			found.Roots = append(found.Roots, root)
 		}
 	}
-	// With every known server heard, only one that nobody has named can have a later version.
+	// A server that nobody has named may have it, whichever others were given up.
 	newest := max(s.newest(), log.Head)
-	if len(missing) == 0 && min(r.acknowledged, cmp.Or(r.UpTo, r.acknowledged)) > newest {
+	if min(r.acknowledged, cmp.Or(r.UpTo, r.acknowledged)) > newest {
 		why := fmt.Sprintf("this machine's state folder has seen version %d, and no server that was found has one above %d: name a mirror with --mirror", r.acknowledged, newest)
 		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
 	}
 	return found, r.Refuse(missing)
 }
 
+// settleChain finds the key lists to continue. To miss a recovery's would use its numbers again.
+func (r *recoveryRun) settleChain(log origin.Survivor, savedList []byte) error {
+	used, err := state.Extend(r.servers.chain, state.Lists(log.Chain))
+	if err != nil {
+		return fmt.Errorf("the log's key lists are not the servers': %w", err)
+	}
+	// These lists came from a running origin, so none of them can be abandoned.
+	for _, held := range []struct {
+		by   string
+		note []byte
+	}{
+		{"repo.toml", credential.Recovery(r.repo.Authority)},
+		{r.ConfigFile, credential.Recovery(r.node.Repo.Authority)},
+		{"the state folder", savedList},
+	} {
+		if used, err = r.root.extendTo(used, held.note); err != nil {
+			return fail.As(fail.ErrUsage, "%s: %w; recover on that recovery's node, or use a copy from before it", held.by, err)
+		}
+	}
+	if r.chain, err = r.root.loadLists(used, r.AbandonList); err != nil {
+		return err
+	}
+	// A recovery stops the old nodes before its own is started, so this list may have been abandoned.
+	if fenced, err := r.root.extendTo(r.chain, r.fence); err == nil && (r.AbandonList == 0 || fenced.Seq() < r.AbandonList) {
+		r.chain = fenced
+	}
+	if r.chain, err = r.root.withUnconfirmed(r.chain, max(r.servers.newest(), log.Head)); err != nil {
+		return err
+	}
+	return r.refuseIfCutOff(used, log)
+}
+
 // refuseIfCutOff fails if a recovery that no server has announced would cost a version.
-// Only the operator knows whether that recovery was abandoned, or lost with its node.
-func (r *recoveryRun) refuseIfCutOff(announced *trust.Chain, log origin.Survivor) error {
+// Unless its list is one of those used, only the operator knows whether that recovery was abandoned, or lost with its node.
+func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, log origin.Survivor) error {
 	keys := r.chain.Latest().Keys // list N added the N'th
-	for seq := announced.Seq() + 1; seq <= r.chain.Seq(); seq++ {
+	for seq := r.servers.chain.Seq() + 1; seq <= r.chain.Seq(); seq++ {
 		if !isRecovery(keys, seq) {
 			continue
 		}
 		closed := keys[seq-2]
+		wayOn := fmt.Sprintf("so if its node was never started, add --abandon-list %d", seq)
+		if seq <= used.Seq() {
+			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror"
+		}
 		for _, version := range []uint64{r.servers.newest(), log.Head} {
 			wanted := min(version, cmp.Or(r.UpTo, version))
 			if wanted > closed.Last && trust.Epoch(wanted) == trust.Epoch(closed.First) {
 				return fail.As(fail.ErrUsage, "nothing has changed, because there is a version %d, and an earlier recovery (key list %d) went on without all above %d; "+
-					"no server knows of that recovery, so if its node was never started, add --abandon-list %[2]d; otherwise give them up with --up-to %[3]d",
-					version, seq, closed.Last)
+					"no server knows of that recovery, %s; otherwise give them up with --up-to %[3]d", version, seq, closed.Last, wayOn)
 			}
 		}
 	}

@@ -52,6 +52,7 @@ type Disk struct {
 	Chain   *trust.Chain // the key lists that the node has announced
 	Mirrors trust.MirrorList
 	Log     consensus.Log
+	Fence   []byte // the key list of a recovery that left the node behind, or nil
 }
 
 // A Survivor is what the best log knows.
@@ -100,7 +101,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	if err != nil {
 		return done, err
 	}
-	old, err := r.meet(board)
+	old, err := r.meet(objects, board)
 	if err != nil {
 		return done, err
 	}
@@ -139,14 +140,15 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 	return done, nil
 }
 
-func (r Recovery) meet(board *bulletin.Board) (old consensus.Survivors, err error) {
+func (r Recovery) meet(objects *store.Store, board *bulletin.Board) (old consensus.Survivors, err error) {
 	settings := r.Config.logConfig(r.Dir, r.Logger)
 	if r.Meet != nil {
 		own, err := consensus.ReadLog(settings.Dir)
 		if err != nil {
 			return old, err
 		}
-		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own}); err != nil {
+		fence, _ := objects.Meta(fenceKey) // the store is open
+		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own, Fence: fence}); err != nil {
 			return old, err
 		}
 	}

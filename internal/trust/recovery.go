@@ -15,6 +15,17 @@ var ErrAbandoned = fail.As(fail.ErrUnavailable, "the origin has been recovered w
 // Epoch returns how many recoveries came before the list's current key.
 func (l KeyList) Epoch() uint64 { return Epoch(l.Current().First) }
 
+// Toward returns the list that came after l on the way to a later one, which names more keys.
+// That is all there in the later list, since each adds one key and closes the one before.
+func (l KeyList) Toward(later KeyList) KeyList {
+	closed := later.Keys[len(l.Keys)-1]
+	added := later.Keys[len(l.Keys)]
+	if Epoch(added.First) > l.Epoch() {
+		return l.Recover(added.Key, closed.Last)
+	}
+	return l.Rotate(added.Key, closed.Last)
+}
+
 // OpenKeyList verifies that the root key signed a list, wherever in the chain
 // that belongs. A list of a later epoch is proof of a recovery all by itself.
 func (c *Chain) OpenKeyList(signed []byte) (KeyList, error) {

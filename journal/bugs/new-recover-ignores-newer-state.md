@@ -8,8 +8,8 @@ State: fixed
 
 **Cause** That root was used only to confirm the log's own versions.
 
-**Fix** If every known server has answered and none has that version, `recover` refuses until a mirror is named, or `--without acknowledged-versions` or `--up-to` is given.
-Where a server has been given up, its versions have been too. Either way the report says which were lost.
+**Fix** If no server that answered has that version, `recover` refuses until a mirror is named, or `--without acknowledged-versions` or `--up-to` is given.
+The report says which were lost. At first [it didn't ask once a server had been given up](new-given-up-server-hides-acknowledged.md).
 
 **Test** `TestASecondRecoveryDropsNoVersionInSilence` and `TestAPublishThatWaitsThroughARecoveryComparesAgain`, seen to fail with the fix taken out. Two other tests that lose a version on
 purpose now give the flag.

@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/harborline/slipway/internal/testport"
+)
+
+func TestGivingUpAServerDoesNotGiveUpAnAcknowledgedVersion(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(2)
+	d.loseDisk()
+	dead := "http://" + testport.Addr(t, "127.0.0.3")
+	flags := "--mirror " + dead + " --without " + dead
+	d.recover(false, "has seen version 2", flags)
+	d.recover(true, "content of version 2", flags+" --mirror http://"+d.mirror)
+}
+
+func TestARecoveryWithoutTheRootKeysListsReusesNoNumber(t *testing.T) {
+	for witness, c := range map[string]struct{ forget, flags string }{
+		"repo.toml":    {"true", "--state unused"},
+		"state folder": {"cp old.toml $SLIPWAY_REPO", "--without acknowledged-versions"},
+	} {
+		t.Run(witness, func(t *testing.T) {
+			d := newDisaster(t)
+			d.stopMirror()
+			d.sh("cp $SLIPWAY_REPO old.toml; slipway rotate; slipway rotate") // two lists that repo.toml won't hold
+			d.loseDisk()
+			d.recover(true, "Version 1000000001 holds", "")
+			d.wantServed("1", "1000000001/index")
+			d.sh("slipway grant resume --all; slipway pin --origin")
+			const lists = "for n in 2 3 4; do curl -fs %s/keys/$n; done"
+			node := d.origin.Nodes[0]
+			before := d.sh(lists, node.URL)
+
+			d.loseDisk()
+			d.sh("rm %s.lists; %s", d.origin.RootKey, c.forget)
+			d.recover(true, "Version 2000000001 holds", c.flags)
+			node.Start()
+			node.AwaitVersion(2000000001)
+			if d.sh(lists, node.URL) != before {
+				t.Error("the earlier key lists have changed")
+			}
+			if got := d.sh("slipway pin --origin"); got != "2000000001" {
+				t.Errorf("a client of the earlier recovery pinned %q", got)
+			}
+		})
+	}
+}
+
+func TestARecoveryThatRepoTomlNamesCannotBeAbandoned(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(2)
+	d.loseDisk()
+	d.stopMirror()
+	d.recover(true, "content of version 1", "--state unused")
+	d.wantServed("1", "1000000001/index")
+	d.sh("slipway grant resume --all")
+	d.loseDisk()
+	d.startMirror()
+	d.awaitOutput("2", "curl -fs http://%s/v/2/index", d.mirror)
+	flags := "--state unused --mirror http://" + d.mirror
+	d.recover(false, "can't be abandoned", flags+" --abandon-list 2")
+	d.sh("rm %s.lists", d.origin.RootKey)
+	d.recover(false, "shows that its node ran", flags+" --abandon-list 2")
+	d.recover(true, "Version 2000000001 holds the content of version 1", flags+" --up-to 1")
+}
