@@ -31,7 +31,7 @@ func TestAnIDThatARecoveryLostDoesNotUndoALaterRevert(t *testing.T) {
 	d.wantServed("broken", "1000000001/pkg")
 	d.sh(job + "-again") // which changes nothing, and so is no danger
 	d.sh("slipway revert 2")
-	if out := d.sh(job + " || echo $?"); !strings.HasSuffix(out, "leave out --id\n3") {
+	if out := d.sh(job + " || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
 		t.Errorf("the same job again said %q", out)
 	}
 }

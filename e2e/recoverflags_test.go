@@ -61,7 +61,7 @@ func TestARevertThatNamesAVersionFromAfterARecoveryMayHaveAnID(t *testing.T) {
 			t.Errorf("revert %s left %q", revert, out)
 		}
 	}
-	if out := d.sh(spoil + "slipway revert --to 2 --id older || echo $?"); !strings.HasSuffix(out, "leave out --id\n3") {
+	if out := d.sh(spoil + "slipway revert --to 2 --id older || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
 		t.Errorf("a revert that may have run before the recovery said %q", out)
 	}
 }

@@ -189,7 +189,7 @@ func TestAnIDThatARecoveryLostDoesNotUndoItsRevert(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
 	d.wantServed("broken 404", "2/pkg", "1000000001/pkg")
-	if out := d.sh(job + "build-7 || echo $?"); !strings.HasSuffix(out, "leave out --id\n3") {
+	if out := d.sh(job + "build-7 || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
 		t.Errorf("the same job again said %q", out)
 	}
 	if out := d.sh("echo mended >out/pkg; " + job + "build-8"); !strings.HasSuffix(out, "1000000002") {

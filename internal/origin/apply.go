@@ -40,7 +40,7 @@ func (p *publication) decide(ctx context.Context, head trust.SignedRoot) (state.
 }
 
 // refusalKinds are the failures of a publish that the log records as its outcome.
-var refusalKinds = []error{fail.ErrConflict, fail.ErrTakenDown, control.ErrDenied, control.ErrMassDelete, control.ErrHeadMoved, errOlderIndex}
+var refusalKinds = []error{fail.ErrConflict, fail.ErrTakenDown, control.ErrDenied, control.ErrMassDelete, control.ErrHeadMoved, errOlderIndex, errMaybeUsed}
 
 // buildTree is decide without the proof that the store has the tree's content. It
 // stores the new manifest nodes, unless this is a dry run.

@@ -256,12 +256,12 @@ func allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, 
 	if command.Tree, err = kept.restamp(ctx, content.Tree, versions, command.Stamp); err != nil {
 		return err
 	}
-	var from object.ID
+	var from trust.SignedRoot
 	for len(versions) > 0 && versions[0].Version <= command.Plan.Certain {
-		from = versions[0].Tree
+		from = versions[0]
 		versions = versions[1:]
 	}
-	command.Undone, err = kept.adoptedChanges(ctx, from, versions)
+	command.Nameless, err = kept.adoptedChanges(ctx, from, versions)
 	return err
 }
 

@@ -1,6 +1,6 @@
 # 46. After `recover`, an `--id` lands twice
 
-State: partly fixed (a job that is run again and makes other bytes)
+State: partly fixed (a job that is run again and makes other bytes, or whose change came and went in versions that no mirror had)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -8,15 +8,15 @@ State: partly fixed (a job that is run again and makes other bytes)
 
 **Cause** A root doesn't say which request made it, so versions taken from a mirror come without their names.
 
-**Fix** `recover` notes the changes that those versions made and then undid. A named publish that would make one again exits 3, and says to leave out `--id`
+**Fix** `recover` notes the changes that those versions made and then undid. A named publish that would make one again [exits 1](new-new-id-refused-for-good-after-recover.md)
 (`origin/redo.go`). While the head still shows a job's changes, running it again changes nothing anyway. [A later find](new-id-relands-after-later-revert.md) made it note all their changes.
 
-**What remains** If the second run makes other bytes, nothing tells it from a new job. The name was only on the lost disks. A field for it in the root would be
-refused by every released reader, and would still miss the versions that mirrors skipped.
+**What remains** If the second run makes other bytes, nothing tells it from a new job. The name was only on the lost disks. If every mirror skipped both its version
+and the revert, nothing at hand shows the change either. See [the options](../recovery.md#ids-that-a-recovery-loses).
 
 **Test** `TestAnIDThatARecoveryLostDoesNotUndoItsRevert`. Seen to fail with the fix taken out. The case id-lands-twice-after-recover passes.
-`TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes` is an expected failure.
+`TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes` and `TestKnownAnIDThatOnlySkippedVersionsShowDoesNotLandAgain` are expected failures.
 
-**Cost** The state holds up to 20,000 digests, which 0.4.0 ignores. A new job that puts the same bytes back at such a path is refused too.
+**Cost** The state holds a digest of each change, which 0.4.0 ignores. A new job that puts the same bytes back at such a path is refused too.
 
 **For the changelog** After a recovery from mirrors, a job with an `--id` no longer redoes a change that had been undone.

@@ -1,6 +1,6 @@
 # An `--id` lands again if its revert comes after the recovery
 
-State: partly fixed (past 20,000 changes in the versions that `recover` takes)
+State: fixed
 
 **Found by** a model's independent test of this round's fixes.
 
@@ -11,9 +11,9 @@ State: partly fixed (past 20,000 changes in the versions that `recover` takes)
 **Fix** It notes every change of the versions that it takes. A change that the head still shows is no change, and so is never refused.
 
 **Test** `TestAnIDThatARecoveryLostDoesNotUndoALaterRevert`, seen to fail with the fix taken out. The tester's script passes.
-`TestKnownARecoveryRemembersEveryChangeThatItTakes` shows what remains.
+`TestRecoveriesRememberEveryChangeThatTheyTake` was an expected failure while the state kept only 20,000 changes.
 
-**Cost** More new jobs with an `--id` are refused: any that puts such bytes back at their path, or deletes such a path again. The state still holds 20,000 changes. Past
-that it keeps those already undone and then the newest, so a job that made only older ones can land again.
+**Cost** More new jobs with an `--id` are refused: any that puts such bytes back at their path, or deletes such a path again. The state holds 8 bytes for
+each change, for good: 16 MB if an empty folder is recovered from mirrors with 2 million files, and a third more in each snapshot.
 
 **For the changelog** After a recovery from mirrors, a job with an `--id` doesn't redo a change that is reverted later.

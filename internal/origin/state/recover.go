@@ -22,8 +22,8 @@ type Recover struct {
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Tree, unless zero, is the plan's content with later stamps on some entries.
 	Tree object.ID `json:"tree,omitzero"`
-	// Undone are the digests for [State.WasUndone].
-	Undone []string `json:"undone,omitempty"`
+	// Nameless are the digests for [State.MadeNamelessly].
+	Nameless []uint64 `json:"nameless,omitempty"`
 	// RecordLost says that no server has the permanent record's tree.
 	RecordLost bool `json:"record_lost,omitempty"`
 	// Lost are the versions, of the log's or the plan's, that no server has whole.
@@ -179,7 +179,7 @@ func (s *State) recover(r Recover) error {
 	s.drop(r.Lost)
 	s.Halt = ""
 	s.suspendGrants()
-	s.noteUndone(r.Undone)
+	s.Nameless = s.Nameless.with(r.Nameless)
 	if r.RecordLost {
 		s.Record = Record{Pending: s.Record.Pending}
 	}

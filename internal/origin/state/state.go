@@ -43,8 +43,8 @@ type stored struct {
 	Upgraded bool             `json:"upgraded,omitempty"` // every member has read the second format
 	// Suspended are the grants that a recovery took out of force. See suspended.go.
 	Suspended []control.Grant `json:"suspended,omitempty"`
-	// Undone is for [State.WasUndone], and sorted. Only the leader reads it.
-	Undone []string `json:"undone,omitempty"`
+	// Nameless is for [State.MadeNamelessly]. Only the leader reads it.
+	Nameless digestSet `json:"nameless,omitempty"`
 }
 
 type snapshot struct {
