@@ -11,7 +11,7 @@ State: partly fixed (a restored snapshot of the whole file system still needs th
 **Fix** `store/original` holds its own time of creation and its folder's, and is replaced at each switch. A folder in which they differ is a copy. It offers no current
 version until the origin has given its newest, and it has reached that.
 
-**Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix, and `TestEveryKindOfBackupIsSeenToBeACopy`.
+**Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix, and `TestEveryKindOfBackupIsSeenToBeACopy`, seen to fail on hard links without the folder's time.
 `TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion` shows what remains.
 The cases restored-mirror-goes-back and mirror-old-disk-offers-older
 pass.
