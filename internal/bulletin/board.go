@@ -80,6 +80,7 @@ type Board struct {
 
 	withdrawing sync.Mutex
 	withdrawn   uint64 // the serial of the orders that the store has
+	transfers   map[*transfer]struct{}
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}

@@ -111,7 +111,7 @@ func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
 	if serial == 0 {
 		return nil
 	}
-	if err := errors.Join(b.withdraw(), sweepPatches(), b.store.Erase(ctx)); err != nil {
+	if err := errors.Join(b.withdraw(), b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
 		return fmt.Errorf("erase what was taken down: %w", err)
 	}
 	b.update(func(s *State) bool {

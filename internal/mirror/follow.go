@@ -97,10 +97,7 @@ func (f *follower) advance(ctx context.Context) error {
 	if err := f.lease.take(); err != nil {
 		return err
 	}
-	if err := f.seed(ctx, job); err != nil {
-		return err
-	}
-	err := f.run(ctx, job)
+	err := f.fetchTarget(ctx, job)
 	if errors.Is(err, errNewPlan) {
 		return nil
 	}
@@ -112,6 +109,20 @@ func (f *follower) advance(ctx context.Context) error {
 	}
 	f.switched(job)
 	return nil
+}
+
+// fetchTarget fills the store from the seed and the sources. A takedown is a change of plan.
+func (f *follower) fetchTarget(parent context.Context, job *syncJob) error {
+	ctx, end := f.board.BeginTransfer(parent)
+	defer end()
+	err := f.seed(ctx, job)
+	if err == nil {
+		err = f.run(ctx, job)
+	}
+	if err != nil && ctx.Err() != nil && parent.Err() == nil {
+		return errNewPlan
+	}
+	return err
 }
 
 // switched does the bookkeeping after a job's target has been committed.

@@ -40,11 +40,11 @@ func longestMaking(replaces uint64) time.Duration {
 
 // askForChain returns the patches that exist for an attempt, oldest first. If the
 // last is pending it waits for it, and has the attempt give up in good time.
-func (f *Follower) askForChain(a *attempt) bulletin.PatchNotes {
+func (f *Follower) askForChain(ctx context.Context, a *attempt) bulletin.PatchNotes {
 	known := func() bulletin.PatchNotes { return f.board.State().Patches.Between(a.after, a.through) }
 	last := known().Last()
 	defer time.AfterFunc(patience(a.link, last.Patch)+f.pool.RoundTrip(), a.giveUp).Stop()
-	ctx, cancel := context.WithTimeout(f.ctx, longestMaking(last.Replaces))
+	ctx, cancel := context.WithTimeout(ctx, longestMaking(last.Replaces))
 	defer cancel()
 
 	query := wire.PatchQuery{After: a.after, Through: a.through, Objects: true, Wait: wire.MaxWait}

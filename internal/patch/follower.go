@@ -148,7 +148,9 @@ func (f *Follower) attemptFor(have, target uint64) *attempt {
 	f.last = a
 	f.running.Go(func() {
 		defer a.giveUp()
-		if err := f.try(a, previous); err != nil && f.ctx.Err() == nil {
+		ctx, end := f.board.BeginTransfer(f.ctx)
+		defer end()
+		if err := f.try(ctx, a, previous); err != nil && ctx.Err() == nil {
 			f.log.Warn("fetching whole objects in place of a patch", "version", a.through, "error", err)
 		}
 	})
@@ -170,21 +172,21 @@ func (f *Follower) holdsAll(files []object.ID) bool {
 }
 
 // try gets an attempt's patches and keeps them, and applies them if that is sooner than whole objects.
-func (f *Follower) try(a, previous *attempt) error {
+func (f *Follower) try(ctx context.Context, a, previous *attempt) error {
 	lease := prefix + rand.Text()
 	if err := f.store.Lease(lease); err != nil {
 		return err
 	}
 	defer func() { _ = f.store.Release(lease) }() // or else at the next start
 
-	chain := f.askForChain(a)
+	chain := f.askForChain(ctx, a)
 	if !a.link.Prefers(chain, replacedBy(chain)) {
 		a.giveUp()
 		if a.through > a.after+1 {
 			return nil // nobody relies on a mirror that is behind
 		}
 	}
-	if err := f.fetch(a, chain); err != nil {
+	if err := f.fetch(ctx, a, chain); err != nil {
 		return err
 	}
 	if previous != nil { // it is rebuilding this one's bases
@@ -194,7 +196,7 @@ func (f *Follower) try(a, previous *attempt) error {
 		if a.isOver() {
 			break
 		}
-		if err := f.apply(p.Patch); err != nil {
+		if err := f.apply(ctx, p.Patch); err != nil {
 			return err
 		}
 	}
@@ -226,10 +228,10 @@ func (a *attempt) isOver() bool {
 }
 
 // fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
-func (f *Follower) fetch(a *attempt, chain bulletin.PatchNotes) error {
+func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes) error {
 	whole := a.link.TimeFor(replacedBy(chain))
 	defer time.AfterFunc(whole+fetchGrace, a.giveUp).Stop()
-	ctx, cancel := context.WithTimeout(f.ctx, whole+passOnFor)
+	ctx, cancel := context.WithTimeout(ctx, whole+passOnFor)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
@@ -242,8 +244,8 @@ func (f *Follower) fetch(a *attempt, chain bulletin.PatchNotes) error {
 }
 
 // apply rebuilds a patch's objects. Any that no version needs are garbage to the store.
-func (f *Follower) apply(p trust.Patch) error {
-	patch, err := delta.OpenTree(f.ctx, f.store, p.Tree)
+func (f *Follower) apply(ctx context.Context, p trust.Patch) error {
+	patch, err := delta.OpenTree(ctx, f.store, p.Tree)
 	if err != nil {
 		return err
 	}
@@ -253,7 +255,7 @@ func (f *Follower) apply(p trust.Patch) error {
 		defer f.compressors.Put(compressor)
 		return w.Put(compressor.Compress(o))
 	}
-	err = delta.Apply(f.ctx, patch, delta.ApplyOptions{
+	err = delta.Apply(ctx, patch, delta.ApplyOptions{
 		Bases:   f.store,
 		Put:     put,
 		MaxWork: p.Work,

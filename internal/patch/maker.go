@@ -131,6 +131,7 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 	m.jobs = append(m.jobs, j)
 	m.running.Go(func() {
 		m.work(ctx, j)
+		cancel()
 		j.expiry.Stop()
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -141,6 +142,8 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 
 // work does a job, and shields its patch until the job is cancelled.
 func (m *Maker) work(ctx context.Context, j *job) {
+	ctx, end := m.board.BeginTransfer(ctx)
+	defer end()
 	erased := m.board.State().Erased
 	var written []object.ID
 	var err error
@@ -155,7 +158,7 @@ func (m *Maker) work(ctx context.Context, j *job) {
 		m.log.Warn("making a patch failed", "error", err)
 	}
 	<-ctx.Done()
-	// An order can't find what is written after it, nor a patch that it broke off.
+	// An order can't find a patch that it broke off, since the folder is written last.
 	if len(written) > 0 && m.board.State().Takedowns.Serial > erased {
 		if err := m.store.ShredLoose(written); err != nil {
 			m.log.Warn("an unused patch can't be erased", "error", err)

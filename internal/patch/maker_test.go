@@ -5,69 +5,134 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testindex"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// makeUnusedPatch runs a job, during which an order may be carried out. It reports whether the
-// store has the patch once it is made, and once the job has ended.
-func makeUnusedPatch(t *testing.T, overtaken bool) (made, ended bool) {
+// A workshop is a store with two editions of a file, and a job for the patch between them.
+type workshop struct {
+	store *store.Store
+	board *bulletin.Board
+	job   *job
+	// order is against the newer edition.
+	order trust.Order
+}
+
+func simulateJob(t *testing.T, test func(*testing.T, workshop)) {
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		s, older := newStore(t), testindex.Noise(1, 2<<20)
-		board := must(bulletin.Open(s, must(repo.Config.Chain())))
+		newer := testindex.Touch(older, 1000, 1<<20)
 		from := edit(t, s, object.ID{}, 1, files{"image": older})
-		to := edit(t, s, from, 2, files{"image": testindex.Touch(older, 1000, 1<<20)})
-		beforeMaking := func() func() {
-			if overtaken {
-				file := object.Sum([]byte("a file"))
-				var orders trust.SignedTakedowns
-				orders.Serial = 1
-				orders.Orders = []trust.Order{{ID: 1, File: file, Stamp: 2, Objects: []object.ID{file}}}
-				if err := errors.Join(board.AdoptTakedowns(orders), board.Erase(t.Context(), func() error { return nil })); err != nil {
-					t.Error(err)
-				}
-			}
-			return func() {}
-		}
-		m := must(NewMaker(s, board, beforeMaking, slog.New(slog.DiscardHandler)))
-		defer m.Close()
-		ctx, cancel := context.WithCancel(t.Context())
-		j := &job{from: from, to: to, planned: make(chan struct{}), made: make(chan struct{})}
-		stored := func() bool {
-			_, err := s.Get(t.Context(), j.result.Tree)
-			return err == nil
-		}
-		go func() {
-			<-j.made
-			made = stored()
-			cancel()
-		}()
-		m.work(ctx, j)
-		if j.result.Tree.IsZero() {
-			t.Fatal("no patch was made")
-		}
-		ended = stored()
+		to := edit(t, s, from, 2, files{"image": newer})
+		list := must(s.Nodes().Load(t.Context(), to)).Entries[0].Tree
+		test(t, workshop{
+			store: s,
+			board: must(bulletin.Open(s, must(repo.Config.Chain()))),
+			job:   &job{from: from, to: to, planned: make(chan struct{}), made: make(chan struct{})},
+			order: trust.Order{ID: 1, File: object.Sum(newer), Stamp: 2, Objects: []object.ID{list}, Versions: []uint64{2}},
+		})
 	})
-	return made, ended
+}
+
+// begin starts the job, which calls beforeMaking once it has a plan. end returns once it is over.
+func (w workshop) begin(t *testing.T, beforeMaking func()) (end func()) {
+	lease := func() func() {
+		beforeMaking()
+		return func() {}
+	}
+	m := must(NewMaker(w.store, w.board, lease, slog.New(slog.DiscardHandler)))
+	ctx, cancel := context.WithCancel(t.Context())
+	m.running.Go(func() { m.work(ctx, w.job) })
+	return func() {
+		cancel()
+		m.Close()
+	}
+}
+
+func (w workshop) adoptOrder() error {
+	return w.board.AdoptTakedowns(trust.SignedTakedowns{Takedowns: trust.Takedowns{Serial: 1, Orders: []trust.Order{w.order}}})
+}
+
+func (w workshop) comply(t *testing.T) {
+	if err := errors.Join(w.adoptOrder(), w.board.Erase(t.Context(), shelf{w.store, w.board}.Sweep)); err != nil {
+		t.Error(err)
+	}
+}
+
+func (w workshop) hasPatch(t *testing.T) bool {
+	_, err := w.store.Get(t.Context(), w.job.result.Tree)
+	return err == nil
 }
 
 func TestAPatchThatAnOrderOvertookIsShredded(t *testing.T) {
 	for _, overtaken := range []bool{true, false} {
-		if _, left := makeUnusedPatch(t, overtaken); left == overtaken {
-			t.Errorf("overtaken: %t, and left in the store: %t", overtaken, left)
-		}
+		simulateJob(t, func(t *testing.T, w workshop) {
+			end := w.begin(t, func() {})
+			<-w.job.made
+			if overtaken {
+				if err := w.adoptOrder(); err != nil {
+					t.Error(err)
+				}
+			}
+			end()
+			if w.job.result.Tree.IsZero() || w.hasPatch(t) == overtaken {
+				t.Errorf("overtaken: %t, and patch %s is in the store: %t", overtaken, w.job.result.Tree, w.hasPatch(t))
+			}
+		})
 	}
 }
 
-func TestKnownNoPatchIsWrittenAfterTheOrderIsCarriedOut(t *testing.T) {
-	var fault error
-	if made, _ := makeUnusedPatch(t, true); made {
-		fault = errors.New("the store has a patch from before an order that it has complied with")
-	}
-	testbug.Known(t, "new-patch-being-made-survives-takedown", fault)
+func TestNoPatchIsWrittenAfterTheOrderIsCarriedOut(t *testing.T) {
+	simulateJob(t, func(t *testing.T, w workshop) {
+		w.order.File = object.Sum([]byte("another file")) // so that the patch can still be made
+		w.order.Objects = []object.ID{w.order.File}
+		resume, complied := make(chan struct{}), make(chan struct{})
+		defer w.begin(t, func() { <-resume })()
+		synctest.Wait()
+		go func() {
+			w.comply(t)
+			close(complied)
+		}()
+		synctest.Wait()
+		if w.board.State().Erased > 0 {
+			t.Error("the node has complied, with a job from before the order under way")
+		}
+		close(resume)
+		<-complied
+		<-w.job.made
+		if w.hasPatch(t) {
+			t.Error("the store has a patch from before an order that it has complied with")
+		}
+	})
+}
+
+func TestNoPatchIsBegunForAFileThatIsYetToBeErased(t *testing.T) {
+	simulateJob(t, func(t *testing.T, w workshop) {
+		if err := w.adoptOrder(); err != nil {
+			t.Fatal(err)
+		}
+		defer w.begin(t, func() {})()
+		<-w.job.made
+		if w.hasPatch(t) {
+			t.Error("a patch has the bytes of a file that was taken down")
+		}
+	})
+}
+
+func TestAPatchThatAnOrderCoversIsNotKept(t *testing.T) {
+	simulateJob(t, func(t *testing.T, w workshop) {
+		defer w.begin(t, func() {})()
+		<-w.job.made
+		kept, late := shelf{w.store, w.board}, trust.SignedPatch{Patch: w.job.result}
+		late.Version = 2
+		if err := errors.Join(w.adoptOrder(), kept.Sweep(), kept.keep(late)); err != nil || len(kept.versions()) > 0 {
+			t.Errorf("kept %v: %v", kept.versions(), err)
+		}
+	})
 }

@@ -44,7 +44,7 @@ type plan struct {
 
 // planPatch reads the manifests that differ between two trees, and a few chunks.
 func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, error) {
-	candidates, changed, err := findCandidates(ctx, s.Nodes(), from, to)
+	candidates, changed, err := findCandidates(ctx, s, from, to)
 	enough := max(minSaving, changed/minShare)
 	if err != nil || totalAdded(candidates) < enough {
 		return plan{}, err
@@ -127,7 +127,8 @@ func estimate(ctx context.Context, objects object.Getter, candidates []candidate
 }
 
 // findCandidates also returns the new bytes in all changed files, with a counterpart or without.
-func findCandidates(ctx context.Context, nodes manifest.Loader, from, to object.ID) (candidates []candidate, changed uint64, _ error) {
+func findCandidates(ctx context.Context, s *store.Store, from, to object.ID) (candidates []candidate, changed uint64, _ error) {
+	nodes := s.Nodes()
 	older := newCounterparts(manifest.Tree{Nodes: nodes, Root: from})
 	paired := map[object.ID]bool{}     // one content may have several paths, as with apt's by-hash
 	unpaired := map[object.ID]uint64{} // sizes
@@ -141,7 +142,7 @@ func findCandidates(ctx context.Context, nodes manifest.Loader, from, to object.
 			break
 		}
 		ref, hasContent := change.New.Ref()
-		if change.New.Kind != manifest.File || !hasContent || paired[ref.ID] {
+		if change.New.Kind != manifest.File || !hasContent || paired[ref.ID] || s.Withdrawn(ref) {
 			continue
 		}
 		base := change.Old

@@ -68,8 +68,13 @@ func (s shelf) versions() (versions []uint64) {
 	return versions
 }
 
-// keep takes a patch whose objects are all in the store.
+// keep takes a patch whose objects are all in the store, unless an order has come to cover it.
 func (s shelf) keep(p trust.SignedPatch) error {
+	_, end := s.board.BeginTransfer(context.Background())
+	defer end()
+	if s.board.State().Takedowns.CoversPatch(p.Version) {
+		return nil
+	}
 	if err := s.store.Pin(nameOf(p.Version), p.Tree); err != nil {
 		return fmt.Errorf("keep the patch to version %d: %w", p.Version, err)
 	}
