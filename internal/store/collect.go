@@ -239,7 +239,10 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.roots.isHeld(id) {
 		return true, nil
 	}
-	if p := s.packs.get(found.Pack); scrap || p.Suspect {
+	switch p := s.packs.get(found.Pack); {
+	case scrap && s.options.TakesUploads && s.withdrawals().inForce():
+		p.markToErase()
+	case scrap || p.Suspect:
 		p.markScrap()
 	}
 	return false, s.delete(found.Item, distinct(children))

@@ -315,6 +315,10 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*pack
 			return err
 		}
 	}
+	// One that is put again is a scrap, and must be found as such.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.garbage = slices.DeleteFunc(s.garbage, func(id object.ID) bool { return doomed[id] })
 	return nil
 }
 

@@ -165,3 +165,35 @@ func TestPatchesThatWereLetGoAreErased(t *testing.T) {
 		})
 	}
 }
+
+func TestPiecesThatArriveAfterTheOrderAreErased(t *testing.T) {
+	t.Parallel()
+	file := noise(7, 300_000)
+	piece := file[:3000]
+	for name, send := range map[string]func(*Store) error{
+		"a patch": func(s *Store) error {
+			return putAll(s, build(t, files{"patch": append([]byte("insert "), piece...)}))
+		},
+		"an upload that breaks off": func(s *Store) error { return s.Put(build(t, files{"file": file}).objects[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := onePack()
+			options.TakesUploads = true
+			s := open(t, options)
+			defer kill(s)
+			publish(t, s, 1, build(t, files{"file": file}))
+			check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+			if packsHold(t, s, piece) {
+				t.Fatal("the order erased nothing")
+			}
+
+			// The ballast keeps the pack from being worth compacting.
+			publish(t, s, 2, build(t, files{"ballast": noise(9, 12*len(file))}))
+			check(t, errors.Join(s.Lease("upload"), send(s), s.Release("upload"), s.Collect(ctx), s.Erase(ctx)))
+			if packsHold(t, s, piece) {
+				t.Fatal("a pack holds a piece of the file")
+			}
+			wantSound(t, s)
+		})
+	}
+}

@@ -7,46 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/trust"
 )
-
-func TestKnownPiecesThatArriveAfterTheOrderAreErased(t *testing.T) {
-	t.Parallel()
-	file := noise(7, 300_000)
-	piece := file[:3000]
-	for name, send := range map[string]func(*Store) error{
-		"a patch": func(s *Store) error {
-			return putAll(s, build(t, files{"patch": append([]byte("insert "), piece...)}))
-		},
-		"an upload that breaks off": func(s *Store) error { return s.Put(build(t, files{"file": file}).objects[0]) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := open(t, onePack())
-			defer kill(s)
-			publish(t, s, 1, build(t, files{"file": file}))
-			orders := []trust.Order{orderAgainst(t, file)}
-			check(t, errors.Join(s.Withdraw(orders), s.Erase(ctx)))
-			if packsHold(t, s, piece) {
-				t.Fatal("the order erased nothing")
-			}
-
-			// The ballast keeps the pack from being worth compacting.
-			other := noise(2, 3000)
-			publish(t, s, 2, build(t, files{"ballast": noise(9, 12*len(file)), "other": other}))
-			check(t, errors.Join(s.Lease("upload"), send(s), s.Release("upload"), s.Collect(ctx), s.Erase(ctx)))
-			var fault error
-			if packsHold(t, s, piece) {
-				fault = errors.New("a pack holds a piece of the file")
-			}
-
-			check(t, errors.Join(s.Withdraw(append(orders, orderAgainst(t, other))), s.Erase(ctx)))
-			if packsHold(t, s, piece) {
-				t.Fatal("the piece outlasts a later takedown")
-			}
-			testbug.Known(t, "100-complied-with-bytes-in-a-pack", fault)
-		})
-	}
-}
 
 func TestKnownAStoreOpensWithABadSectorInItsCatalog(t *testing.T) {
 	t.Parallel()

@@ -78,6 +78,9 @@ type Options struct {
 	// MemoryBudget is shared by the node cache and the index's table. It is
 	// taken only as needed. The default is 32 MiB.
 	MemoryBudget units.Bytes
+	// TakesUploads says that objects are put which no version may come to list. Nothing tells whose
+	// bytes those hold, so while an order is in force they are erased as soon as they are freed.
+	TakesUploads bool
 	// FS is the file system; by default [OS].
 	FS FS
 }

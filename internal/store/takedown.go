@@ -61,6 +61,16 @@ func (w withdrawal) equal(other withdrawal) bool {
 	return w.Through == other.Through && w.Lifted == other.Lifted && slices.Equal(w.Lists, other.Lists)
 }
 
+// inForce reports whether any order has not been lifted.
+func (w withdrawals) inForce() bool {
+	for _, one := range w {
+		if !one.Lifted {
+			return true
+		}
+	}
+	return false
+}
+
 // withdrawals returns those in force.
 func (s *Store) withdrawals() withdrawals {
 	if w := s.withdrawn.Load(); w != nil {
