@@ -40,6 +40,7 @@ func newFleetCommand() *cobra.Command {
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
+	flags.IntVar(&o.MirrorNice, "mirror-nice", 0, "run the mirrors this much nicer than the clients and the origin, up to 19")
 	runOnSite(cmd, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
 		o.Strikes.Stall = *signal == "STOP"
 		if !o.Strikes.Stall && *signal != "KILL" {

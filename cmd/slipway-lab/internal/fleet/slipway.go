@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,12 +26,15 @@ type Slipway struct {
 	Origins   int
 	Retention time.Duration
 	MirrorEnv []string // NAME=VALUE
-	Seeding   Seeding
-	Poll      time.Duration
-	Clients   load.Options // the rate and the choice of mirrors; the rest is filled in
-	Strikes   Strikes
-	Packages  lag.Packages
-	Tricklers int // gigabit relays that trickle
+	// MirrorNice lowers the mirrors' priority, so that on a full machine they starve
+	// each other, and not the clients and the origin.
+	MirrorNice int
+	Seeding    Seeding
+	Poll       time.Duration
+	Clients    load.Options // the rate and the choice of mirrors; the rest is filled in
+	Strikes    Strikes
+	Packages   lag.Packages
+	Tricklers  int // gigabit relays that trickle
 }
 
 // Run starts the servers, seeds the mirrors, and measures the schedule.
@@ -145,10 +149,16 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 			flags = []string{"--no-relay"}
 		}
 		mirrors[i], err = c.AddMirror(ctx, site.Roster[i].Name, site.Addr(i), site.Hosts[i].Do, flags...)
-		if err == nil {
-			mirrors[i].Env = append(mirrors[i].Env, o.MirrorEnv...)
+		if err != nil {
+			return err
 		}
-		return err
+		m := mirrors[i]
+		m.Env = append(m.Env, o.MirrorEnv...)
+		if o.MirrorNice != 0 {
+			m.Args = append([]string{"-n", strconv.Itoa(o.MirrorNice), m.Path}, m.Args...)
+			m.Path = "nice"
+		}
+		return nil
 	})
 }
 
