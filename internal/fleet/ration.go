@@ -32,6 +32,15 @@ type Claim struct {
 	Leaf bool
 	// Alone says that no peer will give them.
 	Alone bool
+	// Unfed says that no peer has given it anything since it was last idle.
+	Unfed bool
+}
+
+// showsStarvation reports whether the claim is a sign of relays that work, however slowly.
+// Dead or stuck ones neither ask the origin nor feed a leaf, and to wait for them gains nothing.
+func (c Claim) showsStarvation() bool {
+	unfedLeaf := c.Leaf && c.Unfed
+	return c.Mirror != 0 && !unfedLeaf
 }
 
 // Ration bounds the copies that one origin node sends to mirrors.
@@ -41,9 +50,10 @@ type Claim struct {
 // since in such a fleet they keep moving. The zero value is ready to use, and safe for
 // concurrent use.
 type Ration struct {
-	mu      sync.Mutex
-	began   time.Time
-	starved [fewStarved + 1]starvedMirror // the latest, in no order
+	mu        sync.Mutex
+	began     time.Time
+	starved   [fewStarved + 1]starvedMirror // the latest, in no order
+	uncounted starvedMirror                 // stands for all whose claims show no starvation
 	// Each copy of an object is a debt of time. These give when it is paid, since began.
 	newer, older map[object.Hint]time.Duration
 }
@@ -77,10 +87,8 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		if !within(ration) && r.fleetStarved(now) {
 			return false
 		}
-	case claim.Mirror == 0:
-		return false
 	default:
-		waited := r.noteStarved(claim.Mirror, now)
+		waited := r.noteStarved(claim, now)
 		if claim.Leaf {
 			ration = 1 // the rest is for mirrors that will pass it on
 		}
@@ -109,22 +117,33 @@ func (r *Ration) setPaid(hint object.Hint, clock time.Duration) {
 	r.newer[hint] = clock
 }
 
-// noteStarved returns how long a mirror has been asking. A new one takes the place of
-// the one that asked longest ago.
-func (r *Ration) noteStarved(mirror uint64, now time.Time) time.Duration {
+// noteStarved returns how long a mirror has been asking.
+func (r *Ration) noteStarved(claim Claim, now time.Time) time.Duration {
+	m := &r.uncounted
+	if claim.showsStarvation() {
+		m = r.placeOf(claim.Mirror)
+	}
+	if now.Sub(m.last) > starvedFor {
+		m.first = now
+	}
+	m.last = now
+	return now.Sub(m.first)
+}
+
+// placeOf gives a new mirror the place of the one that asked longest ago.
+func (r *Ration) placeOf(mirror uint64) *starvedMirror {
 	oldest := &r.starved[0]
 	for i := range r.starved {
 		m := &r.starved[i]
-		if m.mirror == mirror && now.Sub(m.last) <= starvedFor {
-			m.last = now
-			return now.Sub(m.first)
+		if m.mirror == mirror {
+			return m
 		}
 		if m.last.Before(oldest.last) {
 			oldest = m
 		}
 	}
-	*oldest = starvedMirror{mirror: mirror, first: now, last: now}
-	return 0
+	*oldest = starvedMirror{mirror: mirror}
+	return oldest
 }
 
 func (r *Ration) fleetStarved(now time.Time) bool {

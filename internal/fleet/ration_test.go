@@ -27,6 +27,7 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 	leaf := func(n uint64) Claim { return Claim{Mirror: n, Leaf: true} }
 	alone := func(uint64) Claim { return Claim{Alone: true} }
 	silent := func(uint64) Claim { return Claim{} }
+	unfedLeaf := func(n uint64) Claim { return Claim{Mirror: n, Leaf: true, Unfed: true} }
 	for _, c := range []struct {
 		name           string
 		claim          func(uint64) Claim
@@ -43,11 +44,25 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 		{"every group's seed at once", seed, 3, 5, time.Second, 3},
 		{"shares that keep moving", seed, 600, 1, time.Minute, 5},
 		{"mirrors with no peer", alone, 600, 3, time.Second, 600},
-		{"mirrors of 0.4.0", silent, 600, 3, 5 * time.Minute, 3},
-		{"nor are they starved for good", silent, 8, 1, 7 * time.Minute, 8},
+		{"mirrors of 0.4.0, whose relays may be dead", silent, 600, 3, 2 * time.Second, 600},
+		{"leaves whose relays give nothing", unfedLeaf, 600, 3, 2 * time.Second, 600},
 	} {
 		if got := copiesGiven(new(Ration), c.mirrors, c.claim, c.nodes, time.Unix(1e9, 0), c.length); got != c.want {
 			t.Errorf("%s: %d copies, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestMirrorsThatShowNoStarvationAreRationedWithThoseThatDo(t *testing.T) {
+	for _, others := range []Claim{{}, {Mirror: 1000, Leaf: true, Unfed: true}} {
+		claim := func(n uint64) Claim {
+			if n > 550 { // these ask last
+				return Claim{Mirror: n, Unfed: true}
+			}
+			return others
+		}
+		if got := copiesGiven(new(Ration), 600, claim, 3, time.Unix(1e9, 0), 5*time.Minute); got > 3 {
+			t.Errorf("%+v: %d copies", others, got)
 		}
 	}
 }

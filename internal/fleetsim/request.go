@@ -95,7 +95,7 @@ func (r *request) answer(source *host) {
 
 // admitted asks an origin node's ration.
 func (r *request) admitted(node *host) bool {
-	claim := fleet.Claim{Mirror: r.mirror.number, Share: r.InShare, Leaf: !r.mirror.Relay, Alone: !r.Refusable}
+	claim := fleet.Claim{Mirror: r.mirror.number, Share: r.InShare, Leaf: !r.mirror.Relay, Alone: !r.Refusable, Unfed: r.Unfed}
 	var ids []object.ID
 	for _, want := range r.Wants {
 		ids = append(ids, want.ID)

@@ -42,9 +42,8 @@ func TestAStarvedFleetFinishesWithNoSeedAlive(t *testing.T) {
 	expectBounded(t, f.Spread(3e6, 10*time.Minute, 0))
 }
 
-// Relays that answer and give nothing look like relays that are starved.
-func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
-	const relays, limit = 8, 10 * time.Second
+// lagBehindStuck returns the worst lag in a fleet whose relays all answer and give nothing.
+func lagBehindStuck(t *testing.T, relays int) time.Duration {
 	specs := make([]Spec, relays+12)
 	for i := range specs {
 		specs[i] = Spec{Link: Fast, Relay: i < relays}
@@ -53,12 +52,23 @@ func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
 	for i := range relays {
 		f.SetFault(i, Withholding)
 	}
-	took := f.Spread(Routine, 10*time.Minute, 0).Lag(1)
+	return f.Spread(Routine, 10*time.Minute, 0).Lag(1)
+}
+
+func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
+	if took := lagBehindStuck(t, 8); took > 10*time.Second {
+		t.Errorf("the last mirror took %v", took)
+	}
+}
+
+// More than eight relays that fetch, and give each other nothing, look like relays that are starved.
+func TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
+	took := lagBehindStuck(t, 12)
 	if took > 70*time.Second {
 		t.Fatalf("the last mirror took %v", took)
 	}
 	var fault error
-	if took > limit {
+	if took > 10*time.Second {
 		fault = fmt.Errorf("the last mirror took %v", took)
 	}
 	testbug.Known(t, "110-mirror-lacks-a-version-for-too-long", fault)

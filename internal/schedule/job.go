@@ -149,6 +149,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	s.supply.advance(now, s.waiting())
 	if len(s.jobs) == 0 {
 		s.supply.heard = false
+		s.supply.flowing = false
 	}
 	job := &Job{Version: b.Version, Wait: b.Wait, added: now, strikes: map[*Source]strikes{}}
 	wants := make([]Want, len(b.Items))

@@ -82,3 +82,20 @@ func TestARationedObjectIsAskedForWhole(t *testing.T) {
 	asked := to(origin, b.pass(2*rationPause, alive).Start)
 	b.expect(len(asked) > 0 && asked[0].To == 0, "it asked for parts, or for nothing")
 }
+
+func TestAMirrorSaysWhetherItsPeersHaveFedIt(t *testing.T) {
+	for _, fed := range []bool{false, true} {
+		b, peer, origin := mirror(t)
+		b.Offer(peer, 0, hints(b.await(1, 100))) // an earlier version doesn't count
+		b.answer(b.next()...)
+		b.Remove(b.jobs[0], b.now)
+
+		b.await(1, 100)
+		if fed {
+			b.Offer(peer, 0, hints(b.await(1, 100)))
+			b.answer(to(peer, b.next())...)
+		}
+		asked := to(origin, b.pass(patience+widening+tick, func() { b.Offer(peer, 0, nil) }).Start)
+		b.expect(len(asked) > 0 && asked[0].Unfed != fed, "fed: %v; it asked %+v", fed, asked)
+	}
+}

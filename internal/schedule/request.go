@@ -32,6 +32,8 @@ type Request struct {
 	Refusable bool
 	// InShare says that the source is the origin, and that the objects are in the share.
 	InShare bool
+	// Unfed says that no peer has given anything since the receiver was last idle.
+	Unfed bool
 
 	number int  // among its job's, from 1
 	bytes  int  // plain bytes asked for

@@ -191,6 +191,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
 	r.Refusable = source.Role == LastResort && choice.canWait(first.job)
 	r.InShare = source.Role == LastResort && s.supply.share.covers(first.place)
+	r.Unfed = !s.supply.flowing
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
 	if r.InShare {
 		size = min(size, s.shareRequestSize(source, choice))

@@ -63,6 +63,8 @@ type supply struct {
 	// out time in which this process wasn't run, since its peers may share its cores.
 	silent time.Duration
 	heard  bool // since the receiver last had no job
+	// flowing says that a peer has given an object or a part since then.
+	flowing bool
 }
 
 // SetShare sets the objects for which the origin is as good a source as a peer.
@@ -110,6 +112,7 @@ func (s *supply) hear() {
 func (s *supply) gained(from *Source) {
 	if from.Role != LastResort {
 		s.unfed = 0
+		s.flowing = true
 	}
 }
 

@@ -41,8 +41,9 @@ func askFor(ctx context.Context, c *wire.Client, id object.ID) error {
 	return c.Objects(ctx, []object.ID{id}, 0, func(object.Record) error { return nil })
 }
 
-func copiesToStarved(t *testing.T, s *site, id object.ID, mirrors uint64) (copies int) {
-	for n := range mirrors {
+// copiesToStarved has 40 starved relays ask for an object.
+func copiesToStarved(t *testing.T, s *site, id object.ID) (copies int) {
+	for n := range uint64(40) {
 		err := askFor(wire.Refusable(t.Context(), wire.Claim{Mirror: n + 1}), wire.NewMirrorClient(s.url, nil), id)
 		if err == nil {
 			copies++
@@ -55,7 +56,7 @@ func copiesToStarved(t *testing.T, s *site, id object.ID, mirrors uint64) (copie
 
 func TestAnOriginRationsStarvedMirrorsAndNobodyElse(t *testing.T) {
 	s, id := originOf(t, enoughRelays, &workingRelay)
-	if copies := copiesToStarved(t, s, id, 40); copies > 8 {
+	if copies := copiesToStarved(t, s, id); copies > 8 {
 		t.Errorf("it sent %d copies", copies)
 	}
 	if err := askFor(t.Context(), wire.NewMirrorClient(s.url, nil), id); err != nil {
@@ -79,7 +80,7 @@ func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
 		"no leader to ask":           {enoughRelays, nil, true},
 	} {
 		s, id := originOf(t, c.relays, c.seen)
-		if copies := copiesToStarved(t, s, id, 40); (copies < 40) != c.rationed {
+		if copies := copiesToStarved(t, s, id); (copies < 40) != c.rationed {
 			t.Errorf("%s: it sent %d copies", name, copies)
 		}
 	}
@@ -87,6 +88,7 @@ func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
 
 func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 	s, id := originOf(t, enoughRelays, &workingRelay)
+	copiesToStarved(t, s, object.ID{1})
 	statuses := map[int]int{}
 	for range 40 {
 		response, err := plainClient.Get(fmt.Sprintf("%s/parts/%s?from=0&to=1&of=2&relay=", s.url, id))
@@ -102,20 +104,26 @@ func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 func TestKnownAStarvedFleetWithFewRelaysIsBounded(t *testing.T) {
 	s, id := originOf(t, enoughRelays-1, &workingRelay)
 	var fault error
-	if copies := copiesToStarved(t, s, id, 40); copies > 8 {
+	if copies := copiesToStarved(t, s, id); copies > 8 {
 		fault = fmt.Errorf("the origin sent %d copies", copies)
 	}
 	testbug.Known(t, "081-starved-fleet-floods-origin", fault)
 }
 
 // With no leader, nobody can tell that the listed relays have died.
-func TestKnownOldMirrorsOutliveTheRelaysAndTheLeader(t *testing.T) {
+func TestOldMirrorsOutliveTheRelaysAndTheLeader(t *testing.T) {
 	s, id := originOf(t, enoughRelays, nil)
-	var fault error
-	for range 8 {
-		if err := askFor(wire.Refusable(t.Context(), wire.Claim{}), wire.NewMirrorClient(s.url, nil), id); err != nil {
-			fault = err
+	refusals := 0
+	for served := 0; served < 20; {
+		err := askFor(wire.Refusable(t.Context(), wire.Claim{}), wire.NewMirrorClient(s.url, nil), id)
+		if err == nil {
+			served++
+			continue
 		}
+		refusals++
+		if !errors.Is(err, wire.ErrRationed) || refusals > 1 {
+			t.Fatalf("after %d copies: %v", served, err)
+		}
+		time.Sleep(time.Second) // as Retry-After says
 	}
-	testbug.Known(t, "new-dead-relay-rations-old-mirrors", fault)
 }

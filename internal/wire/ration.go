@@ -20,13 +20,14 @@ const (
 	relayShare   = "share"
 	relayStarved = "starved"
 	relayLeaf    = "leaf"
+	relayUnfed   = "unfed" // a leaf too
 	relayAlone   = "alone"
 )
 
 // Claim is what a mirror says of its need for some objects. See fleet.Claim.
 type Claim struct {
-	Mirror             uint64
-	Share, Leaf, Alone bool
+	Mirror                    uint64
+	Share, Leaf, Alone, Unfed bool
 }
 
 type claimKey struct{}
@@ -47,9 +48,12 @@ func (c *Client) relayQuery(ctx context.Context) url.Values {
 		return url.Values{QueryRelay: {relayAlone}}
 	}
 	need := relayStarved
-	if claim.Share {
+	switch {
+	case claim.Share:
 		need = relayShare
-	} else if claim.Leaf {
+	case claim.Leaf && claim.Unfed:
+		need = relayUnfed
+	case claim.Leaf:
 		need = relayLeaf
 	}
 	return url.Values{QueryRelay: {need}, "mirror": {strconv.FormatUint(claim.Mirror, 10)}}
@@ -59,5 +63,11 @@ func (c *Client) relayQuery(ctx context.Context) url.Values {
 func ParseClaim(q url.Values) Claim {
 	mirror, _ := strconv.ParseUint(q.Get("mirror"), 10, 64) // 0 if there is none
 	need := q.Get(QueryRelay)
-	return Claim{Mirror: mirror, Share: need == relayShare, Leaf: need == relayLeaf, Alone: need == relayAlone}
+	return Claim{
+		Mirror: mirror,
+		Share:  need == relayShare,
+		Leaf:   need == relayLeaf || need == relayUnfed,
+		Alone:  need == relayAlone,
+		Unfed:  need == relayUnfed,
+	}
 }

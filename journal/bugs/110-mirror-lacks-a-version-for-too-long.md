@@ -1,6 +1,6 @@
 # 110. A mirror lacks a version for more than 10 s
 
-State: partly fixed (a wait of 20 to 60 s remains when eight or more relays are all stuck without saying so)
+State: partly fixed (a wait of 20 to 60 s remains when more than eight relays go on fetching but give nobody anything, or all freeze in the middle of a change)
 
 **Found by** a model's fault run, in seed 43002: 12.5 s, while the mirror's relays were wiped, killed and full in turn. That record is gone, so its own cause can't be
 shown. A model then found a way to break the same promise.
@@ -13,11 +13,13 @@ check-in, up to 10 s later, and then waited 3 s for its peers.
 **Fix** While it has nothing to fetch, such a mirror pings its announcer every 2 s, and asks the origin for its head if there is no answer. A mirror whose peers say nothing
 in its first 3 s of waiting isn't [rationed](081-starved-fleet-floods-origin.md), and its probes of them don't hold objects back. The same run now takes 5.6 s.
 
-What remains comes from the ration. Peers that answer but never get the version, and report no full disk, look like peers that are starved. If there are eight relays or more, and more than eight mirrors have only
-such peers, those beyond the ration wait 20 to 60 s. The same holds if all their peers freeze in the middle of a change.
+The ration added a wait of its own: leaves behind relays that answer but give nothing looked like a starved fleet. Such leaves [no longer count as starved](../ration.md#who-counts-as-starved).
+
+What remains is more than eight relays that keep asking the origin while they pass nothing on, and peers that all freeze after they have begun to give. For their first seconds, both look
+just like a fleet that is short of CPU, in which the origin must refuse. So the mirrors beyond the ration wait 20 to 60 s.
 
 **Test** `TestAMirrorWhosePeersAllFreezeHasEachVersionInTime`, which took 10.4 to 13.9 s without the ping, and `TestAMirrorWhosePeersAreFrozenInsistsSoon`.
-`TestMirrorsBehindStuckRelaysHaveAVersionInTime` shows what remains, and is expected to fail.
+`TestMirrorsBehindStuckRelaysHaveAVersionInTime` took 58 s while all who asked were counted. `TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime` shows what remains, and is expected to fail.
 
 **Cost** A request of about 400 bytes every 2 s from each idle mirror to one peer.
 

@@ -11,6 +11,7 @@ State: partly fixed (eight or more relays that are all slow still set the pace)
 **Fix** It rations only a fleet with eight working relays or more. The same run takes 8 s.
 
 Eight or more relays that are all slow still set their followers' pace. That is a starved fleet: the origin can't both bound its copies and feed everyone.
+The test below has the very fleet of `TestAStarvedFleetSparesTheOrigin`. In 10 s its relays can send 7.5 copies, so its 48 mirrors would need over 40 from the origin. No rule passes both tests.
 
 **Test** `TestOnlyAFleetWithEnoughWorkingRelaysIsRationed`. The tester's script passes. `TestKnownManySlowRelaysHoldNobodyBack` shows what remains.
 
