@@ -17,6 +17,19 @@ A checkout can't tell that one's edits from a refill, and names them all.
 The name's note in `links/` lists where it led under each prefix. A note from 0.4.0 has one target, and that directory's labels then give the prefixes.
 The name is resolved under its own lock, or a run that had waited could carry the record back to an earlier snapshot.
 
+## A refilled directory
+A directory that is filled from another keeps its own record, so the other's published changes look like edits. The disk is the same as if they had been made by hand.
+
+| Option | Why not |
+|---|---|
+| Name every edit once another copy has been used | Refuses plain work in two copies. Kept for a link that has been repointed, where an idle slot has no edits of its own |
+| Name every edit that a later record has too | Refuses the deletion of any file that the other has yet to fetch |
+| Note the directory's inode and birth time | Misses rsync, and refuses edits in a copy that was restored from a cache |
+| Refuse an edit that repeats a change in the repository's history | Needs no other record, but every checkout would read every version since its last, and those expire |
+| **Name the edits that a later record has too, once one of them repeats a change that it has taken** | Chosen |
+
+"Later" is the time of the record's last update. Finishing an interrupted command dates that back to the command, so a refill in between isn't hidden.
+
 ## Ignored paths in a checkout
 Leaving them alone in both directions is simplest, but a copy that ignores `*.asc` would then keep an old signature beside a new index. So a checkout
 fetches them and never removes them. Changing ignore files last would narrow the window for an interrupted `--discard` without closing it, so the

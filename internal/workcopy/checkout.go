@@ -50,7 +50,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err != nil {
 		return err
 	}
-	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, wiped: wiped, partial: partial, overtaken: c.overtaken(), tally: tally}
+	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, wiped: wiped, partial: partial, tally: tally}
 	steps, err := p.plan(ctx)
 	if err != nil {
 		return err
@@ -136,10 +136,11 @@ type planner struct {
 // plan returns the steps from what the disk holds, as Old, to what it should.
 func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	var rec record
-	later, err := p.laterRecords()
+	later, err := p.laterCopies()
 	if err != nil {
 		return nil, err
 	}
+	p.overtaken = slices.Contains(later, p.uses[p.Prefix])
 	scanned := p.discard
 	if p.partial || p.overtaken {
 		scanned = []string{""}
@@ -184,9 +185,9 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		}
 		return steps.add(step)
 	})
-	for _, dir := range later {
+	for _, tree := range later {
 		if err == nil {
-			err = p.refuseCopied(ctx, dir, rec, kept, steps)
+			err = p.refuseCopied(tree, rec, local, kept)
 		}
 	}
 	if err != nil {

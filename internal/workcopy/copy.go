@@ -6,7 +6,7 @@
 //
 //   - The record lives in the state folder. Only a checkout writes to the tree.
 //   - The record holds its own entries, so it outlives every version.
-//   - One process at a time has a working copy open.
+//   - One process at a time has a working copy open. Others may read its record.
 //   - Whatever will alter the record is saved first, as the pending work, and
 //     [Copy.Resume] finishes that before anything else reads the record.
 //   - A file is taken as unchanged only on a fingerprint that was settled
@@ -131,6 +131,8 @@ func (c *Copy) NewEdits() *Edits { return NewEdits(filepath.Dir(c.dir)) }
 // ShortHash makes a file name out of any text.
 func ShortHash(text string) string { return object.Sum([]byte(text)).String()[:32] }
 
+const lockPoll = 5 * time.Millisecond
+
 // Lock takes a lock file, waiting at most for patience.
 func Lock(ctx context.Context, path string, patience time.Duration) (*flock.Flock, error) {
 	lock := flock.New(path)
@@ -139,7 +141,7 @@ func Lock(ctx context.Context, path string, patience time.Duration) (*flock.Floc
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := lock.TryLockContext(ctx, 5*time.Millisecond)
+	_, err := lock.TryLockContext(ctx, lockPoll)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("still in use by another slipway after %v", patience)
 	}

@@ -160,6 +160,12 @@ func (c *cursor) beneath(dir string) iter.Seq2[string, fileState] {
 	}
 }
 
+// marked reports whether path has a mark.
+func (c *cursor) marked(path string) bool {
+	c.key = AppendKey(append(c.key[:0], markPrefix...), path)
+	return c.it != nil && c.at(c.it.SeekGE(c.key), c.key) && len(c.it.Key()) == len(c.key)
+}
+
 // marks yields the marked paths in tree order. The cursor has no other use meanwhile.
 func (c *cursor) marks(yield func(string) bool) {
 	prefix := []byte(markPrefix)

@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
@@ -39,11 +37,6 @@ func refuseIfMoved(o Options, tree string) error {
 
 // hasRecordedFile reports whether a tree has one of a record's first files, by path, size and modification time.
 func hasRecordedFile(tree, dir string) bool {
-	lock := flock.New(filepath.Join(filepath.Dir(dir), "lock"))
-	defer lock.Close()
-	if locked, _ := lock.TryLock(); !locked {
-		return false
-	}
 	rec, err := readRecord(filepath.Join(dir, recordName))
 	if err != nil {
 		return false

@@ -111,13 +111,7 @@ func (c *Copy) Follow(ctx context.Context) error {
 	return c.remember()
 }
 
-// overtaken reports whether the copy's name has stood for another directory since its record was last used.
-func (c *Copy) overtaken() bool {
-	former, used := c.uses[c.Prefix]
-	return used && former != c.Tree && usedLater(c.options.recordDir(former, c.Prefix), c.dir)
-}
-
-// usedLater compares two records' folders, which change whenever their records do.
+// usedLater compares two records, or the folders that hold them. An update changes both.
 func usedLater(a, b string) bool {
 	infoA, errA := os.Stat(a)
 	infoB, errB := os.Stat(b)

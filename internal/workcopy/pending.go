@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
@@ -39,10 +40,29 @@ type Settler func(ctx context.Context, request, publisher string) (landed bool, 
 
 // Resume finishes whatever an earlier run left pending.
 func (c *Copy) Resume(ctx context.Context, settle Settler) error {
-	var p pending
-	if err := durable.ReadJSON(c.file(pendingName), &p); errors.Is(err, fs.ErrNotExist) {
+	saved, err := os.Stat(c.file(pendingName))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	return errors.Join(c.resume(ctx, settle), c.backdate(saved.ModTime()))
+}
+
+// backdate keeps the record from seeming later than the work that it has taken, since the directory may have been refilled meanwhile.
+func (c *Copy) backdate(to time.Time) error {
+	if !c.Recorded() {
+		return nil
+	}
+	if info, err := os.Stat(c.file(recordName)); err != nil || !info.ModTime().After(to) {
+		return err
+	}
+	return os.Chtimes(c.file(recordName), to, to)
+}
+
+func (c *Copy) resume(ctx context.Context, settle Settler) error {
+	var p pending
+	if err := durable.ReadJSON(c.file(pendingName), &p); err != nil {
 		return err
 	}
 	edits, err := c.load(p.Stage)

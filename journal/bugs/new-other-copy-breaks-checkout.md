@@ -1,6 +1,6 @@
 # Using another working copy makes a checkout fail
 
-State: partly fixed (the tester's steps are; see what remains)
+State: partly fixed (edits by hand that equal a refill are refused)
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -9,15 +9,18 @@ that the other copy never had, and `publish --check` said to run `checkout`.
 
 **Cause** The search for a refill, added in 124f421, scanned the whole tree as strictly as a publish, and took every path that the other record lacks as copied.
 
-**Fix** The strict scan covers only what the checkout touches, and the search passes over special files and unreadable paths. A deletion is kept if the other record has no later base,
-did not delete the path itself, and holds a file that this directory has yet to get. A record whose directory is gone still counts: it may have been moved here.
-The refusal now says that one's own edits can be published without `--check`.
+**Fix** The strict scan covers only what the checkout touches, and the search passes over special files and unreadable paths. Nothing counts as copied unless some edit
+repeats a change that the other record has taken: it brings the same file, or deletes a path that this record has had. A record whose directory is gone still counts: it
+may have been moved here. The refusal says that one's own edits can be published without `--check`.
 
-**Test** `other_copy.txt`, seen to fail without the fix. `TestKnownCheckoutKeepsADeletionThatAnotherCopyMatches` shows what remains.
+**Test** `other_copy.txt` and `TestACheckoutKeepsTheDeletionOfAFileThatAnotherCopyNeverHad`, each seen to fail without its fix. The tester's script passes.
 
-**Cost** Such a checkout scans the incoming paths twice. A refill from a copy that never had a file, and that published an addition between the refill and the
-checkout, passes for a deletion of that file, as in 0.4.0: the disk and the records hold the same in both cases.
+**Cost** Such a checkout scans the incoming paths twice.
 
-**What remains** Other true edits that match a later record are still refused, since keeping them could undo a revert.
+**What failed** The first fix judged a deletion by the two records' bases, and by what the disk had yet to fetch. It still refused the plain deletion if the other copy
+had been checked out more recently.
+
+**What remains** Someone may repeat another copy's change by hand, and also delete a file that it never had. The disk and the records are then as after a refill, and keeping
+that deletion could drop an acknowledged file. So it is refused, as `TestKnownCheckoutKeepsADeletionThatAnotherCopyMatches` shows.
 
 **For the changelog** Nothing: no release had this.

@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: partly fixed (the tester's steps are; see what remains)
+State: partly fixed (a refill that no later record in the state folder shows)
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -9,17 +9,25 @@ edit, and the next publish sent it again.
 
 **Cause** A refill outdates a directory's record, and a checkout looked for one only through the name that it was given.
 
-**Fix** If another directory's record under the same prefix has been used later, a checkout scans the whole tree, and names each local edit that this record has too.
-Naming every edit would refuse plain work in two copies. Noting the directory's inode would miss a refill by rsync. Following the links' notes would miss slots that
-are only ever given by their own names.
+**Fix** If a local edit repeats a change that a later record under the same prefix has taken, a checkout names every edit that this record has too.
+[Records](../records.md#a-refilled-directory) has the options.
 
-**Test** `refill.txt`. Seen to fail without the fix. The tester's script passes. `TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert` shows what remains.
+**Test** `refill.txt`, `TestARefillDoesNotRepeatARevertedDeletion`, `TestARefillDoesNotDeleteWhatItsSourceNeverHad`, `TestARefusedPublishDoesNotHideARefill`,
+`TestFinishingAnInterruptedCheckoutDoesNotHideARefill` and the refills in `TestRandomHistoriesLoseNothing`. The script was seen to fail without any fix, and the third to
+fifth with the earlier ones. The tester's script passes.
 
-**Cost** Such a checkout scans the whole tree, and with local edits it waits for the other copy's lock. It also refuses a true edit that happens to match, such as
-deleting a file that the other copy has not yet fetched (narrowed in new-other-copy-breaks-checkout.md).
+**Cost** While another copy's record is later, a checkout scans the whole tree.
 
-**What remains** No record shows where copied files came from if their source has another state folder, or has itself been checked out between the refill and this
-checkout. They can't be told from edits then. Nor does a deletion count if the source was never checked out. `checkout --discard .` after a refill is always right.
+**What failed** The first fix judged "later" by the folder that holds the record. A refused publish changes that too, and so did finishing an interrupted command, so either
+hid a refill. The second fix, for [the edits that the first refused](new-other-copy-breaks-checkout.md), missed a source that had never been checked out.
+
+**What remains** A refill and the same edits made by hand leave the same disk, so only a record can tell them apart. None does if the source:
+- has another state folder (`TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert`);
+- was last used before this directory, or brings no change of its own. A file that it lacks then passes for a deletion, and taking that for a refill would refuse
+  every deletion of a file that some copy has yet to fetch (`TestKnownARefillFromAnOlderCopyDeletesNoFile`);
+- has been checked out since the refill, or was interrupted before it had recorded its publish.
+
+`checkout --discard .` after a refill is always right.
 
 **For the changelog** `checkout` in a directory that had been refilled from another working copy kept reverted files, which the next publish sent again. It now exits 3.
 Run `checkout --discard .` after a refill.
