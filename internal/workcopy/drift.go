@@ -14,7 +14,7 @@ import (
 
 // A Drift is the changes from the record to a version, but for excluded paths. They are
 // what others have done since, or what a recovery has lost. A folder that is made or
-// deleted with something in it counts only through that.
+// deleted with something in it counts only through that, and one that a checkout has spared not at all.
 type Drift struct {
 	*Edits
 	// Excluded has the first few of the outermost excluded paths at which there were changes.
@@ -26,20 +26,39 @@ const maxExcludedBytes = 8 << 10
 
 // Drift compares the record with a version.
 func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Drift, error) {
+	spared, err := c.spared()
+	if err != nil {
+		return nil, err
+	}
 	incoming, err := c.changesTo(ctx, v)
 	if err != nil {
 		return nil, err
 	}
 	defer incoming.Close()
 	drift := &Drift{Edits: c.NewEdits()}
-	if err := drift.collect(incoming, Filter(c.Tree, exclude)); err != nil {
+	if err := drift.collect(incoming, Filter(c.Tree, exclude), spared); err != nil {
 		drift.Close()
 		return nil, err
 	}
 	return drift, nil
 }
 
-func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter) error {
+// spared returns the paths that the last checkout left on disk, though its version lacked them.
+func (c *Copy) spared() (map[string]bool, error) {
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return nil, err
+	}
+	defer rec.close()
+	from, err := rec.base()
+	paths := map[string]bool{}
+	for _, path := range from.Spared {
+		paths[string(path)] = true
+	}
+	return paths, err
+}
+
+func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, spared map[string]bool) error {
 	all := newQueue(incoming)
 	defer all.stop()
 	last := ""
@@ -48,7 +67,8 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter) error {
 		e := all.take()
 		excluded, err := filter.Outermost(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
 		filledFolder := !isLeaf(e.Old) && !isLeaf(e.New) && all.within(e.Path)
-		if err == nil && excluded == "" && !filledFolder {
+		sparedFolder := e.Old.Kind == manifest.Dir && e.New.Kind == manifest.Absent && spared[e.Path]
+		if err == nil && excluded == "" && !filledFolder && !sparedFolder {
 			err = d.add(e)
 		}
 		if err != nil {

@@ -25,7 +25,7 @@ type ignoredFiles struct {
 	paths map[string]bool // each stands for all beneath it
 	// neededFiles are the ignore files above a path that only the disk's rules name.
 	neededFiles map[string]bool
-	// holders are the folders above the recorded paths that the version lacks.
+	// holders are the folders above those that the version lacks.
 	holders map[string]bool
 }
 
@@ -69,7 +69,7 @@ func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, erro
 				p.ignored.paths[outermost] = true
 			}
 		}
-		if pair.left != nil && step.removes() && p.ignored.covers(step.Path) {
+		if step.removes() && p.ignored.covers(step.Path) {
 			for dir := path.Dir(step.Path); dir != "."; dir = path.Dir(dir) {
 				p.ignored.holders[dir] = true
 			}

@@ -21,6 +21,7 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 		blocked, ignoredInTheWay, strays conflicts
 
 		obstacle    string // the last local file or symlink to be kept
+		addedDir    string // the last outermost local directory to be kept
 		replacedDir string // the last directory that a file or symlink is to replace
 	)
 	beneath := func(path, dir string) bool { return dir != "" && manifest.Within(path, dir) }
@@ -30,8 +31,8 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 		}
 		incoming := pair.left != nil
 		step := stepOf(pair)
-		if step.removes() && (p.ignored.covers(step.Path) || p.ignored.holders[step.Path]) {
-			if beneath(step.Path, replacedDir) && p.ignored.covers(step.Path) {
+		if step.removes() && p.ignored.covers(step.Path) {
+			if beneath(step.Path, replacedDir) {
 				ignoredInTheWay.addOutermost(step.Path)
 			}
 			if incoming {
@@ -51,8 +52,17 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 			}
 			if isLeaf(step.Old) {
 				obstacle = step.Path
+			} else if step.Old.Kind == manifest.Dir && !beneath(step.Path, addedDir) {
+				addedDir = step.Path
 			}
 			continue
+		}
+		if step.removes() && p.ignored.holders[step.Path] {
+			if beneath(step.Path, addedDir) { // a record has no entry without its parents
+				continue
+			}
+			p.spared = append(p.spared, control.Path(step.Path))
+			step.New = step.Old
 		}
 		if step.New.Kind != manifest.Absent && beneath(step.Path, obstacle) {
 			blocked.add(obstacle)
