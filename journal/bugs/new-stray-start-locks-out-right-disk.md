@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** The stray history had a higher term. Its mark passed for a later state of the real log, and that doubt was saved in the log.
 
-**Fix** The mark of a node that has never had a peer names the oldest boot in its log's record. A disk that has committed that far without it is another history, and no backup.
+**Fix** The mark of a node that has no peer names the oldest boot in its log's record. A disk that has committed that far without it is another history, and no backup.
 Nothing is saved against it. If it has a lower term or fewer entries than the mark's, the node waits for a vouch or a reboot, and `status` gives the command.
 
 **Test** `TestAStrayStartDoesNotLockASoleVoterOutOfItsFolder` and `TestASoleVoterDoesNotGoBackToAStrayFolderForItsHigherTerm` fail without the fix. The tester's script passes.

@@ -15,7 +15,7 @@ import (
 const maxTrail = 16
 
 // A trail holds the latest points at which a log can have branched from another.
-// It is empty if the node has ever had a peer.
+// It is empty while the node has a peer.
 type trail struct {
 	Names []bootName `json:"names,omitempty"`
 	// Terms holds the first entry of each term.
@@ -25,7 +25,7 @@ type trail struct {
 }
 
 func (r *Replica) trail() (t trail) {
-	if !r.membership.alwaysAlone() {
+	if !r.membership.alone() {
 		return t
 	}
 	names := r.membership.Record.Names
@@ -49,7 +49,7 @@ func (r *Replica) trail() (t trail) {
 // branchesFrom reports whether the image is a sole voter's, with entries that a log with that trail never had.
 func (im Image) branchesFrom(t trail) bool {
 	end := im.Position().end()
-	if !im.alwaysAlone() {
+	if !im.alone() {
 		return false
 	}
 	return slices.ContainsFunc(t.Names, im.departsFrom) || slices.ContainsFunc(t.Terms, func(first LogEnd) bool {
@@ -61,7 +61,7 @@ func (im Image) branchesFrom(t trail) bool {
 // A sole voter never truncates its log, so each later state of the log that ended there has it.
 func (im Image) bypasses(end LogEnd) bool {
 	at := im.Position().end()
-	if at.before(end) || !im.alwaysAlone() {
+	if at.before(end) || !im.alone() {
 		return false
 	}
 	return at.Index < end.Index || slices.ContainsFunc(im.Entries, func(e *pb.Entry) bool {
@@ -72,10 +72,10 @@ func (im Image) bypasses(end LogEnd) bool {
 // namesOtherBoots reports whether the image is a sole voter's, and differs from a log with that trail
 // in the last boot that it names up to index. Two branches that began at one stop have the same terms.
 func (im Image) namesOtherBoots(t trail, index uint64) bool {
-	if t.Last == (bootName{}) || t.Last.Index > index || im.Position().LastIndex < index || !im.alwaysAlone() {
+	if t.Last == (bootName{}) || t.Last.Index > index || im.Position().LastIndex < index || !im.alone() {
 		return false
 	}
-	ms, _ := im.membershipAt(index) // alwaysAlone has read the snapshot
+	ms, _ := im.membershipAt(index) // alone has read the snapshot
 	return ms.Record.lastThrough(index).differsFrom(t.Last)
 }
 
@@ -84,12 +84,15 @@ func (im Image) namesOtherBoots(t trail, index uint64) bool {
 func (im Image) hasDropped(end LogEnd) bool {
 	snapshot := im.Snapshot.GetMetadata()
 	last := LogEnd{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
-	return end.Index > 0 && last.Index >= end.Index && last != end && im.alwaysAlone()
+	return end.Index > 0 && last.Index >= end.Index && last != end && im.alone()
 }
 
-func (im Image) alwaysAlone() bool {
-	ms, err := im.membershipAt(im.Position().LastIndex)
-	return err == nil && ms.alwaysAlone()
+// alone reports whether the image has one member, whether or not its last entries are committed.
+// That member's log is never truncated, whatever peers it had before.
+func (im Image) alone() bool {
+	logged, err := im.membershipAt(im.Position().LastIndex)
+	committed, _ := im.membershipAt(im.Commit)
+	return err == nil && logged.alone() && len(committed.Members) <= 1
 }
 
-func (ms membership) alwaysAlone() bool { return len(ms.Members) == 1 && len(ms.Removed) == 0 }
+func (ms membership) alone() bool { return len(ms.Members) == 1 }

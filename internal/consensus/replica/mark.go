@@ -14,7 +14,7 @@ type Mark struct {
 	To   Position `json:"to"`
 	// Lineage is that of the boot that wrote the mark.
 	Lineage Lineage `json:"lineage"`
-	// History is the oldest boot that the log remembers naming, if the node has never had a peer.
+	// History is the oldest boot that the log remembers naming, if the node has no peer.
 	History bootName `json:"history,omitzero"`
 	Trail   trail    `json:"trail,omitzero"`
 	// Void is set when a start finds that the log doesn't match, or that the mark is a
@@ -99,10 +99,10 @@ func (p Position) follows(earlier Position) bool {
 	return keepsVote && !p.end().before(earlier.end())
 }
 
-// history returns a [Mark.History]. Such a log has taken no snapshot from a peer, so
-// each of its earlier states that has committed that far has the name in its record too.
+// history returns a [Mark.History]. Each earlier state of the log that has committed that far has
+// the name in its record too, unless release 0.4.0 has dropped it.
 func (ms membership) history() bootName {
-	if !ms.alwaysAlone() || len(ms.Record.Names) == 0 {
+	if !ms.alone() || len(ms.Record.Names) == 0 {
 		return bootName{}
 	}
 	return ms.Record.Names[0]
