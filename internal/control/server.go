@@ -34,7 +34,17 @@ type Caller struct {
 	Progress *atomic.Uint64
 
 	term *atomic.Pointer[context.Context]
+	body *watchedBody
 }
+
+// SendsOnlyWhile asks allowed every askAgainEvery for as long as the body goes on, and ends
+// the call with its error. It must not be called while the body is being read.
+func (c Caller) SendsOnlyWhile(allowed func() error) {
+	c.body.allowed = allowed
+	c.body.asked = time.Now()
+}
+
+const askAgainEvery = time.Minute
 
 // WaitsOnlyDuring stops the call's keep-alives once term ends. The caller then times out and
 // looks for the new leader, even if this call is stuck on a disk.
@@ -66,11 +76,14 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		from := Caller{Identity: callerOf(r), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
-		r.Body = &stallLimited{r.Body, http.NewResponseController(w), from.Progress}
+		from.body = &watchedBody{ReadCloser: r.Body, conn: http.NewResponseController(w), progress: from.Progress}
+		r.Body = from.body
 		stop := startKeepAlives(w, from)
 		reply, err := serve(r, from)
 		stop()
-		if err != nil && r.Context().Err() != nil {
+		if refusal := from.body.refusal.Load(); err != nil && refusal != nil {
+			err = *refusal // whatever the body's reader has made of it
+		} else if err != nil && r.Context().Err() != nil {
 			err = &RetryError{Reason: "the node is stopping", Proposed: true}
 		}
 		Reply(w, reply, err)
@@ -109,21 +122,31 @@ func startKeepAlives(w http.ResponseWriter, to Caller) (stop func()) {
 	return func() { quit <- struct{}{} }
 }
 
-// stallLimited fails a body that stops arriving, however long it has run.
-type stallLimited struct {
+// A watchedBody fails if it stops arriving, however long it has run, or its sender is no longer allowed.
+type watchedBody struct {
 	io.ReadCloser
 	conn     *http.ResponseController
 	progress *atomic.Uint64
+	allowed  func() error
+	asked    time.Time
+	refusal  atomic.Pointer[error] // from allowed
 }
 
-func (s *stallLimited) Read(p []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(bodyStall)); err != nil {
+func (b *watchedBody) Read(p []byte) (int, error) {
+	if err := b.conn.SetReadDeadline(time.Now().Add(bodyStall)); err != nil {
 		return 0, err
 	}
-	n, err := s.ReadCloser.Read(p)
-	s.progress.Add(uint64(n))
+	n, err := b.ReadCloser.Read(p)
+	if b.allowed != nil && n > 0 && time.Since(b.asked) >= askAgainEvery {
+		b.asked = time.Now()
+		if refusal := b.allowed(); refusal != nil {
+			b.refusal.Store(&refusal)
+			return 0, refusal
+		}
+	}
+	b.progress.Add(uint64(n))
 	if err == io.EOF { // the server now reads only to notice a closed connection
-		_ = s.conn.SetReadDeadline(time.Time{})
+		_ = b.conn.SetReadDeadline(time.Time{})
 	}
 	return n, err
 }

@@ -54,6 +54,10 @@ func (g *gateway) admit(ctx context.Context, from control.Caller, role credentia
 		return nil, control.Grant{}, err
 	}
 	from.WaitsOnlyDuring(leader.ctx)
+	from.SendsOnlyWhile(func() error {
+		_, err := g.replica.authorize(from.Identity, role)
+		return err
+	})
 	grant, err := g.replica.authorize(from.Identity, role)
 	if err != nil { // a deposed leader may not have heard of the grant
 		if err := g.confirm(ctx); err != nil {

@@ -12,16 +12,17 @@ import (
 )
 
 // Each publisher has a share of what the leader has, so that one that runs wild holds
-// up only itself. Package lease has its share of the disk.
+// up only itself. Package lease has its share of the disk. These go by key, so that
+// a revoked one takes nothing from its successor.
 
 // perPublisher limits how many calls of one kind each publisher has under way.
 type perPublisher struct {
-	limit  int64
-	byName sync.Map // of *semaphore.Weighted
+	limit int64
+	byKey sync.Map // of *semaphore.Weighted
 }
 
 func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
-	found, _ := p.byName.LoadOrStore(by.Name, semaphore.NewWeighted(p.limit))
+	found, _ := p.byKey.LoadOrStore(by.Key, semaphore.NewWeighted(p.limit))
 	own := found.(*semaphore.Weighted)
 	if err := own.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -38,13 +39,13 @@ const (
 // refusals and no-ops. They cost it nothing, and [state.MaxRequests] of them would
 // have the log forget every request of the others, those under way included.
 type fruitlessLimit struct {
-	byName sync.Map // of *rate.Limiter
+	byKey sync.Map // of *rate.Limiter
 }
 
 func (f *fruitlessLimit) wait(ctx context.Context, by credential.Identity) error {
 	if by.Role == credential.Admin {
 		return nil
 	}
-	found, _ := f.byName.LoadOrStore(by.Name, rate.NewLimiter(fruitlessPerSecond, fruitlessBurst))
+	found, _ := f.byKey.LoadOrStore(by.Key, rate.NewLimiter(fruitlessPerSecond, fruitlessBurst))
 	return found.(*rate.Limiter).Wait(ctx)
 }
