@@ -65,3 +65,36 @@ func TestARecoveryThatRepoTomlNamesCannotBeAbandoned(t *testing.T) {
 	d.recover(false, "shows that its node ran", flags+" --abandon-list 2")
 	d.recover(true, "Version 2000000001 holds the content of version 1", flags+" --up-to 1")
 }
+
+func TestATakedownThatOnlyTheStateFolderHasOutlastsARecovery(t *testing.T) {
+	for name, c := range map[string]struct{ flags, served string }{
+		"trusted": {"", "451"},
+		"dropped": {"--up-to 1 --drop-takedown others", "sound"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDisaster(t)
+			d.stopMirror()
+			d.sh("slipway takedown file --reason bad; ! slipway cat file")
+			d.loseDisk()
+			d.sh("rm %s.takedowns", d.origin.AdminKey)
+			d.recover(false, "--keep-takedown", "--up-to 1")
+			d.recover(true, "content of version 1", c.flags)
+			d.wantServed(c.served, "1000000001/file")
+		})
+	}
+}
+
+func TestRecoveryRestampsAFolderThatAVersionWhichItGivesUpMadeALink(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("mkdir tree/bin; echo sound >tree/bin/tool; slipway publish tree")
+	d.awaitLatest(d.mirror, 2)
+	d.sh("mkdir tree/other; echo backdoor >tree/other/tool; rm -r tree/bin; ln -s other tree/bin; slipway publish tree")
+	d.awaitLatest(d.mirror, 3)
+	const modified = `date +%%s -d "$(curl -fsI %s/bin/tool | sed -n 's/^last-modified: //Ip')"`
+	d.awaitOutput("later", "[ $(date +%%s) -gt $("+modified+") ] && echo later", "http://"+d.mirror+"/v/3")
+	copied := d.sh(modified, "http://"+d.mirror+"/v/3")
+	d.loseDisk()
+	d.recover(true, "content of version 2", "--up-to 2 --mirror http://"+d.mirror)
+	d.wantServed("sound", "1000000001/bin/tool")
+	d.awaitOutput("later", "[ $("+modified+") -gt %s ] && echo later", d.origin.Nodes[0].URL+"/v/1000000001", copied)
+}

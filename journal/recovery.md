@@ -97,7 +97,7 @@ operator's to decide: keeping a false one erases a file, and dropping a true one
 | Option | Why not, or why |
 |---|---|
 | Void every credential issued before the recovery | It would rest on clocks, which nothing else about credentials does. |
-| Name the members' ids in `repo.toml` | The files that 0.4.0 wrote lack them. |
+| **Name the members' ids in `repo.toml`** | Released publishers honour the voiding, but the files that 0.4.0 wrote lack the ids. |
 | **Read the ids from the configs at hand** | Released publishers honour it, but the configs may be elsewhere. |
 | **Put the recovery's key list in `repo.toml`** | It needs no id. It is taken from the running origin, so an abandoned recovery leaves none. |
 

@@ -39,7 +39,7 @@ origin for good, as soon as word of it gets there.`,
 			recovery.RootKeyFile = rootKeyBeside(recovery.ConfigFile, recovery.RootKeyFile)
 			recovery.RepoFile, _ = repoPath() // both are optional
 			recovery.AdminKeyFile, _ = keyPath()
-			recovery.Acknowledged = savedNotes
+			recovery.ReadState = savedNotes
 			recovery.Logger = newLogger()
 			done, err := recovery.Run(cmd.Context())
 			if err != nil {
@@ -60,23 +60,23 @@ origin for good, as soon as word of it gets there.`,
 	return cmd
 }
 
-// savedNotes returns the newest signed root and key list in the state folder, if there is one.
-func savedNotes(repo config.Repo) (root, keyList []byte, _ error) {
+// savedNotes returns what the state folder holds, if there is one.
+func savedNotes(repo config.Repo) (saved admin.Saved, _ error) {
 	dir, err := session.StateDir(stateDir())
 	if err != nil {
-		return nil, nil, nil // a user with no home has no such folder
+		return saved, nil // a user with no home has no such folder
 	}
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
+		return saved, nil
 	}
 	reader, err := session.Open(session.Options{Repo: repo, StateDir: dir})
 	if err != nil {
-		return nil, nil, err
+		return saved, err
 	}
 	defer reader.Close()
 	floor, err := reader.Floor()
 	chain := reader.Chain()
-	return floor.Note, chain.Note(chain.Seq()), err
+	return admin.Saved{Root: floor.Note, KeyList: chain.Note(chain.Seq()), Takedowns: reader.SavedTakedowns()}, err
 }
 
 func recoveryReport(done admin.Recovered) string {

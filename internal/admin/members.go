@@ -117,6 +117,9 @@ func withoutNodes(repo config.Repo, ids []uint64) config.Repo {
 // and last into that, so that the next run mends any failure.
 func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	repo := a.repoOf(cluster)
+	for _, m := range cluster.Members { // a recovery from an older disk must void them
+		repo.Authority = credential.WithNode(repo.Authority, origin.NodeName(m.ID))
+	}
 	for file, node := range nodeConfigsBeside(a.repoFile, repo.RootKey) {
 		node.Members = cluster.Members
 		if node.Address() != "" {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/harborline/slipway/internal/config"
@@ -34,9 +35,8 @@ type Recovery struct {
 	AdminKeyFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
 	Mirrors []string
-	// Acknowledged, unless nil, returns the newest signed root and key list of the
-	// repository that a publisher or client has saved. Either may be empty.
-	Acknowledged func(config.Repo) (root, keyList []byte, err error)
+	// ReadState, unless nil, returns what a publisher or client has saved of the repository.
+	ReadState func(config.Repo) (Saved, error)
 	origin.Decisions
 	// AbandonList, unless 0, is the key list of an earlier recovery whose node was never started.
 	AbandonList uint64
@@ -45,6 +45,9 @@ type Recovery struct {
 	DryRun bool
 	Logger *slog.Logger
 }
+
+// Saved are the newest signed notes in a state folder. Any may be empty.
+type Saved struct{ Root, KeyList, Takedowns []byte }
 
 // Recovered says what a recovery kept and lost.
 type Recovered struct {
@@ -81,7 +84,7 @@ type recoveryRun struct {
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
 	fence        []byte // the key list that stopped this node, if one has
-	acknowledged uint64 // the version that Acknowledged gave, if that verifies
+	acknowledged uint64 // the version that ReadState gave, if that verifies
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -207,7 +210,7 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 		}
 	}
 	old = s.survivors(disk)
-	old.Members = r.membersBeside()
+	old.Members = r.membersAtHand()
 	for _, log := range append([]consensus.Log{disk.Log}, old.Logs...) {
 		if log.Cluster == old.Cluster && slices.Contains(log.Removed, r.node.ID) {
 			return old, r.errRemoved("the log")
@@ -216,8 +219,14 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 	return old, r.Refuse(append(s.unheard(), s.unknownAddress()...))
 }
 
-// membersBeside returns the nodes whose configs lie beside the files at hand. The disk may be older than some.
-func (r *recoveryRun) membersBeside() (members []consensus.Member) {
+// membersAtHand returns the nodes that repo.toml names, and those whose configs lie beside
+// the files at hand. The disk may be older than some.
+func (r *recoveryRun) membersAtHand() (members []consensus.Member) {
+	for _, name := range credential.Nodes(r.repo.Authority) {
+		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
+			members = append(members, consensus.Member{ID: id})
+		}
+	}
 	for _, file := range []string{r.ConfigFile, r.RootKeyFile, cmp.Or(r.RepoFile, r.ConfigFile)} {
 		for _, node := range nodeConfigsBeside(file, r.repo.RootKey) {
 			members = append(members, consensus.Member{ID: node.ID})
@@ -229,12 +238,12 @@ func (r *recoveryRun) membersBeside() (members []consensus.Member) {
 // search settles which key lists count, and takes the servers' roots.
 func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found origin.Found, err error) {
 	s := r.servers
-	var savedRoot, savedList []byte
+	var saved Saved
 	var unreadable error
-	if r.Acknowledged != nil {
-		savedRoot, savedList, unreadable = r.Acknowledged(r.repo)
+	if r.ReadState != nil {
+		saved, unreadable = r.ReadState(r.repo)
 	}
-	if err := r.settleChain(log, savedList); err != nil {
+	if err := r.settleChain(log, saved.KeyList); err != nil {
 		return found, err
 	}
 	s.chain = r.chain
@@ -242,6 +251,11 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		return found, err
 	}
 	found = s.found(r.chain)
+	if claimed, err := trust.ParseTakedowns(saved.Takedowns); err == nil {
+		if orders, err := r.chain.Through(claimed.Serial >> 32).OpenTakedowns(saved.Takedowns); err == nil {
+			found.Takedowns = append(found.Takedowns, orders.Takedowns)
+		}
+	}
 	beside := func(file string) string { return filepath.Join(filepath.Dir(file), AdminKeyFile) }
 	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
 		return found, err
@@ -251,7 +265,7 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", unreadable)
 		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
 	}
-	if root, err := r.chain.OpenRoot(savedRoot); err == nil {
+	if root, err := r.chain.OpenRoot(saved.Root); err == nil {
 		r.acknowledged = root.Version
 		if root.Version <= log.Head { // it may show that the log's last entries were committed
 			found.Roots = append(found.Roots, root)

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -26,39 +27,54 @@ func (c *Credential) ServerTLS(authority string) (*tls.Config, error) {
 const removedNode = "SLIPWAY REMOVED NODE V1"
 
 // WithoutNode returns an authority under which the named origin node is a stranger.
-func WithoutNode(authority, name string) string {
-	if IsRemoved(authority, name) {
-		return authority
-	}
-	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: removedNode, Bytes: []byte(name)}))
-}
+func WithoutNode(authority, name string) string { return withBlock(authority, removedNode, name) }
 
 // IsRemoved reports whether an authority names an origin node's credential as void.
 func IsRemoved(authority, name string) bool {
-	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == removedNode && string(block.Bytes) == name {
-			return true
-		}
-	}
-	return false
+	return slices.Contains(blocks(authority, removedNode), name)
 }
+
+// knownNode is the type of a further PEM block, which holds the name of a node that has been a member.
+const knownNode = "SLIPWAY NODE V1"
+
+// WithNode returns an authority that remembers an origin node, for a recovery to void.
+func WithNode(authority, name string) string { return withBlock(authority, knownNode, name) }
+
+// Nodes returns the names that [WithNode] added.
+func Nodes(authority string) []string { return blocks(authority, knownNode) }
 
 // recovery is the type of a further PEM block, which holds a signed key list from after a recovery.
 const recovery = "SLIPWAY RECOVERY V1"
 
 // WithRecovery returns an authority that carries such a list.
 func WithRecovery(authority string, keyList []byte) string {
-	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: recovery, Bytes: keyList}))
+	return withBlock(authority, recovery, string(keyList))
 }
 
 // Recovery returns the last list that [WithRecovery] added, unverified, or nil.
 func Recovery(authority string) (keyList []byte) {
+	lists := blocks(authority, recovery)
+	if len(lists) == 0 {
+		return nil
+	}
+	return []byte(lists[len(lists)-1])
+}
+
+// withBlock adds a PEM block to an authority that lacks it.
+func withBlock(authority, kind, content string) string {
+	if slices.Contains(blocks(authority, kind), content) {
+		return authority
+	}
+	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: []byte(content)}))
+}
+
+func blocks(authority, kind string) (contents []string) {
 	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == recovery {
-			keyList = block.Bytes
+		if block.Type == kind {
+			contents = append(contents, string(block.Bytes))
 		}
 	}
-	return keyList
+	return contents
 }
 
 // ClientTLS returns the settings for reaching an origin node. The server must hold

@@ -14,12 +14,15 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // recoverFromBeforeMembers grows a one-node origin to three, and recovers a backup from before that.
 // It returns the repo.toml to hand out. The two newer nodes are stopped, and keep their configs in dir.
-func recoverFromBeforeMembers(t *testing.T, c *cluster, dir string) config.Repo {
+// Unless named, repo.toml lacks their ids, as when release 0.4.0 added them.
+func recoverFromBeforeMembers(t *testing.T, c *cluster, dir string, named bool) config.Repo {
 	first := c.Nodes[0]
+	authority := c.Repo.Authority
 	c.Publish(files{"f": "one"})
 	restore := backUp(t, first)
 	restoreConfig := keepFiles(t, first.ConfigFile)
@@ -34,6 +37,11 @@ func recoverFromBeforeMembers(t *testing.T, c *cluster, dir string) config.Repo 
 	}
 	restore()
 	restoreConfig()
+	if !named {
+		repo := testrepo.Must(config.LoadRepo(c.RepoFile))
+		repo.Authority = authority
+		check(t, repo.Save(c.RepoFile))
+	}
 	_, err := recoveryOf(c, first).Run(t.Context())
 	check(t, err)
 	first.Start()
@@ -46,7 +54,7 @@ func recoverFromBeforeMembers(t *testing.T, c *cluster, dir string) config.Repo 
 
 func TestRecoveryVoidsNewerMembersWhoseConfigsAreAtHand(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		repo := recoverFromBeforeMembers(t, c, c.Dir)
+		repo := recoverFromBeforeMembers(t, c, c.Dir, false)
 		for _, n := range c.Nodes[1:] {
 			node, err := origin.LoadConfig(n.ConfigFile)
 			if err != nil || !credential.IsRemoved(repo.Authority, origin.NodeName(node.ID)) {
@@ -78,7 +86,7 @@ func TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) {
-				repo := recoverFromBeforeMembers(t, c, t.TempDir())
+				repo := recoverFromBeforeMembers(t, c, t.TempDir(), false)
 				c.Nodes[0].Stop()
 				for _, n := range c.Nodes[1:] {
 					n.Start()

@@ -50,8 +50,8 @@ func TestAFileThatOnlyALostVersionReplacedGetsALaterTime(t *testing.T) {
 
 func TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere(t *testing.T) {
 	// The client goes by credentials alone and shows no key list, like a publisher on 0.4.0.
-	publishToNewerMembers := func(t *testing.T, c *cluster, configs string) error {
-		repo := recoverFromBeforeMembers(t, c, configs)
+	publishToNewerMembers := func(t *testing.T, c *cluster, configs string, named bool) error {
+		repo := recoverFromBeforeMembers(t, c, configs, named)
 		c.Nodes[0].Stop()
 		for _, n := range c.Nodes[1:] {
 			n.Start()
@@ -65,13 +65,18 @@ func TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere(t *testing.T) {
 	}
 	t.Run("at hand", func(t *testing.T) {
 		simulate(t, 1, func(t *testing.T, c *cluster) {
-			wantError(t, publishToNewerMembers(t, c, c.Dir), fail.ErrUnavailable)
+			wantError(t, publishToNewerMembers(t, c, c.Dir, false), fail.ErrUnavailable)
+		})
+	})
+	t.Run("named in repo.toml", func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, c *cluster) {
+			wantError(t, publishToNewerMembers(t, c, t.TempDir(), true), fail.ErrUnavailable)
 		})
 	})
 	t.Run("elsewhere", func(t *testing.T) {
 		simulate(t, 1, func(t *testing.T, c *cluster) {
 			var fault error
-			if publishToNewerMembers(t, c, t.TempDir()) == nil {
+			if publishToNewerMembers(t, c, t.TempDir(), false) == nil {
 				fault = errors.New("they acknowledged a publish under the new repo.toml")
 			}
 			testbug.Known(t, "new-recover-leaves-newer-members-valid", fault)

@@ -220,7 +220,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	done.Lost = append(done.Lost, incomplete...)
 	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
-	if err := allowForLosses(ctx, kept, command, earlier); err != nil {
+	if err := r.allowForLosses(ctx, kept, command, earlier, lastGivenUp(signed, log, done.Plan)); err != nil {
 		return nil, err
 	}
 
@@ -244,7 +244,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 
 // allowForLosses fills in the parts of the command that guard against what nobody could
 // supply: the files' later times, and the requests' names. The versions are those that are kept.
-func allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions []trust.SignedRoot) (err error) {
+func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions, givenUp []trust.SignedRoot) (err error) {
 	content := command.Plan.Content
 	command.Stamp = state.NextStamp(content.Root, time.Now().Unix()+1) // a lost version may be of this very second
 	for _, order := range command.Takedowns {                          // or what is published next would count as erased
@@ -253,7 +253,8 @@ func allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, 
 	if kept.damaged {
 		return nil // not every tree can be read, and no new one can be sealed
 	}
-	if command.Tree, err = kept.restamp(ctx, content.Tree, versions, command.Stamp); err != nil {
+	replaced := r.replacedBy(ctx, kept, content.Tree, givenUp)
+	if command.Tree, err = kept.restamp(ctx, content.Tree, replaced, versions, command.Stamp); err != nil {
 		return err
 	}
 	var from trust.SignedRoot

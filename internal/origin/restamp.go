@@ -14,17 +14,16 @@ import (
 // A stock tool keeps the file that it has unless the server's is newer. If it has a file
 // from a version that a recovery lost, the older one must therefore get a later time.
 //
-// Nobody knows which files the lost versions replaced. A new time on all would have every
+// Nobody knows which files the versions replaced that no server has. A new time on all would have every
 // copier fetch the whole tree again, so it goes on those of the kind that gets replaced.
 
 // indexName matches the files by which apt, dnf, pacman and apk find the others.
 var indexName = regexp.MustCompile(`^((In)?Release|Index|Packages|Sources|(Contents|Translation|Components|Commands)-[^.]*|repomd\.xml|APKINDEX)(\..*)?$|\.(db|files)(\.tar(\.\w+)?)?(\.sig)?$`)
 
-// restamp returns the tree with a new stamp on each index, and on each file that was
-// replaced from one of the versions to the next.
-func (s *salvage) restamp(ctx context.Context, tree object.ID, versions []trust.SignedRoot, stamp int64) (object.ID, error) {
+// restamp returns the tree with a new stamp on each index, on the paths in replaced, and on each
+// file that was replaced from one of the versions to the next.
+func (s *salvage) restamp(ctx context.Context, tree object.ID, replaced map[string]bool, versions []trust.SignedRoot, stamp int64) (object.ID, error) {
 	nodes := s.store.Nodes()
-	replaced := map[string]bool{}
 	for i := 1; i < len(versions); i++ {
 		for c, err := range manifest.Diff(ctx, nodes, versions[i-1].Tree, versions[i].Tree) {
 			if err != nil {

@@ -426,7 +426,7 @@ func TestAPublishersSignedRootKeepsAnAcknowledgedNumber(t *testing.T) {
 		for want, root := range map[uint64][]byte{2: nil, 0: outcome.Root} {
 			recovery := recoveryOf(c, survivor)
 			recovery.DataDir = t.TempDir()
-			recovery.Acknowledged = func(config.Repo) ([]byte, []byte, error) { return root, nil, nil }
+			recovery.ReadState = func(config.Repo) (admin.Saved, error) { return admin.Saved{Root: root}, nil }
 			recovery.AbandonList = 2
 			restoreConfigs := keepFiles(t, survivor.ConfigFile, c.RepoFile)
 			check(t, os.CopyFS(recovery.DataDir, os.DirFS(before)))

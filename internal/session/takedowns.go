@@ -71,6 +71,9 @@ func (t *takedowns) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
+// SavedTakedowns returns the newest note of orders that this client has seen, or nil.
+func (r *Reader) SavedTakedowns() []byte { return r.takedowns.known.Load().Note }
+
 // takedowns returns the orders, first fetching any that a server has spoken of.
 func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 	t := s.reader.takedowns

@@ -9,12 +9,13 @@ State: partly fixed (an order that no log, server or copy at hand has)
 **Cause** Orders had a fetch of their own, with 3 s in all and no errors. With `--up-to` it was skipped.
 
 **Fix** The survey takes every server's orders, and a failure must be given up by name. Notes are merged, so none takes an order away. `takedown` also keeps a
-copy in `admin.key.takedowns`, which `recover` reads. If only a key that may be stolen stands for an order, `recover` refuses until it is kept or dropped.
+copy in `admin.key.takedowns`, which `recover` reads, as it does the orders in the state folder. If only a key that may be stolen stands for an order, `recover` refuses until it is kept or dropped.
 
 **What remains** An order that is in no log, on no server that is heard, and in no copy at hand is unknown to `recover`, whose input is then the same as if it
 had never been given. `TestKnownATakedownThatNothingRecordsOutlastsARecovery` shows it.
 
-**Test** `TestATakedownOutlastsARecoveryUnlessItIsDropped`, `TestATakedownThatNoServerHasOutlastsARecovery`. Seen to fail with the fix taken out. The cases
+**Test** `TestATakedownOutlastsARecoveryUnlessItIsDropped`, `TestATakedownThatNoServerHasOutlastsARecovery`,
+`TestATakedownThatOnlyTheStateFolderHasOutlastsARecovery`. Seen to fail with the fix taken out. The cases
 recover-misses-takedown-on-distant-mirror and up-to-forgets-takedown pass.
 
 **Cost** A file beside `admin.key`.
@@ -22,5 +23,5 @@ recover-misses-takedown-on-distant-mirror and up-to-forgets-takedown pass.
 **What failed, and wrong guesses** Keeping every order by default erases sound files on a thief's word (bug 21). A real order and a thief's have the same
 signature, so there is no safe default.
 
-**For the changelog** `recover` keeps every takedown that a log, a server or `admin.key.takedowns` has, and asks about those that a thief may have signed. After
+**For the changelog** `recover` keeps every takedown that a log, a server, the state folder or `admin.key.takedowns` has, and asks about those that a thief may have signed. After
 a recovery with 0.4.0, check that your takedowns are still listed.

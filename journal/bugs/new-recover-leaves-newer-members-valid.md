@@ -1,6 +1,6 @@
 # `recover` from an old backup leaves newer members valid
 
-State: partly fixed (where `recover` had no config at hand, the credential of a member that it never knew is not void)
+State: partly fixed (the credential of a member that 0.4.0 added after the backup is not void, unless its config is at hand)
 
 **Found by** a model's independent test of this round's fixes.
 
@@ -8,13 +8,13 @@ State: partly fixed (where `recover` had no config at hand, the credential of a 
 
 **Cause** Credentials are voided by id, and `recover` took ids only from its config and the logs.
 
-**Fix** It also takes them from the configs beside its files. And `grant resume` or `member add` puts the recovery's key list in `repo.toml`, which publishers and admins show
+**Fix** It also takes them from the configs beside its files, and from `repo.toml`, in which each change of members now notes them all. And `grant resume` or `member add` puts the recovery's key list in `repo.toml`, which publishers and admins show
 to the leader. That stops an old node whatever its id. See [the options](../recovery.md#members-that-the-disk-never-knew).
 
 **Test** `TestRecoveryVoidsNewerMembersWhoseConfigsAreAtHand`, `TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew`, both seen to fail with the fix taken out. The tester's script passes.
-`TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere` shows what remains, and is expected to fail.
+`TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere` has a part for the ids in `repo.toml`, seen to fail without the fix, and one that shows what remains and is expected to fail.
 
-**Cost** `repo.toml`'s authority gains a PEM block, which 0.4.0 ignores. So where no config was at hand, a publisher on 0.4.0 is not protected, and a stolen disk's credential is not
+**Cost** `repo.toml`'s authority gains PEM blocks, which 0.4.0 ignores. So where nothing at hand names a member, as with a `repo.toml` from before it joined, a publisher on 0.4.0 is not protected, and a stolen disk's credential is not
 void. Reading the list holds the head for up to a second, once after each recovery.
 
 **For the changelog** After a recovery, hand out the `repo.toml` that `grant resume` leaves. It now also stops members that joined after the backup.
