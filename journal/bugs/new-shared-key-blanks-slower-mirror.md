@@ -13,6 +13,9 @@ State: partly fixed (if the slower one starts while it is behind)
 **What remains** If the slower one starts while it is behind, it gives 503 until it has reached the other's version of that moment: it can't tell that from a
 restore. `TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind` shows it.
 
+An identity for each folder would tell the two apart, but would be wrong for a standby that takes over the same address with the same key: there the other's version is the right floor.
+A 503 is the safe error, and a key of its own ends it.
+
 **Test** `TestAMirrorThatSharesItsKeyServesWhileBehindAndSaysSo`, seen to fail without the fix. The find's script passes.
 
 **Cost** None.
