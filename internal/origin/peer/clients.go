@@ -85,10 +85,10 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 	}
 }
 
-// Public returns a new client for the public port of any server, mirrors included.
-// The caller closes its idle connections.
-func (c *Clients) Public(origins []string) *http.Client {
-	return wire.Guard{Origins: origins, Dial: c.Transport.DialContext}.Client()
+// Public returns a new client for the public port of any server, mirrors included. The admin
+// chose the members' URLs, so those are reached wherever they are. The caller closes its idle connections.
+func (c *Clients) Public(members []string) *http.Client {
+	return wire.Guard{Origins: members, Trusted: members, Direct: true, Dial: c.Transport.DialContext}.Client()
 }
 
 // Prefer makes these members the first that Pool asks, even if they have failed before.
