@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/harborline/slipway/internal/origin/state"
@@ -45,9 +46,29 @@ func (r *replica) expireAhead(retained versionRanges, unapplied func() ([][]byte
 		beyondLedger := version >= head && len(entries) > 0 // as while the log is replayed
 		return beyondLedger || slices.Contains(due, version)
 	})
+	if len(expired) == 0 {
+		return nil
+	}
 	r.reconciling.Lock()
 	defer r.reconciling.Unlock()
+	note, err := json.Marshal(retained)
+	if err == nil {
+		err = r.store.SetMeta(retainedAheadKey, note)
+	}
+	if err != nil {
+		return err
+	}
 	return r.expire(expired...)
+}
+
+// retainedAheadKey holds the leader's retained versions, as of the last that expireAhead freed.
+// With that a start can tell those from versions that the store has lost.
+const retainedAheadKey = "retained-ahead"
+
+func (r *replica) retainedAhead() (retained versionRanges) {
+	note, _ := r.store.Meta(retainedAheadKey) // the store is open
+	_ = json.Unmarshal(note, &retained)       // there is usually none
+	return retained
 }
 
 func copyLedger(s *state.State) retention.Ledger {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // At every start the log has the store checked, by FetchLogged and FetchRetained,
@@ -40,10 +41,47 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err != nil && !errors.Is(err, store.ErrFull) {
 		return err
 	}
-	if len(peers) == 0 {
-		return nil
+	if err := r.restoreVersions(ctx, peers); err != nil || len(peers) == 0 {
+		return err
 	}
 	return r.repairVersions(ctx, peers)
+}
+
+// mayYetCome reports whether a fetch from so many voters has failed for now only. A majority held all that
+// was acknowledged, so any majority of the peers includes one of them. What they lack is garbage, or
+// beyond repair: its versions are not offered, and hold nothing up.
+func mayYetCome(err error, peers int) bool {
+	return err != nil && peers > 0 && replication.Refusals(err) <= peers/2
+}
+
+// restoreVersions brings back the retained versions that the store takes for expired. It
+// does so for one whose line in the catalog is lost, if a later version has expired.
+func (r *replica) restoreVersions(ctx context.Context, peers []consensus.Member) error {
+	lacking, _ := compareVersions(view(r, (*state.State).Roots), r.store.VersionNumbers())
+	ahead := r.retainedAhead()
+	lost := slices.DeleteFunc(lacking, func(root trust.SignedRoot) bool { return !r.expiredHere(root.Version) || ahead.skips(root.Version) })
+	if len(lost) == 0 {
+		return nil
+	}
+	defer r.leases.Drop(catchUp)
+	defer r.leases.Use(catchUp)()
+	pool := r.poolOf(peers)
+	for _, root := range slices.Backward(lost) {
+		var err error
+		if len(peers) > 0 {
+			err = r.fetcher.Tree(ctx, root.Tree, pool)
+		}
+		if err == nil {
+			err = r.store.Commit(root)
+		}
+		if mayYetCome(err, len(peers)) {
+			return fmt.Errorf("fetch version %d again: %w", root.Version, err)
+		}
+		if err != nil {
+			r.log.Warn("a retained version is lost, and reads as expired", "version", root.Version, "error", err)
+		}
+	}
+	return nil
 }
 
 // repairVersions fetches what the store has lost of the versions that it lists.
@@ -54,19 +92,16 @@ func (r *replica) repairVersions(ctx context.Context, peers []consensus.Member) 
 	defer r.leases.Drop(catchUp)
 	defer r.leases.Use(catchUp)()
 	pool := r.poolOf(peers)
-	// A majority held all that was acknowledged, so any majority of the peers includes one of them.
-	// What they lack is garbage, or beyond repair: its versions are not offered, and hold nothing up.
-	mayYetCome := func(err error) bool { return err != nil && replication.Refusals(err) <= len(peers)/2 }
 	for _, version := range slices.Backward(r.store.Incomplete()) {
 		root, retained := r.root(version)
 		if !retained {
 			continue
 		}
-		if err := r.fetcher.Tree(ctx, root.Tree, pool); mayYetCome(err) {
+		if err := r.fetcher.Tree(ctx, root.Tree, pool); mayYetCome(err, len(peers)) {
 			return fmt.Errorf("fetch version %d again: %w", version, err)
 		}
 	}
-	if err := transfer.RepairAll(ctx, r.store, pool, r.log); mayYetCome(err) {
+	if err := transfer.RepairAll(ctx, r.store, pool, r.log); mayYetCome(err, len(peers)) {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
 	return nil
