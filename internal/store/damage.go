@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -19,7 +20,7 @@ import (
 //     setDamaged flags its index entry, and marks its pack as flawed. From then on
 //     [Store.Has] denies that the store has it.
 //  2. [Store.Damaged] lists it, which wakes transfer.Repair. The store has no network,
-//     so the fetching is done from outside.
+//     so the fetching is done from outside. If nobody gives it, [Store.Reread] tries the disk again.
 //  3. [Store.Put] appends a sound copy, and points the entry at that. Its references and
 //     seal are unchanged, so no version needs to be checked again.
 //  4. Compaction copies the sound objects out of the flawed pack, and deletes the pack
@@ -98,6 +99,30 @@ func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
 	ids = slices.AppendSeq(slices.Collect(maps.Keys(s.damage.listed)), maps.Keys(s.damage.wanted))
 	slices.SortFunc(ids, compareIDs)
 	return slices.Compact(ids), s.damage.changed
+}
+
+// rereadRest is how many times as long as it took [Store.Reread] rests, since bad sectors are slow to fail.
+const rereadRest = 10
+
+// Reread looks again on the disk for objects that [Store.Damaged] listed, in case it failed only for a
+// while. It does nothing if it has been busy lately.
+func (s *Store) Reread(ctx context.Context, ids []object.ID) error {
+	if !s.rereading.TryLock() {
+		return nil
+	}
+	defer s.rereading.Unlock()
+	began := time.Now()
+	if began.Before(s.nextReread) {
+		return nil
+	}
+	defer func() { s.nextReread = time.Now().Add(rereadRest * time.Since(began)) }()
+	for _, id := range ids {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		_, _ = s.Get(ctx, id) // which clears the flag of one that is sound
+	}
+	return s.asCollector(s.reread)
 }
 
 // setDamaged records the outcome of reading a frame. It returns false if the object

@@ -31,6 +31,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -106,6 +107,8 @@ type Store struct {
 	background sync.WaitGroup
 
 	withdrawing sync.Mutex
+	rereading   sync.Mutex
+	nextReread  time.Time // under rereading
 
 	// gate is shared by everything that changes the store, and held exclusively to
 	// close it or rebuild its index. Reads do not take it.

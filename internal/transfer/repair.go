@@ -91,6 +91,7 @@ func repairAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []ob
 			log.Warn("damaged objects can't be fetched yet; reads of them fail until they are", "error", err)
 		}
 		pause = min(pause<<min(n, 16), lastRepairRetry)
+		_ = s.Reread(ctx, ids) // what it can't read stays listed
 	}
 	delay.For(ctx, pause)
 }

@@ -1,0 +1,83 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/testnet"
+)
+
+// outageFS fails every read of a pack while down is set.
+type outageFS struct {
+	store.FS
+	down *atomic.Bool
+}
+
+type outageFile struct {
+	disk.Handle
+	down *atomic.Bool
+}
+
+func (fs outageFS) Open(path string) (disk.Handle, error) {
+	h, err := fs.FS.Open(path)
+	if err == nil && strings.HasSuffix(path, ".pack") {
+		h = outageFile{h, fs.down}
+	}
+	return h, err
+}
+
+func (f outageFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.down.Load() {
+		return 0, syscall.EIO
+	}
+	return f.Handle.ReadAt(p, offset)
+}
+
+func TestADiskThatRecoversNeedsNoPeer(t *testing.T) {
+	for name, loseIndex := range map[string]bool{"a read failed": false, "a rebuild of the index failed": true} {
+		t.Run(name, func(t *testing.T) {
+			testnet.Bubble(t, func(t *testing.T) {
+				l, dir, content := newLibrary(t), t.TempDir(), noise(1, 3000)
+				s := openStore(t, dir)
+				check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"file": content}), SyncOptions{}))
+				check(t, errors.Join(s.Pin("tree", l.head), s.Close()))
+				if loseIndex {
+					check(t, os.RemoveAll(filepath.Join(dir, "index")))
+				}
+
+				fs := outageFS{store.OS, new(atomic.Bool)}
+				fs.down.Store(true)
+				s, err := store.Open(dir, store.Options{FS: fs})
+				check(t, err)
+				defer s.Close()
+				if _, err := s.Get(t.Context(), object.Sum(content)); err == nil {
+					t.Fatal("the outage spared the file")
+				}
+				ctx, stop := context.WithCancel(t.Context())
+				var running sync.WaitGroup
+				defer running.Wait()
+				defer stop()
+				running.Go(func() { Repair(ctx, s, fetch.NewPool(fetch.PoolOptions{}), slog.New(slog.DiscardHandler)) })
+				time.Sleep(time.Minute)
+				fs.down.Store(false)
+				time.Sleep(2 * lastRepairRetry)
+				if held, _ := s.Has(object.Sum(content)); !held || s.Stats().Damaged > 0 {
+					t.Errorf("it has the file: %t; damaged objects: %d", held, s.Stats().Damaged)
+				}
+			})
+		})
+	}
+}
