@@ -110,10 +110,10 @@ func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err erro
 	if disk.IsBusy(readErr) {
 		return objects(), readErr
 	}
-	err = s.inspect(ctx, p)
+	sound, err := s.inspect(ctx, p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.drained = err == nil
+	p.drained = err == nil && sound == 0 // the disk may have failed only during the scan
 	return p.Objects, err
 }
 

@@ -160,15 +160,15 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 }
 
 // inspect finds out which objects in unsound packs are damaged. Their frames no
-// longer say, so it takes a pass through the index.
-func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
+// longer say, so it takes a pass through the index. It returns how many are sound.
+func (s *Store) inspect(ctx context.Context, packs ...*packFile) (sound int, _ error) {
 	suspect := map[uint32]bool{}
 	for _, p := range packs {
 		suspect[p.Number] = true
 	}
 	lost := s.lostFrames(packs)
 	buf := make([]byte, object.MaxSize+object.MaxHeaderSize)
-	return s.index.Each(func(item index.Item) error {
+	err := s.index.Each(func(item index.Item) error {
 		if !suspect[item.Pack] {
 			return nil
 		}
@@ -183,11 +183,14 @@ func (s *Store) inspect(ctx context.Context, packs ...*packFile) error {
 			s.setDamaged(item, damaged)
 			s.checkpointSoon()
 		}
-		if err != nil && lost(item.Entry) {
+		if err == nil {
+			sound++
+		} else if lost(item.Entry) {
 			s.distrustCounts()
 		}
 		return ctx.Err()
 	})
+	return sound, err
 }
 
 // lostFrames returns a test for the entries that point past the end of one of the packs' files.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -193,6 +194,10 @@ func (s *Store) unpinAndFree(pin string, mark func(*packFile)) error {
 		return err
 	}
 	return s.asCollector(func() error {
+		// Only the pin tells what its objects are, so it stays for as long as shred would have to wait.
+		if err := s.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
+			return err
+		}
 		s.editing.Lock()
 		tree := s.roots.pins[pin]
 		err := s.unpin(pin, s.catalog.Set)
@@ -279,14 +284,14 @@ func (s *Store) shredWithdrawn(ctx context.Context) error {
 // noteParts tells the search of dead space what to look for, while the chunk lists can be read.
 func (s *Store) noteParts(ctx context.Context, content []manifest.Ref) error {
 	parts := map[object.ID]struct{}{}
-	complete, err := s.walk(ctx, content, func(c child) bool {
+	unseen, err := s.walk(ctx, content, func(c child) bool {
 		parts[c.ID] = struct{}{}
 		return true
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.Copy(s.erasure.parts, parts)
-	s.erasure.partsUnknown = s.erasure.partsUnknown || (err == nil && !complete)
+	s.erasure.partsUnknown = s.erasure.partsUnknown || (err == nil && len(unseen) > 0)
 	return err
 }
 
@@ -324,15 +329,27 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*pack
 
 // spareUncounted takes out of a set what the held trees need without counting it, as those do
 // that have lost objects. What lies beneath a lost node can't be seen, and is fetched after it.
+// A node that the disk may yet give back is waited for, since nobody else may have what it needs.
 func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) error {
-	var trees []manifest.Ref
-	for _, tree := range s.uncounted() {
-		trees = append(trees, manifest.Ref{ID: tree, Node: true})
+	s.mu.Lock()
+	uncensused := maps.Clone(s.uncensused)
+	maps.DeleteFunc(uncensused, func(id object.ID, _ bool) bool { return doomed[id] })
+	nodes := slices.AppendSeq(slices.Clone(s.uncountedLocked()), maps.Keys(uncensused))
+	unread := slices.ContainsFunc(s.packs.all(), s.keptForRereading)
+	s.mu.Unlock()
+	var roots []manifest.Ref
+	for _, id := range nodes {
+		roots = append(roots, manifest.Ref{ID: id, Node: true})
 	}
-	_, err := s.walk(ctx, trees, func(c child) bool {
+	unseen, err := s.walk(ctx, roots, func(c child) bool {
 		delete(doomed, c.ID)
-		return !c.Sealed && len(doomed) > 0
+		return (!c.Sealed || uncensused[c.ID]) && len(doomed) > 0
 	})
+	for _, cause := range unseen {
+		if len(doomed) > 0 && (unread || errors.Is(cause, errUnreadable)) {
+			return fmt.Errorf("what a version needs can't be told yet: %w", cause)
+		}
+	}
 	return err
 }
 
@@ -387,17 +404,16 @@ func (s *Store) freeNow(id object.ID, wasSealed bool, children []child, mark fun
 }
 
 // walk calls descend for references, and for those beneath each node for which it returns true.
-// It reads a node once, and reports whether it could read all that it was to.
-func (s *Store) walk(ctx context.Context, refs []manifest.Ref, descend func(child) bool) (complete bool, err error) {
+// It reads a node once, and returns the errors of those that are lost or damaged.
+func (s *Store) walk(ctx context.Context, refs []manifest.Ref, descend func(child) bool) (unseen []error, err error) {
 	var stack []child
 	for _, ref := range refs {
 		found, err := s.index.Get(ref.ID)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		stack = append(stack, child{ref, found})
 	}
-	complete = true
 	read := map[object.ID]bool{}
 	for len(stack) > 0 && ctx.Err() == nil {
 		c := stack[len(stack)-1]
@@ -409,13 +425,13 @@ func (s *Store) walk(ctx context.Context, refs []manifest.Ref, descend func(chil
 		children, err := s.storedChildren(ctx, c.ID)
 		switch {
 		case s.index.Damaged():
-			return false, ErrIndexDamaged
+			return nil, ErrIndexDamaged
 		case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
-			complete = false
+			unseen = append(unseen, err)
 		case err != nil:
-			return false, err
+			return nil, err
 		}
 		stack = append(stack, children...)
 	}
-	return complete, ctx.Err()
+	return unseen, ctx.Err()
 }

@@ -212,7 +212,8 @@ func (s *Store) inspectUnsound(ctx context.Context, packs []*packFile) error {
 		return err
 	}
 	defer s.endChange()
-	return s.inspect(ctx, packs...)
+	_, err := s.inspect(ctx, packs...)
+	return err
 }
 
 func (s *Store) checkIndex(ctx context.Context) error {

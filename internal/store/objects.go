@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
@@ -13,6 +14,9 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
+
+// errUnreadable is the kind of damage that may pass.
+var errUnreadable = fail.As(fail.ErrCorrupt, "the disk can't be read")
 
 // Get returns an object, checked against its hash. It fails with
 // [fail.ErrNotFound], or with [fail.ErrCorrupt] after noting the damage.
@@ -64,7 +68,11 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 		}
 		current := s.setDamaged(found.Item, true)
 		if current {
-			return object.Record{}, fail.As(fail.ErrCorrupt, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
+			kind := fail.ErrCorrupt
+			if errors.Is(err, syscall.EIO) {
+				kind = errUnreadable
+			}
+			return object.Record{}, fail.As(kind, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
 		}
 	}
 }

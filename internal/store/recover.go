@@ -55,7 +55,7 @@ func (s *Store) recover(saved []byte) error {
 	}
 	s.rebuilding.Store(false)
 	if len(cut) > 0 {
-		if err := s.inspect(context.Background(), cut...); err != nil {
+		if _, err := s.inspect(context.Background(), cut...); err != nil {
 			return err
 		}
 	}

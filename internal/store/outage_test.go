@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// While a chunk list can't be read, nothing shows that its file has a part that an order names.
+func TestAnErasureWaitsForANodeThatTheDiskMayGiveBack(t *testing.T) {
+	t.Parallel()
+	for name, loseIndex := range map[string]bool{"in a census": false, "in a rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			options, large, other := roomy(vfs.NewMem()), noise(7, 300_000), noise(1, 3000)
+			kept := build(t, files{"large": large})
+			s := open(t, options)
+			publish(t, s, 1, kept)
+			publish(t, s, 2, build(t, files{"other": other}))
+			list, err := s.index.Get(kept.nodes()[0])
+			check(t, errors.Join(err, s.Close()))
+			if loseIndex {
+				check(t, options.FS.Remove("/data/store/index/checkpoint"))
+			}
+
+			bad := &scratchedFS{FS: options.FS, name: pack.Name(list.Pack)}
+			bad.from.Store(int64(list.Offset + list.Length/2))
+			bad.to.Store(bad.from.Load() + 1)
+			options.FS = bad
+			s = open(t, options)
+			defer kill(s)
+			check(t, s.Withdraw([]trust.Order{orderAgainst(t, kept.objects[0].Plain), orderAgainst(t, other)}))
+			if err := s.Erase(ctx); err == nil {
+				t.Error("the erasure is said to be complete")
+			}
+
+			bad.to.Store(0)
+			ids, _ := s.Damaged()
+			check(t, errors.Join(s.Reread(ctx, ids), s.Recheck(ctx), s.Erase(ctx)))
+			wantReadable(t, s, kept)
+			if packsHold(t, s, other) {
+				t.Fatal("a pack still holds withdrawn bytes")
+			}
+		})
+	}
+}
+
+func TestACompactionThatMetAnOutageIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	const erasureReads = 40 // more than it takes
+	file, kept := noise(1, 3000), noise(2, 3000)
+	for outage := range int64(erasureReads) {
+		fs, options := plainFS(), onePack()
+		options.FS = testfs.Wrap(fs)
+		s := open(t, options)
+		publish(t, s, 1, build(t, files{"file": file, "kept": kept}))
+		var reads atomic.Int64
+		fs.setHook(func(op, name string) error {
+			if op == "read" && strings.HasSuffix(name, ".pack") && reads.Add(1) > outage && reads.Load() <= outage+2 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		check(t, s.Withdraw([]trust.Order{orderAgainst(t, file)}))
+		_ = s.Erase(ctx)
+		fs.setHook(nil)
+		ids, _ := s.Damaged()
+		check(t, errors.Join(s.Reread(ctx, ids), s.Erase(ctx)))
+		if packsHold(t, s, file) || !packsHold(t, s, kept) {
+			t.Fatalf("an outage after %d reads spoilt the erasure", outage)
+		}
+		kill(s)
+	}
+}
