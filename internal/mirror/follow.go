@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -42,6 +43,7 @@ type follower struct {
 	// expiries is the expirer's count of expired versions when the lease was last renewed.
 	expiries   uint64
 	roomMadeAt fullState
+	stall      stall
 }
 
 // follow fetches and switches to newer versions until ctx ends.
@@ -75,6 +77,7 @@ func (m *Mirror) follow(ctx context.Context) {
 // newFollower takes up the target of an earlier run, if it left one unfinished.
 func (m *Mirror) newFollower() *follower {
 	f := &follower{Mirror: m}
+	_ = loadMeta(m.store, stallKey, &f.stall) // or else the trials begin again
 	var saved savedTarget
 	if loadMeta(m.store, targetKey, &saved) == nil {
 		if root, err := m.board.Chain().OpenRoot(saved.Root); err == nil && root.Version > m.version() {
@@ -181,6 +184,10 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 
 	if next := f.nextTarget(ctx, cause); next.Version != job.target.Version {
 		f.jump(next, nil)
+		if full { // the newest has been weighed, and would seem nearer until the collector has run
+			f.job.tooLarge = f.board.State().Newest.Version
+			f.job.compared = f.job.tooLarge
+		}
 	}
 	if full {
 		f.saveTarget(f.job) // or a restart would begin with a version that may never fit
@@ -207,6 +214,7 @@ func (f *follower) nextTarget(ctx context.Context, cause error) trust.SignedRoot
 		if f.fitsSooner(ctx, newest) {
 			return newest
 		}
+		return f.nextTrial(ctx)
 	case err != nil:
 		// Without the origin, the target may name objects that it never sent. Whatever a source
 		// holds whole is within reach. The origin is asked again in case only the link was down.
@@ -260,11 +268,12 @@ func (f *follower) makeRoom(ctx context.Context) error {
 			return err
 		}
 	}
+	// A survey would stop at the first node that doesn't fit, which for a new target is the top one.
 	return f.lease.renew(func() error {
-		if _, err := f.survey(ctx, f.job.target); !errors.Is(err, store.ErrFull) {
-			return err
-		}
-		return nil // nothing was fetched beyond the first node that doesn't fit
+		return f.walk(ctx, f.job.target.Tree, func(ref manifest.Ref) bool {
+			whole, _ := f.store.Whole(ref.ID) // which puts any object under the lease, even if a checkpoint then fails
+			return !whole
+		})
 	})
 }
 
@@ -274,26 +283,36 @@ func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) error {
 	return holdAt(ctx, m.sources.origins(), version)
 }
 
-func holdAt(ctx context.Context, origins []*wire.Client, version uint64) (err error) {
-	answers := make(chan error, len(origins))
+func holdAt(ctx context.Context, origins []*wire.Client, version uint64) error {
+	_, err := rootAt(ctx, origins, version)
+	return err
+}
+
+// rootAt asks all the origins for a version's root, and returns the first that comes, unverified.
+func rootAt(ctx context.Context, origins []*wire.Client, version uint64) (_ []byte, err error) {
+	type answer struct {
+		note []byte
+		err  error
+	}
+	answers := make(chan answer, len(origins))
 	for _, origin := range origins {
 		go func() {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
-			_, err := origin.Root(asking, version)
-			answers <- err
+			note, err := origin.Root(asking, version)
+			answers <- answer{note, err}
 		}()
 	}
 	for range origins {
 		answer := <-answers
-		if answer == nil {
-			return nil
+		if answer.err == nil {
+			return answer.note, nil
 		}
 		if !errors.Is(err, fail.ErrExpired) {
-			err = answer
+			err = answer.err
 		}
 	}
-	return err
+	return nil, err
 }
 
 // bestOffer returns the newest version that any source holds whole, or the zero root.

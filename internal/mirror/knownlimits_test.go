@@ -47,31 +47,3 @@ func TestKnownARevocationOutranksAListThatOnlyAKeylessMirrorHolds(t *testing.T) 
 		testbug.Known(t, "new-slow-leader-clock-freezes-mirror-list", fault)
 	})
 }
-
-func TestKnownAMirrorTakesASmallerStepWhenTheNewestCannotFit(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		u.retention = 10 * time.Minute
-		first := u.publish(files{"a": noise(2, 2<<20)})
-		startSmall := func(c Config) *running {
-			c.DiskLimit = smallDisk
-			return start(t, c)
-		}
-		c := u.config()
-		away, present := startSmall(c), startSmall(u.config())
-		away.await(first)
-		present.await(first)
-		away.stop()
-		present.await(u.publish(files{"a": nil, "b": noise(3, 5<<19)}))
-		newest := u.publish(files{"c": noise(4, 3<<20)}) // which fits beside 2, but never beside 1
-		away = startSmall(c)
-		away.awaitFull()
-
-		time.Sleep(3 * u.retention)
-		present.await(newest) // so the disk is large enough for a mirror that takes the step
-		var fault error
-		if served, _ := away.store.Newest(); served.Version != newest {
-			fault = fmt.Errorf("it serves version %d of %d", served.Version, newest)
-		}
-		testbug.Known(t, "new-full-mirror-chases-newest", fault)
-	})
-}

@@ -1,0 +1,84 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A full mirror that holds only the version which it serves gets no more room by waiting. A
+// manifest doesn't tell what a version takes in a store, so the mirror finds one that fits by trial.
+// It tries ever older ones, which mostly differ less from its own, and then the newest again.
+
+const (
+	stallKey = "mirror/stall/1"
+	// A trial lasts for so many failures, which come about a minute apart. Each may fetch a disk's
+	// worth in vain, so each lasts twice as long as the one before.
+	shortestTrial, longestTrial = 6, 768
+)
+
+// stall counts a mirror's trials. It is saved, so that restarts and runs with --once add up.
+type stall struct {
+	Served   uint64 `json:"served"`
+	Failures int    `json:"failures"` // for want of room, in this trial
+	Patience int    `json:"patience"` // the failures that end it
+}
+
+// nextTrial notes a failure for want of room, and returns the version to try: usually the target.
+func (f *follower) nextTrial(ctx context.Context) trust.SignedRoot {
+	job := f.job
+	settled := f.retry.last == f.retry.longest || f.config.Once // the first retries leave the collector no time
+	if !settled || f.store.Kept().Count != 1 {
+		return job.target
+	}
+	if f.stall.Served != f.version() {
+		f.stall = stall{Served: f.version(), Patience: shortestTrial}
+	}
+	defer func() { _ = saveMeta(f.store, stallKey, f.stall) }() // or else a restart only waits longer
+	f.stall.Failures++
+	// Another program may fill the disk for a while. That shouldn't cost a slow link more than it has waited.
+	waited := time.Duration(f.stall.Failures) * retention.TickEvery(job.target.Retention)
+	rate := job.pace.Rate()
+	if f.stall.Failures < f.stall.Patience || (rate > 0 && waited.Seconds()*rate < float64(job.fetched.Load())) {
+		return job.target
+	}
+	next, err := f.olderVersion(ctx)
+	if errors.Is(err, fail.ErrExpired) {
+		next = f.board.State().Newest
+	} else if err != nil {
+		return job.target
+	}
+	if next.Version != job.target.Version {
+		f.stall.Failures = 0
+		f.stall.Patience = min(2*f.stall.Patience, longestTrial)
+	}
+	return next
+}
+
+// olderVersion draws a version between the served one and the target, so that none is passed over
+// for good. It fails with [fail.ErrExpired] if the origin has none.
+func (f *follower) olderVersion(ctx context.Context) (trust.SignedRoot, error) {
+	target := f.job.target.Version
+	for above := f.version(); above+1 < target; {
+		version := above + 1 + rand.N(target-above-1)
+		note, err := rootAt(ctx, f.sources.origins(), version)
+		if errors.Is(err, fail.ErrExpired) {
+			above = version
+			continue
+		}
+		if err != nil {
+			return trust.SignedRoot{}, err
+		}
+		root, err := f.board.Chain().OpenRoot(note)
+		if err == nil && root.Version != version {
+			err = fail.As(fail.ErrCorrupt, "the origin gave version %d for %d", root.Version, version)
+		}
+		return root, err
+	}
+	return trust.SignedRoot{}, fail.ErrExpired
+}
