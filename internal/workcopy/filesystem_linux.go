@@ -1,6 +1,10 @@
 package workcopy
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // syncFileSystem makes every write to fd's file system durable, at a fraction
 // of the cost of syncing each file.
@@ -22,8 +26,25 @@ func (fs fileSystem) tracksWrites() bool { return fs != unix.TMPFS_MAGIC && fs !
 // cleanPages starts writing back a file's dirty pages. A write through a mapping moves the change
 // time only if it finds its page clean, so from here on the first one does.
 func (fs fileSystem) cleanPages(fd int) error {
-	if fs == unix.OVERLAYFS_SUPER_MAGIC { // the pages are those of another file, which only this call reaches
-		return unix.Fdatasync(fd)
+	if fs == unix.OVERLAYFS_SUPER_MAGIC {
+		return syncUnderlying(fd)
 	}
 	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// syncUnderlying writes back the file that an overlay's file stands for, by asking for a map of its
+// extents. Unlike fdatasync, that works on a volatile overlay, and fails on one that is in memory.
+func syncUnderlying(fd int) error {
+	const (
+		ioctlFiemap = 0xc020660b // FS_IOC_FIEMAP
+		flagSync    = 1          // FIEMAP_FLAG_SYNC, which covers the whole file
+	)
+	request := struct {
+		start, length                        uint64
+		flags, mapped, extentCount, reserved uint32
+	}{length: 1, flags: flagSync}
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), ioctlFiemap, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return errno
+	}
+	return nil
 }

@@ -18,24 +18,28 @@ func TestAnEditThroughAMappingIsSeen(t *testing.T) {
 				t.Skip(err)
 			}
 			defer os.RemoveAll(tree)
-			t.Chdir(tree)
-			c, err := Open(t.Context(), Options{StateDir: t.TempDir(), Tree: "."})
-			check(t, err)
-			defer c.Close()
-
-			write(t, "index")
-			file, err := os.OpenFile("index", os.O_RDWR, 0)
-			check(t, err)
-			mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-			check(t, err)
-			check(t, file.Close())
-			mapped[0] = '1'
-			commit(t, c, nil, "+index")
-			mapped[0] = '2'
-			check(t, unix.Munmap(mapped))
-			commit(t, c, nil, "~index")
+			editThroughMapping(t, tree)
 		})
 	}
+}
+
+func editThroughMapping(t *testing.T, tree string) {
+	t.Chdir(tree)
+	c, err := Open(t.Context(), Options{StateDir: t.TempDir(), Tree: "."})
+	check(t, err)
+	defer c.Close()
+
+	write(t, "index")
+	file, err := os.OpenFile("index", os.O_RDWR, 0)
+	check(t, err)
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	check(t, file.Close())
+	mapped[0] = '1'
+	commit(t, c, nil, "+index")
+	mapped[0] = '2'
+	check(t, unix.Munmap(mapped))
+	commit(t, c, nil, "~index")
 }
 
 func TestAChangeTimeInWholeSecondsProvesNothing(t *testing.T) {

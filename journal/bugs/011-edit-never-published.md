@@ -14,7 +14,7 @@ writes nothing back, or if its change time is in whole seconds.
 **Test** `TestAnEditThroughAMappingIsSeen` and `TestAChangeTimeInWholeSecondsProvesNothing`. Both were seen to fail without the fix. The cases
 mmap-edit-never-published and image-fingerprints-collide pass.
 
-**Cost** One more system call for each folder and each file read; on overlayfs that is an fdatasync. On tmpfs and with whole-second times, every scan reads every
+**Cost** One more system call for each folder and each file read; on overlayfs that [waits for the file to be written](new-mmap-edit-lost-on-volatile-overlay.md). On tmpfs and with whole-second times, every scan reads every
 file.
 A first publish of 30,000 files that had just been written took 1.1 to 1.4 s against 0.8 s, on a busy machine; a scan with no change took the same.
 A tester saw a first publish on overlayfs take five times as long.
