@@ -129,25 +129,20 @@ func holdsExcluded(ctx context.Context, head *session.Session, name string, held
 // with all that the head has in it, though others may have published excluded paths there.
 func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
 	return p.withHead(ctx, in, func(head *session.Session) error {
+		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
+		if err != nil {
+			return err
+		}
 		outer := ""
-		for c, err := range in.edits.Changes("") {
-			if err != nil {
-				return err
-			}
-			if c.Old.Kind != manifest.Dir || c.New.Kind == manifest.Dir || (outer != "" && manifest.Within(c.Path, outer)) {
-				continue
+		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, in.edits.Changes(""), func(c manifest.Change) error {
+			if c.New.Kind == manifest.Dir || (outer != "" && manifest.Within(c.Path, outer)) {
+				return nil
 			}
 			outer = c.Path
-			held, err := head.Tree().Find(ctx, manifest.Join(string(p.Request.Scope), c.Path))
-			if err != nil {
+			if holds, err := holdsExcluded(ctx, head, c.Path, c.Old, filter); !holds || err != nil {
 				return err
 			}
-			if holds, err := holdsExcluded(ctx, head, c.Path, held, filter); err != nil {
-				return err
-			} else if holds {
-				return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %q has gained excluded paths, which --overwrite would delete; run checkout first", c.Path)
-			}
-		}
-		return nil
+			return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %q has gained excluded paths, which --overwrite would delete; run checkout first", c.Path)
+		})
 	})
 }
