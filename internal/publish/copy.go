@@ -56,14 +56,27 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	// A recovery may have lost what the record takes as published.
 	recoveries, err := wc.Recoveries(ticket.Version)
 	if err == nil && recoveries > 0 {
-		s.outbox.comparedWith = ticket.Version
-		err = s.refuseDrift(ctx, in, ticket.Version, anyChange,
-			"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, ticket.Version)
+		err = s.refuseLost(ctx, in, ticket.Version)
 	}
 	if err != nil || s.Check == nil || !in.edits.Changed() {
 		return err
 	}
 	return s.expectChecked(ctx, in)
+}
+
+// refuseLost compares the record with a version from after a recovery. While excluded paths differ, the next command must compare again.
+func (s *copySource) refuseLost(ctx context.Context, in input, version uint64) error {
+	drift, err := s.drift(ctx, s.outbox.Copy, version)
+	if err != nil {
+		return err
+	}
+	defer drift.Close()
+	s.outbox.comparedWith = 0
+	if len(drift.Excluded) == 0 {
+		s.outbox.comparedWith = version
+	}
+	return workcopy.Refuse(drift.Without(in.edits), anyChange,
+		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, version)
 }
 
 const eitherSide = "to publish every file of this tree give --base %d, or to take the repository's run checkout"

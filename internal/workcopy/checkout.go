@@ -57,7 +57,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	}
 	defer steps.Close()
 	if recoveries > 0 && !wiped {
-		if err := refuseDifferences(steps.all, discard); err != nil {
+		if err := refuseDifferences(steps.all, p.spared, discard); err != nil {
 			return err
 		}
 	}

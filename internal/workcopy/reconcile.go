@@ -109,8 +109,14 @@ func (p *planner) discards(step Edit) bool {
 }
 
 // refuseDifferences refuses steps that would change the disk, other than those to discard.
-func refuseDifferences(steps iter.Seq2[Edit, error], discard []string) error {
+// A spared path counts, since a later checkout may remove it.
+func refuseDifferences(steps iter.Seq2[Edit, error], spared []control.Path, discard []string) error {
 	var differing conflicts
+	for _, path := range spared {
+		if !withinAny(string(path), discard) {
+			differing.addOutermost(string(path))
+		}
+	}
 	for step, err := range steps {
 		if err != nil {
 			return err
