@@ -17,6 +17,7 @@
 //     a repointed symlink moves it.
 //   - A publish leaves an excluded path as it is in the repository, and a
 //     checkout never removes an ignored one from the disk.
+//   - A folder holds a name only as it spells it, even on a disk that ignores case.
 //   - No symlink in the tree is followed.
 package workcopy
 

@@ -63,6 +63,7 @@ type folder struct {
 	fileSystem fileSystem
 	users      atomic.Int32
 	exclusions exclusions
+	spellings  spellings
 	// In a scan, isNew says that the record lacks the folder, and original names
 	// the recorded one that it seems to be a copy of.
 	isNew    bool

@@ -115,7 +115,7 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 // examine is stat for a scan, given the name's record. It reports whether the
 // name needs no more attention, since it is unchanged or is left out.
 func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool, _ error) {
-	now, statErr := dir.stat(old.Name)
+	now, statErr := w.statExactly(dir, old)
 	if statErr == nil && old.provesUnchanged(now) {
 		return now, true, nil
 	}
@@ -147,13 +147,14 @@ func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool,
 
 // Filter returns what a scan of a tree leaves out, whether or not it is on disk.
 func Filter(tree string, rules *pathlist.Rules) *pathlist.Filter {
+	opened := trail{}
 	return &pathlist.Filter{Rules: rules, Enter: func(path string, rules *pathlist.Rules) (*pathlist.Rules, error) {
 		root, err := openRoot(tree)
 		if err != nil {
 			return nil, err
 		}
 		defer root.release()
-		dir, err := root.parentOf(manifest.Join(path, pathlist.IgnoreFile))
+		dir, err := opened.open(root, path)
 		if err != nil {
 			return nil, err
 		}

@@ -37,6 +37,9 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 	if err := clearWay(ctx, root, steps, results); err != nil {
 		return err
 	}
+	if err := refuseCaseClashes(root, steps); err != nil {
+		return err
+	}
 
 	var replacing sync.Map // the steps in flight, by path, that replace a file or symlink
 	items := func(yield func(manifest.Item, error) bool) {

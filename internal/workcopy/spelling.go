@@ -1,0 +1,162 @@
+package workcopy
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// A disk that ignores case answers for "pkg" with "Pkg". To a repository those are two paths,
+// so a folder holds a name only as its listing spells it.
+
+// spellings are what is known of how a folder spells its names.
+type spellings struct {
+	exact atomic.Bool // the folder has been seen to tell cases apart
+
+	list   sync.Once
+	listed map[string][]string // by folded name
+	err    error
+}
+
+// twin returns another spelling that the folder lists in place of a name, or "". In a folder that tells
+// cases apart it may miss one. It doesn't look up a name that has a twin, since a FUSE mount would go on
+// answering for that name after the twin has gone.
+func (s *spellings) twin(f *folder, name string) (string, error) {
+	if f.fd < 0 || s.exact.Load() {
+		return "", nil
+	}
+	if letter := strings.LastIndexFunc(name, isASCIILetter); letter >= 0 {
+		swapped := []byte(name)
+		swapped[letter] ^= 'a' - 'A'
+		if !f.answersFor(string(swapped)) {
+			s.exact.CompareAndSwap(false, f.answersFor(name))
+			return "", nil
+		}
+	} else if utf8.RuneCountInString(name) == len(name) { // it has no other spelling
+		return "", nil
+	}
+	s.list.Do(func() { s.listed, s.err = f.listFolded() })
+	twins := s.listed[foldCase(name)]
+	if len(twins) == 0 || slices.Contains(twins, name) {
+		return "", s.err
+	}
+	return twins[0], s.err
+}
+
+func isASCIILetter(r rune) bool { return r < utf8.RuneSelf && unicode.IsLetter(r) }
+
+func (f *folder) answersFor(name string) bool {
+	return unix.Fstatat(f.fd, name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil
+}
+
+func (f *folder) listFolded() (map[string][]string, error) {
+	again, err := f.open(".") // a scan may be part of the way through f's own listing
+	if err != nil {
+		return nil, err
+	}
+	defer again.release()
+	listed := map[string][]string{}
+	for buffer := make([]byte, 8<<10); ; {
+		names, err := again.names(buffer)
+		if len(names) == 0 {
+			return listed, err
+		}
+		for _, name := range names {
+			folded := foldCase(name)
+			listed[folded] = append(listed[folded], name)
+		}
+	}
+}
+
+// statExactly is stat, to which a name in another case is absent.
+func (w *worker) statExactly(dir *folder, old *fileState) (fileState, error) {
+	twin, err := dir.spellings.twin(dir, old.Name)
+	if err == nil && twin == "" {
+		return dir.stat(old.Name)
+	}
+	// With both in the record, the disk could never show both, so it isn't known that either was deleted.
+	publishing := w.wanted == nil
+	bothRecorded := old.Kind != manifest.Absent && w.record.get(manifest.Join(dir.path, twin)).Kind != manifest.Absent
+	if err == nil && publishing && bothRecorded && dir.answersFor(old.Name) {
+		err = dir.caseClash(old.Name, twin)
+	}
+	return fileState{Entry: manifest.Entry{Name: old.Name}}, err
+}
+
+// A trail opens one folder of a tree after another. It has the spellings of the folders above the last, by path.
+type trail map[string]*spellings
+
+// open returns a missing folder unless the disk has a directory with just that path.
+func (t trail) open(root *folder, dir string) (*folder, error) {
+	maps.DeleteFunc(t, func(above string, _ *spellings) bool { return !manifest.Within(dir, above) })
+	here := root.retain()
+	for name := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
+		if t[here.path] == nil {
+			t[here.path] = new(spellings)
+		}
+		next := here.missing(name)
+		twin, err := t[here.path].twin(here, name)
+		if err == nil && twin == "" && here.fd >= 0 {
+			next, err = here.parentOf(name + "/")
+		}
+		here.release()
+		if err != nil {
+			return nil, err
+		}
+		here = next
+	}
+	return here, nil
+}
+
+func (f *folder) caseClash(name, twin string) error {
+	return fail.As(ErrRefused, "conflict: %w", f.errorf(name, "differs only in case from %q, and this disk can't hold both; "+
+		"move that aside if it is unpublished, or else remove one of them with publish --delete PATH --base N and no tree, and run checkout", twin))
+}
+
+// refuseCaseClashes refuses to make a path that the disk would take for one that it still has.
+func refuseCaseClashes(root *folder, steps *Edits) error {
+	outer := ""
+	for step, err := range steps.all {
+		if err != nil {
+			return err
+		}
+		if !step.downloads() || step.Old.Kind != manifest.Absent || (outer != "" && manifest.Within(step.Path, outer)) {
+			continue
+		}
+		outer = step.Path
+		if err := refuseCaseClash(root, step.Path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func refuseCaseClash(root *folder, file string) error {
+	dir, err := root.parentOf(file)
+	if err != nil {
+		return err
+	}
+	defer dir.release()
+	name := path.Base(file)
+	if !dir.answersFor(name) {
+		return nil
+	}
+	twin, err := dir.spellings.twin(dir, name)
+	if err != nil || twin == "" {
+		return err
+	}
+	return dir.caseClash(name, twin)
+}
+
+func foldCase(name string) string { return strings.ToLower(strings.ToUpper(norm.NFD.String(name))) }
