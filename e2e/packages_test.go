@@ -95,7 +95,7 @@ var managers = map[string]manager{
 			if os.Geteuid() != 0 {
 				s.t.Skip("pacman installs only as root")
 			}
-			s.sh("mkdir root/db root/cache; touch pacman.list")
+			s.sh("mkdir root/db root/cache")
 			s.installScript("pacman/pacman", "pacman")
 			s.write("pacman.conf", "[options]\nRootDir = $W/root\nDBPath = $W/root/db\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n"+
 				"SigLevel = Never\n[harborline]\nInclude = $W/pacman.list\n")
