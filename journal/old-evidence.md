@@ -33,6 +33,7 @@ committed. And a leader names only a boot that has answered it, so that a dead b
 
 It can't cover a node that was vouched for on its next machine, where the only other node that is up later was down throughout. Nor two nodes of five that both return, with a third
 that was down throughout. In both, every node that is up is as it would be after a plain restart, when it must go on.
+Only an outsider can tell, so a leader that misses a member asks its mirrors. They get half a second, since every publish waits for that, and nothing if the member was heard a moment ago, as in a plain failover.
 
 ## A mark that is restored
 

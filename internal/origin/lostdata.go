@@ -22,9 +22,11 @@ const (
 	// lostKeysKey holds such a key list in the store's metadata. The log has no
 	// entry for one, so each node that leads has to be shown it.
 	lostKeysKey = "lost-key-list"
-	// A sole voter asks mirrorsSurveyed mirrors what they have, every surveyEvery.
+	// A leader that may be on an old disk asks mirrorsSurveyed mirrors what they have, every surveyEvery.
 	mirrorsSurveyed = 16
 	surveyEvery     = time.Minute
+	// briefSurvey is how long they get if it has peers, since a change of leader must stay quick.
+	briefSurvey = 500 * time.Millisecond
 )
 
 // loadLostKeys restores what an earlier run was shown.
@@ -61,13 +63,17 @@ func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
 	return r.store.SetMeta(lostKeysKey, note)
 }
 
-// surveyMirrors has a sole voter look for lost data, since no other node can tell it
-// that its disk is old. A mirror that doesn't answer in time is done without.
+// surveyMirrors looks for lost data if no other node could tell this one that its disk is old: it is the
+// sole voter, or a member that may know more is absent. A mirror that doesn't answer in time is done without.
 func (l *leadership) surveyMirrors(ctx context.Context) error {
+	patience := peer.Timeout
 	if !l.isSoleVoter() {
-		return nil
+		if doubt := l.gateway.fence.doubt(); doubt == nil || doubt.Recent {
+			return nil
+		}
+		patience = briefSurvey
 	}
-	asked, cancel := context.WithTimeout(ctx, peer.Timeout)
+	asked, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	urls := l.mirrorsToSurvey()
 	errs := make([]error, len(urls))

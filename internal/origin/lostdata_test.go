@@ -17,9 +17,9 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// listSlowMirror has a one-node origin list a mirror. From when freeze is called, that
-// keeps the head and key lists that it had, and takes two seconds to give its head.
-func listSlowMirror(t *testing.T, c *cluster, version uint64) (freeze func()) {
+// listMirror has the origin list a mirror of its first node. From when freeze is called, that
+// keeps the head, orders and key lists that it had, and takes so long to give its head.
+func listMirror(t *testing.T, c *cluster, version uint64, slowness time.Duration) (freeze func()) {
 	var frozen atomic.Pointer[map[string]string]
 	node := c.Nodes[0]
 	mirror := newStandIn(t, c, "slow", node, func(next http.Handler) http.Handler {
@@ -30,7 +30,7 @@ func listSlowMirror(t *testing.T, c *cluster, version uint64) (freeze func()) {
 				return
 			}
 			if r.URL.Path == wire.PathHead {
-				time.Sleep(2 * time.Second)
+				time.Sleep(slowness)
 			}
 			body, has := (*kept)[r.URL.Path]
 			if !has {
@@ -71,7 +71,7 @@ func TestASoleVoterOnABackupAsksItsMirrorsBeforeItSigns(t *testing.T) {
 		t.Run(lost, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) {
 				node := c.Nodes[0]
-				freeze := listSlowMirror(t, c, c.Publish(files{"f": "one"}))
+				freeze := listMirror(t, c, c.Publish(files{"f": "one"}), 2*time.Second)
 				time.Sleep(time.Minute) // for the list to be saved
 				restore := backUp(t, node)
 				if lost == "key list" {

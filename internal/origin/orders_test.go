@@ -94,7 +94,7 @@ func TestAFollowerThatNobodyCanCallTakesTakedowns(t *testing.T) {
 // nodes have stopped. One listed mirror stays up, with the documents that they had last.
 func restartAlone(t *testing.T, c *cluster, meanwhile func()) (node *testcluster.Node) {
 	version := c.Publish(files{"bad": "backdoor"})
-	freeze := listSlowMirror(t, c, version)
+	freeze := listMirror(t, c, version, 2*time.Second)
 	node = c.Nodes[2]
 	node.AwaitVersion(version)
 	time.Sleep(time.Minute) // for the list to be saved

@@ -15,12 +15,17 @@ A node that finds its own lineage left behind saves that as a doubt, so a reboot
 What remains needs a machine that was left and never rebooted. If the node was vouched for on the next machine, or two nodes of five return to
 such machines at once, the nodes that are up hold no trace of it. The third is [a sole voter's](new-left-founder-ignores-its-config.md). A node that returns also answers reads from its old disk until it hears a leader. See [the design entry](../old-evidence.md).
 
+The nodes can't tell, but a mirror can. In each of these histories a member is absent, so a new leader that misses one now asks its mirrors first, as [a sole voter does](025-one-node-backup-reuses-numbers.md).
+If one has a version that the leader lacks, publishing stops before a number is used again, and `recover` can take that version back. The same catches a wrong vouch. The loss remains if no such mirror answers within half a second.
+
 **Test** `TestTheFolderThatANodeLeftIsAnOldDisk`, `TestASoleVoterWontLeadFromABackupAtAnotherPath`, `TestANodeRunsOnceOnAMachine` and
 `TestAMarkProvesNothingOnceTheNodeHasRunElsewhere` fail on 0.4.0. Also `TestRandomHistoriesWithASpareMachine` and `TestMarksOfEarlierReleasesAreCarriedOver`.
 The cases old-folder-keeps-its-mark and one-node-backup-at-another-path pass, and so does a spare machine on the real programs. A real cluster of
 0.4.0, and one of 0.3.0, was upgraded at a bare majority with no vouch.
+`TestAMajorityOnOldDisksAsksItsMirrorsBeforeItSigns` fails without the mirrors' check, and `TestASilentMirrorCostsABareMajorityLittle` bounds its cost.
 `TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere` shows what remains, as an expected failure.
 
 **Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry after a vouch. Nodes on 0.4.0 don't check lineages.
+Beside a member that has been absent for some seconds, a change of leader takes up to half a second more.
 
 **For the changelog** An origin node that was started on a folder or machine that it had left could lose acknowledged publishes. If you ever did that, compare `/roots/N` on all nodes and a mirror. Marks are carried over by the upgrade.

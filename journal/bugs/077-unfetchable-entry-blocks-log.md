@@ -13,7 +13,9 @@ s, for good.
 publisher gets `retry`, with what each follower said. The client counts work that keeps ending so as no progress, and exits 6 at its timeout.
 
 If the only follower with room dies after its fetch and before the entry, the log still waits until it is back or the other has room. That takes two faults of
-three nodes, one of them within that moment. The leader can't take the entry back, as the dead node may hold it.
+three nodes, one of them within that moment. The leader can't simply take the entry back, as the dead node may hold it.
+It does know that it never committed the entry, so it could step down and vote as if its log lacked it, and the full follower could then overwrite it. That would be a second exception to Raft's rule for votes,
+where a mistake loses publishes, to end a stall that needs two faults. It was not tried.
 
 **Test** `TestAPublishThatNoMajorityCanStoreBlocksNothing`, seen to fail without the fix. The case unfetchable-entry-blocks-log passes.
 `TestAFollowerThatDiesAfterItsFetchLeavesTheLogOpen` shows what remains.
