@@ -91,7 +91,11 @@ func (s *Scheduler) finishing(r *Request, now time.Time) bool {
 	if r.received < r.bytes { // otherwise its size was only a guess
 		done = max(done, float64(r.received)/float64(r.bytes))
 	}
-	return now.Sub(r.sent).Seconds()*(1-done) < r.Source.nominal().Seconds()*done
+	afresh := r.Source.nominal()
+	if r.To == 0 && r.Wants[0].whole { // a new one would bring all of it again, on its share of the link
+		afresh += timeFor(len(s.requests)*r.bytes, s.window.rate())
+	}
+	return now.Sub(r.sent).Seconds()*(1-done) < afresh.Seconds()*done
 }
 
 func (s *Scheduler) markLate(r *Request) {
@@ -163,6 +167,9 @@ func (s *Scheduler) releaseOutclassed(choice *choice) (found bool) {
 			quicker = choice.outclassed[bits.TrailingZeros64(r.Source.bit)]
 		}
 		last := r.Wants[len(r.Wants)-1]
+		if last.whole { // too large to ask for twice, unless it is late
+			continue
+		}
 		if !last.done && choice.holders(last)&choice.free&quicker != 0 && !s.nearlyDue(r, choice.now) {
 			s.leaveWindow(r)
 			s.release(r, choice.now)

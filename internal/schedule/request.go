@@ -56,10 +56,14 @@ type Request struct {
 	lacked   int
 }
 
-// parts returns those that the request asks for, of one of its objects.
+// parts returns those that the request asks for, of one of its objects. Once the object
+// must come whole, a request for parts no longer counts.
 func (r *Request) parts(w *Want) partSet {
 	if r.To == 0 {
 		return w.all()
+	}
+	if w.whole {
+		return 0
 	}
 	return partRange(r.From, r.To)
 }
@@ -84,7 +88,7 @@ func (r *Request) oversized(now time.Time) bool {
 // needed reports whether anything that the request asks for is still missing.
 func (r *Request) needed() bool {
 	return slices.ContainsFunc(r.Wants, func(w *Want) bool {
-		return !w.done && (r.To == 0 || (w.divisible() && r.parts(w)&^w.got != 0))
+		return !w.done && (r.To == 0 || r.parts(w)&^w.got != 0)
 	})
 }
 
@@ -173,6 +177,7 @@ func (s *Scheduler) GotPart(r *Request, i int) (fresh, complete bool) {
 func (s *Scheduler) Mismatched(w *Want) {
 	w.whole = true
 	w.got = 0
+	w.asked = 0
 	w.reopen()
 }
 
