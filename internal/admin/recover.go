@@ -323,7 +323,8 @@ func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, log origin.Survivor) err
 		closed := keys[seq-2]
 		wayOn := fmt.Sprintf("so if its node was never started, add --abandon-list %d", seq)
 		if seq <= used.Seq() {
-			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror"
+			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror or, " +
+				"if that was a trial on copies, use a repo.toml and a --state that it never touched"
 		}
 		for _, version := range []uint64{r.servers.newest(), log.Head} {
 			wanted := min(version, cmp.Or(r.UpTo, version))

@@ -24,6 +24,8 @@ type Doubt struct {
 	KeySeq  uint64   `json:"key_seq"` // the leader's newest key list
 	Absent  []string `json:"absent"`  // the URLs of those members
 	Mirrors []string `json:"mirrors,omitempty"`
+	// Members are the URLs of all the members, by which mirrors' addresses are judged. Release 0.4.0 sends none.
+	Members []string `json:"members,omitempty"`
 	// Recent says that every member was in touch seconds ago.
 	Recent bool `json:"recent,omitempty"`
 }
@@ -46,7 +48,7 @@ func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	client := wire.Guard{Origins: d.Absent, Trusted: d.Absent}.Client()
+	client := wire.Guard{Origins: slices.Concat(d.Members, d.Absent), Trusted: d.Absent}.Client()
 	defer client.CloseIdleConnections()
 	urls := slices.Concat(d.Absent, d.Mirrors)
 	notes := make([][]byte, len(urls))

@@ -24,3 +24,15 @@ func TestAMirrorCannotRedirectTheQuestionOfARecovery(t *testing.T) {
 		t.Errorf("got %q; the redirect was followed: %v", list, reached.Load())
 	}
 }
+
+func TestMirrorsAreAskedThoughTheAbsentMemberCannotBeFound(t *testing.T) {
+	var reached atomic.Bool
+	mirror := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
+	defer mirror.Close()
+	const nameless = "http://no such name"
+	doubt := control.Doubt{KeySeq: 1, Members: []string{mirror.URL, nameless}, Absent: []string{nameless}, Mirrors: []string{mirror.URL}}
+	doubt.Ask(t.Context(), testrepo.Must(testrepo.New(t).Config.Chain()))
+	if !reached.Load() {
+		t.Error("a mirror that is as near as the other members was not asked")
+	}
+}

@@ -193,5 +193,5 @@ func (f *fence) doubt() *control.Doubt {
 	}
 	last := f.allInTouch.Load()
 	recent := last != nil && time.Since(*last) < recentAbsence
-	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Recent: recent}
+	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs(), Recent: recent}
 }

@@ -10,8 +10,10 @@ State: fixed
 
 **Fix** The members' own addresses are exempt, since the admin chose them. Their redirects are not. The `mirrors` in `repo.toml` stay under the rule: `repo refresh` copies them from what mirrors chose.
 
-**Test** `TestAMemberIsAskedThoughItsAddressIsNarrowerThanTheOthers`, seen to fail without the fix. The tester's script passes, and so does the case mirror-redirects-origin-to-loopback.
+Publishers had a like fault, found by reading: they judged mirrors' addresses by the absent members alone, and so asked no private mirror if those names didn't resolve. The leader now sends every member's URL.
 
-**Cost** None.
+**Test** `TestAMemberIsAskedThoughItsAddressIsNarrowerThanTheOthers` and `TestMirrorsAreAskedThoughTheAbsentMemberCannotBeFound`, seen to fail without the fix. The tester's script passes, and so does the case mirror-redirects-origin-to-loopback.
+
+**Cost** A field in the reply to `begin`, which 0.4.0 ignores.
 
 **For the changelog** Nothing: no release had it.
