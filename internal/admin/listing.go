@@ -117,7 +117,11 @@ func (s *survey) found(chain *trust.Chain) origin.Found {
 	servers := s.all()
 	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(b.news.Whole, a.news.Whole) })
 	for _, server := range servers {
-		if server.news.KeySeq > 0 {
+		switch {
+		case server.news.KeySeq == 0:
+		case server.log != nil: // so it takes this node for a member
+			found.Sources = append(found.Sources, s.nodes.reader(server.address))
+		default:
 			found.Sources = append(found.Sources, server.Client)
 		}
 	}

@@ -8,11 +8,14 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // A nodeClient reaches the TLS ports of other origin nodes, with the recovered node's credential.
@@ -49,6 +52,13 @@ func (c *nodeClient) copyLog(ctx context.Context, address string) (*consensus.Lo
 	return &log, nil
 }
 
+// reader reads from a node as a member does. Its public port gives no objects while it lacks takedown orders.
+func (c *nodeClient) reader(address string) *wire.Client {
+	transport := c.transport.Clone()
+	transport.ResponseHeaderTimeout = 0 // a fetch has its own limits
+	return wire.NewClient("https://"+config.ControlAddr(address)+peer.ReadPrefix, &http.Client{Transport: transport})
+}
+
 // originNodes includes the recovered node's own address, since a node restored
 // on another machine may share it with the one that it replaces.
 func (s *survey) originNodes() []*server {
@@ -79,8 +89,8 @@ func refuseIfWorking(ctx context.Context, nodes []*server, decisions origin.Deci
 // fence tells the origin nodes of the recovery. Any that misses this finds out by asking.
 func (s *survey) fence(ctx context.Context, keyList []byte) {
 	eachOf(s.originNodes(), func(node *server) {
-		peer := control.NewPeer(node.address, s.nodes.transport, surveyTimeout)
-		defer peer.Close()
-		_, _ = control.Fence.Do(ctx, peer, keyList)
+		client := control.NewPeer(node.address, s.nodes.transport, surveyTimeout)
+		defer client.Close()
+		_, _ = control.Fence.Do(ctx, client, keyList)
 	})
 }

@@ -159,3 +159,21 @@ func TestAStartingNodeIsNotHeldUpByAPeersOrdersUnderARetiredKey(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryReadsFromASurvivorThatWaitsForOrders(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		restored := c.Nodes[0]
+		restore := backUp(t, restored)
+		version := c.Publish(files{"f": "only on the survivor"})
+		survivor := restartAlone(t, c, func() { takeDownBad(t, c) })
+		restore()
+		time.Sleep(10 * time.Second)
+		awaitStatus(t, survivor.URL+"/latest", http.StatusServiceUnavailable)
+		recovery := recoveryOf(c, restored)
+		recovery.Without = append(recovery.Without, "silent-mirrors") // the stand-in has only a few documents
+		_, err := recovery.Run(t.Context())
+		check(t, err)
+		restored.Start()
+		wantFiles(t, restored, version, files{"f": "only on the survivor"})
+	})
+}
