@@ -1,6 +1,6 @@
 # 81. Starved mirrors flood the origin
 
-State: partly fixed (not in a fleet with fewer than eight working relays, nor at a fleet's very first start)
+State: partly fixed (not with fewer than eight working relays or only mirrors of 0.4.0, nor at a fleet's very first start)
 
 **Found by** the project's own measurements, and reproduced by a model on 0.4.0.
 
@@ -19,10 +19,11 @@ A mirror that has no working peer is never refused. [The design](../ration.md) h
 | Three nodes, half of the mirrors on 0.4.0 | 6.4 | 53 |
 | Three nodes, 70% leaves, every seed killed, 4 MB | 5.0 | 22 |
 
-`slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed. 600 processes were not run.
+`slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed.
 
 **What remains** With fewer than eight working relays nothing is rationed, since [one slow relay](new-slow-relay-holds-back-fleet.md) would hold everyone back. Mirrors that all start
-for the first time have no peers yet, and took 12 copies. A fleet that is all on 0.4.0 can take three copies from each of several nodes.
+for the first time have no peers yet, and took 12 copies. A fleet that is all on 0.4.0 [isn't rationed](new-dead-relay-rations-old-mirrors.md). Relays so slow that some followers get nothing for
+a minute let those insist: a simulated 10 relays with 0.5 Mbit/s uplinks and 40 leaves took 12.9 copies. In each case the other choice is to leave mirrors waiting beside an idle origin.
 
 **Test** `TestAStarvedFleetSparesTheOrigin`, `TestAStarvedFleetFinishesWithNoSeedAlive`, `TestCopiesAreRationedOnlyAmongMany`, `TestAnOriginRationsStarvedMirrorsAndNobodyElse`, and
 those of `schedule/ration_test.go`. The case starved-fleet-floods-origin failed before the fix and passes. So does trickling-relays, as before. `TestKnownAStarvedFleetWithFewRelaysIsBounded` shows what remains.
@@ -34,18 +35,32 @@ Requests for objects have new values of `relay`, and `mirror`, which 0.4.0 ignor
 took the ration and the fleet then took 8 to 11 copies. Keeping half of it for seeds did not help; giving leaves one copy from each node did.
 
 **For the changelog** When many mirrors were short of CPU or bandwidth at once, each fetched its own copy from the origin. The origin now sends about six, and the fleet finishes more slowly.
-Upgrade first any mirror that can reach no relay: on 0.4.0 it can't say so, and may wait minutes for a version.
+The bound needs upgraded mirrors. One on 0.4.0 that can reach no relay can't say so, and waits for as long as the others are starved.
 
-**With 600 processes on 32 cores** One run each of `slipway-lab fleet --count 6 --settle 30s --warm-up 3 --drain 10m`, the first at commit 1f27f98.
+**With 600 processes on 32 cores** One run each of `slipway-lab fleet --count 6 --settle 30s --warm-up 3`. The first two, of commit 1f27f98 and of 0.4.0, ended with the fast mirrors.
+The third is of the same product as the first, with `--await-slow`.
 
-| | Now | 0.4.0 |
+| | 0.4.0 | Rationed | Rationed, awaiting all |
+|---|---|---|---|
+| The origin's copies of a change | 23.1 | 7.0 | 6.3 |
+| Its copies of the first seeding | 15.4 | 13.7 | 18.4 |
+| p99 lag at 100 Mbit/s or more | 24 s | 50 s | 29 s |
+| Updates unfinished at the end, at 10 Mbit/s | 365 of 900 | 4 of 900 | 0 |
+| The same at 1 Mbit/s | 180 of 180 | 180 of 180 | 0, the last after 131 s |
+| Clients' sessions that failed | 4 of 2,026 | 105 of 2,754 | 2 of 3,989 |
+
+The third run counts by the lab's rule, and the others don't. No session mixed versions or went back.
+
+| What was seen | Whose | Why |
 |---|---|---|
-| The origin's copies of a change | 7.0 | 23.1 |
-| Its copies of the first seeding | 13.7 | 15.4 |
-| p99 lag at 100 Mbit/s or more | 50 s | 24 s |
-| Updates unfinished at the end, at 10 Mbit/s | 4 of 900 | 365 of 900 |
-| The same at 1 Mbit/s | 180 of 180 | 180 of 180 |
-| Clients' sessions that failed | 105 of 2,754 | 4 of 2,026 |
+| Unfinished mirrors | The lab's | It stopped when the fast mirrors had the last version. One change takes 80 s at 1 Mbit/s. |
+| "Sessions were already under way" | The lab's | One process plays every client. On a full machine it gets about a mirror's share of the CPU, and reaches its own limit of 448 sessions. |
+| "No answer in time", from every server at once: both failures of the third run | The lab's | The machine was full, and seven servers were silent together, the origin's nodes among them. Inferred from the runs below. |
+| "Has expired" or "doesn't have it", seen only with 90 mirrors on four cores | The lab's | Such sessions outlasted its retention of 20 s, which holds can only double. |
+| The worst lags | The product's | A mirror whose peers all skipped its target can't get the rest from them, and the origin refuses it. It waits 20 to 60 s, or until the target expires. |
 
-By the lab's own rule neither run counts, because sessions failed. The one message that each printed is the lab's limit on sessions under way; the others weren't
-read. None mixed versions or went back. So the bound on copies is met, but that every mirror finishes is not shown, and the rise in failed sessions is not traced.
+The first two runs' records are gone, so only the one message that each printed is known. The lab's part was shown with 90 mirrors on four busy cores: 1,978 of 3,346 sessions
+failed, and none of 2,056 once `--mirror-nice 19` let the clients and the origin run first. The mirrors were as starved, and the product was the same.
+
+The wait for a skipped target is bounded, so it stays. To insist at once would add copies, and to skip at once could cost a slow mirror a day's target for one object.
+Nor does the bound rest on targets expiring: with 10 minutes of retention, 75 mirrors on four cores all finished, on 6.5 copies, and none of 4,960 sessions failed.
