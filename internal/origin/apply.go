@@ -108,7 +108,7 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 		result, err = tree.Apply(writer.ctx, p.permitted(writer.ctx, orders), options)
 	}
 	err = cmp.Or(writer.finish(), err)
-	if err == nil && relinked && !p.AllowOlderIndex && !p.DryRun { // a dry run stores no tree to follow them in
+	if err == nil && (relinked || p.otherDateFell) && !p.AllowOlderIndex && !p.DryRun { // a dry run stores no tree to follow them in
 		err = p.checkRelinkedDates(ctx, tree, result.Root.Tree)
 	}
 	if err == nil {

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"errors"
+	"fmt"
 	"path"
 	"testing"
 
@@ -25,6 +26,25 @@ func publishSymlink(t *testing.T, c *cluster, path, target string) error {
 }
 
 func TestAnIndexBehindAnUnchangedSymlinkKeepsItsDate(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"signed/new": datedTuesday, "signed/old": datedMonday, "letter": datedTuesday})
+		check(t, publishSymlink(t, c, "current", "signed/new"))
+		check(t, publishSymlink(t, c, "dists/stable/InRelease", "../../current"))
+
+		edit := change{Request: control.Request{Overwrite: true}, Files: files{"signed/new": datedMonday}}
+		_, err := edit.Send(t.Context(), client)
+		wantRefusal(t, err, "dists/stable/InRelease")
+		wantRefusal(t, publishSymlink(t, c, "current", "signed/old"), "dists/stable/InRelease")
+
+		c.Publish(files{"letter": datedMonday}) // which no index leads to
+		edit.AllowOlderIndex = true
+		_, err = edit.Send(t.Context(), client)
+		check(t, err)
+	})
+}
+
+func TestAFileThatReadsAsAnIndexKeepsItsDate(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)
 		const changesFile = "Distribution: stable\nChecksums-Sha256:\n"
@@ -61,6 +81,7 @@ func TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed(t *testing.T) {
 		"beside it":          {"idx", "Release", "idx", "", "stable/Release"},
 		"further down":       {"d/idx", "d/InRelease", "idx", "", "stable/d/InRelease"},
 		"outside the folder": {"idx", "pub/Release", "../idx", "pub", "stable/Release"},
+		"down and outside":   {"idx", "pub/d/Release", "../../idx", "pub", "stable/d/Release"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) {
@@ -70,9 +91,15 @@ func TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed(t *testing.T) {
 	}
 }
 
-func TestKnownASymlinkThatLeadsOutFromDeepInARelinkedFolderIsFollowed(t *testing.T) {
+func TestKnownASymlinkThatLeadsOutFromAWideFolderIsFollowed(t *testing.T) {
 	var fault error
 	simulate(t, 1, func(t *testing.T, c *cluster) {
+		crowd := files{}
+		for i := range 1000 {
+			crowd[fmt.Sprint("1/pub/", i)] = ""
+			crowd[fmt.Sprint("2/pub/", i)] = ""
+		}
+		c.Publish(crowd)
 		if err := relinkToOlder(t, c, "idx", "pub/d/Release", "../../idx", "pub"); err != nil {
 			wantRefusal(t, err, "stable/d/Release")
 		} else {

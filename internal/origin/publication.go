@@ -37,6 +37,8 @@ type publication struct {
 	newBytes uint64      // the size of the new files
 	newNodes []object.ID // the first manifest nodes that it made
 
+	// otherDateFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
+	otherDateFell bool
 	// datesReadAt is the stamp of the last head that it was worked out for. A refresh holds
 	// up other publishes, so it reads only the files that have changed since.
 	datesReadAt int64

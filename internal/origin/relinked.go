@@ -13,6 +13,13 @@ import (
 // maxRelinked bounds the paths that one publish's symlinks are followed through.
 const maxRelinked = 16 << 20
 
+// Nothing lists the symlinks that lead to a file, and a publish may not read the whole tree. But apt's indexes lie
+// near the top, in small folders. So a publish searches this many entries for them, and this many in one folder.
+const (
+	maxSearched         = 10_000
+	maxSearchedInFolder = 500
+)
+
 // relinks reports whether a change may make other files appear at its path and beneath it.
 func relinks(c manifest.Change) bool {
 	isLink := c.Old.Kind == manifest.Symlink || c.New.Kind == manifest.Symlink
@@ -20,10 +27,16 @@ func relinks(c manifest.Change) bool {
 }
 
 // checkRelinkedDates is [publication.checkIndexDate] for the files that readers reach
-// through a symlink which the publish changes.
+// through a symlink, if the publish changes that or what it leads to.
 func (p *publication) checkRelinkedDates(ctx context.Context, before manifest.Tree, after object.ID) error {
 	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}, compared: map[[2]object.ID]bool{}}
-	return r.compare(ctx, "", before.Root, after)
+	if err := r.compare(ctx, "", before.Root, after); err != nil {
+		return err
+	}
+	if p.otherDateFell {
+		r.toSearch = append(r.toSearch, manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: after}})
+	}
+	return r.search(ctx)
 }
 
 type relinked struct {
@@ -31,6 +44,7 @@ type relinked struct {
 	before, after manifest.Tree
 	compared      map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
 	paths         int
+	toSearch      []manifest.Item // folders, by the paths that readers use
 }
 
 func (r *relinked) count() error {
@@ -84,7 +98,34 @@ func (r *relinked) follow(ctx context.Context, link string) error {
 	if err := r.checkReleasesIn(ctx, link); err != nil {
 		return err
 	}
+	r.toSearch = append(r.toSearch, manifest.Item{Path: link, Entry: c.New})
 	return r.compare(ctx, link, c.Old.Tree, c.New.Tree)
+}
+
+// search goes through folders breadth first, and checks what the symlinks with an index's name lead to.
+func (r *relinked) search(ctx context.Context) error {
+	for next, left := 0, maxSearched; next < len(r.toSearch) && left > 0; next++ {
+		dir := r.toSearch[next]
+		stop := left - maxSearchedInFolder
+		for e, err := range r.after.List(ctx, dir.Entry, "") {
+			if err != nil {
+				return err
+			}
+			item := manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e}
+			if e.Kind == manifest.Dir {
+				r.toSearch = append(r.toSearch, item)
+			} else if e.Kind == manifest.Symlink && isRelease(e.Name) {
+				if err := r.checkReleasesIn(ctx, dir.Path); err != nil {
+					return err
+				}
+			}
+			left--
+			if left == stop {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 // checkReleasesIn checks a folder's indexes as a reader finds them. Two symlinks that are

@@ -63,8 +63,17 @@ func (p *publication) checkIndexDate(ctx context.Context, c manifest.Change) err
 	if p.AllowOlderIndex || c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
 		return nil
 	}
-	if !isRelease(c.Path) && !p.readsAsRelease(ctx, c.New) {
-		return nil
+	if !isRelease(c.Path) {
+		text, _ := p.firstChunk(ctx, c.New) // one that can't be read fails the publish later
+		next := parseReleaseDate(text)
+		if next.IsZero() {
+			return nil
+		}
+		if !releaseField.Match(text) {
+			current, _ := p.releaseDate(ctx, c.Old) // one that can't be read counts as later
+			p.otherDateFell = p.otherDateFell || current.IsZero() || next.Before(current)
+			return nil
+		}
 	}
 	if old, _ := c.Old.Ref(); p.replica.store.Withdrawn(old) {
 		return nil // its date went with its bytes
@@ -94,14 +103,8 @@ var releaseNames = []string{"InRelease", "Release"}
 func isRelease(file string) bool { return slices.Contains(releaseNames, path.Base(file)) }
 
 // releaseField matches the fields that tell a Release file from mail, a patch or a .changes file.
+// A symlink anywhere may give such a file an index's name, so it counts as one under any.
 var releaseField = regexp.MustCompile(`(?m)^(Suite:|Codename:|(MD5Sum|SHA1|SHA256|SHA512):[ \t]*\r?$)`)
-
-// readsAsRelease reports whether a file's content is that of a Release file. A symlink anywhere
-// may give it that name, and only a search of the whole tree could rule that out.
-func (p *publication) readsAsRelease(ctx context.Context, file manifest.Entry) bool {
-	text, _ := p.firstChunk(ctx, file) // one that can't be read fails the publish later
-	return !parseReleaseDate(text).IsZero() && releaseField.Match(text)
-}
 
 var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
 
