@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"bytes"
+	"encoding/base64"
 	"errors"
 	"strings"
 	"testing"
@@ -36,13 +36,13 @@ func TestKnownARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
 	testbug.Known(t, "limit-revert-breaks-set", fault)
 }
 
-func TestKnownASecretInACompressedMemberIsRefused(t *testing.T) {
+func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 	t.Parallel()
 	secret, _, err := trust.GenerateKey("example-root")
 	check(t, err)
 	var fault error
-	nested := makeTar(t, "keys.gz="+compress(t, "gzip", strings.Repeat(secret+"\n", 100)))
-	if _, err := buildPublic("build.tar", bytes.NewReader(nested), manifest.Discard); err == nil {
+	encoded := base64.StdEncoding.EncodeToString([]byte(secret))
+	if _, err := buildPublic("secret.yaml", strings.NewReader(encoded), manifest.Discard); err == nil {
 		fault = errors.New("it would be published")
 	}
 	testbug.Known(t, "069-secret-guard-holes", fault)

@@ -30,10 +30,10 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 		return manifest.Entry{}, err
 	}
 	content = plain
-	if c, compressed := searchable(head); compressed {
+	if holdsStreams(head) {
 		decoders <- struct{}{}
 		defer func() { <-decoders }()
-		inside := &compressedSearcher{path: path, codec: c, source: plain}
+		inside := newCompressedSearcher(path, plain)
 		defer inside.close()
 		content = inside
 	}

@@ -84,7 +84,7 @@ func TestTheSearchChangesNoFile(t *testing.T) {
 func TestAnXZWithAHugeWindowIsNotDecoded(t *testing.T) {
 	const start = "\xfd7zXZ\x00\x00\x04\xe6\xd6\xb4\x46\x02\x00\x21\x01"
 	for window, want := range map[string]bool{"\x16": true, "\x1e": true, "\x1f": false, "\x28": false} {
-		if _, got := searchable([]byte(start + window)); got != want {
+		if got := decodable([]byte(start + window)); got != want {
 			t.Errorf("%q: got %v", window, got)
 		}
 	}

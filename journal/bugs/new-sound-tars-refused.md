@@ -8,7 +8,8 @@ State: partly fixed (xz with a filter is refused, with the way on)
 
 **Cause** Each was a form that the reader didn't know.
 
-**Fix** It knows three of them. The xz decoder has no such filters, so the error now says to pipe the tar through its decompressor.
+**Fix** It knows three of them. The xz decoder has no such filters, so the error now says to pipe the tar through its decompressor. Accepting it would
+take a second xz decoder, or our own filter for each processor, to spare a refusal that loses nothing and has a way on.
 
 **Test** `TestUnusualTarsAreAccepted` and `TestAnIgnoredMemberNeverLeavesThePublisher`. Neither passes without the fix. The tester's script still shows the xz tar,
 as does `TestKnownAnXzTarWithAFilterIsAccepted`, an expected failure.
