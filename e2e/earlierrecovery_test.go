@@ -1,9 +1,15 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestGivingUpAServerDoesNotGiveUpAnAcknowledgedVersion(t *testing.T) {
@@ -97,4 +103,48 @@ func TestRecoveryRestampsAFolderThatAVersionWhichItGivesUpMadeALink(t *testing.T
 	d.recover(true, "content of version 2", "--up-to 2 --mirror http://"+d.mirror)
 	d.wantServed("sound", "1000000001/bin/tool")
 	d.awaitOutput("later", "[ $("+modified+") -gt %s ] && echo later", d.origin.Nodes[0].URL+"/v/1000000001", copied)
+}
+
+func TestTheRecordListsTheTakedownsThatARecoveryFound(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("slipway takedown file --reason mistaken; slipway takedown --lift 1; slipway takedown index --reason backdoor")
+	d.loseDisk()
+	d.recover(true, "content of version 1", "")
+	d.wantServed("451", "1000000001/index")
+	if got := d.sh("slipway log --all | grep -o -e mistaken -e backdoor | xargs"); got != "backdoor mistaken mistaken" {
+		t.Errorf("the record has %q:\n%s", got, d.sh("slipway log --all"))
+	}
+	d.sh("slipway log --all --path index | grep backdoor")
+}
+
+func TestAClockAheadOfTheServersMovesNoStampInARecovery(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for name, skew := range map[string]time.Duration{"they are behind": -year, "they are ahead": year} {
+		t.Run(name, func(t *testing.T) {
+			d := newDisaster(t)
+			stampOf := func(url string, version int) int64 {
+				return must(trust.ParseRoot([]byte(d.sh("curl -fs %s/roots/%d", url, version) + "\n"))).Stamp
+			}
+			kept := stampOf("http://"+d.mirror, 1)
+			d.loseDisk()
+			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
+			proxy.ModifyResponse = func(r *http.Response) error {
+				r.Header.Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+				return nil
+			}
+			var flags string
+			for range 2 {
+				server := httptest.NewServer(proxy)
+				defer server.Close()
+				flags += " --mirror " + server.URL
+			}
+			time.Sleep(time.Until(time.Unix(kept+2, 0))) // so that this clock would give another stamp
+			d.recover(true, "this machine's clock", flags)
+			d.wantServed("1", "1000000001/index")
+			got := stampOf(d.origin.Nodes[0].URL, 1000000001)
+			if (got == kept+1) != (skew < 0) || got > time.Now().Unix()+1 {
+				t.Errorf("stamp %d follows %d", got, kept)
+			}
+		})
+	}
 }

@@ -121,3 +121,20 @@ func TestKnownANewIDMayDeleteAPathThatARecoverySawDeleted(t *testing.T) {
 	}
 	testbug.Known(t, "new-new-id-refused-for-good-after-recover", fault)
 }
+
+func TestARecoveryThatKeepsDamagedFilesStillGuardsLostIDs(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("rm -r mirror; mkdir out; echo broken >out/pkg; " + namedJob + "job out --delete file")
+	d.startMirror()
+	d.awaitLatest(d.mirror, 2)
+	d.sh("sed -i s/sound/rotte/ backup/store/packs/*.pack")
+	d.loseDisk()
+	d.recover(false, "--without incomplete-versions", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--without damaged-files --mirror http://"+d.mirror)
+	d.wantServed("broken", "1000000001/pkg")
+	d.sh(namedJob + "undo --delete pkg")
+	if out := d.sh(namedJob + "job out || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
+		t.Errorf("the same job again said %q", out)
+	}
+}

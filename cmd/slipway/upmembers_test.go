@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,5 +66,29 @@ func TestUpGrantsAMirrorKeyThatAnInterruptedRunLeft(t *testing.T) {
 	grants, listErr := commandIn(t, dir, "grants").Output()
 	if err = errors.Join(err, listErr, up.Process.Signal(syscall.SIGTERM), up.Wait()); err != nil || !strings.Contains(string(grants), "mirror-0") {
 		t.Errorf("%q, %v", grants, err)
+	}
+}
+
+func TestUpLeavesAnAddressToTheMemberThatWasAddedThere(t *testing.T) {
+	t.Parallel()
+	dir, port := t.TempDir(), testport.Reserve(t, 6)
+	address := fmt.Sprint("127.0.0.1:", port+2)
+	for _, origins := range []int{3, 2} {
+		up := commandIn(t, dir, "up", "--json", "--data", ".", "--mirrors", "0", "--port", fmt.Sprint(port))
+		printed, err := up.StdoutPipe()
+		if err = errors.Join(err, up.Start()); err != nil {
+			t.Fatal(err)
+		}
+		var cluster localcluster.Cluster
+		err = json.NewDecoder(printed).Decode(&cluster)
+		if err == nil && origins == 3 {
+			err = errors.Join(commandIn(t, dir, "member", "remove", address).Run(), commandIn(t, dir, "member", "add", address, "-o", "new.toml").Run())
+		}
+		if err = errors.Join(err, up.Process.Signal(syscall.SIGTERM), up.Wait()); err != nil || len(cluster.Origins) != origins {
+			t.Fatalf("%+v, %v", cluster, err)
+		}
+		if origins == 3 { // as the new member would
+			defer testrepo.Must(net.Listen("tcp", address)).Close()
+		}
 	}
 }

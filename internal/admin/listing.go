@@ -124,6 +124,9 @@ func (s *survey) found(chain *trust.Chain) origin.Found {
 		default:
 			found.Sources = append(found.Sources, server.Client)
 		}
+		if server.clock != nil {
+			found.Clocks = append(found.Clocks, *server.clock)
+		}
 	}
 	return found
 }

@@ -62,6 +62,7 @@ type server struct {
 	logErr   error
 	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
 	listErr  error
+	clock    *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }
 
 func newSurvey(self string, origins []string, nodes *nodeClient, chain *trust.Chain) *survey {
@@ -177,6 +178,7 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 	if err != nil {
 		return err
 	}
+	server.readClock(ctx)
 	chain, err := s.takeKeyLists(ctx, server)
 	if err != nil {
 		return err
@@ -196,6 +198,24 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 		failures = append(failures, s.takeOrders(ctx, server, chain))
 	}
 	return cmp.Or(failures...)
+}
+
+// readClock notes the Date of a reply. The survey can do without it.
+func (server *server) readClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, server.String()+wire.PathHead, nil)
+	if err != nil {
+		return
+	}
+	reply, err := server.http.Do(request)
+	if err != nil {
+		return
+	}
+	defer reply.Body.Close()
+	if date, err := http.ParseTime(reply.Header.Get("Date")); err == nil {
+		server.clock = new(time.Until(date))
+	}
 }
 
 // takeKeyLists extends the survey's chain by the server's, and returns the latter.

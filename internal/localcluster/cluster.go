@@ -183,6 +183,9 @@ func (o *Options) prepare(c Cluster) error {
 		return fail.As(fail.ErrUsage, "give 1 to %d --origins, 0 or more --mirrors, and a --port with room for them all", maxOrigins)
 	}
 	for port := range 2*o.Origins + o.Mirrors { // before the ports are written down for good
+		if node := port / 2; !fresh && node < o.Origins && o.hasLeft(c, node) {
+			continue
+		}
 		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(o.Port+port))
 		if err != nil {
 			return fmt.Errorf("%w; choose another --port", err)
@@ -206,14 +209,24 @@ func (o *Options) prepare(c Cluster) error {
 	return os.MkdirAll(c.Logs, 0o755)
 }
 
+// hasLeft reports whether repo.toml shows that a founding node is no member any more. Another may have its address.
+func (o *Options) hasLeft(c Cluster, i int) bool {
+	repo, repoErr := config.LoadRepo(c.Repo)
+	node, nodeErr := origin.LoadConfig(filepath.Join(o.Dir, admin.NodeFile(i)))
+	if repoErr != nil || nodeErr != nil {
+		return false // which its start reports
+	}
+	return !slices.Contains(repo.Origins, o.originAddress(i)) || credential.IsRemoved(repo.Authority, origin.NodeName(node.ID))
+}
+
 func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error {
 	repo, err := config.LoadRepo(c.Repo)
 	if err != nil {
 		return err
 	}
 	for i := range o.Origins { // whoever added a member also runs it
-		if !slices.Contains(repo.Origins, o.originAddress(i)) {
-			continue // it has been removed
+		if o.hasLeft(*c, i) {
+			continue
 		}
 		name := fmt.Sprint("origin-", i)
 		if err := nodes.start(name, "origin", "--config", filepath.Join(o.Dir, admin.NodeFile(i)), "--data", filepath.Join(o.Dir, name)); err != nil {

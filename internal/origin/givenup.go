@@ -41,7 +41,7 @@ func (r Recovery) replacedBy(ctx context.Context, s *salvage, tree object.ID, gi
 	c := replacements{kept: manifest.Tree{Nodes: s.store.Nodes(), Root: tree}, other: manifest.Tree{Nodes: s}, paths: map[string]bool{}}
 	for _, root := range givenUp {
 		err := c.compare(ctx, "", manifest.Entry{Kind: manifest.Dir, Tree: tree}, manifest.Entry{Kind: manifest.Dir, Tree: root.Tree})
-		if err != nil && r.Logger != nil {
+		if err != nil {
 			r.Logger.Warn("not all of a version that is given up can be read, so stock tools may keep files that it replaced", "version", root.Version, "error", err)
 		}
 	}

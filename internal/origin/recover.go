@@ -62,13 +62,14 @@ type Survivor struct {
 	Committed uint64 // the last that the log marks as committed
 }
 
-// Found is what other servers have. It has all been verified.
+// Found is what other servers have. All but their clocks has been verified.
 type Found struct {
 	Chain     *trust.Chain // nil if no longer than the log's
 	Roots     []trust.SignedRoot
 	Takedowns []trust.Takedowns
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
 	Sources   []fetch.Source    // best first
+	Clocks    []time.Duration   // how far each server's is ahead of this machine's
 }
 
 // Recovered describes the cluster that a [Recovery] made.
@@ -81,10 +82,13 @@ type Recovered struct {
 	Seen      uint64          // the highest number that any log or server knew
 	Orders    []trust.Order   // the takedowns that the log lacked
 	Suspended []control.Grant // the keys that await the admin's word
+	// ClockAhead is how far this machine's clock was taken to be ahead.
+	ClockAhead time.Duration
 }
 
 // Run carries out the recovery. The node must then be started with the config that it returns.
 func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
+	r.Logger = cmp.Or(r.Logger, slog.Default())
 	first, err := r.Config.Repo.Chain()
 	if err != nil {
 		return done, err
@@ -123,7 +127,7 @@ func (r Recovery) Run(ctx context.Context) (done Recovered, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return state.Command{Recover: command, Time: time.Now().UTC().Truncate(time.Second)}.Encode()
+		return state.Command{Recover: command, Time: time.Now().Add(-done.ClockAhead).UTC().Truncate(time.Second)}.Encode()
 	})
 	if errors.Is(err, errDryRun) {
 		return done, nil
@@ -164,6 +168,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	if err != nil {
 		return nil, err
 	}
+	done.ClockAhead = r.clockAhead(found.Clocks)
 	keys := cmp.Or(found.Chain, known.Chain)
 	// A later key list may have closed a key's range below what this disk holds.
 	retired := func(root trust.SignedRoot) bool {
@@ -220,7 +225,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	done.Lost = append(done.Lost, incomplete...)
 	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
-	if err := r.allowForLosses(ctx, kept, command, earlier, lastGivenUp(signed, log, done.Plan)); err != nil {
+	if err := r.allowForLosses(ctx, kept, command, earlier, lastGivenUp(signed, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
 		return nil, err
 	}
 
@@ -242,27 +247,38 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	return command, nil
 }
 
+// clockAhead returns how far this machine's clock is ahead of the median of all, or 0 if that is not far.
+// A stamp from the future would put all later ones there, so no mirror's word can move it forward.
+func (r Recovery) clockAhead(servers []time.Duration) time.Duration {
+	all := slices.Sorted(slices.Values(append(slices.Clip(servers), 0)))
+	median := all[(len(all)-1)/2]
+	if median.Abs() <= clockTolerance {
+		return 0
+	}
+	r.Logger.Warn("this machine's clock is far from the servers', so the new version gets the earlier time", "servers_ahead", median.Round(time.Second))
+	return max(0, -median)
+}
+
 // allowForLosses fills in the parts of the command that guard against what nobody could
 // supply: the files' later times, and the requests' names. The versions are those that are kept.
-func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions, givenUp []trust.SignedRoot) (err error) {
+func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions, givenUp []trust.SignedRoot, now time.Time) (err error) {
 	content := command.Plan.Content
-	command.Stamp = state.NextStamp(content.Root, time.Now().Unix()+1) // a lost version may be of this very second
-	for _, order := range command.Takedowns {                          // or what is published next would count as erased
+	command.Stamp = state.NextStamp(content.Root, now.Unix()+1) // a lost version may be of this very second
+	for _, order := range command.Takedowns {                   // or what is published next would count as erased
 		command.Stamp = max(command.Stamp, order.Stamp+1)
 	}
-	if kept.damaged {
-		return nil // not every tree can be read, and no new one can be sealed
+	var from trust.SignedRoot
+	adopted := versions
+	for len(adopted) > 0 && adopted[0].Version <= command.Plan.Certain {
+		from = adopted[0]
+		adopted = adopted[1:]
 	}
-	replaced := r.replacedBy(ctx, kept, content.Tree, givenUp)
-	if command.Tree, err = kept.restamp(ctx, content.Tree, replaced, versions, command.Stamp); err != nil {
+	command.Nameless, err = kept.adoptedChanges(ctx, from, adopted)
+	if err != nil || kept.damaged { // with damage, no new tree can be sealed
 		return err
 	}
-	var from trust.SignedRoot
-	for len(versions) > 0 && versions[0].Version <= command.Plan.Certain {
-		from = versions[0]
-		versions = versions[1:]
-	}
-	command.Nameless, err = kept.adoptedChanges(ctx, from, versions)
+	replaced := r.replacedBy(ctx, kept, content.Tree, givenUp)
+	command.Tree, err = kept.restamp(ctx, content.Tree, replaced, versions, command.Stamp)
 	return err
 }
 

@@ -30,6 +30,9 @@ func (s *salvage) adoptedChanges(ctx context.Context, from trust.SignedRoot, ado
 			publisher = root.Publisher
 		}
 		for c, err := range manifest.Diff(ctx, s.store.Nodes(), from.Tree, root.Tree) {
+			if err != nil && s.damaged && ctx.Err() == nil {
+				break // the operator has given up what can't be read
+			}
 			if err != nil {
 				return nil, err
 			}

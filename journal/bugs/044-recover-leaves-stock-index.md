@@ -14,7 +14,7 @@ Without that, `wget -N` kept a thief's file.
 
 **What remains** apt ignores a `Release` with an earlier `Date`, and only the repository's own signing key can mend that. Nobody knows which other files a
 version replaced that no server has. A new stamp on all would cover them, but each slow mirror would have to fetch every manifest before it could leave a lost or stolen
-version, and each `wget -N` copy the whole tree. That was judged the greater harm.
+version, and each `wget -N` copy the whole tree. That was judged the greater harm. A recovery that keeps damaged files can seal no new tree, and restamps nothing.
 
 **Test** `TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced`, `TestRecoveryGivesLaterTimesToWhatTheVersionsThatItGivesUpReplaced` and
 `TestRecoveryRestampsAFolderThatAVersionWhichItGivesUpMadeALink`. Seen to fail with the fix taken out. The case recover-leaves-stock-index passes with pacman.

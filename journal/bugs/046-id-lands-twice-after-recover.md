@@ -14,7 +14,7 @@ State: partly fixed (a job that is run again and makes other bytes, or whose cha
 **What remains** If the second run makes other bytes, nothing tells it from a new job. The name was only on the lost disks. If every mirror skipped both its version
 and the revert, nothing at hand shows the change either. See [the options](../recovery.md#ids-that-a-recovery-loses).
 
-**Test** `TestAnIDThatARecoveryLostDoesNotUndoItsRevert`. Seen to fail with the fix taken out. The case id-lands-twice-after-recover passes.
+**Test** `TestAnIDThatARecoveryLostDoesNotUndoItsRevert`, and `TestARecoveryThatKeepsDamagedFilesStillGuardsLostIDs`, since at first `--without damaged-files` skipped the notes. Seen to fail with the fix taken out. The case id-lands-twice-after-recover passes.
 `TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes` and `TestKnownAnIDThatOnlySkippedVersionsShowDoesNotLandAgain` are expected failures.
 
 **Cost** The state holds a digest of each change, which 0.4.0 ignores. A new job that puts the same bytes back at such a path is refused too.

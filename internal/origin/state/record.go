@@ -42,10 +42,13 @@ type Archive struct {
 func (s *State) ApplyAt(index uint64, c Command) Result {
 	head := s.Head()
 	keys := s.chain.Seq()
-	orders := s.takedowns.Serial
+	orders := s.takedowns
 	grants := s.countGrants(c)
 	result := s.Apply(c)
 
+	if c.Recover != nil {
+		s.recordFoundOrders(orders.Orders, c.Time)
+	}
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
 	switch {
 	case s.Head().Version != head.Version:
@@ -55,7 +58,7 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 	case s.chain.Seq() != keys:
 		entry.Action = control.Rotated
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
-	case s.takedowns.Serial != orders:
+	case s.takedowns.Serial != orders.Serial:
 		s.describeOrder(&entry.Act, c)
 	case s.countGrants(c) > grants:
 		entry.Action = control.Granted
@@ -101,7 +104,7 @@ func (s *State) describeVersion(entry *Entry, c Command) {
 func (s *State) describeOrder(act *control.Act, c Command) {
 	orders := s.takedowns.Orders
 	order := orders[cmp.Or(c.Lift, uint64(len(orders)))-1]
-	act.Subject = fmt.Sprintf("order %d of SHA-256 %s", order.ID, order.File)
+	act.Subject = orderSubject(order)
 	act.Message = control.Path(order.Reason)
 	act.Action = control.Lifted
 	if c.Takedown != nil {
@@ -109,6 +112,28 @@ func (s *State) describeOrder(act *control.Act, c Command) {
 	}
 	if c.Takedown != nil && c.Takedown.Path != "" {
 		act.Paths = []control.Path{c.Takedown.Path}
+	}
+}
+
+func orderSubject(order trust.Order) string {
+	return fmt.Sprintf("order %d of SHA-256 %s", order.ID, order.File)
+}
+
+// recordFoundOrders records the takedowns and lifts that a recovery has added to
+// the log's. An order doesn't say when it was given, or for which path.
+func (s *State) recordFoundOrders(logs []trust.Order, now time.Time) {
+	for i, order := range s.takedowns.Orders {
+		act := control.Act{Time: now, By: recoverer, Subject: orderSubject(order), Message: control.Path(order.Reason)}
+		if i >= len(logs) {
+			given := act
+			given.Action = control.TookDown
+			given.PathsUnknown = true
+			s.Record.Pending = append(s.Record.Pending, Entry{Act: given})
+		}
+		if order.Lifted && (i >= len(logs) || !logs[i].Lifted) {
+			act.Action = control.Lifted
+			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+		}
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// recoverer stands for the publisher or admin in what a recovery does.
+const recoverer = "recover"
+
 // Recover starts again from what is left after a majority was lost. It is
 // applied while no node runs, and only the snapshot that follows it is stored.
 type Recover struct {
@@ -190,7 +193,7 @@ func (s *State) recover(r Recover) error {
 		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
 		Message: fmt.Sprintf("recovered from version %d", content.Version),
 	}
-	if err := s.addVersion("recover", draft); err != nil {
+	if err := s.addVersion(recoverer, draft); err != nil {
 		return err
 	}
 	s.redirectRequests(r.Plan)
