@@ -22,7 +22,7 @@ import (
 // and revert at random, and are interrupted. Unlike [TestRandomHistoriesAgreeWithAModel] this predicts
 // no outcome. It knows only what each copy's user has done, and asserts that:
 //
-//   - a publish changes only paths that its user has edited, from what that user last had there;
+//   - a publish changes only paths that its user has edited, and without --overwrite only from what that user last had there;
 //   - a publish that succeeds leaves out no edit, but for ignored paths;
 //   - a checkout takes no edit and no ignored file off the disk, unless told to discard it;
 //   - a checkout that succeeds leaves no other path behind the head;
@@ -225,6 +225,10 @@ func (h *history) publish(c *modelCopy) {
 	if checked {
 		options = append(options, checking(passes))
 	}
+	overwrites := h.random.IntN(5) == 0
+	if overwrites {
+		options = append(options, overwriting)
+	}
 	fault := fault(h.random.IntN(10))
 	if fault <= loseUploads {
 		options = append(options, failing(fault))
@@ -237,7 +241,7 @@ func (h *history) publish(c *modelCopy) {
 		listed = differences(c.clean, disk)
 	}
 	outcome, err := c.publish(listed, options...)
-	h.logf("%s: publish %q, checked %v, fault %d: %d, %v", c.name, listed, checked, fault, outcome.Version, err)
+	h.logf("%s: publish %q, checked %v, overwrites %v, fault %d: %d, %v", c.name, listed, checked, overwrites, fault, outcome.Version, err)
 	h.allow(err)
 	h.head = h.admin.head()
 	landed := err == nil
@@ -248,7 +252,11 @@ func (h *history) publish(c *modelCopy) {
 		h.versions = append(h.versions, outcome.Version)
 	}
 
+	edits := differences(c.clean, disk)
 	for _, name := range differences(before, h.head) {
+		won := overwrites && slices.ContainsFunc(edits, func(edit string) bool {
+			return edit == name || manifest.Within(edit, name) || (manifest.Within(name, edit) && disk[edit] != dir)
+		})
 		madeParent := before[name] == "" && h.head[name] == dir && h.head.holds(name, always)
 		switch {
 		case !landed:
@@ -259,7 +267,7 @@ func (h *history) publish(c *modelCopy) {
 			h.t.Fatalf("the ignored %q was deleted", name)
 		case h.ignores(disk, name, disk[name] == dir) && h.head[name] != "":
 			h.t.Fatalf("the ignored %q was published", name)
-		case madeParent:
+		case madeParent, won:
 		case disk[name] == c.clean[name]:
 			h.t.Fatalf("%q was changed, though nobody edited it", name)
 		case before[name] != c.clean[name]:
