@@ -125,24 +125,53 @@ func holdsExcluded(ctx context.Context, head *session.Session, name string, held
 	return false, nil
 }
 
-// refuseRemovingExcluded is for edits that are about to win conflicts. A folder then goes
-// with all that the head has in it, though others may have published excluded paths there.
+// refuseRemovingExcluded is for edits that will replace whatever the head has. A folder then goes
+// with all that is in it, though others may have published excluded paths there.
 func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
+	removals := workcopy.NewEdits(p.StateDir)
+	defer removals.Close()
+	outer := ""
+	for c, err := range in.edits.Changes("") {
+		if err != nil {
+			return err
+		}
+		if c.New.Kind == manifest.Dir || p.deletes(c.Path) || (outer != "" && manifest.Within(c.Path, outer)) {
+			continue
+		}
+		outer = c.Path
+		ruled, err := filter.HasPatternsFor(c.Path)
+		if err == nil && ruled {
+			err = removals.Add(manifest.Change{Path: c.Path})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if removals.Empty() {
+		return nil
+	}
 	return p.withHead(ctx, in, func(head *session.Session) error {
 		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
 		if err != nil {
 			return err
 		}
-		outer := ""
-		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, in.edits.Changes(""), func(c manifest.Change) error {
-			if c.New.Kind == manifest.Dir || (outer != "" && manifest.Within(c.Path, outer)) {
-				return nil
-			}
-			outer = c.Path
+		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, removals.Changes(""), func(c manifest.Change) error {
 			if holds, err := holdsExcluded(ctx, head, c.Path, c.Old, filter); !holds || err != nil {
 				return err
 			}
-			return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %q has gained excluded paths, which --overwrite would delete; run checkout first", c.Path)
+			if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
+				return err // the request will get the earlier one's outcome
+			}
+			return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because it would delete the excluded paths that the repository has in %q; "+
+				"in a working copy run checkout first, or else name that folder with --delete", c.Path)
 		})
 	})
+}
+
+// refuseReplacingExcluded is for a source with no record, which only adds unless it has a base or overwrites. Sync names what it keeps.
+func (p *Publisher) refuseReplacingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
+	if p.Request.Sync || (p.Request.Base == 0 && !p.Request.Overwrite) {
+		return nil
+	}
+	return p.refuseRemovingExcluded(ctx, in, filter)
 }

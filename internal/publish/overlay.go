@@ -74,6 +74,9 @@ func (o *overlay) read(ctx context.Context, in input) error {
 		return err
 	}
 	newFilter := func() *pathlist.Filter { return workcopy.Filter(o.tree.dir, o.Exclude) }
+	if err := o.refuseReplacingExcluded(ctx, in, newFilter()); err != nil {
+		return err
+	}
 	if o.copy != nil {
 		filter := newFilter()
 		if err := o.refuseRollback(ctx, in); err != nil {

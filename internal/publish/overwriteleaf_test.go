@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"os"
 	"testing"
 )
@@ -21,6 +22,37 @@ func TestOverwritingAFileThatHasBecomeAFolderDeletesNothingExcluded(t *testing.T
 			u.wantConflict(err)
 			if u.head()["extra/ports/theirs"] == "" {
 				t.Errorf("the head holds %q", u.head())
+			}
+		})
+	}
+}
+
+func TestAFileFromNoWorkingCopyReplacesNoFolderWithExcludedPaths(t *testing.T) {
+	t.Parallel()
+	for name, publish := range map[string]func(*user, *Publisher) error{
+		"a tar": func(u *user, p *Publisher) error {
+			return p.Tar(u.t.Context(), bytes.NewReader(makeTar(u.t, ".slipwayignore=ports/", "extra=mine")))
+		},
+		"a folder": func(u *user, p *Publisher) error {
+			u.write(".slipwayignore", "ports/")
+			u.write("extra", "mine")
+			return p.Overlay(u.t.Context(), u.dir, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newRig(t).user(t)
+			base := u.mustTar("a=", "b=", "c=", "extra/ports/theirs=")
+			deleting := func(paths ...string) error {
+				_, err := u.run([]option{ignoring}, func(p *Publisher) error {
+					p.Request.Base = base
+					p.Delete = paths
+					return publish(u, p)
+				})
+				return err
+			}
+			u.wantConflict(deleting())
+			if err := deleting("extra"); err != nil || u.head()["extra"] != file("mine") {
+				t.Errorf("with --delete: got %v, and the head holds %q", err, u.head())
 			}
 		})
 	}
