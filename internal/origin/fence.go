@@ -3,7 +3,9 @@ package origin
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +24,8 @@ import (
 //
 // The recovery's key list fences them off. The root key signed it, so it can be
 // believed whoever brings it: the recovery itself, a publisher, a peer, or any
-// server that a node asks. A node that has seen it never again decides or
-// offers anything.
+// server that a node asks. A node that has seen it never again votes for,
+// decides or offers anything.
 
 const (
 	// fenceKey holds that key list in the store's metadata.
@@ -93,12 +95,39 @@ func (f *fence) check() error {
 		return nil
 	}
 	// An empty state is of no epoch yet: it may be about to join the new cluster.
-	replaced := view(f.replica, func(s *state.State) bool { return s.Founded() && s.Chain().Latest().Epoch() < proof.list.Epoch() })
-	if !replaced {
+	if !view(f.replica, (*state.State).Founded) {
+		return nil
+	}
+	if f.replica.keys().Latest().Epoch() >= proof.list.Epoch() {
+		f.latest.CompareAndSwap(proof, nil) // so that the log's messages never wait for the state's lock
 		return nil
 	}
 	return &control.RetryError{Reason: fmt.Sprintf("this node was left behind when the origin was recovered (key list %d): "+
 		"stop it, and add it again with slipway member add and an empty folder", proof.list.Seq)}
+}
+
+// guard keeps the log's messages from a node that has been left behind. Otherwise its vote
+// and its acknowledgements would make a majority for a member that has yet to hear.
+func (f *fence) guard(messages http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = fencedBody{r.Body, f}
+		messages.ServeHTTP(w, r)
+	})
+}
+
+// A fencedBody is a stream of messages that goes unheard from the news of a recovery.
+type fencedBody struct {
+	io.ReadCloser
+	fence *fence
+}
+
+func (b fencedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if fenced := b.fence.check(); fenced != nil {
+		_, _ = io.Copy(io.Discard, b.ReadCloser) // until the sender gives up, or it would dial again at once
+		return 0, fenced
+	}
+	return n, err
 }
 
 // serve serves [control.Fence].
@@ -144,10 +173,11 @@ func (f *fence) askAround(ctx context.Context) {
 func (f *fence) tellMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
+	proof := f.latest.Load()
 	var telling sync.WaitGroup
 	for _, m := range f.members.Status().Members {
-		if m.ID != f.members.Self {
-			telling.Go(func() { _, _ = control.Fence.Do(ctx, f.replica.peers.Control(m.Member), f.latest.Load().note) }) // told again next time
+		if proof != nil && m.ID != f.members.Self {
+			telling.Go(func() { _, _ = control.Fence.Do(ctx, f.replica.peers.Control(m.Member), proof.note) }) // told again next time
 		}
 	}
 	telling.Wait()

@@ -48,7 +48,7 @@ func (n *node) routes() http.Handler {
 	port := http.NewServeMux()
 	port.Handle("/", n.orProxy(mux))
 	n.peerRoutes(port, mux)
-	port.Handle("POST "+consensus.Path, n.raft.Handler(peerID))
+	port.Handle("POST "+consensus.Path, n.fence.guard(n.raft.Handler(peerID)))
 	return port
 }
 
