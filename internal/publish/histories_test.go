@@ -167,13 +167,16 @@ func (h *history) edit(c *modelCopy) {
 		}
 	}
 	check(h.t, os.RemoveAll(c.at(name)))
-	switch choice := h.random.IntN(6); {
+	switch choice := h.random.IntN(7); {
 	case choice < 2:
 		h.logf("%s: rm %s", c.name, name)
 	case path.Base(name) == pathlist.IgnoreFile:
 		text := ruleSets[h.random.IntN(len(ruleSets))]
 		c.write(name, text)
 		h.logf("%s: write %s %q", c.name, name, text)
+	case choice == 3:
+		check(h.t, os.Symlink(fmt.Sprint("nowhere-", len(h.log)), c.at(name)))
+		h.logf("%s: symlink %s", c.name, name)
 	case choice == 2:
 		check(h.t, os.Mkdir(c.at(name), 0o755))
 		h.logf("%s: mkdir %s", c.name, name)
@@ -368,6 +371,9 @@ func (h *history) checkout(c *modelCopy, v *flakyVersion, discard ...string) err
 		case h.head[name] == "" && disk.holds(name, mayBeSpared):
 			if parent := path.Dir(name); discarded(name) && (parent == "." || c.clean[parent] == dir) {
 				c.clean[name] = dir
+				if err != nil {
+					c.written = append(c.written, name)
+				}
 			}
 		case err != nil:
 		case h.head[name] == "" && disk.holds(name, always):
