@@ -140,10 +140,13 @@ func runHistory(t *testing.T, r *rig, prefix string, random *rand.Rand) {
 			var next tree
 			next, ok = merge(record, disk, head, never, func(parent string) bool { return head[parent] == "" })
 			changed, whole := differences(record, disk), random.IntN(2) == 0
-			if whole && partial[who] && mayDropDeletions(record, disk, head) {
-				ok = false
+			refused := whole && partial[who] && mayDropDeletions(record, disk, head)
+			ok = ok && !refused
+			err = u.publishAtRandom(random, changed, whole)
+			if errors.Is(err, workcopy.ErrRefused) != refused {
+				t.Fatalf("step %d: got %v, but the model says a refusal before sending is %v", step, err, refused)
 			}
-			if err = u.publishAtRandom(random, changed, whole); ok {
+			if ok {
 				head, records[who] = next, disk
 				recorded[who], partial[who] = true, partial[who] && (!whole || len(changed) == 0)
 			}
