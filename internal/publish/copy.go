@@ -64,7 +64,7 @@ func (s *copySource) read(ctx context.Context, in input) error {
 	return s.expectChecked(ctx, in)
 }
 
-// refuseLost compares the record with a version from after a recovery. While excluded paths differ, the next command must compare again.
+// refuseLost compares the record with a version from after a recovery. While excluded paths of its own differ, the next command must compare again.
 func (s *copySource) refuseLost(ctx context.Context, in input, version uint64) error {
 	drift, err := s.drift(ctx, s.outbox.Copy, version)
 	if err != nil {
@@ -72,7 +72,7 @@ func (s *copySource) refuseLost(ctx context.Context, in input, version uint64) e
 	}
 	defer drift.Close()
 	s.outbox.comparedWith = 0
-	if len(drift.Excluded) == 0 {
+	if !drift.ExcludedOwn {
 		s.outbox.comparedWith = version
 	}
 	return workcopy.Refuse(drift.Without(in.edits), anyChange,

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -19,6 +20,8 @@ type Drift struct {
 	*Edits
 	// Excluded has the first few of the outermost excluded paths at which there were changes.
 	Excluded []control.Path
+	// ExcludedOwn says that the record has one of the changed and excluded paths, or has published its deletion.
+	ExcludedOwn bool
 }
 
 // maxExcludedBytes keeps [Drift.Excluded] small enough for a request, even percent-encoded.
@@ -26,39 +29,35 @@ const maxExcludedBytes = 8 << 10
 
 // Drift compares the record with a version.
 func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Drift, error) {
-	spared, err := c.spared()
-	if err != nil {
-		return nil, err
-	}
 	incoming, err := c.changesTo(ctx, v)
 	if err != nil {
 		return nil, err
 	}
 	defer incoming.Close()
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return nil, err
+	}
+	defer rec.close()
 	drift := &Drift{Edits: c.NewEdits()}
-	if err := drift.collect(incoming, Filter(c.Tree, exclude), spared); err != nil {
+	if err := drift.collect(incoming, Filter(c.Tree, exclude), rec); err != nil {
 		drift.Close()
 		return nil, err
 	}
 	return drift, nil
 }
 
-// spared returns the paths that the last checkout left on disk, though its version lacked them.
-func (c *Copy) spared() (map[string]bool, error) {
-	rec, err := readRecord(c.file(recordName))
-	if err != nil {
-		return nil, err
-	}
-	defer rec.close()
+func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (err error) {
 	from, err := rec.base()
-	paths := map[string]bool{}
-	for _, path := range from.Spared {
-		paths[string(path)] = true
+	if err != nil {
+		return err
 	}
-	return paths, err
-}
-
-func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, spared map[string]bool) error {
+	spared := map[string]bool{}
+	for _, path := range from.Spared {
+		spared[string(path)] = true
+	}
+	marks := rec.cursor()
+	defer func() { err = errors.Join(err, marks.close()) }()
 	all := newQueue(incoming)
 	defer all.stop()
 	last := ""
@@ -73,6 +72,9 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, spared map[str
 		}
 		if err != nil {
 			return err
+		}
+		if excluded != "" && !d.ExcludedOwn {
+			d.ExcludedOwn = e.Old.Kind != manifest.Absent || marks.marked(e.Path)
 		}
 		if excluded != "" && excluded != last && len(excluded) < room {
 			d.Excluded = append(d.Excluded, control.Path(excluded))

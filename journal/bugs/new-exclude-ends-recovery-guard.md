@@ -8,10 +8,13 @@ State: fixed
 
 **Cause** The publish counted as a comparison of the whole record, though it had passed over excluded paths. So did a checkout that spared the file for being ignored.
 
-**Fix** The guard stays while an excluded path differs, and a checkout after a recovery names what it would spare.
+**Fix** The guard stays while an excluded path differs that the record has, or has deleted since its last checkout, and a checkout after a recovery names what it would spare.
 
 **Test** `TestLeavingALostFileOutDoesNotEndTheGuardAfterARecovery`, both parts seen to fail without the fix. The tester's script passes.
 
-**Cost** After a recovery, a copy whose excluded paths differ from the head is compared at each publish until it is checked out.
+**What failed** At first any excluded path that differed kept the guard, so a copy that left out someone else's folder was refused at each unrelated change. A tester found that.
+`TestOtherPeoplesExcludedFolderDoesNotKeepTheGuardAfterARecovery` was seen to fail then.
+
+**Cost** After a recovery, a copy whose own excluded paths differ from the head is compared at each publish until it is checked out.
 
 **For the changelog** After a recovery, a publish with `--exclude` no longer lets the next `checkout` delete lost files that it had left out.
