@@ -69,8 +69,13 @@ func TestACheckoutMergesNoFoldersThatDifferOnlyInCase(t *testing.T) {
 	t.Parallel()
 	author, u := copiesOnTwoDisks(t)
 	author.writeExecutables("pkg/b")
+	check(t, os.Remove(author.at("1")))
 	author.mustPublish()
+	before := readTree(t, u.dir)
 	u.wantConflict(u.checkout(steady()))
+	if got := readTree(t, u.dir); !maps.Equal(got, before) {
+		t.Errorf("the refused checkout changed %q", differences(got, before))
+	}
 	u.mustPublish()
 	if want := readTree(t, author.dir); !maps.Equal(u.head(), want) {
 		t.Errorf("the head differs at %q", differences(u.head(), want))
@@ -108,5 +113,18 @@ func TestAnOrdinaryDiskHoldsNamesThatDifferOnlyInCase(t *testing.T) {
 	u.mustPublish()
 	if got := readTree(t, u.dir); len(got) != 5 || !maps.Equal(u.head(), got) {
 		t.Errorf("the head holds %q, and the copy %q", u.head(), got)
+	}
+}
+
+func TestAChangeOfCaseIsRefusedWhileTheOldFolderHoldsALocalFile(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	author.lowerCase("Pkg")
+	author.mustPublish()
+	u.write("Pkg/mine", "")
+	u.wantConflict(u.checkout(steady()))
+	u.mustPublish()
+	if head := u.head(); head["pkg/a"] == "" || head["Pkg/mine"] == "" || head["Pkg/a"] != "" {
+		t.Errorf("the head holds %q", head)
 	}
 }

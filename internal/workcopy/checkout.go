@@ -61,6 +61,9 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 			return err
 		}
 	}
+	if err := refuseCaseClashes(c.Tree, steps, false); err != nil {
+		return err
+	}
 	if err := c.begin(version, false); err != nil {
 		return err
 	}

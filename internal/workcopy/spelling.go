@@ -97,16 +97,20 @@ func (w *worker) statExactly(dir *folder, old *fileState) (fileState, error) {
 // A trail opens one folder of a tree after another. It has the spellings of the folders above the last, by path.
 type trail map[string]*spellings
 
+func (t trail) twin(dir *folder, name string) (string, error) {
+	if t[dir.path] == nil {
+		t[dir.path] = new(spellings)
+	}
+	return t[dir.path].twin(dir, name)
+}
+
 // open returns a missing folder unless the disk has a directory with just that path.
 func (t trail) open(root *folder, dir string) (*folder, error) {
 	maps.DeleteFunc(t, func(above string, _ *spellings) bool { return !manifest.Within(dir, above) })
 	here := root.retain()
 	for name := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
-		if t[here.path] == nil {
-			t[here.path] = new(spellings)
-		}
 		next := here.missing(name)
-		twin, err := t[here.path].twin(here, name)
+		twin, err := t.twin(here, name)
 		if err == nil && twin == "" && here.fd >= 0 {
 			next, err = here.parentOf(name + "/")
 		}
@@ -124,39 +128,62 @@ func (f *folder) caseClash(name, twin string) error {
 		"move that aside if it is unpublished, or else remove one of them with publish --delete PATH --base N and no tree, and run checkout", twin))
 }
 
-// refuseCaseClashes refuses to make a path that the disk would take for one that it still has.
-func refuseCaseClashes(root *folder, steps *Edits) error {
-	outer := ""
+// refuseCaseClashes refuses to make a path that the disk would take for another. It runs before a checkout's
+// removals, which may take the other away, and again after them, since a folder stays for local files.
+func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) error {
+	root, err := openRoot(tree)
+	if err != nil {
+		return err
+	}
+	defer root.release()
+	twins, err := findTwins(root, steps)
+	if err != nil || len(twins) == 0 {
+		return err
+	}
 	for step, err := range steps.all {
 		if err != nil {
 			return err
 		}
-		if !step.downloads() || step.Old.Kind != manifest.Absent || (outer != "" && manifest.Within(step.Path, outer)) {
-			continue
+		if step.removes() && !removalsDone {
+			delete(twins, step.Path)
 		}
-		outer = step.Path
-		if err := refuseCaseClash(root, step.Path); err != nil {
-			return err
+	}
+	for _, twin := range slices.Sorted(maps.Keys(twins)) {
+		if root.answersFor(twins[twin]) {
+			return root.caseClash(twins[twin], path.Base(twin))
 		}
 	}
 	return nil
 }
 
-func refuseCaseClash(root *folder, file string) error {
-	dir, err := root.parentOf(file)
-	if err != nil {
-		return err
+// findTwins maps each path on disk that has a twin among the new ones to that twin.
+func findTwins(root *folder, steps *Edits) (map[string]string, error) {
+	twins := map[string]string{}
+	opened := trail{}
+	outer := ""
+	for step, err := range steps.all {
+		if err != nil {
+			return nil, err
+		}
+		if !step.downloads() || step.Old.Kind != manifest.Absent || (outer != "" && manifest.Within(step.Path, outer)) {
+			continue
+		}
+		outer = step.Path
+		parent, name := path.Split(step.Path)
+		dir, err := opened.open(root, strings.TrimSuffix(parent, "/"))
+		if err != nil {
+			return nil, err
+		}
+		twin, err := opened.twin(dir, name)
+		dir.release()
+		if err != nil {
+			return nil, err
+		}
+		if twin != "" {
+			twins[parent+twin] = step.Path
+		}
 	}
-	defer dir.release()
-	name := path.Base(file)
-	if !dir.answersFor(name) {
-		return nil
-	}
-	twin, err := dir.spellings.twin(dir, name)
-	if err != nil || twin == "" {
-		return err
-	}
-	return dir.caseClash(name, twin)
+	return twins, nil
 }
 
 func foldCase(name string) string { return strings.ToLower(strings.ToUpper(norm.NFD.String(name))) }

@@ -37,7 +37,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 	if err := clearWay(ctx, root, steps, results); err != nil {
 		return err
 	}
-	if err := refuseCaseClashes(root, steps); err != nil {
+	if err := refuseCaseClashes(c.Tree, steps, true); err != nil {
 		return err
 	}
 
