@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/testnet"
@@ -147,4 +148,19 @@ func TestMaintenanceEndsOnceTheFolderHasGone(t *testing.T) {
 			t.Fatal("it goes on")
 		}
 	})
+}
+
+func TestAStoreOpensWithABadSectorInItsCatalog(t *testing.T) {
+	t.Parallel()
+	options, tr := onePack(), release(t, 1)
+	s := open(t, options)
+	publish(t, s, 1, tr)
+	check(t, s.Close())
+	bad := &scratchedFS{FS: options.FS, name: catalog.FileName}
+	bad.to.Store(512)
+	options.FS = bad
+	s = open(t, options)
+	defer kill(s)
+	check(t, s.Collect(ctx))
+	wantOnly(t, s, tr)
 }

@@ -1,9 +1,9 @@
 // Package catalog is the small durable map in which a store keeps what its
 // packs cannot tell: versions, expiry, pins, leases and its owner's notes.
 //
-// The file is a log of checksummed lines. Each line is written twice, so that a
-// flipped bit loses nothing, and stands alone, so that a torn write loses only
-// itself. After any failed write the log is rewritten from memory, never
+// The file is a log of checksummed lines. Each line is written twice, over a sector
+// apart, so that a bad sector loses nothing. It stands alone, so that a torn write
+// loses only itself. After any failed write the log is rewritten from memory, never
 // appended to. It is a [disk.Log], so an expiry can be recorded on a full disk.
 package catalog
 
@@ -29,6 +29,9 @@ const (
 	FileName = "catalog"
 
 	formatKey, format = "format", "1"
+	// A line that deletes spacedKey says that the copies of each line are over a sector apart.
+	// Release 0.4.0 puts them side by side, and drops that line when it rewrites the log.
+	spacedKey = "spaced"
 )
 
 // Catalog is safe for concurrent use. Reads never wait for the disk.
@@ -51,9 +54,26 @@ type Catalog struct {
 func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	c = &Catalog{slack: slack, log: disk.NewLog(dir, FileName, 0o666, slack/4), values: map[string][]byte{}}
 	c.assign(formatKey, []byte(format))
-	data, err := dir.ReadFile(FileName)
+	data, badSector, err := readAroundBadSector(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, 0, nil
+	}
+	var spaced bool
+	for line := range bytes.FieldsSeq(disk.TrimPadding(data)) {
+		if key, value, ok := parseLine(line); ok {
+			c.assign(key, value)
+			c.stored.Store(true)
+			spaced = spaced || key == spacedKey
+		} else {
+			damaged++
+		}
+	}
+	if badSector != nil {
+		c.log.Retire()
+		damaged++
+		if !spaced {
+			err = badSector
+		}
 	}
 	if errors.Is(err, syscall.EIO) {
 		// To go on without part of it would free what that part keeps, though the disk may recover.
@@ -62,25 +82,40 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	var previous []byte // the last sound line, whose second copy says nothing new
-	for line := range bytes.FieldsSeq(disk.TrimPadding(data)) {
-		if bytes.Equal(line, previous) {
-			continue
-		}
-		if key, value, ok := parseLine(line); ok {
-			c.assign(key, value)
-			c.stored.Store(true)
-			previous = line
-		} else {
-			damaged++
-		}
-	}
 	if found := string(c.values[formatKey]); found != format {
 		return nil, 0, fmt.Errorf("the store has format %q, and this program reads format %s", found, format)
 	}
 	// The last process may have died between a write and its sync.
 	log := dir.File(FileName, nil)
 	return c, damaged, errors.Join(disk.UnlessReadOnly(log.Sync()), log.Close(), disk.UnlessReadOnly(dir.Sync()))
+}
+
+// readAroundBadSector returns the log's file, with newlines for one sector that can't be read,
+// and that sector's error. It fails at a second.
+func readAroundBadSector(dir disk.Dir) (data []byte, badSector, err error) {
+	if data, err = dir.ReadFile(FileName); !errors.Is(err, syscall.EIO) {
+		return data, nil, err
+	}
+	file := dir.File(FileName, nil)
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, nil, err
+	}
+	data = make([]byte, size)
+	for at := int64(0); at < size; at += disk.Sector {
+		sector := data[at:min(size, at+disk.Sector)]
+		_, err := file.ReadAt(sector, at)
+		if err == nil {
+			continue
+		}
+		if badSector != nil || !errors.Is(err, syscall.EIO) {
+			return nil, nil, err
+		}
+		badSector = err
+		copy(sector, bytes.Repeat([]byte{'\n'}, len(sector)))
+	}
+	return data, badSector, nil
 }
 
 // Get returns a key's value, which must not be changed, or nil.
@@ -118,27 +153,31 @@ func (c *Catalog) SetLazily(key string, value []byte) error {
 func (c *Catalog) set(values map[string][]byte, sync bool) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	lines := encode(values)
-	if !c.log.IsOpen() || c.log.Len() > 2*c.Size()+c.slack || !c.log.Fits(len(lines)) {
-		if err := c.rewrite(); err != nil {
-			return err
-		}
-	}
-	c.unsynced = true
-	if err := c.log.Append(lines); err != nil {
+	if err := c.write(values, sync); err != nil {
 		return err
-	}
-	if sync {
-		if err := c.log.Sync(); err != nil {
-			return err
-		}
-		c.unsynced = false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for key, value := range values {
 		c.assign(key, bytes.Clone(value))
 	}
+	return nil
+}
+
+// write appends changes to the log, or rewrites it with them.
+func (c *Catalog) write(changes map[string][]byte, sync bool) error {
+	lines := encode(changes)
+	if !c.log.IsOpen() || c.log.Len()+int64(len(lines)) > 2*c.Size()+c.slack || !c.log.Fits(len(lines)) {
+		return c.rewrite(changes)
+	}
+	c.unsynced = true
+	if err := c.log.Append(lines); err != nil || !sync {
+		return err
+	}
+	if err := c.log.Sync(); err != nil {
+		return err
+	}
+	c.unsynced = false
 	return nil
 }
 
@@ -150,7 +189,7 @@ func (c *Catalog) Sync() error {
 	case !c.unsynced:
 		return nil
 	case !c.log.IsOpen():
-		return c.rewrite()
+		return c.rewrite(nil)
 	}
 	if err := c.log.Sync(); err != nil {
 		return err
@@ -175,10 +214,15 @@ func (c *Catalog) Close() error {
 	return c.log.Close()
 }
 
-func (c *Catalog) rewrite() error {
-	if err := c.log.Rewrite(encode(c.values)); err != nil {
+func (c *Catalog) rewrite(changes map[string][]byte) error {
+	values := maps.Clone(c.values)
+	maps.Copy(values, changes)
+	values[spacedKey] = nil
+	if err := c.log.Rewrite(encode(values)); err != nil {
+		c.unsynced = c.unsynced || errors.Is(err, disk.ErrInDoubt)
 		return err
 	}
+	c.log.Fits(0) // which pads it, and makes the spare
 	c.unsynced = false
 	c.stored.Store(true)
 	return nil
@@ -199,26 +243,19 @@ func linesSize(key string, value []byte) int64 {
 	return 2 * int64(base64.StdEncoding.EncodedLen(2+len(key)+len(value)+disk.ChecksumSize)+2)
 }
 
+// encode returns the lines for some values, then a sector of newlines, and then the same lines again.
 func encode(values map[string][]byte) []byte {
-	var size int64
-	for key, value := range values {
-		size += linesSize(key, value)
-	}
-	lines := make([]byte, 0, size)
+	var lines []byte
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		lines = appendLines(lines, key, values[key])
+		lines = appendLine(lines, key, values[key])
 	}
-	return lines
+	return slices.Concat(lines, bytes.Repeat([]byte{'\n'}, disk.Sector), lines)
 }
 
-// appendLines gives each copy two newlines of its own, so that no single byte
-// joins two lines.
-func appendLines(dst []byte, key string, value []byte) []byte {
+// appendLine gives a line two newlines of its own, so that no single byte joins two lines.
+func appendLine(dst []byte, key string, value []byte) []byte {
 	unit := disk.AppendChecksum(slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), []byte(key), value))
-	for range 2 {
-		dst = append(base64.StdEncoding.AppendEncode(append(dst, '\n'), unit), '\n')
-	}
-	return dst
+	return append(base64.StdEncoding.AppendEncode(append(dst, '\n'), unit), '\n')
 }
 
 func parseLine(line []byte) (key string, value []byte, ok bool) {

@@ -61,16 +61,16 @@ func TestLogStaysBounded(t *testing.T) {
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
-	if _, _, err := openWith(t, appendLines(nil, formatKey, []byte("2"))); err == nil || !strings.Contains(err.Error(), `format "2"`) {
+	if _, _, err := openWith(t, appendLine(nil, formatKey, []byte("2"))); err == nil || !strings.Contains(err.Error(), `format "2"`) {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func FuzzLine(f *testing.F) {
-	f.Add(bytes.Fields(appendLines(nil, "key", []byte("value")))[0], "key")
+	f.Add(bytes.Fields(appendLine(nil, "key", []byte("value")))[0], "key")
 	f.Fuzz(func(t *testing.T, data []byte, key string) {
 		parseLine(data)
-		lines := bytes.Fields(appendLines(nil, key, data))
+		lines := bytes.Fields(encode(map[string][]byte{key: data}))
 		if gotKey, value, ok := parseLine(lines[1]); len(lines) != 2 || !ok || gotKey != key || !bytes.Equal(value, data) {
 			t.Fatalf("%q=%q came back as %q=%q", key, data, gotKey, value)
 		}

@@ -11,6 +11,9 @@ import (
 	"syscall"
 )
 
+// Sector is the unit in which reads fail: a page of the system's cache.
+const Sector = 4096
+
 // Dir is a directory on a file system.
 type Dir struct {
 	FS   FS

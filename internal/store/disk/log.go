@@ -5,7 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"sync/atomic"
+
+	"github.com/harborline/slipway/internal/fail"
 )
+
+// ErrInDoubt marks a failed [Log.Rewrite] whose content may yet be the log's. Any other has changed nothing.
+var ErrInDoubt = errors.New("the log may have been replaced")
 
 // A Log is a file that is appended to, and now and then rewritten whole. It stays
 // writable on a full disk, so that the decisions that free space can be recorded.
@@ -32,6 +37,7 @@ type Log struct {
 	// spareEnd is where the spare's stale content ends, or -1 if that isn't known.
 	spareEnd        int64
 	size, spareSize atomic.Int64
+	retired         bool // the file must not become the spare
 }
 
 // NewLog returns the log that has, or will have, a name in dir. It does not touch
@@ -51,6 +57,9 @@ func (l *Log) measure() {
 
 // TrimPadding returns the content of a log's file.
 func TrimPadding(data []byte) []byte { return bytes.TrimRight(data, "\x00") }
+
+// Retire has the next rewrite delete the present file, as for one with a bad sector.
+func (l *Log) Retire() { l.retired = true }
 
 // IsOpen reports whether the log can be appended to. After any failure it can't,
 // until it has been rewritten.
@@ -147,6 +156,7 @@ func (l *Log) Rewrite(data []byte) error {
 		return errors.Join(err, spare.Close())
 	}
 	l.file = spare
+	l.retired = false
 	l.end = int64(len(data))
 	l.spareEnd = oldEnd
 	return nil
@@ -169,7 +179,15 @@ func (l *Log) install(spare Handle, data []byte, stale int64) error {
 		return err
 	}
 	// Without the link there is no spare to reuse, and a new one grows.
-	linked := l.dir.FS.Link(l.dir.Join(l.name), l.dir.Join(oldName)) == nil
+	linked := !l.retired && l.dir.FS.Link(l.dir.Join(l.name), l.dir.Join(oldName)) == nil
+	if err := l.exchange(oldName, linked); err != nil {
+		return fail.As(ErrInDoubt, "%w", err)
+	}
+	return nil
+}
+
+// exchange gives the spare the log's name, and the old log, if it has been linked, the spare's.
+func (l *Log) exchange(oldName string, linked bool) error {
 	if err := l.dir.FS.Rename(l.dir.Join(l.spareName()), l.dir.Join(l.name)); err != nil {
 		return err
 	}

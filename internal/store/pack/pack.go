@@ -174,14 +174,11 @@ func (w *window) fill() error {
 	return err
 }
 
-// sector is the unit in which reads fail: a page of the system's cache.
-const sector = 4096
-
 // readSectors reads the next bytes a sector at a time, with zeros for those that fail.
 func (w *window) readSectors(b []byte) (n int, err error) {
 	for n < len(b) && err == nil {
 		at := w.next + int64(n)
-		piece := b[n:min(len(b), n+sector-int(at%sector))]
+		piece := b[n:min(len(b), n+disk.Sector-int(at%disk.Sector))]
 		var read int
 		read, err = w.file.ReadAt(piece, at)
 		if errors.Is(err, syscall.EIO) {
