@@ -118,6 +118,8 @@ func (f *follower) advance(ctx context.Context) error {
 func (f *follower) fetchTarget(parent context.Context, job *syncJob) error {
 	ctx, end := f.board.BeginTransfer(parent)
 	defer end()
+	began := time.Now()
+	defer func() { job.longestRun = max(job.longestRun, time.Since(began)) }()
 	err := f.seed(ctx, job)
 	if err == nil {
 		err = f.run(ctx, job)

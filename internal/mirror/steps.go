@@ -41,10 +41,9 @@ func (f *follower) nextTrial(ctx context.Context) trust.SignedRoot {
 	}
 	defer func() { _ = saveMeta(f.store, stallKey, f.stall) }() // or else a restart only waits longer
 	f.stall.Failures++
-	// Another program may fill the disk for a while. That shouldn't cost a slow link more than it has waited.
+	// Another program may fill the disk for a while. So a slow link waits as long as it has worked.
 	waited := time.Duration(f.stall.Failures) * retention.TickEvery(job.target.Retention)
-	rate := job.pace.Rate()
-	if f.stall.Failures < f.stall.Patience || (rate > 0 && waited.Seconds()*rate < float64(job.fetched.Load())) {
+	if f.stall.Failures < f.stall.Patience || waited < job.longestRun {
 		return job.target
 	}
 	next, err := f.olderVersion(ctx)

@@ -52,6 +52,7 @@ type syncJob struct {
 	backlog    *retention.Backlog // from the latest survey, if any
 	nextSurvey time.Time
 	pace       retention.Pace
+	longestRun time.Duration // of the attempts so far
 
 	superseded time.Duration // running time since a newer version was heard of
 	expired    atomic.Bool   // at the origin
