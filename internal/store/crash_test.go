@@ -147,7 +147,7 @@ func (a at) Fatalf(format string, args ...any) {
 
 func TestPowerCutBeforeEveryWrite(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]func(vfs.FS) setup{"few checkpoints": roomy, "many checkpoints": tiny} {
+	for name, options := range map[string]func(vfs.FS) setup{"few checkpoints": roomy, "many checkpoints": tiny, "appends to the catalog": spacious} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			type crash struct {
@@ -184,6 +184,12 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 // work when tried again, and every acknowledgement must survive a power cut.
 func TestFailureOfEveryWrite(t *testing.T) {
 	t.Parallel()
+	t.Run("small packs", func(t *testing.T) { failEveryWrite(t, roomy) })
+	t.Run("appends to the catalog", func(t *testing.T) { failEveryWrite(t, spacious) })
+}
+
+func failEveryWrite(t *testing.T, options func(vfs.FS) setup) {
+	t.Parallel()
 	h := newHistory(t)
 	for failing, failed := 0, true; failed; failing++ {
 		fs, count, moment := newFaultFS(), 0, ""
@@ -201,7 +207,7 @@ func TestFailureOfEveryWrite(t *testing.T) {
 			return []error{syscall.EIO, syscall.ENOSPC}[failing/4%2]
 		})
 		cuts := 0
-		h.run(roomy(fs), func(step func() error) {
+		h.run(options(fs), func(step func() error) {
 			if moment != "" && cuts < 3 {
 				cuts++
 				h.holds(at{t, moment}, fs.CrashClone(vfs.CrashCloneCfg{}), h.snapshot())

@@ -57,6 +57,9 @@ func tiny(fs vfs.FS) setup {
 // writes is the same in every run.
 func roomy(fs vfs.FS) setup { return setup{Options{FS: testfs.Wrap(fs)}, 8 << 10} }
 
+// spacious is roomy with a catalog that takes a few appends between rewrites.
+func spacious(fs vfs.FS) setup { return setup{Options{FS: testfs.Wrap(fs)}, 640 << 10} }
+
 func open(t fataler, o setup) *Store {
 	t.Helper()
 	s, err := openSized("/data/store", o.Options, o.minPack)

@@ -50,7 +50,7 @@ type Catalog struct {
 
 // Open reads the catalog in dir, or starts an empty one. It writes nothing, so
 // it works on a full disk. damaged counts the lines that it had to skip.
-// The log is rewritten once it outgrows twice its content by slack bytes.
+// The log is padded by a quarter of slack, and rewritten before it outgrows twice its content by an eighth.
 func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	c = &Catalog{slack: slack, log: disk.NewLog(dir, FileName, 0o666, slack/4), values: map[string][]byte{}}
 	c.assign(formatKey, []byte(format))
@@ -167,7 +167,7 @@ func (c *Catalog) set(values map[string][]byte, sync bool) error {
 // write appends changes to the log, or rewrites it with them.
 func (c *Catalog) write(changes map[string][]byte, sync bool) error {
 	lines := encode(changes)
-	if !c.log.IsOpen() || c.log.Len()+int64(len(lines)) > 2*c.Size()+c.slack || !c.log.Fits(len(lines)) {
+	if !c.log.IsOpen() || c.log.Len()+int64(len(lines)) > 2*c.Size()+c.slack/8 || !c.log.Fits(len(lines)) {
 		return c.rewrite(changes)
 	}
 	c.unsynced = true
