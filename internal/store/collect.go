@@ -161,7 +161,7 @@ func (s *Store) dropRef(item index.Item) {
 // scraps says that they were found by a search, and so may never have been in a version.
 func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 	var deferred []object.ID
-	var full bool
+	var unsaved bool
 	banned := s.withdrawals().contents()
 	defer func() {
 		s.mu.Lock()
@@ -191,11 +191,11 @@ func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 		if protected && len(deferred) < maxDeferred {
 			deferred = append(deferred, id)
 		}
-		// If there is no room for a checkpoint, freeing more is the way to get some.
-		if !full {
+		// If a checkpoint lacks room, or waits for the objects that a failed sync lost, freeing more is the way on.
+		if !unsaved {
 			err := s.checkpointIfDue()
-			full = errors.Is(err, ErrFull)
-			if err != nil && !full {
+			unsaved = errors.Is(err, ErrFull) || (err != nil && s.anySyncFailed())
+			if err != nil && !unsaved {
 				return err
 			}
 		}

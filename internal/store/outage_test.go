@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -78,4 +79,55 @@ func TestACompactionThatMetAnOutageIsTriedAgain(t *testing.T) {
 		}
 		kill(s)
 	}
+}
+
+// failSyncAndDropPages runs a step whose syncs of packs fail, and then zeroes the newest pack.
+func failSyncAndDropPages(t *testing.T, fs *faultFS, step func() error) {
+	fs.onWrites(func(op, name string) error {
+		if op == "sync" && strings.HasSuffix(name, ".pack") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	wantErr(t, step(), syscall.EIO)
+	fs.setHook(nil)
+	rewrite(t, fs, slices.Max(storeFiles(t, fs, "packs", ".pack")), func(b []byte) []byte { return make([]byte, len(b)) })
+}
+
+func TestWhatAFailedSyncLostHoldsUpNoOtherTree(t *testing.T) {
+	t.Parallel()
+	fs, first, refused, next := newFaultFS(), release(t, 1), release(t, 20), release(t, 40)
+	s := open(t, spacious(fs))
+	publish(t, s, 1, first)
+	check(t, s.Close())
+	s = open(t, spacious(fs))
+	defer kill(s)
+	check(t, errors.Join(s.Lease("the refused upload"), putAll(s, refused)))
+	failSyncAndDropPages(t, fs, func() error { return s.Commit(rootOf(t, 2, refused.id)) })
+
+	_ = s.Sync() // which finds the loss
+	check(t, s.Collect(ctx))
+	publish(t, s, 2, next)
+	after := open(t, spacious(fs.CrashClone(vfs.CrashCloneCfg{})))
+	defer kill(after)
+	wantReadable(t, after, first)
+	wantReadable(t, after, next)
+}
+
+func TestAFailedSyncOfACompactionLosesNothing(t *testing.T) {
+	t.Parallel()
+	fs, kept := newFaultFS(), release(t, 20)
+	s := open(t, spacious(fs))
+	publish(t, s, 1, release(t, 1))
+	publish(t, s, 2, kept)
+	check(t, s.Expire(1))
+	failSyncAndDropPages(t, fs, func() error { return s.Collect(ctx) })
+	for range 3 {
+		_ = errors.Join(s.Sync(), s.Collect(ctx)) // they fail while the index has only the lost copies
+	}
+	_ = s.Close()
+	s = open(t, spacious(fs))
+	defer kill(s)
+	check(t, s.Collect(ctx))
+	wantOnly(t, s, kept)
 }

@@ -47,6 +47,7 @@ type packFile struct {
 	synced     int64  // the bytes known to be durable
 	open       bool   // a pack writer may append to it
 	syncFailed bool   // a sync failed, so it can never be trusted past synced
+	recounted  bool   // for the objects that it lost then; under [Store.syncing]
 	drained    bool   // compaction has moved all that it could read
 	reported   bool   // damage in it has been logged
 	seen       uint32 // the last epoch in which a writer used an unreferenced object in it

@@ -94,6 +94,10 @@ func (s *Store) rescue() error {
 	for _, p := range syncFailed {
 		left, err := s.evacuate(context.Background(), p)
 		if err == nil && left > 0 {
+			if !p.recounted { // only seals keep those that no held tree needs
+				p.recounted = true
+				s.distrustCounts()
+			}
 			err = fmt.Errorf("%d objects in %s were lost, and must be put again", left, pack.Name(p.Number))
 		}
 		if err != nil {
