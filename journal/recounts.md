@@ -42,3 +42,7 @@ publisher first needed the head, which was not on offer. A fresh copy of the who
 
 ## Tests
 `TestTakedownsAgainstModel` mixes orders, lifts, dropped orders, pending publishes, lost packs and power cuts. It found one fault in this design: an order given again after its lift, with no version between, was not applied again.
+
+A tester's own fuzzer once failed a seed, which was put down to its harness. Neither it nor the seed was kept, so that run can't be repeated. `TestFaultsAgainstModel` takes its place. It puts a power cut, a kill,
+a failed write, failed reads or a full disk inside any step, with the collector running beside it, and lets a held tree lack only what a fault destroyed. It found
+[two faults](bugs/new-passing-read-error-spoils-erasure.md), and then passed over 20,000 fresh seeds. The two older model tests passed 15,000 each. It excuses one loss: an erasure may take an object that only a lost or rotten node needs.

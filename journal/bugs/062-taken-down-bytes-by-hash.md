@@ -1,6 +1,6 @@
 # 62. Servers give taken-down bytes by hash
 
-State: partly fixed (the chunks of a large file that is uploaded again, until the next erasure)
+State: partly fixed (the chunks of a large file that is uploaded again, until they are erased)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -13,8 +13,9 @@ bytes that were never erased.
 counts it: that file's readers and mirrors need it. Origin nodes still give each other everything, or a log entry could wait for ever. The erasure is
 [bug 2](002-takedown-erases-needed-objects.md)'s.
 
-**What remains** The chunks of a large file that is uploaded again can be had by their own hashes until the next erasure, within 5 s. An order doesn't list them,
-and a mended file may share them. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
+**What remains** The chunks of a large file that is uploaded again can be had by their own hashes until they are erased: within 5 s of a whole upload, or when
+the lease of a broken one ends. An order doesn't list them, and a mended file may rightly publish them at any time. Two fixes were weighed, and neither was built. Refusing every object
+that no sealed node counts would fail reads during a recount, and stop relays passing a version on. Saving each file's chunk IDs would put megabytes in the catalog for good. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
 
 **Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
 

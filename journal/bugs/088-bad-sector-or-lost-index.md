@@ -1,6 +1,6 @@
 # 88. A server can't start after one bad sector, or sync after losing its index folder
 
-State: partly fixed (a bad sector in the catalog stops a start)
+State: fixed
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -9,13 +9,14 @@ State: partly fixed (a bad sector in the catalog stops a start)
 **Cause** A scan gave up at a read error, which also made a rebuild of the index fail for good. A missing folder didn't count as damage.
 
 **Fix** A scan reads around bad sectors. The disk may fail only for a moment, so a pack with unread frames is kept while any tree lacks objects, and read again
-at each start and scrub. A lost index folder is rebuilt, and a lost store ends the server. A bad sector in the catalog still stops the start, and the error
-gives the way on: to go on without those lines would free what they keep.
+at each start and scrub. A lost index folder is rebuilt, and a lost store ends the server. The catalog's two copies of a line were side by side, and are now over a sector apart, so a start reads
+around one bad sector. Two, or one in a catalog that 0.4.0 wrote last, still stop it, and the error gives the way on: to go on without a line would free what it keeps.
 
 **Test** The tests in `internal/store/badsector_test.go`, all seen to fail without the fix. Both cases pass, with their variants.
-`TestKnownAStoreOpensWithABadSectorInItsCatalog` shows what remains, and is expected to fail.
+`TestAStoreOpensWithABadSectorInItsCatalog` failed until the copies were moved, and `TestAnyOneBadSectorLosesNothing` tries every sector.
 
-**Cost** None.
+**Cost** Each append to the catalog is 4 KiB longer, and the log is rewritten after 30 or more. The tests' smallest stores now rewrite it at nearly every change, so the power-cut
+and failed-write tests also run on a larger one.
 
-**For the changelog** A bad sector in a pack no longer stops a server from starting. A running server rebuilds a deleted index, and exits if its store is
+**For the changelog** A bad sector in a pack or the catalog no longer stops a server from starting. A running server rebuilds a deleted index, and exits if its store is
 deleted.

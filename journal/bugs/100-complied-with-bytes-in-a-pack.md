@@ -1,6 +1,6 @@
 # 100. Every origin node had complied, and still had the bytes in a pack
 
-State: partly fixed (pieces that a publisher sends after the order stay on disk until a later takedown or compaction)
+State: fixed
 
 **Found by** a model's fault run on 0.4.0, once.
 
@@ -11,13 +11,13 @@ lease and then as dead space. That was reproduced on 0.4.0 and fits the run, whi
 kept. Patches that a server has dropped, or made for a tree that was never committed, leak in the same way.
 
 **Fix** An order shreds every patch that nothing holds. A pack remembers having dead frames that were in no version, and an order has it rewritten. What is
-unreferenced when the order comes is erased if it is later freed. What a publisher sends *after* the order, as a patch or in an upload that breaks off, waits
-for the next order or for compaction.
+unreferenced when the order comes is erased if it is later freed. Nothing ties what a publisher sends *after* the order to it, so while an order is in force an
+origin node erases every abandoned upload as it frees it, when its lease ends.
 
 **Test** `TestPatchesThatWereLetGoAreErased`, which needs the new code. On the real programs a script left the bytes on all three nodes with 0.4.0 and just
-before this fix, and on none after it. `TestKnownPiecesThatArriveAfterTheOrderAreErased` shows what remains, and is expected to fail.
+before this fix, and on none after it. `TestPiecesThatArriveAfterTheOrderAreErased` was seen to fail without the last rule.
 
-**Cost** An order rewrites the packs that held patches or abandoned uploads; the first after an upgrade, all that have dead space. A patch that is in transit
+**Cost** While an order is in force, an abandoned upload costs each origin node a rewrite of the packs that it touched. An order rewrites the packs that held patches or abandoned uploads; the first after an upgrade, all that have dead space. A patch that is in transit
 when an order comes is sent again or done without.
 
 **What failed, and wrong guesses** It was first put down to the dead copies of [bug 65](065-taken-down-bytes-stay-on-disk.md). The same seed failed again after

@@ -1,6 +1,6 @@
 # A full mirror gives up a target that would fit
 
-State: partly fixed (a mirror that chooses a new target takes the newest version, and stays behind if only a smaller step would fit)
+State: fixed
 
 **Found by** a model's independent test of the fix for bug 78, which caused it. No release has it.
 
@@ -13,11 +13,9 @@ bytes left to fetch. The measuring stores nothing, so it works on a full disk. A
 
 **Test** `TestAFullMirrorKeepsATargetThatWillFit`, seen to fail without the fix, with and without a restart. `TestAFullMirrorTakesALargerVersionThatItStillHolds`
 and `TestAFullMirrorCountsNoRoomForCopiesOfWhatItServes` hold the other side. The tester's script and the five cases of bug 78 pass.
-`TestKnownAMirrorTakesASmallerStepWhenTheNewestCannotFit` shows what remains, and is expected to fail.
+`TestAMirrorTakesASmallerStepWhenTheNewestCannotFit` passes since the mirror [tries other versions](new-full-mirror-keeps-target-that-never-fits.md).
 
-**Cost** A full mirror reads the served version's manifest once for each newer version that it weighs, and keeps eight bytes for each object meanwhile. Sizes
-are those before compression, so a newest version that fits only because it compresses better waits until the target has arrived or expired. As in 0.4.0, a
-mirror that chooses a new target takes the newest version, and doesn't look for smaller steps on the way to it.
+**Cost** A full mirror reads the served version's manifest once for each newer version that it weighs, and keeps eight bytes for each object meanwhile.
 
 **What failed, and wrong guesses** Comparing only the bytes left to fetch would not do: a mistake that misses by a megabyte has fewer left than its revert with
 one new package, though dropping the mistake makes room for that.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix** An order also covers every patch below its lowest version.
 
-**Test** `TestAnOrderCoversThePatchesThatTheOriginCouldNotSearch`.
+**Test** `TestAnOrderCoversThePatchesThatTheOriginCouldNotSearch`, seen to fail with the rule of 0.4.0.
 
 **Cost** A takedown deletes those patches everywhere, so a mirror that is that far behind fetches whole objects.
 

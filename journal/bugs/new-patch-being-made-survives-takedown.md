@@ -1,6 +1,6 @@
 # A patch that the origin was still making outlasted a takedown
 
-State: partly fixed (the node can report that it has complied some seconds before the patch is erased)
+State: fixed
 
 **Found by** a model, while checking the fix for [a broken-off upload](new-broken-off-patch-survives-takedown.md).
 
@@ -8,12 +8,15 @@ State: partly fixed (the node can report that it has complied some seconds befor
 
 **Cause** The maker went on writing after the order, until the file's chunks had gone. What it left had no folder node, and any open lease kept it.
 
-**Fix** If an order arrived or was being carried out during a job, the maker shreds what it wrote and didn't keep. The next round of erasure, within 5 s, rewrites
-the packs. The report doesn't wait for that.
+**Fix** Whatever writes files' bytes registers with the board: the maker, a mirror's patches, its sync and its seed. An erasure cancels and awaits those that began before the
+order, and later ones skip the file. The maker shreds what it wrote and didn't keep.
 
-**Test** `TestAPatchThatAnOrderOvertookIsShredded`, seen to fail without the fix. On the real programs the bytes had gone 6 s after the report, in three runs of three.
-`TestKnownNoPatchIsWrittenAfterTheOrderIsCarriedOut` shows what remains, and is expected to fail.
+**Test** `TestNoPatchIsWrittenAfterTheOrderIsCarriedOut`, `TestNoPatchIsBegunForAFileThatIsYetToBeErased`, `TestAPatchThatAnOrderCoversIsNotKept`,
+`TestAPatchThatAnOrderOvertookIsShredded` and `TestAMirrorStoresNoPatchThatItAskedForBeforeAnOrder`, each seen to fail without its part of the fix. The sync and the seed
+have no test of their own. The first test used to erase from within the job, which would now wait for itself; it erases beside the job, and also checks that the report waits.
 
-**Cost** One more rewrite of those packs.
+**Cost** A version whose patch is under way at an order or a lift gets none. A seed's adoption starts again, and skips what it has.
+
+**What failed, and wrong guesses** The first fix only shredded afterwards, so the report came seconds early, and it missed the same race on mirrors.
 
 **For the changelog** A takedown just after a publish could leave part of a patch with the file's bytes on an origin node's disk.
