@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -262,9 +263,9 @@ func (p powerCut) head(t *testing.T, n *testcluster.Node) (version uint64) {
 // not behind that store. At an acknowledgement, a majority have the version.
 func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 	t.Parallel()
-	var disks []*vfs.MemFS
+	var disks []*testfs.Crashable
 	options := testcluster.Options{Nodes: 3, Retention: time.Second, FS: func() vfs.FS {
-		disks = append(disks, vfs.NewCrashableMem())
+		disks = append(disks, &testfs.Crashable{MemFS: vfs.NewCrashableMem()})
 		return newDisk(disks[len(disks)-1])
 	}}
 	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {

@@ -17,17 +17,17 @@ import (
 // It can have a size. As on Linux, a file whose sync has failed loses those
 // writes even though later syncs succeed.
 type faultFS struct {
-	*vfs.MemFS
+	testfs.Crashable
 	mu       sync.Mutex
 	hook     func(op, name string) error
 	capacity int64
 	written  int64
 }
 
-func newFaultFS() *faultFS { return &faultFS{MemFS: vfs.NewCrashableMem()} }
+func newFaultFS() *faultFS { return &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewCrashableMem()}} }
 
 // plainFS cannot crash, which makes its syncs free.
-func plainFS() *faultFS { return &faultFS{MemFS: vfs.NewMem()} }
+func plainFS() *faultFS { return &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewMem()}} }
 
 func (fs *faultFS) setHook(hook func(op, name string) error) {
 	fs.mu.Lock()

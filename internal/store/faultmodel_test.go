@@ -174,7 +174,7 @@ func (m *faultModel) attempt(t *rapid.T, step func() error) (acknowledged bool) 
 	}
 	if len(crashed) > 0 {
 		kill(m.store)
-		m.fs = &faultFS{MemFS: <-crashed}
+		m.fs = &faultFS{Crashable: testfs.Crashable{MemFS: <-crashed}}
 		m.open(t)
 		return false
 	}
@@ -222,7 +222,7 @@ func (m *faultModel) open(t *rapid.T) {
 
 func (m *faultModel) restart(t *rapid.T, crash vfs.CrashCloneCfg) {
 	kill(m.store)
-	m.fs = &faultFS{MemFS: m.fs.CrashClone(crash)}
+	m.fs = &faultFS{Crashable: testfs.Crashable{MemFS: m.fs.CrashClone(crash)}}
 	m.open(t)
 }
 

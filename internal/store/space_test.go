@@ -103,7 +103,7 @@ func TestDeadPacksGoWithNoRoomForACheckpoint(t *testing.T) {
 // With tiny objects the index is much of the store, and every deletion adds to it.
 func TestFullDiskKeepsItsCapacity(t *testing.T) {
 	t.Parallel()
-	fs := &faultFS{MemFS: vfs.NewMem(), capacity: 400 << 10}
+	fs := &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewMem()}, capacity: 400 << 10}
 	s := open(t, setup{Options{FS: testfs.Wrap(fs)}, 32 << 10})
 	defer kill(s)
 	var held []int64 // each time that it was full

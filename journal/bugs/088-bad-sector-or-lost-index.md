@@ -18,5 +18,8 @@ around one bad sector. Two, or one in a catalog that 0.4.0 wrote last, still sto
 **Cost** Each append to the catalog is 4 KiB longer, and the log is rewritten after 30 or more. The tests' smallest stores now rewrite it at nearly every change, so the power-cut
 and failed-write tests also run on a larger one.
 
+**What failed, and wrong guesses** The extra rewrites made the power-cut test hang now and then. Pebble's in-memory file system deadlocks if it is cloned during a `Link`,
+which `testfs.Crashable` now prevents.
+
 **For the changelog** A bad sector in a pack or the catalog no longer stops a server from starting. A running server rebuilds a deleted index, and exits if its store is
 deleted.
