@@ -24,7 +24,9 @@ type faultFS struct {
 	written  int64
 }
 
-func newFaultFS() *faultFS { return &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewCrashableMem()}} }
+func newFaultFS() *faultFS {
+	return &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewCrashableMem()}}
+}
 
 // plainFS cannot crash, which makes its syncs free.
 func plainFS() *faultFS { return &faultFS{Crashable: testfs.Crashable{MemFS: vfs.NewMem()}} }

@@ -13,7 +13,8 @@ mirror lacks the folder nodes of versions that it skipped.
 **Fix** If nobody helps and the origin is down, the whole list is asked, at most every 10 s. A read that finds an old error asks again. `History`
 repeats failed requests one at a time. The cache leaves 64 MiB, and is emptied if the floor needs room. The last remains: with every holder of the
 version down, nobody has the signed nodes that would prove the file unchanged, and the client rightly exits 6. Mirrors would have to fetch the folder
-nodes of every version that they skip, which the slowest can't afford. Not tried.
+nodes of every version that they skip, which the slowest can't afford, and keep trees without their files, which a store can't. A client's cache wouldn't do:
+in the case the reader never saw that folder's node. Not tried.
 
 **Test** `fallback_test.go` and `TestTheCacheNeverCostsTheFloorItsRoom`. Seen to fail without the fix. Four cases pass.
 `TestKnownAMirrorThatSkippedTheVersionGivesAnUnchangedFile` shows the fifth.
