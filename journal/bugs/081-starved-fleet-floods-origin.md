@@ -18,6 +18,8 @@ A mirror that has no working peer is never refused. [The design](../ration.md) h
 | Three nodes | 5.9 | 48 |
 | Three nodes, half of the mirrors on 0.4.0 | 6.4 | 53 |
 | Three nodes, 70% leaves, every seed killed, 4 MB | 5.0 | 22 |
+| One node, once [fewer mirrors counted as starved](../ration.md#who-counts-as-starved) | 5.8 | 50 |
+| The same, half of the mirrors on 0.4.0 | 5.9 | 38 |
 
 `slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed.
 

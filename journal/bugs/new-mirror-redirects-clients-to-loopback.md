@@ -16,7 +16,8 @@ names don't resolve, private addresses are allowed, or a private fleet would sto
 A proxy resolves names itself, so only it can judge them. Nor can Slipway see the connections of a Go caller's own `HTTPClient`.
 
 **Test** `TestAConfinedClientSendsNothingToANarrowerAddress`, `TestAConfinedClientKeepsItsProxy`, `TestAReaderAsksALoopbackMirrorOfAPublicOriginOnlyIfItIsNamed` and
-`TestAMirrorOfAPublicOriginSendsNothingToALoopbackRelay`, all seen to fail with the rule taken out.
+`TestAMirrorOfAPublicOriginSendsNothingToALoopbackRelay`, all seen to fail with the rule taken out. As real processes, with a listed mirror that redirects to `localhost`,
+0.4.0's `cat` sent five requests there, and now it sends none and reads from the origin.
 
 **Cost** Under a public origin, a mirror whose name resolves to a private address on the reader's own network is passed over there, unless it is named with `--mirror`.
 
