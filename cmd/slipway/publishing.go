@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"path"
 	"runtime"
 	"runtime/debug"
 	"strconv"
@@ -31,7 +32,10 @@ const (
 )
 
 // requestOptions are what publish and revert share.
-type requestOptions struct{ request control.Request }
+type requestOptions struct {
+	request   control.Request
+	allowKeys []string
+}
 
 func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -42,6 +46,7 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
 	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
+	flags.StringArrayVar(&o.allowKeys, "allow-key", nil, "publish the file at this `path` of the source even if it holds a Slipway key (repeatable)")
 }
 
 // publish runs work with a publisher that reports to the user.
@@ -62,6 +67,9 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	stop := progress.Show(cmd.ErrOrStderr(), p.Progress.String)
 	defer stop()
 	p.Request = o.request
+	for _, name := range o.allowKeys {
+		p.AllowKeys = append(p.AllowKeys, path.Clean(name))
+	}
 	p.Preview = func(changes iter.Seq2[manifest.Change, error]) error {
 		stop()
 		return list(cmd, false, func(l *lister) error { return printChanges(l, changes) })

@@ -28,17 +28,18 @@ type hashJob struct {
 
 // A hashQueue carries jobs from the reader to the hashers.
 type hashQueue struct {
-	ctx  context.Context
-	jobs chan hashJob
-	free chan []byte // blocks, nil if not yet made
+	ctx   context.Context
+	build workcopy.Builder
+	jobs  chan hashJob
+	free  chan []byte // blocks, nil if not yet made
 
 	// The job that the reader is filling.
 	members []member
 	block   []byte
 }
 
-func newHashQueue(ctx context.Context) *hashQueue {
-	c := &hashQueue{ctx: ctx, jobs: make(chan hashJob, maxBlocks), free: make(chan []byte, maxBlocks)}
+func newHashQueue(ctx context.Context, build workcopy.Builder) *hashQueue {
+	c := &hashQueue{ctx: ctx, build: build, jobs: make(chan hashJob, maxBlocks), free: make(chan []byte, maxBlocks)}
 	for range maxBlocks {
 		c.free <- nil
 	}
@@ -116,23 +117,23 @@ func (c *hashQueue) hash(sink manifest.Sink, into *members, tally *workcopy.Tall
 
 func (c *hashQueue) do(j hashJob, sink manifest.Sink, into *members, tally *workcopy.Tally) error {
 	if j.inPlace != nil {
-		return hashMembers(j.members, &inPlaceReader{ctx: c.ctx, content: j.inPlace, tally: tally}, sink, into)
+		return c.hashMembers(j.members, &inPlaceReader{ctx: c.ctx, content: j.inPlace, tally: tally}, sink, into)
 	}
 	content := &blockReader{hashQueue: c, blocks: j.blocks, tally: tally}
 	if err := content.advance(); err != nil {
 		return err
 	}
-	if err := hashMembers(j.members, content, sink, into); err != nil {
+	if err := c.hashMembers(j.members, content, sink, into); err != nil {
 		return err
 	}
 	c.free <- content.block[:0]
 	return nil
 }
 
-func hashMembers(run []member, content io.Reader, sink manifest.Sink, into *members) error {
+func (c *hashQueue) hashMembers(run []member, content io.Reader, sink manifest.Sink, into *members) error {
 	for _, m := range run {
 		if m.Kind == manifest.File {
-			file, err := buildPublic(m.path, io.LimitReader(content, int64(m.Size)), sink)
+			file, err := c.build(m.path, io.LimitReader(content, int64(m.Size)), sink)
 			if err != nil {
 				return err
 			}

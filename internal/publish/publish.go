@@ -75,6 +75,8 @@ type Publisher struct {
 	Delete []string
 	// Exclude, unless nil, leaves paths out, and so do the source's ignore files.
 	Exclude *pathlist.Rules
+	// AllowKeys names files of the source that may hold a Slipway key.
+	AllowKeys []string
 	// Check, if set, must pass once the source has been read.
 	Check Command
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/credential"
@@ -19,6 +20,14 @@ const (
 )
 
 var windows = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, searchWindow) }}
+
+// build is [buildPublic], but for the files that the user has exempted.
+func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+	if slices.Contains(p.AllowKeys, path) {
+		return manifest.StreamFile(content, sink)
+	}
+	return buildPublic(path, content, sink)
+}
 
 // buildPublic is a [workcopy.Builder] that refuses a file with a Slipway secret
 // in it, before that part of the file reaches the sink.
@@ -73,7 +82,8 @@ func (s *searcher) close() {
 func (s *searcher) window() ([]byte, error) {
 	text, err := s.source.Peek(searchWindow)
 	if secret := credential.FindSecret(text); secret != "" {
-		err = fail.As(errSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it", s.path, secret)
+		err = fail.As(errSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it; "+
+			"if the key is no secret, as a test's isn't, give that path to --allow-key", s.path, secret)
 	}
 	s.end = err
 	switch {

@@ -64,7 +64,7 @@ func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
 	members := newMembers(p.StateDir)
 	defer members.close()
 	p.Progress.read.Reset()
-	if err := readTar(ctx, a, in.newSink, members, &p.Progress.read); err != nil {
+	if err := p.hashTar(ctx, a, in.newSink, members); err != nil {
 		return err
 	}
 	return members.resolve(func(m member) error {
@@ -78,12 +78,12 @@ func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
 	})
 }
 
-func readTar(ctx context.Context, a *archive, newSink func() manifest.Sink, into *members, tally *workcopy.Tally) error {
+func (p *Publisher) hashTar(ctx context.Context, a *archive, newSink func() manifest.Sink, into *members) error {
 	hashers, ctx := errgroup.WithContext(ctx)
-	queue := newHashQueue(ctx)
+	queue := newHashQueue(ctx, p.build)
 	for range workcopy.Workers() {
 		sink := newSink()
-		hashers.Go(func() error { return queue.hash(sink, into, tally) })
+		hashers.Go(func() error { return queue.hash(sink, into, &p.Progress.read) })
 	}
 	hashers.Go(func() error {
 		defer close(queue.jobs)

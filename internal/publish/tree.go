@@ -96,7 +96,7 @@ type treeSource struct {
 
 func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
 	return workcopy.Scan{
-		NewSink: newSink, Build: buildPublic, Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
+		NewSink: newSink, Build: p.build, Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
 		Into: into, Tally: &p.Progress.read,
 	}
 }
