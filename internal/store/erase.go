@@ -157,7 +157,7 @@ func (s *Store) ShredLoose(ids []object.ID) error {
 	for i, id := range ids {
 		refs[i].ID = id
 	}
-	if err := s.recount(context.Background()); err != nil {
+	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
 	return s.asCollector(func() error { return s.shred(context.Background(), refs, (*packFile).markToErase) })
@@ -190,7 +190,7 @@ func (s *Store) shredLoosePatches(ctx context.Context) error {
 }
 
 func (s *Store) unpinAndFree(pin string, mark func(*packFile)) error {
-	if err := s.recount(context.Background()); err != nil {
+	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
 	return s.asCollector(func() error {
@@ -213,6 +213,11 @@ func (s *Store) unpinAndFree(pin string, mark func(*packFile)) error {
 		}
 		return s.shred(context.Background(), []manifest.Ref{{ID: tree, Node: true}}, mark)
 	})
+}
+
+// settleCounts recounts if that is due, or if the collector is about to find that it is.
+func (s *Store) settleCounts(ctx context.Context) error {
+	return errors.Join(s.asCollector(func() error { return s.checkUncensused(ctx) }), s.recount(ctx))
 }
 
 // asCollector runs work that frees objects, with no collection beside it.

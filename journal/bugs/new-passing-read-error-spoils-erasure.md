@@ -13,6 +13,9 @@ compaction left it until the next scrub.
 
 **Test** `TestAnErasureWaitsForANodeThatTheDiskMayGiveBack` and `TestACompactionThatMetAnOutageIsTriedAgain`, seen to fail without the fix.
 
+The model test later failed once more, under the race detector. The collector found such a node readable again, and called for a recount, just as a pin was being shredded,
+which then failed with the pin gone. Shredding now looks at those nodes first. Only that run's replay shows it.
+
 **Cost** A server with a lasting bad sector in a manifest, and no peer that has it, erases nothing and drops no patch until the versions that need it expire. Readers get 451 all along.
 
 **For the changelog** A disk that fails reads during a takedown no longer costs another file a chunk.
