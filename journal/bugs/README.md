@@ -74,7 +74,7 @@ A number with several causes has a page for each.
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
 | [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
-| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | partly fixed |
+| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
 | [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | partly fixed |
 | [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
@@ -103,7 +103,7 @@ A number with several causes has a page for each.
 | [85. Expiry stalls a leader with a slow disk](085-expiry-stalls-slow-leader.md) | fixed |
 | [86. Many long messages keep a new node from joining](086-long-messages-block-new-node.md) | fixed |
 | [87. The configs or credentials that an admin command leaves don't work](087-configs-after-admin-commands.md) | fixed |
-| [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | partly fixed |
+| [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | fixed |
 | [89. An excluded path stops a checkout or a sync](089-stuck-on-excluded-path.md) | fixed |
 | [90. Installs get 404 or 410 though live servers have the packages](090-installs-fail.md) | fixed |
 | [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed |
@@ -118,7 +118,7 @@ A number with several causes has a page for each.
 | [99. Three departures from HTTP](099-http-departures.md) | fixed |
 | [99. Opening a named pipe ignores a signal](099-named-pipe-ignores-signal.md) | fixed |
 | [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | partly fixed |
-| [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | partly fixed |
+| [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | fixed |
 | [101. `recover` on a member that was added seconds earlier strands every mirror](101-recover-on-new-member-strands-mirrors.md) | fixed |
 | [102. `status` shows a stuck origin node as sound](102-status-hides-stuck-node.md) | fixed |
 | [103. `--unpinned /debian=repo` also opens the rest of the tree](103-alias-opens-the-tree.md) | fixed |
@@ -142,26 +142,37 @@ Some were in 0.4.0, and some came from a fix.
 | Bug | State |
 |---|---|
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
+| [A change of case deletes published files through a disk that ignores case](new-case-rename-deletes-published.md) | fixed |
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
+| [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
+| [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
-| [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | partly fixed |
+| [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | fixed |
+| [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
+| [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
+| [A failed sync stops a server that has no peer from publishing](new-failed-sync-wedges-store.md) | fixed |
+| [A failed volume is reported as "file exists"](new-failed-volume-says-file-exists.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
+| [A survivor that `recover` has stopped still votes](new-fenced-survivor-still-votes.md) | fixed |
 | [A mirror that restarts in its first copy gives a taken-down object](new-first-copy-gives-taken-down-object.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
 | [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
-| [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | partly fixed |
-| [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | open |
+| [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
+| [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
+| [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
+| [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
+| [Nodes that were left behind don't hear of a recovery on a private address](new-guard-hides-recovery-from-members.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
-| [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | partly fixed |
+| [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | fixed |
 | [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
 | [An ignored folder hides the deletion of what it replaced](new-ignored-folder-hides-deletion.md) | fixed |
 | [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
@@ -174,16 +185,21 @@ Some were in 0.4.0, and some came from a fix.
 | [An old entry of a lifted file breaks off, and doesn't give 451](new-lifted-file-cut-not-451.md) | fixed |
 | [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
 | [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
+| [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
+| [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | open |
 | [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
 | [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
 | [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
 | [`member add` and `recover` spoil a relative `access_log`](new-member-add-breaks-relative-access-log.md) | fixed |
 | [`member remove` replaces a symlinked `repo.toml`](new-member-remove-replaces-symlinked-repo.md) | fixed |
 | [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
+| [A mirror can redirect clients and other mirrors to their own loopback](new-mirror-redirects-clients-to-loopback.md) | fixed |
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
+| [An edit through a mapping is never published from some overlays](new-mmap-edit-lost-on-volatile-overlay.md) | fixed |
 | [The mount refuses `cp` as a script's last command](new-mount-refuses-last-command-of-script.md) | fixed |
 | [A moved mirror can't be accepted once it has heard the origin](new-moved-mirror-cannot-be-accepted.md) | fixed |
-| [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | open |
+| [A one-node origin that once had a peer takes a tried backup, or is locked out](new-moved-sole-voter-takes-tried-backup.md) | fixed |
+| [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | partly fixed |
 | [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
 | [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
 | [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
@@ -193,19 +209,27 @@ Some were in 0.4.0, and some came from a fix.
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
 | [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | partly fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
+| [`--overwrite` of a file deletes the excluded paths of a folder that has replaced it](new-overwrite-of-a-leaf-deletes-excluded.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
+| [The pacman recipe never makes its first pin](new-pacman-recipe-never-starts.md) | fixed |
+| [The pacman script fails for another database in a service](new-pacman-service-has-no-home.md) | fixed |
 | [Parallel `ReadAt` calls on one file panic](new-parallel-readat-panics.md) | fixed |
-| [A patch that the origin was still making outlasted a takedown](new-patch-being-made-survives-takedown.md) | partly fixed |
+| [A passing read error during a takedown loses a chunk, or blocks the erasure](new-passing-read-error-spoils-erasure.md) | fixed |
+| [A passing read error stalls a server that has no peer](new-passing-read-error-stalls-sole-node.md) | fixed |
+| [A patch that the origin was still making outlasted a takedown](new-patch-being-made-survives-takedown.md) | fixed |
 | [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
 | [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
+| [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
+| [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
 | [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
+| [A takedown that `recover` finds is not in the record](new-recovered-takedown-not-in-record.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
@@ -216,9 +240,11 @@ Some were in 0.4.0, and some came from a fix.
 | [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
 | [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
+| [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
+| [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
@@ -229,8 +255,11 @@ Some were in 0.4.0, and some came from a fix.
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
 | [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
+| [An object whose parts didn't fit is fetched several times at once](new-spoiled-objects-asked-for-twice.md) | fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
 | [A start on a copy locks a one-node origin out of its own folder](new-start-on-copy-locks-out-right-disk.md) | fixed |
+| [`status` offers a vouch that the node refuses](new-status-offers-refused-vouch.md) | fixed |
+| [Stopping a mount detaches the one that replaced it](new-stopped-mount-detaches-successor.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
 | [A sync's `--id` fails once its base has expired](new-sync-id-with-expired-base.md) | fixed |
 | [Folders that stay hide a mass delete](new-sync-skeleton-passes-mass-delete.md) | fixed |
@@ -239,10 +268,12 @@ Some were in 0.4.0, and some came from a fix.
 | [Every takedown stalls publishing](new-takedown-stalls-publishing.md) | fixed |
 | [A takedown wedges a server whose disk is full](new-takedown-wedges-full-disk.md) | fixed |
 | [`--exclude` switches off a tar's ignore file](new-tar-exclude-disables-ignore-file.md) | fixed |
-| [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | partly fixed |
+| [An archive with a test's key in it can't be published](new-test-key-in-archive-blocks-publish.md) | fixed |
+| [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | fixed |
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
+| [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
 | [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
 | [Acts from while some nodes ran 0.3.0 vanish from the record](new-upgrade-drops-recorded-acts.md) | fixed |
