@@ -14,8 +14,8 @@ func TestAMirrorOfAPublicOriginSendsNothingToALoopbackRelay(t *testing.T) {
 		u.editRepo(func(repo *config.Repo) {
 			repo.Origins = []string{"192.0.2.9:7000"} // never contacted
 			repo.PublicURLs = []string{u.URL}
-			repo.Mirrors = []string{local.URL}
 		})
+		u.list(time.Now(), local.URL)
 		start(t, u.config()).await(u.publish(files{"file": {1}}))
 		time.Sleep(2 * probeEvery)
 	})

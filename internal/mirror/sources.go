@@ -57,7 +57,7 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 	s := &sources{
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		originHTTP: metered,
-		relayHTTP:  wire.Confine(metered, repo.Origins, nil),
+		relayHTTP:  wire.Confine(metered, repo.Origins, wire.Literal(repo.Mirrors)),
 		repo:       repo,
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),

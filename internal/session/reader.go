@@ -125,7 +125,7 @@ func Open(o Options) (*Reader, error) {
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
 		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
-		confined:  wire.Confine(&metered, o.Repo.Origins, slices.Concat(o.Mirrors, o.Repo.OriginURLs())),
+		confined:  wire.Confine(&metered, o.Repo.Origins, slices.Concat(o.Repo.OriginURLs(), wire.Literal(o.Repo.Mirrors)), o.Mirrors...),
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()

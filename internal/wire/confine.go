@@ -3,9 +3,11 @@ package wire
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -14,41 +16,69 @@ import (
 // originLookupTimeout keeps an origin whose name servers are down from holding up its mirrors.
 const originLookupTimeout = time.Second
 
+// ownName is what Debian resolves a machine's own name to. It leads only where the machine's
+// private address would, and not to what listens on 127.0.0.1.
+var ownName = netip.MustParseAddr("127.0.1.1")
+
 // Confine is [Guard.Client] for readers and mirrors, which have an HTTP client of their own and
 // may need its proxy. The result holds every request and redirect to the guard's rule, unless it
-// is to the host of a trusted URL. origins are the origin nodes' HOST:PORT.
+// is to the host of a trusted URL. origins are the origin nodes' HOST:PORT. named are the only mirrors
+// that the user wants used, if any: they are trusted, and may redirect within their own scope.
 //
 // A host's name is judged by the address that it connects to, before anything is sent. That
 // needs hc to come from [NewHTTPClient], and the request to go through no proxy.
-func Confine(hc *http.Client, origins, trusted []string) *http.Client {
+func Confine(hc *http.Client, origins, trusted []string, named ...string) *http.Client {
+	var urls []string
+	for _, origin := range origins {
+		urls = append(urls, "http://"+origin)
+	}
 	confined := *hc
 	confined.Transport = &confinedTransport{
 		base:    cmp.Or(hc.Transport, http.DefaultTransport),
-		trusted: hostsOf(trusted),
-		originScope: sync.OnceValue(func() scope {
-			ctx, cancel := context.WithTimeout(context.Background(), originLookupTimeout)
-			defer cancel()
-			var urls []string
-			for _, origin := range origins {
-				urls = append(urls, "http://"+origin)
-			}
+		trusted: hostsOf(slices.Concat(trusted, named)),
+		narrowest: sync.OnceValue(func() scope {
 			// A private fleet must go on serving when the origin's names have gone with it.
-			return cmp.Or(network{lookUp: net.DefaultResolver.LookupNetIP}.widestScope(ctx, urls), private)
+			s := cmp.Or(scopeOfHosts(urls...), private)
+			for _, mirror := range named {
+				s = min(s, cmp.Or(scopeOfHosts(mirror), public))
+			}
+			return s
 		}),
 	}
 	return &confined
 }
 
+func scopeOfHosts(urls ...string) scope {
+	ctx, cancel := context.WithTimeout(context.Background(), originLookupTimeout)
+	defer cancel()
+	return network{lookUp: net.DefaultResolver.LookupNetIP}.widestScope(ctx, urls)
+}
+
+// Literal returns the URLs that give an address and not a name, so that no mirror can repoint them.
+func Literal(urls []string) []string {
+	return slices.DeleteFunc(slices.Clone(urls), func(text string) bool {
+		parsed, err := url.Parse(text)
+		return err != nil || net.ParseIP(parsed.Hostname()) == nil
+	})
+}
+
 type confinedTransport struct {
-	base        http.RoundTripper
-	trusted     []string // hosts, with any port
-	originScope func() scope
+	base      http.RoundTripper
+	trusted   []string     // hosts, with any port
+	narrowest func() scope // that is allowed
 }
 
 // confinement is what the dialler needs to know of a confined request.
 type confinement struct {
-	request     *http.Request
-	originScope func() scope
+	request   *http.Request
+	narrowest func() scope
+}
+
+func (c confinement) check(address netip.Addr) error {
+	if err := checkScope(address, c.narrowest); err != nil {
+		return fmt.Errorf("%w; a reader can name a mirror there with --mirror", err)
+	}
+	return nil
 }
 
 type confinementKey struct{}
@@ -57,15 +87,16 @@ func (t *confinedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if slices.Contains(t.trusted, r.URL.Host) {
 		return t.base.RoundTrip(r)
 	}
+	c := confinement{r, t.narrowest}
 	if address, err := netip.ParseAddr(r.URL.Hostname()); err == nil {
-		if err := checkScope(address, t.originScope); err != nil {
+		if err := c.check(address); err != nil {
 			if r.Body != nil {
 				r.Body.Close()
 			}
 			return nil, err
 		}
 	}
-	return t.base.RoundTrip(r.WithContext(context.WithValue(r.Context(), confinementKey{}, confinement{r, t.originScope})))
+	return t.base.RoundTrip(r.WithContext(context.WithValue(r.Context(), confinementKey{}, c)))
 }
 
 // confining makes a transport's dialler refuse the addresses that [Confine] rules out.
@@ -81,7 +112,10 @@ func confining(t *http.Transport) dialFunc {
 			return conn, nil
 		}
 		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // the zero address is refused
-		if err := checkScope(remote.Addr(), c.originScope); err != nil {
+		if remote.Addr() == ownName && c.narrowest() <= private {
+			return conn, nil
+		}
+		if err := c.check(remote.Addr()); err != nil {
 			conn.Close()
 			return nil, err
 		}

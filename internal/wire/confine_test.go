@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -75,6 +77,45 @@ func TestAConfinedClientKeepsItsProxy(t *testing.T) {
 		err := askForList(t, c.url, Confine(hc, c.origins, nil))
 		if (err == nil) != c.allowed || (asked.Load() > 0) != c.allowed {
 			t.Errorf("%+v: %v, after %d requests", c, err, asked.Load())
+		}
+	}
+}
+
+func TestANamedMirrorMayRedirectWithinItsOwnScope(t *testing.T) {
+	local, asked := counting(t)
+	front := httptest.NewServer(http.RedirectHandler(local+PathMirrors, http.StatusMovedPermanently))
+	defer front.Close()
+	c := NewClient(front.URL, Confine(NewHTTPClient(), publicOrigin, nil, front.URL))
+	for range 2 { // the second goes straight to where it has moved
+		if _, err := c.Mirrors(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}
+	asked.Store(0)
+	if err := askForList(t, local, Confine(NewHTTPClient(), publicOrigin, nil, "http://192.0.2.10")); !errors.Is(err, ErrBadAddress) || asked.Load() != 0 {
+		t.Errorf("with a public mirror named: %v, after %d requests", err, asked.Load())
+	}
+}
+
+func TestAPrivateFleetsMirrorIsReachedByItsHostsOwnName(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Listener.Close()
+	var err error
+	if server.Listener, err = net.Listen("tcp", "127.0.1.1:0"); err != nil {
+		t.Skip(err)
+	}
+	server.Start()
+	defer server.Close()
+	for origin, allowed := range map[string]bool{"10.0.0.1:7000": true, publicOrigin[0]: false} {
+		resolving := &http.Transport{
+			Proxy: func(*http.Request) (*url.URL, error) { return nil, nil }, //nolint:nilnil // no proxy
+			DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+				return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
+			},
+		}
+		resolving.DialContext = confining(resolving)
+		if err := askForList(t, "http://box.test", Confine(&http.Client{Transport: resolving}, []string{origin}, nil)); (err == nil) != allowed {
+			t.Errorf("under %s: %v", origin, err)
 		}
 	}
 }
