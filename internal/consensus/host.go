@@ -38,13 +38,13 @@ func (h host) save(w replica.Write) error {
 	if !w.Marked {
 		return h.node.log.write(w)
 	}
-	if err := h.node.mark.set(w.Mark(w.From)); err != nil {
+	if err := h.node.mark.set(w.MarkBefore()); err != nil {
 		return err
 	}
 	if err := h.node.log.write(w); err != nil {
 		return err
 	}
-	return h.node.mark.set(w.Mark(w.To))
+	return h.node.mark.set(w.MarkAfter())
 }
 
 func (h host) Apply(index uint64, data []byte, done func(any, error)) {

@@ -12,6 +12,9 @@ type Mark struct {
 	// under way. Between writes they are equal.
 	From Position `json:"from"`
 	To   Position `json:"to"`
+	// Failed is the To of the first write to fail since the disk was at From. An append whose
+	// sync failed leaves the file there. Nothing past From has been promised to anybody.
+	Failed Position `json:"failed,omitzero"`
 	// Lineage is that of the boot that wrote the mark.
 	Lineage Lineage `json:"lineage"`
 	// History is the oldest boot that the log remembers naming, if the node has no peer.
@@ -69,7 +72,7 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep *Mark) {
 	}
 	at := disk.Position()
 	otherBoots := disk.namesOtherBoots(m.Trail, former.Index)
-	if same := at.LastIndex > 0 && (at == m.From || at == m.To) && !otherBoots; same && m.Void {
+	if same := at.LastIndex > 0 && (at == m.From || at == m.To || at == m.Failed) && !otherBoots; same && m.Void {
 		return Evidence{}, nil
 	} else if same {
 		return Evidence{Marked: true, Lineage: m.Lineage}, &m

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,20 +10,29 @@ import (
 )
 
 // A Write is one step of saving, and is synced. If Marked, the host first sets the mark to
-// {From, To}, then writes, then sets it to {To, To}.
+// [Write.MarkBefore], then writes, then sets it to [Write.MarkAfter].
 type Write struct {
 	Image
 	Whole    bool // Image replaces what the disk holds, atomically; otherwise it is added
 	Marked   bool
 	From, To Position // the disk's, before and after
+	failed   Position
 	lineage  Lineage
 	history  bootName
 	trail    trail
 }
 
-// Mark returns the mark of a disk that is at from, or else at w.To.
-func (w Write) Mark(from Position) Mark {
-	return Mark{From: from, To: w.To, Lineage: w.lineage, History: w.history, Trail: w.trail}
+// MarkBefore returns the mark of a disk that may or may not have taken the write.
+func (w Write) MarkBefore() Mark {
+	mark := w.MarkAfter()
+	mark.From = w.From
+	mark.Failed = w.failed
+	return mark
+}
+
+// MarkAfter returns the mark of a disk that has taken the write.
+func (w Write) MarkAfter() Mark {
+	return Mark{From: w.To, To: w.To, Lineage: w.lineage, History: w.history, Trail: w.trail}
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -32,6 +42,7 @@ type disk struct {
 	// saved and commit are as of the last write that succeeded.
 	saved  Position
 	commit uint64
+	failed Position // see [Mark.Failed]
 	// replayable says that what the start found on disk may be applied. It may have
 	// come from a cache that a power cut would lose, so that waits for the first
 	// write. A disk that is merely full has to do without, or it could not serve.
@@ -124,12 +135,14 @@ func (r *Replica) runDisk() {
 		if !d.end(r.now, err) {
 			// After a failed sync nothing is known of the file, so it is replaced.
 			d.rewrite = true
+			d.failed = cmp.Or(d.failed, w.To)
 			d.replies = append(replies, d.replies...)
 			r.abandonProposals(0, err)
 			return
 		}
 		d.saved = w.To
 		d.commit = w.Commit
+		d.failed = Position{}
 		r.deliver(replies)
 		if w.Marked && !r.proof.marked {
 			r.proof.marked = true
@@ -143,6 +156,7 @@ func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
 		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt.and(Doubt{Altered: r.proof.superseded})},
+		failed:  r.disk.failed,
 		lineage: r.proof.lineage,
 		history: r.membership.history(),
 		trail:   r.trail(),

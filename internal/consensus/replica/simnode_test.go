@@ -230,7 +230,7 @@ func (n *node) Save(w Write, done func(error)) {
 		}
 	}
 	if w.Marked {
-		n.mark = new(w.Mark(w.From))
+		n.mark = new(w.MarkBefore())
 	}
 	n.writing = &w
 	n.soon(2*time.Millisecond+n.slowDisk, func() {
@@ -249,7 +249,7 @@ func (n *node) Save(w Write, done func(error)) {
 		n.write(w)
 		n.synced = n.disk
 		if w.Marked {
-			n.mark = new(w.Mark(w.To))
+			n.mark = new(w.MarkAfter())
 		}
 		done(nil)
 	})
