@@ -85,9 +85,9 @@ local edits.
 `TestRandomHistoriesAgreeWithAModel` predicts every outcome, and so has no ignore rules: its model would be a second implementation. `TestRandomHistoriesLoseNothing` has them, with
 reverts, refills, `--check` and `--overwrite`, and asserts only what must be kept. Five faults that were put into the code on purpose each failed it within 24 seeds.
 
-Its own first failures were all the model's, of two kinds. An edit at a path that an interrupted checkout has written, before any command resumes it, is judged by the older
-record; that gave conflicts and a deletion that wasn't sent, and lost no file. And what an interrupted checkout spared stays spared until one finishes, even if it is no longer
-ignored. The model makes no such edit, and allows for the second. Its interruptions are errors, not kills.
+Its first failures were put down to the model, of two kinds. An edit at a path that an interrupted checkout had written was judged by the older record, and the model
+stopped making those. That was [a real bug](bugs/new-edit-after-failed-checkout-drops-change.md), and it now leaves out only deletions and changes of kind there. And what an interrupted checkout
+spared stays spared until one finishes, even if it is no longer ignored, which the model allows for. Its interruptions are errors, not kills.
 
 ## What the profiles showed
 These led to 0.1.0. [Later work](publisher-speed.md) has its own page.

@@ -61,7 +61,7 @@ type modelCopy struct {
 	// clean is the disk without its user's unpublished edits.
 	clean tree
 	// written are the paths that the last command may have changed, if that was an interrupted checkout. Until the
-	// next one has recorded them, an edit there is judged by the older record, so the model makes none.
+	// next one has recorded them, a deletion there looks like work that was never done, so the model only writes files.
 	written []string
 	// earlierRules are the disks and versions of the checkouts that have been interrupted since one last finished.
 	earlierRules []tree
@@ -159,6 +159,10 @@ func (h *history) edit(c *modelCopy) {
 	}
 	name := path.Join(path.Join(names...), []string{"a", "b", "db", "x.log", "x.log", pathlist.IgnoreFile}[h.random.IntN(6)])
 	if slices.ContainsFunc(c.written, func(w string) bool { return manifest.Within(w, name) || manifest.Within(name, w) }) {
+		if info, err := os.Lstat(c.at(name)); err == nil && info.Mode().IsRegular() && path.Base(name) != pathlist.IgnoreFile {
+			c.write(name, fmt.Sprint(h.random.Uint64()))
+			h.logf("%s: write %s, after the interruption", c.name, name)
+		}
 		return
 	}
 	for i := range names {

@@ -154,3 +154,16 @@ func TestFinishingAnInterruptedCheckoutDoesNotHideARefill(t *testing.T) {
 	idle.wantConflict(idle.checkout(steady()))
 	idle.wantConflict(idle.checkout(steady()))
 }
+
+func TestARefillDoesNotRepeatTheRevertedDeletionOfItsOwnFile(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	idle.write("own", "")
+	idle.mustPublish()
+	check(t, errors.Join(live.checkout(steady()), os.Remove(live.at("own"))))
+	deletion := live.mustPublish()
+	check(t, live.checkout(steady()))
+	idle.refillFrom(live)
+	live.mustRevert(deletion)
+	idle.wantConflict(idle.checkout(steady()))
+}

@@ -19,6 +19,8 @@ type label struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Partial says that the record has only ever taken listed paths, or nothing.
 	Partial bool `json:"partial,omitempty"`
+	// Sent is the lowest version that the record's last publish can have made, or 0.
+	Sent uint64 `json:"sent,omitempty"`
 }
 
 func readLabel(dir string) (l label, _ error) {
@@ -39,7 +41,7 @@ func (l label) write(dir string) error {
 }
 
 func (c *Copy) newLabel(version uint64, partial bool) label {
-	return label{formatVersion, control.Path(c.Tree), control.Path(c.Prefix), trust.Epoch(version), partial}
+	return label{Format: formatVersion, Tree: control.Path(c.Tree), Prefix: control.Path(c.Prefix), Epoch: trust.Epoch(version), Partial: partial}
 }
 
 // Compared notes that the whole record has been compared with a version.
@@ -53,6 +55,16 @@ func (c *Copy) begin(version uint64, partial bool) error {
 		}
 	}
 	return c.remember()
+}
+
+// noteSent comes before a publish is sent on top of a head.
+func (c *Copy) noteSent(head uint64) error {
+	l, err := readLabel(c.dir)
+	if err != nil {
+		return err
+	}
+	l.Sent = head + 1
+	return l.write(c.dir)
 }
 
 // Partial reports whether the tree may hold published files that no record has ever had.

@@ -94,6 +94,9 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 	if err := c.begin(ticket.Version, partial); err != nil {
 		return err
 	}
+	if err := c.noteSent(ticket.Version); err != nil {
+		return err
+	}
 	c.sentWhole = !partial
 	if err := c.save(pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial}, edits); err != nil {
 		return err

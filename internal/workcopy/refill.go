@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -33,20 +34,21 @@ func (c *Copy) laterCopies() (trees []string, _ error) {
 
 // refuseCopied names the kept edits that another working copy's record has too, if this directory
 // seems to have been refilled from that one. Each kept step's Old is what the disk holds.
-func (c *Copy) refuseCopied(tree string, own record, local, kept *Edits) (err error) {
+// What can't be read of the other record shows nothing, as if it had been deleted.
+func (c *Copy) refuseCopied(tree string, own record, local, kept *Edits) error {
 	if kept.Empty() {
 		return nil
 	}
 	other, err := readRecord(filepath.Join(c.options.recordDir(tree, c.Prefix), recordName))
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) { // it is locked, not damaged
 		return err
 	}
 	defer other.close()
-	if refilled, err := repeatsChange(local, own, other); err != nil || !refilled {
+	if refilled, err := c.repeatsChange(local, own, other); err != nil || !refilled {
 		return err
 	}
 	entries := other.cursor()
-	defer func() { err = errors.Join(err, entries.close()) }()
+	defer func() { _ = entries.close() }()
 	var copied conflicts
 	for step, err := range kept.all {
 		if err != nil {
@@ -62,26 +64,29 @@ func (c *Copy) refuseCopied(tree string, own record, local, kept *Edits) (err er
 
 // repeatsChange reports whether a local edit brings a file or symlink that another record has,
 // or deletes a path that it has had.
-func repeatsChange(local *Edits, own, other record) (_ bool, err error) {
-	ownBase, ownErr := own.base()
-	otherBase, otherErr := other.base()
-	if err := errors.Join(ownErr, otherErr); err != nil {
+func (c *Copy) repeatsChange(local *Edits, own, other record) (_ bool, err error) {
+	ownBase, err := own.base()
+	if err != nil {
 		return false, err
 	}
+	otherBase, _ := other.base()
+	l, _ := readLabel(c.dir) // a copy with no record has none
+	pastOwnPublish := l.Sent > ownBase.Version && otherBase.Version >= l.Sent
 	laterBase := ownBase.Version != 0 && otherBase.Version > ownBase.Version
 	ours := own.cursor()
 	theirs := other.cursor()
-	defer func() { err = errors.Join(err, ours.close(), theirs.close()) }()
-	for c, err := range local.Changes("") {
+	defer func() { err = errors.Join(err, ours.close()) }()
+	defer func() { _ = theirs.close() }()
+	for change, err := range local.Changes("") {
 		if err != nil {
 			return false, err
 		}
-		if !theirs.get(c.Path).Same(c.New) {
+		if !theirs.get(change.Path).Same(change.New) {
 			continue
 		}
-		// The other has had a path if it has published its deletion, or has gone past a base that held it.
-		deleted := c.New.Kind == manifest.Absent && (theirs.marked(c.Path) || (laterBase && !ours.marked(c.Path)))
-		if isLeaf(c.New) || deleted {
+		// The other has had a path if it has published its deletion, or has checked out a version after one that held it.
+		deleted := change.New.Kind == manifest.Absent && (theirs.marked(change.Path) || pastOwnPublish || (laterBase && !ours.marked(change.Path)))
+		if isLeaf(change.New) || deleted {
 			return true, nil
 		}
 	}

@@ -133,8 +133,12 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 	for pair, err := range align(steps, local) {
 		step := pair.left
 		found := pair.right
-		if step != nil && found != nil && step.explains(*found) {
+		switch {
+		case step == nil || found == nil:
+		case step.explains(*found):
 			err = done.add(*found)
+		case step.mayUnderlie(*found):
+			err = done.add(Edit{Change: manifest.Change{Path: found.Path, New: unknownFile}})
 		}
 		if err != nil {
 			return err
@@ -150,6 +154,13 @@ func (e Edit) explains(found Edit) bool {
 	torn := found.New.Kind == manifest.File && e.New.Kind == manifest.File && found.New.Size < e.New.Size &&
 		found.seen[1] == uint64(time.Unix(e.New.Stamp, 0).UnixNano()) && !found.New.Same(e.Old)
 	return found.New.Same(e.New) || halfway || torn
+}
+
+// mayUnderlie reports whether an edit that the step doesn't explain may have been made on what the step
+// wrote. Nothing then says which content it replaces, so it has to be a conflict.
+func (e Edit) mayUnderlie(found Edit) bool {
+	recordKeepsFolder := found.Old.Kind == manifest.Dir && (!isLeaf(e.New) || !isLeaf(found.New)) // it may have entries beneath it
+	return found.changes() && !found.New.Same(e.Old) && !found.Old.Same(e.New) && !recordKeepsFolder
 }
 
 // removePartials removes a killed download's temporary files.
