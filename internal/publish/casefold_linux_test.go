@@ -122,9 +122,23 @@ func TestAChangeOfCaseIsRefusedWhileTheOldFolderHoldsALocalFile(t *testing.T) {
 	author.lowerCase("Pkg")
 	author.mustPublish()
 	u.write("Pkg/mine", "")
+	before := readTree(t, u.dir)
 	u.wantConflict(u.checkout(steady()))
+	if got := readTree(t, u.dir); !maps.Equal(got, before) {
+		t.Errorf("the refused checkout changed %q", differences(got, before))
+	}
+	check(t, os.Remove(u.at("Pkg/a")))
 	u.mustPublish()
 	if head := u.head(); head["pkg/a"] == "" || head["Pkg/mine"] == "" || head["Pkg/a"] != "" {
 		t.Errorf("the head holds %q", head)
 	}
+}
+
+func TestACheckoutAddsNothingToAFolderWhoseCaseWasChangedLocally(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	u.lowerCase("Pkg")
+	author.writeExecutables("Pkg/new")
+	author.mustPublish()
+	u.wantConflict(u.checkout(steady()))
 }

@@ -1,8 +1,10 @@
 package workcopy
 
 import (
+	"io/fs"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -129,7 +131,7 @@ func (f *folder) caseClash(name, twin string) error {
 }
 
 // refuseCaseClashes refuses to make a path that the disk would take for another. It runs before a checkout's
-// removals, which may take the other away, and again after them, since a folder stays for local files.
+// removals, which may take the other away, and again after them, since a folder stays for a file put there meanwhile.
 func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) error {
 	root, err := openRoot(tree)
 	if err != nil {
@@ -140,17 +142,43 @@ func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) error {
 	if err != nil || len(twins) == 0 {
 		return err
 	}
-	for step, err := range steps.all {
-		if err != nil {
+	if !removalsDone {
+		if err := dropRemoved(tree, twins, steps); err != nil {
 			return err
-		}
-		if step.removes() && !removalsDone {
-			delete(twins, step.Path)
 		}
 	}
 	for _, twin := range slices.Sorted(maps.Keys(twins)) {
 		if root.answersFor(twins[twin]) {
 			return root.caseClash(twins[twin], path.Base(twin))
+		}
+	}
+	return nil
+}
+
+// dropRemoved deletes from twins each path that the steps remove with all that is beneath it.
+func dropRemoved(tree string, twins map[string]string, steps *Edits) error {
+	removals := map[string]int{}
+	twin := ""
+	for step, err := range steps.all {
+		if err != nil {
+			return err
+		}
+		if twins[step.Path] != "" {
+			twin = step.Path
+		}
+		if twin != "" && manifest.Within(step.Path, twin) && step.removes() {
+			removals[twin]++
+		}
+	}
+	for twin, left := range removals {
+		err := filepath.WalkDir(filepath.Join(tree, twin), func(_ string, _ fs.DirEntry, err error) error {
+			left--
+			return err
+		})
+		if err != nil {
+			return err
+		} else if left >= 0 {
+			delete(twins, twin)
 		}
 	}
 	return nil
@@ -168,11 +196,15 @@ func findTwins(root *folder, steps *Edits) (map[string]string, error) {
 		if !step.downloads() || step.Old.Kind != manifest.Absent || (outer != "" && manifest.Within(step.Path, outer)) {
 			continue
 		}
-		outer = step.Path
-		parent, name := path.Split(step.Path)
-		dir, err := opened.open(root, strings.TrimSuffix(parent, "/"))
-		if err != nil {
-			return nil, err
+		// A folder that was deleted here is made again on the way, with no step of its own.
+		var dir *folder
+		var parent, name string
+		for above := step.Path; dir == nil || dir.fd < 0; above = strings.TrimSuffix(parent, "/") {
+			outer = above
+			parent, name = path.Split(outer)
+			if dir, err = opened.open(root, strings.TrimSuffix(parent, "/")); err != nil {
+				return nil, err
+			}
 		}
 		twin, err := opened.twin(dir, name)
 		dir.release()
@@ -180,7 +212,7 @@ func findTwins(root *folder, steps *Edits) (map[string]string, error) {
 			return nil, err
 		}
 		if twin != "" {
-			twins[parent+twin] = step.Path
+			twins[parent+twin] = outer
 		}
 	}
 	return twins, nil

@@ -16,8 +16,7 @@ A checkout refuses to make a name that the disk would take for another. A publis
 `TestAPublishDeletesNoNameThatTheDiskTakesForAnotherRecordedOne`, each seen to fail without the fix, and `TestAnOrdinaryDiskHoldsNamesThatDifferOnlyInCase`. The tester's script
 passes. None has been run on macOS.
 
-**Cost** Two more system calls for each folder scanned. On a disk that ignores case, a second listing of each, held while the folder is open. If the twin is a folder that
-should go but stays for a local file, the checkout's refusal comes after its removals, and it resumes once that file is moved.
+**Cost** Two more system calls for each folder scanned. On a disk that ignores case, a second listing of each, held while the folder is open.
 
 **What failed** Asking for the name first, and checking its spelling afterwards, made FUSE go on answering for `pkg` after `Pkg` was removed, so the download failed. And at first every
 refusal came after the removals, as a tester saw.
