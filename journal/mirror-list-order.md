@@ -7,7 +7,6 @@ a burst of changes, a slow clock and a crash. The time is now a counter that usu
 |---|---|
 | The leader dates each list after the latest that it knows of. | No clock can then make a new list look old, and an old one can't be replayed. Mirrors and clients on 0.4.0 take any later list. |
 | It signs one in every term, and a mirror sends it any later list. | It may have missed the last leader's last list. The note is signed, so a mirror can't push the time ahead. |
-| If its clock is behind the last heartbeat, it dates its lists a minute after that. | Clients and keyless mirrors can't send it a list that it missed. |
 | A list over a minute ahead gives way to an origin node's. | One that the origin has forgotten, shown only to a client or a keyless mirror, would otherwise hold until that time. |
 | A new key starts again from the clock. | So `rotate` clears a thief's list, and the effect of a clock that was fast. |
 
@@ -15,7 +14,8 @@ a burst of changes, a slow clock and a crash. The time is now a counter that usu
 |---|---|
 | A sequence number in the note | A note has one encoding, so 0.4.0 would refuse every new list. |
 | Lists in the log | An entry every 5 s in a large fleet, and a new command that must wait for every member's upgrade. |
+| Dating lists after a heartbeat that is ahead | The leader can't tell its own slow clock from the last leader's fast one. See [what that broke](bugs/new-fast-heartbeat-dates-lists-ahead.md). |
 | Refusing lists from the future | A client whose own clock is slow would have no list. |
 | Waking every watch for every list | Freshness changes it every 5 s. Only a change of origin nodes can't wait. |
 
-One case is left. A new leader with a slow clock may lack the last list and the last two heartbeats, while only clients and keyless mirrors hold it. They keep it until the leader's clock has passed it.
+One case is left. A new leader with a slow clock may lack the last list, while only clients and keyless mirrors hold it. They keep it until the leader's clock has passed it.

@@ -37,23 +37,16 @@ type announcer struct {
 	lastList      time.Time // zero until this term's first
 
 	mu sync.Mutex
-	// forgotten is the time of the latest list that this node may lack, under key list forgottenSeq.
+	// forgotten is the time of the latest list that a mirror has shown, under key list forgottenSeq.
 	forgotten    time.Time
 	forgottenSeq uint64
 }
 
 func newAnnouncer(repository string, g *gateway, register *fleet.Register, originURLs func() []string) *announcer {
-	a := &announcer{
+	return &announcer{
 		repository: repository, gateway: g, replica: g.replica, register: register, originURLs: originURLs,
 		lock: semaphore.NewWeighted(1),
 	}
-	// A clock that is behind the last leader's heartbeat would date lists before any that this
-	// node has missed. Unless it missed two heartbeats too, none of those is later than this.
-	if posted := a.replica.board.State(); posted.Heartbeat.Time.After(time.Now()) {
-		a.forgotten = posted.Heartbeat.Time.Add(2 * heartbeatEvery)
-		a.forgottenSeq = posted.Chain.Seq()
-	}
-	return a
 }
 
 // announce signs a new heartbeat and a new mirror list, if they are due.

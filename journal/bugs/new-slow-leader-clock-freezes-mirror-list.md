@@ -1,6 +1,6 @@
 # A leader's slow clock freezes the mirror list
 
-State: partly fixed (a last list that only clients and keyless mirrors hold, if the new leader has no recent heartbeat either)
+State: partly fixed (a last list that only clients and keyless mirrors hold)
 
 **Found by** a model's independent test in this round.
 
@@ -12,13 +12,11 @@ over the current one.
 **Fix** Each list is dated after the latest that its key is known to have signed, and readers keep the latest. See [the mirror list's
 order](../mirror-list-order.md).
 
-A new leader may lack the last list while only clients and keyless mirrors hold it, and they can't show it. But it has a recent heartbeat. If that is ahead of its own clock, it dates its
-lists a minute after the heartbeat, which is later than any that it can have missed.
-
-**What remains** That fails if the slow leader also missed the last two heartbeats, or if the lost list was itself dated ahead of the clock. Those readers then keep it until a list is dated later.
+**What remains** Only a mirror with a key shows the leader a list that it lacks. If none has the last list, the clients and keyless mirrors that do keep it until a list is dated later.
+Dating lists after the last heartbeat was tried and undone, since it [did more harm](new-fast-heartbeat-dates-lists-ahead.md).
 To take any list from an origin node would let one that is cut off bring revoked mirrors back. `TestKnownARevocationOutranksAListThatOnlyAKeylessMirrorHolds` shows it.
 
-**Test** `TestASlowLeadersListsOutrankOneThatItNeverSaw`, `TestARevocationOutranksAListThatTheLeaderHasForgotten` and `TestTheOriginsListReplacesOneFromTheFuture`, seen to fail without the fix. The find's
+**Test** `TestARevocationOutranksAListThatTheLeaderHasForgotten` and `TestTheOriginsListReplacesOneFromTheFuture`, seen to fail without the fix. The find's
 script passes.
 
 **Cost** After a leader's clock has been fast, lists stay dated ahead until that time or a rotation, and clients refresh theirs more often.
