@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -88,4 +89,21 @@ func (p *publication) acquire(ctx context.Context, version uint64) (trust.Signed
 		err = fail.As(fail.ErrExpired, "version %d has expired", version)
 	}
 	return root, err
+}
+
+// whileGranted ends the changes with a refusal once the publisher's key is revoked. The log
+// would refuse them anyway, but only after they had held up other publishes.
+func (p *publication) whileGranted(changes func(context.Context) changeSeq) func(context.Context) changeSeq {
+	return func(ctx context.Context) changeSeq {
+		return func(yield func(manifest.Change, error) bool) {
+			for c, err := range changes(ctx) {
+				if err == nil {
+					_, err = p.replica.authorize(p.by, credential.Publisher)
+				}
+				if !yield(c, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }

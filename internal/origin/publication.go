@@ -165,6 +165,7 @@ func (p *publication) commit(ctx context.Context, verdict state.Publish) state.R
 		return state.Result{Err: err}
 	}
 	defer unlock()
+	p.changes = p.whileGranted(p.changes)
 	for {
 		if result, decided := p.earlierResult(); decided { // a retry or a settle overtook it
 			return result
