@@ -32,6 +32,8 @@ type orderWatcher struct {
 	// asked is closed once a round has left the node with every order that it heard of. Until then it
 	// may have been down during an order.
 	asked chan struct{}
+	// missed is the result of missedOnMirrors, or nil if they haven't been asked.
+	missed atomic.Pointer[uint64]
 	// versions has, by address, the newest version that each member held when it last answered.
 	versions sync.Map
 }
@@ -51,7 +53,6 @@ func (w *orderWatcher) run(ctx context.Context) {
 	defer rounds.Wait()
 	inform := sync.OnceFunc(func() { close(w.asked) })
 	var askedMirrors atomic.Bool
-	var missed atomic.Pointer[uint64] // what they showed
 	// An order binds readers before it is saved. Rounds overlap, so that a disk
 	// which hangs on one order doesn't keep the next from doing so.
 	every(ctx, askForOrdersEvery, func() {
@@ -61,18 +62,30 @@ func (w *orderWatcher) run(ctx context.Context) {
 				return
 			}
 			if !byMajority && !askedMirrors.Swap(true) {
-				missed.Store(new(w.missedOnMirrors(ctx)))
+				w.missed.Store(new(w.missedOnMirrors(ctx)))
 			}
-			if serial := missed.Load(); byMajority || (serial != nil && *serial <= w.held().Serial) {
+			if byMajority || (w.missed.Load() != nil && w.checkNoneMissed() == nil) {
 				inform()
 			}
 		})
 	})
 }
 
+var errMissedOrder = errors.New("a mirror has a takedown order that this origin node lacks, so it gives no files until another node has the order for it; " +
+	"if none has, the origin has lost data: run slipway recover or, if no admin gave that order, slipway rotate")
+
+// checkNoneMissed fails while the node waits for an order that a mirror has shown it.
+func (w *orderWatcher) checkNoneMissed() error {
+	if serial := w.missed.Load(); serial != nil && *serial > w.held().Serial && !w.hasAsked() {
+		return errMissedOrder
+	}
+	return nil
+}
+
 func (w *orderWatcher) held() trust.Takedowns { return w.replica.board.State().Takedowns.Takedowns }
 
-// askMembers returns the newest serial that a member of this history has, and whether a majority answered.
+// askMembers returns the newest serial that a member of this history has, and whether a proven majority answered.
+// A sole voter is none, since nobody else has checked its disk.
 // Orders are known only by their serial, so one from a fork would stand in for the cluster's next.
 func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, byMajority bool) {
 	serials := map[uint64]uint64{} // by ID
@@ -92,12 +105,12 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, byMajorit
 	for _, m := range status.Members {
 		if serial, answered := serials[m.ID]; answered && !m.Forked {
 			newest = max(newest, serial)
-			if m.Voter {
+			if m.Voter && m.Proven {
 				voters++
 			}
 		}
 	}
-	return newest, voters >= w.members.Majority()
+	return newest, voters >= max(2, w.members.Majority())
 }
 
 // missedOnMirrors returns the newest serial under which a mirror has an order that this node lacks, or 0.

@@ -11,6 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
+var errJustStarted = errors.New("this origin node has just started, and is asking the others for takedowns")
+
 // Ready says why the node may not answer readers.
 func (n *node) Ready() error {
 	if err := n.fence.check(); err != nil {
@@ -23,7 +25,7 @@ func (n *node) Ready() error {
 	case !status.Proven:
 		return fail.As(fail.ErrUnavailable, "this origin node is not yet proven current: %s", cmp.Or(status.Waiting, "starting"))
 	case !n.orders.hasAsked():
-		return fail.As(fail.ErrUnavailable, "this origin node has just started, and is asking the others for takedowns")
+		return fail.As(fail.ErrUnavailable, "%v", cmp.Or(n.orders.checkNoneMissed(), errJustStarted))
 	}
 	return nil
 }
@@ -59,6 +61,9 @@ func (n *node) Status() wire.Status {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)
 		}
+	}
+	if err := n.orders.checkNoneMissed(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
 	}
 	if behind != nil {
 		status.Problems = append(status.Problems, behind.Error())
