@@ -83,8 +83,9 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
-	fence        []byte // the key list that stopped this node, if one has
-	acknowledged uint64 // the version that ReadState gave, if that verifies
+	fences       [][]byte // the key lists that have stopped this node and the others
+	leastEpoch   uint64   // for the new list
+	acknowledged uint64   // the version that ReadState gave, if that verifies
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -157,7 +158,7 @@ func (r Recovery) load() (run *recoveryRun, err error) {
 		run.servers.add(url, wire.Guard{Trusted: []string{url}}).named = true
 	}
 	for _, url := range slices.Concat(run.repo.Mirrors, run.node.Repo.Mirrors) {
-		run.servers.add(url, wire.Guard{})
+		run.servers.add(url, wire.Guard{Trusted: wire.Literal([]string{url}), Direct: true})
 	}
 	return run, nil
 }
@@ -197,11 +198,14 @@ func (r *recoveryRun) errRemoved(source string) error {
 func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus.Survivors, err error) {
 	s := r.servers
 	s.chain = disk.Chain
-	r.fence = disk.Fence
 	s.addListed(disk.Mirrors)
 	s.addMembers(disk.Log)
 	if err := s.discover(ctx); err != nil {
 		return old, err
+	}
+	r.fences = [][]byte{disk.Fence}
+	for _, node := range s.originNodes() {
+		r.fences = append(r.fences, node.fence)
 	}
 	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.news.KeySeq == 0 })
 	if !r.DryRun {
@@ -302,14 +306,30 @@ func (r *recoveryRun) settleChain(log origin.Survivor, savedList []byte) error {
 	if r.chain, err = r.root.loadLists(used, r.AbandonList); err != nil {
 		return err
 	}
-	// A recovery stops the old nodes before its own is started, so this list may have been abandoned.
-	if fenced, err := r.root.extendTo(r.chain, r.fence); err == nil && (r.AbandonList == 0 || fenced.Seq() < r.AbandonList) {
-		r.chain = fenced
-	}
+	r.allowForFences()
 	if r.chain, err = r.root.withUnconfirmed(r.chain, max(r.servers.newest(), log.Head)); err != nil {
 		return err
 	}
 	return r.refuseIfCutOff(used, log)
+}
+
+// allowForFences continues the recoveries that have stopped old nodes. Each did so before its own node
+// was started, so it may have been abandoned. Its list would still stop a node of an earlier epoch.
+func (r *recoveryRun) allowForFences() {
+	for _, note := range r.fences {
+		list, err := r.chain.OpenKeyList(note)
+		if err != nil {
+			continue
+		}
+		if r.AbandonList > 0 && list.Seq >= r.AbandonList {
+			r.leastEpoch = max(r.leastEpoch, list.Epoch())
+			continue
+		}
+		r.leastEpoch = max(r.leastEpoch, list.Epoch()+1)
+		if fenced, err := r.root.extendTo(r.chain, note); err == nil {
+			r.chain = fenced
+		}
+	}
 }
 
 // refuseIfCutOff fails if a recovery that no server has announced would cost a version.
@@ -343,9 +363,13 @@ func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, s
 	if err := refuseIfWorking(ctx, r.servers.originNodes(), r.Decisions); err != nil {
 		return nil, "", err
 	}
-	current := r.chain.Latest()
-	r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
-	return r.chain, secret, err
+	for {
+		current := r.chain.Latest()
+		r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
+		if err != nil || r.chain.Latest().Epoch() >= r.leastEpoch {
+			return r.chain, secret, err
+		}
+	}
 }
 
 // checkWritable finds out early that a file can't be replaced.

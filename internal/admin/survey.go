@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -57,7 +58,8 @@ type server struct {
 	asked    bool
 	news     wire.Announcement
 	list     trust.MirrorList
-	err      error // why it wasn't heard in full
+	fence    []byte // the key list of a recovery that left it behind, not yet verified
+	err      error  // why it wasn't heard in full
 	log      *consensus.Log
 	logErr   error
 	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
@@ -184,6 +186,9 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 		return err
 	}
 	var failures []error
+	if server.address != "" {
+		failures = append(failures, server.takeFence(ctx))
+	}
 	if len(server.news.Root) > 0 {
 		failures = append(failures, s.addRoot(chain, server.news.Root))
 	}
@@ -198,6 +203,15 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 		failures = append(failures, s.takeOrders(ctx, server, chain))
 	}
 	return cmp.Or(failures...)
+}
+
+// takeFence asks an origin node for a recovery that it has heard of, and that is in none of its lists.
+func (server *server) takeFence(ctx context.Context) (err error) {
+	server.fence, err = patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.KeyListOrFence(ctx, server.news.KeySeq+1) })
+	if errors.Is(err, fail.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // readClock notes the Date of a reply. The survey can do without it.

@@ -106,6 +106,14 @@ func (f *fence) check() error {
 		"stop it, and add it again with slipway member add and an empty folder", proof.list.Seq)}
 }
 
+// keyList returns the proof that this node has been left behind, or nil.
+func (f *fence) keyList() []byte {
+	if proof := f.latest.Load(); proof != nil && f.check() != nil {
+		return proof.note
+	}
+	return nil
+}
+
 // guard keeps the log's messages from a node that has been left behind. Otherwise its vote
 // and its acknowledgements would make a majority for a member that has yet to hear.
 func (f *fence) guard(messages http.Handler) http.Handler {
@@ -147,7 +155,7 @@ func (f *fence) watch(ctx context.Context) {
 		}
 		if f.check() == nil && (f.missesMember() || time.Since(asked) >= askOtherwise) {
 			asked = time.Now()
-			f.askAround(ctx)
+			f.ask(ctx, slices.Concat(f.serversToAsk()))
 		}
 		if err := f.check(); err != nil {
 			warn(ctx, err)
@@ -156,15 +164,14 @@ func (f *fence) watch(ctx context.Context) {
 	}
 }
 
-func (f *fence) askAround(ctx context.Context) {
+func (f *fence) ask(ctx context.Context, urls []string) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	origins, mirrors := f.serversToAsk()
 	chain := f.replica.keys()
 	client := f.replica.peers.Public(f.memberURLs())
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
-	for _, url := range slices.Concat(origins, mirrors) {
+	for _, url := range urls {
 		asking.Go(func() { f.observe(wire.NewClient(url, client).LastKeyList(ctx, chain, chain.Seq())) })
 	}
 	asking.Wait()

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -11,26 +12,40 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// givenUpTimeout bounds the reading of the versions that are given up, which a thief may be serving.
-const givenUpTimeout = 5 * time.Minute
+// A thief may have signed the versions that are given up, and may be serving them.
+const (
+	// givenUpTimeout bounds their reading.
+	givenUpTimeout = 5 * time.Minute
+	// maxStampLead is how far ahead their stamps are believed. Quick publishes add a second each.
+	maxStampLead = time.Hour
+)
 
-// lastGivenUp returns the signed versions that a plan leaves out of the history, but for those whose child is among them.
-func lastGivenUp(signed []trust.SignedRoot, log *state.State, plan state.Plan) (last []trust.SignedRoot) {
+// versionsGivenUp returns the signed versions that a plan leaves out of the history, newest first.
+func versionsGivenUp(signed []trust.SignedRoot, log *state.State, plan state.Plan) (givenUp []trust.SignedRoot) {
 	skip := map[object.ID]bool{}
 	for _, root := range append(log.Kept(plan), plan.Content) {
 		skip[root.ID()] = true
-	}
-	for _, root := range signed {
-		skip[root.Parent] = true
 	}
 	first := min(plan.Certain+1, cmp.Or(plan.Forked, plan.Certain+1)) // those before it have only expired
 	for _, root := range signed {
 		if root.Version >= first && !skip[root.ID()] {
 			skip[root.ID()] = true
-			last = append(last, root)
+			givenUp = append(givenUp, root)
 		}
 	}
-	return last
+	slices.SortFunc(givenUp, func(a, b trust.SignedRoot) int { return cmp.Compare(b.Version, a.Version) })
+	return givenUp
+}
+
+// stampAfter raises a stamp above those of the versions that are given up.
+func stampAfter(givenUp []trust.SignedRoot, stamp int64) int64 {
+	limit := stamp + int64(maxStampLead/time.Second)
+	for _, root := range givenUp {
+		if root.Stamp < limit {
+			stamp = max(stamp, root.Stamp+1)
+		}
+	}
+	return stamp
 }
 
 // replacedBy returns the paths of a tree at which some versions that are given up have another entry.
@@ -43,6 +58,9 @@ func (r Recovery) replacedBy(ctx context.Context, s *salvage, tree object.ID, gi
 		err := c.compare(ctx, "", manifest.Entry{Kind: manifest.Dir, Tree: tree}, manifest.Entry{Kind: manifest.Dir, Tree: root.Tree})
 		if err != nil {
 			r.Logger.Warn("not all of a version that is given up can be read, so stock tools may keep files that it replaced", "version", root.Version, "error", err)
+		}
+		if ctx.Err() != nil {
+			break
 		}
 	}
 	return c.paths

@@ -2,8 +2,11 @@ package origin_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testrepo"
 )
 
 func TestRecoveryGivesLaterTimesToWhatTheVersionsThatItGivesUpReplaced(t *testing.T) {
@@ -39,6 +42,42 @@ func TestRecoveryGivesLaterTimesToWhatTheVersionsThatItGivesUpReplaced(t *testin
 					if got := statusSince(t, fmt.Sprintf("%s/v/%d/%s", recovered.URL, done.Version, path), copiedAt); got != want {
 						t.Errorf("%s gave %d, want %d", path, got, want)
 					}
+				}
+			})
+		})
+	}
+}
+
+func TestARecoveredFileIsNewerThanAnyThatWasGivenUp(t *testing.T) {
+	for name, tc := range map[string]struct {
+		burst   int
+		deleted bool
+	}{"deleted by a later version": {deleted: true}, "stamped ahead of the clock": {burst: 40}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				node := c.Nodes[0]
+				c.Publish(files{"bin/tool": "sound", "other": "sound"})
+				time.Sleep(time.Minute)
+				for i := range tc.burst {
+					c.Publish(files{"other": fmt.Sprint(i)})
+				}
+				bad := c.Publish(files{"bin/tool": "backdoor"})
+				reply := testrepo.Must(http.Head(fmt.Sprintf("%s/v/%d/bin/tool", node.URL, bad)))
+				reply.Body.Close()
+				copied := testrepo.Must(http.ParseTime(reply.Header.Get("Last-Modified")))
+				if tc.deleted {
+					c.Publish(nil, "bin/tool")
+				}
+				node.Stop()
+
+				recovery := recoveryOf(c, node)
+				recovery.UpTo = 1
+				done, err := recovery.Run(t.Context())
+				check(t, err)
+				node.Start()
+				wantFiles(t, node, done.Version, files{"bin/tool": "sound", "other": "sound"})
+				if got := statusSince(t, fmt.Sprintf("%s/v/%d/bin/tool", node.URL, done.Version), copied); got != http.StatusOK {
+					t.Errorf("got %d", got)
 				}
 			})
 		})

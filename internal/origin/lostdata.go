@@ -65,13 +65,16 @@ func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
 
 // surveyMirrors looks for lost data if no other node could tell this one that its disk is old: it is the
 // sole voter, or a member that may know more is absent. A mirror that doesn't answer in time is done without.
+// So are the members, who are asked meanwhile whether a recovery has replaced them.
 func (l *leadership) surveyMirrors(ctx context.Context) error {
 	patience := peer.Timeout
+	var members []string
 	if !l.isSoleVoter() {
-		if doubt := l.gateway.fence.doubt(); doubt == nil || doubt.Recent {
+		doubt := l.gateway.fence.doubt()
+		if doubt == nil || doubt.Recent {
 			return nil
 		}
-		patience = briefSurvey
+		patience, members = briefSurvey, doubt.Members
 	}
 	asked, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -81,6 +84,7 @@ func (l *leadership) surveyMirrors(ctx context.Context) error {
 	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
+	asking.Go(func() { l.gateway.fence.ask(asked, members) })
 	for i, url := range urls {
 		asking.Go(func() {
 			mirror := wire.NewClient(url, client)

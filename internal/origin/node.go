@@ -59,6 +59,7 @@ import (
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 const logDirName = "log"
@@ -115,6 +116,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	}
 	defer func() { err = errors.Join(err, objects.Close()) }()
 	peers := peer.NewClients(c.ID, asClient, host.Dial, host.Logger)
+	peers.OwnMirrors = wire.Literal(c.Repo.Mirrors)
 	defer peers.Close()
 	r, err := newReplica(c, objects, health, peers, host.Logger)
 	if err != nil {
@@ -208,7 +210,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Forked: func() bool { return members.Status().Forked },
-		Logger: r.log, Registry: prometheus.NewRegistry(),
+		Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

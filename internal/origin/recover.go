@@ -225,7 +225,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	done.Lost = append(done.Lost, incomplete...)
 	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
-	if err := r.allowForLosses(ctx, kept, command, earlier, lastGivenUp(signed, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
+	if err := r.allowForLosses(ctx, kept, command, earlier, versionsGivenUp(signed, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
 		return nil, err
 	}
 
@@ -263,8 +263,8 @@ func (r Recovery) clockAhead(servers []time.Duration) time.Duration {
 // supply: the files' later times, and the requests' names. The versions are those that are kept.
 func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions, givenUp []trust.SignedRoot, now time.Time) (err error) {
 	content := command.Plan.Content
-	command.Stamp = state.NextStamp(content.Root, now.Unix()+1) // a lost version may be of this very second
-	for _, order := range command.Takedowns {                   // or what is published next would count as erased
+	command.Stamp = stampAfter(givenUp, state.NextStamp(content.Root, now.Unix()+1)) // a lost version may be of this very second
+	for _, order := range command.Takedowns {                                        // or what is published next would count as erased
 		command.Stamp = max(command.Stamp, order.Stamp+1)
 	}
 	var from trust.SignedRoot

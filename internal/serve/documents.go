@@ -24,12 +24,17 @@ func (s *Server) root(w *reply, _ *http.Request, number string) error {
 	return w.send(plainText, root.Note)
 }
 
-func (s *Server) keyList(w *reply, _ *http.Request, number string) error {
+func (s *Server) keyList(w *reply, r *http.Request, number string) error {
 	seq, err := parseNumber(number)
 	if err != nil {
 		return err
 	}
 	note := s.Board.Chain().Note(seq)
+	if note == nil && s.Fence != nil && r.URL.Query().Has(wire.QueryFence) {
+		if fence := s.Fence(); fence != nil {
+			return w.send(plainText, fence)
+		}
+	}
 	if note == nil {
 		return refusal{http.StatusNotFound, "this server has no such key list"}
 	}

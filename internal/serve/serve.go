@@ -79,6 +79,8 @@ type Config struct {
 	// Forked, if set, reports whether the node has another history than its cluster. Its
 	// roots and orders are well signed, so it must then tell nobody of them.
 	Forked func() bool
+	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
+	Fence func() []byte
 	// Fleet is set on an origin node. It returns the leader's view of the
 	// mirrors, or says why it can't, and is called at most once a second.
 	Fleet  func(context.Context) (fleet.View, error)

@@ -2,22 +2,32 @@ package wire
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// LastKeyList returns the newest key list above number after that the server
-// gives and the chain's root key signed, or nil if there is none.
+// QueryFence asks a server that lacks a key list for that of the recovery which left it behind.
+// Readers must not ask for it, since that recovery may yet be abandoned.
+const QueryFence = "fence"
+
+// KeyListOrFence is [Client.KeyList] with [QueryFence], so the list may have another number.
+func (c *Client) KeyListOrFence(ctx context.Context, seq uint64) ([]byte, error) {
+	return c.document(ctx, PathKeyList+strconv.FormatUint(seq, 10)+"?"+QueryFence)
+}
+
+// LastKeyList returns the newest key list above number after that the server gives and the chain's
+// root key signed, or nil if there is none. It is news of a recovery or rotation, and not for a chain.
 func (c *Client) LastKeyList(ctx context.Context, chain *trust.Chain, after uint64) (last []byte) {
-	for seq := after + 1; ; seq++ {
-		note, err := c.KeyList(ctx, seq)
+	for {
+		note, err := c.KeyListOrFence(ctx, after+1)
 		if err != nil {
 			return last
 		}
 		list, err := chain.OpenKeyList(note)
-		if err != nil || list.Seq != seq {
+		if err != nil || list.Seq <= after {
 			return last
 		}
-		last = note
+		last, after = note, list.Seq
 	}
 }

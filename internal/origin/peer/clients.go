@@ -55,6 +55,8 @@ type Clients struct {
 	HTTP      *http.Client
 	// Pool fetches objects from all the other nodes, the leader first.
 	Pool *fetch.Pool
+	// OwnMirrors are the URLs of mirrors whose addresses the admin chose. Set it before any use.
+	OwnMirrors []string
 
 	self       uint64
 	otherPools atomic.Uint64 // the bytes given to CountFetched
@@ -86,9 +88,9 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 }
 
 // Public returns a new client for the public port of any server, mirrors included. The admin
-// chose the members' URLs, so those are reached wherever they are. The caller closes its idle connections.
+// chose the members' URLs and OwnMirrors, so those are reached wherever they are. The caller closes its idle connections.
 func (c *Clients) Public(members []string) *http.Client {
-	return wire.Guard{Origins: members, Trusted: members, Direct: true, Dial: c.Transport.DialContext}.Client()
+	return wire.Guard{Origins: members, Trusted: slices.Concat(members, c.OwnMirrors), Direct: true, Dial: c.Transport.DialContext}.Client()
 }
 
 // Prefer makes these members the first that Pool asks, even if they have failed before.
