@@ -363,6 +363,9 @@ func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, s
 	if err := refuseIfWorking(ctx, r.servers.originNodes(), r.Decisions); err != nil {
 		return nil, "", err
 	}
+	if err := r.servers.refuseIfMoved(ctx, r.Decisions); err != nil {
+		return nil, "", err
+	}
 	for {
 		current := r.chain.Latest()
 		r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
