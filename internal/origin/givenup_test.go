@@ -62,7 +62,8 @@ func TestARecoveredFileIsNewerThanAnyThatWasGivenUp(t *testing.T) {
 					c.Publish(files{"other": fmt.Sprint(i)})
 				}
 				bad := c.Publish(files{"bin/tool": "backdoor"})
-				reply := testrepo.Must(http.Head(fmt.Sprintf("%s/v/%d/bin/tool", node.URL, bad)))
+				reply, err := http.Head(fmt.Sprintf("%s/v/%d/bin/tool", node.URL, bad))
+				check(t, err)
 				reply.Body.Close()
 				copied := testrepo.Must(http.ParseTime(reply.Header.Get("Last-Modified")))
 				if tc.deleted {
