@@ -47,6 +47,8 @@ type leadership struct {
 	expirer    *expirer
 	checker    *filecheck.Checker
 	replicator *replication.Leader
+
+	provenAt time.Time // when this boot first was; set before it leads
 }
 
 // run follows the log's status until ctx ends, and calls lead for each term in which this node is the leader.
@@ -57,6 +59,9 @@ func (l *leadership) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := l.raft.Changed()
 		status := l.members.Refresh()
+		if status.Proven && l.provenAt.IsZero() {
+			l.provenAt = time.Now()
+		}
 		if !status.Leading || status.Term != ledTerm {
 			stopLeading()
 			l.gateway.leader.Store(nil)

@@ -27,6 +27,8 @@ const (
 	surveyEvery     = time.Minute
 	// briefSurvey is how long they get if it has peers, since a change of leader must stay quick.
 	briefSurvey = 500 * time.Millisecond
+	// newlyProven is long enough for a first survey and one more.
+	newlyProven = surveyEvery * 3 / 2
 )
 
 // loadLostKeys restores what an earlier run was shown.
@@ -64,17 +66,18 @@ func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
 }
 
 // surveyMirrors looks for lost data if no other node could tell this one that its disk is old: it is the
-// sole voter, or a member that may know more is absent. A mirror that doesn't answer in time is done without.
-// So are the members, who are asked meanwhile whether a recovery has replaced them.
+// sole voter, a member that may know more is absent, or all may just have started on old disks.
+// A mirror that doesn't answer in time is done without. So are the members, who are asked meanwhile whether a recovery has replaced them.
 func (l *leadership) surveyMirrors(ctx context.Context) error {
 	patience := peer.Timeout
 	var members []string
 	if !l.isSoleVoter() {
-		doubt := l.gateway.fence.doubt()
-		if doubt == nil || doubt.Recent {
+		patience = briefSurvey
+		if doubt := l.gateway.fence.doubt(); doubt != nil && !doubt.Recent {
+			members = doubt.Members
+		} else if time.Since(l.provenAt) > newlyProven {
 			return nil
 		}
-		patience, members = briefSurvey, doubt.Members
 	}
 	asked, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

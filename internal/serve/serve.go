@@ -77,7 +77,8 @@ type Config struct {
 	// ordered while it was stopped. Requests for objects and patches wait for that.
 	Informed <-chan struct{}
 	// Forked, if set, reports whether the node has another history than its cluster. Its
-	// roots and orders are well signed, so it must then tell nobody of them.
+	// roots and orders are well signed, so it must then tell nobody of them. It gets none of
+	// the cluster's orders either, so it gives no objects.
 	Forked func() bool
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
 	Fence func() []byte
@@ -271,6 +272,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
 	protocol := r.Header[wire.HeaderProtocol]
+	byHash := slices.Contains(pathsByHash, rt.path)
 	switch {
 	case !slices.Contains(knownMethods, r.Method):
 		return refusal{http.StatusNotImplemented, "no such method"}
@@ -280,10 +282,10 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
-	case rt.class == announcing && s.forked():
+	case s.forked() && (rt.class == announcing || byHash):
 		return unavailable{errors.New("this origin node has another history than its cluster")}
 	}
-	if s.Informed != nil && slices.Contains(pathsByHash, rt.path) {
+	if s.Informed != nil && byHash {
 		select {
 		case <-s.Informed:
 			s.mentionTakedowns(w.Header())
