@@ -61,7 +61,10 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 		return err
 	}
 	grant.Key = key.Key
-	return a.saveAndRegister(ctx, file, key.Save, func() error { return a.addGrant(ctx, grant) })
+	return a.saveAndRegister(ctx, file, key.Save, func() error {
+		noteKey(a.grantedFile(), grant)
+		return a.addGrant(ctx, grant)
+	})
 }
 
 func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {

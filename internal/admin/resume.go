@@ -15,11 +15,13 @@ import (
 
 // A recovery suspends every grant, since its disk may have missed a revocation. So that
 // the admin needn't remember those, each is also noted in a file beside admin.key: a line
-// with the public key and the name.
+// with the public key and the name. The disk may have missed a grant too, and a later recovery
+// may bring that back, so grants are noted likewise.
 
 func (a *Admin) revokedFile() string { return a.keyFile + ".revoked" }
+func (a *Admin) grantedFile() string { return a.keyFile + ".granted" }
 
-// noteRevoked adds the name's present key, if it has one, to that file.
+// noteRevoked notes the name's present key, if it has one, and those that it was granted from here.
 func (a *Admin) noteRevoked(ctx context.Context, name string) error {
 	grants, err := a.Grants(ctx)
 	if err != nil && !errors.Is(err, control.ErrNoSuchCall) { // as on release 0.3.0
@@ -29,29 +31,55 @@ func (a *Admin) noteRevoked(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	a.noteKeyOf(name, append(grants, suspended...))
+	a.noteKeysOf(name, slices.Concat(grants, suspended, a.notedGrants()))
 	return nil
+}
+
+// notedGrants returns the keys and names that were noted as granted, and not yet as revoked.
+func (a *Admin) notedGrants() (grants []control.Grant) {
+	notes, err := os.ReadFile(a.grantedFile())
+	if !errors.Is(err, fs.ErrNotExist) {
+		warnUnnoted(err)
+	}
+	revoked, _ := os.ReadFile(a.revokedFile()) // at worst a key is noted twice
+	for line := range strings.Lines(string(notes)) {
+		if key, name, _ := strings.Cut(strings.TrimSpace(line), " "); !strings.Contains(string(revoked), key) {
+			grants = append(grants, control.Grant{Key: key, Name: name})
+		}
+	}
+	return grants
 }
 
 // noteReplaced adds the suspended key, if there is one, that a grant would revoke.
 func (a *Admin) noteReplaced(ctx context.Context, by control.Grant) error {
 	suspended, err := a.Suspended(ctx)
-	a.noteKeyOf(by.Name, slices.DeleteFunc(suspended, func(g control.Grant) bool { return g.Key == by.Key }))
+	a.noteKeysOf(by.Name, slices.DeleteFunc(suspended, func(g control.Grant) bool { return g.Key == by.Key }))
 	return err
 }
 
-func (a *Admin) noteKeyOf(name string, grants []control.Grant) {
-	i := slices.IndexFunc(grants, func(g control.Grant) bool { return g.Name == name })
-	if i < 0 {
-		return
+func (a *Admin) noteKeysOf(name string, grants []control.Grant) {
+	noted := map[string]bool{}
+	for _, g := range grants {
+		if g.Name == name && !noted[g.Key] {
+			noted[g.Key] = true
+			noteKey(a.revokedFile(), g)
+		}
 	}
-	file, err := os.OpenFile(a.revokedFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+}
+
+func noteKey(path string, g control.Grant) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err == nil {
-		_, err = file.WriteString(grants[i].Key + " " + name + "\n")
+		_, err = file.WriteString(g.Key + " " + g.Name + "\n")
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
-	if err != nil { // which must not keep a leaked key in force
-		slog.Warn("the revocation can't be noted beside the admin's key, so after a recovery resume the other keys by name", "error", err)
+	warnUnnoted(err)
+}
+
+// warnUnnoted only warns, since the notes must not keep a leaked key in force.
+func warnUnnoted(err error) {
+	if err != nil {
+		slog.Warn("keys can't be noted beside the admin's, so after a recovery resume them by name", "error", err)
 	}
 }
 
