@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -34,6 +35,7 @@ const (
 	defaultPort    = 8600
 	defaultOrigins = 3
 	maxOrigins     = 7
+	exitConflict   = 3
 )
 
 // Options describes a cluster. Where Dir holds one already, a zero Origins or Port means its own.
@@ -262,6 +264,10 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 	}
 
 	printed, err := nodes.run(ctx, o.Notices, "publish", c.Tree, "--repo", c.Repo, "--key", c.Key, "--state", c.State, "--timeout", o.Timeout.String())
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && c.sample && exit.ExitCode() == exitConflict {
+		// The user can settle that only while the cluster runs.
+		printed, err = nodes.run(ctx, o.Notices, "pin", "--origin", "--repo", c.Repo, "--state", c.State, "--timeout", o.Timeout.String())
+	}
 	if err == nil {
 		c.Version, err = strconv.ParseUint(strings.TrimSpace(printed), 10, 64)
 	}

@@ -168,7 +168,6 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	if err != nil {
 		return nil, err
 	}
-	done.ClockAhead = r.clockAhead(found.Clocks)
 	keys := cmp.Or(found.Chain, known.Chain)
 	// A later key list may have closed a key's range below what this disk holds.
 	retired := func(root trust.SignedRoot) bool {
@@ -177,8 +176,12 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	}
 	signed := slices.DeleteFunc(slices.Concat(found.Roots, kept.store.Versions(), []trust.SignedRoot{board.State().Newest}), retired)
 	done.Seen = known.Head
+	done.ClockAhead = r.clockAhead(found.Clocks)
 	for _, root := range signed {
 		done.Seen = max(done.Seen, root.Version)
+		if age := time.Since(time.Unix(root.Stamp, 0)); age >= 0 { // no server's clock may date the recovery before a version
+			done.ClockAhead = min(done.ClockAhead, age)
+		}
 	}
 	done.Plan = log.PlanRecovery(state.Evidence{Committed: known.Committed, Elected: done.Choice.Elected, Signed: signed, UpTo: r.UpTo})
 	switch {

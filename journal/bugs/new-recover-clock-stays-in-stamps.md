@@ -10,8 +10,9 @@ State: fixed
 
 **Fix** The survey reads each server's `Date`. If the median, with this machine's own, is over a minute away, `recover` warns and takes the earlier of the two. So no mirror can move a stamp forward.
 With no server to ask, its own clock is the only one there is.
+A later test had one slow mirror date the recovery in 1970, so the time now goes back no further than the newest signed root's.
 
-**Test** `TestAClockAheadOfTheServersMovesNoStampInARecovery`, seen to fail without the fix. The tester's script passes.
+**Test** `TestAClockAheadOfTheServersMovesNoStampInARecovery` and `TestSlowClocksCannotDateARecoveryBeforeItsVersions`, seen to fail without the fix. The tester's script passes.
 
 **Cost** One more request to each server. If this machine's clock or most servers' are behind, the new stamp is early, and a stock tool may keep the index of a lost version until it is next published.
 
