@@ -13,6 +13,6 @@ its next publish deleted the file again.
 
 **Test** `TestARefillDoesNotRepeatTheRevertedDeletionOfItsOwnFile`, seen to fail without the fix. The tester's case passes.
 
-**Cost** A field in the label, which 0.4.0 ignores, and one more synced write for each publish of a working copy.
+**Cost** A field in the label, which 0.4.0 ignores, and one more synced write for each publish of a working copy. A copy whose last publish 0.4.0 made has no such note, so until its next command it falls under [what remains of refills](new-slot-checked-out-before-flip.md).
 
 **For the changelog** Nothing beyond the earlier pages on refills.
