@@ -30,7 +30,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workc
 	}
 	again := workcopy.NewEdits(p.StateDir)
 	defer again.Close()
-	scan := p.newScan(discard, again)
+	scan := p.newScan(ctx, discard, again)
 	scan.Only = tree.only
 	scan.Build = nil // nothing that it reads is published
 	if err := tree.scan(ctx, scan); err != nil {
@@ -47,7 +47,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workc
 func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in input) error {
 	whole := workcopy.NewEdits(p.StateDir)
 	defer whole.Close()
-	scan := p.newScan(discard, whole)
+	scan := p.newScan(ctx, discard, whole)
 	scan.Build = nil // nothing that it reads is published
 	if err := tree.scan(ctx, scan); err != nil {
 		return err

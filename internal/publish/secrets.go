@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 const (
@@ -21,17 +23,19 @@ const (
 
 var windows = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, searchWindow) }}
 
-// build is [buildPublic], but for the files that the user has exempted.
-func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
-	if slices.Contains(p.AllowKeys, path) {
-		return manifest.StreamFile(content, sink)
+// builder returns [buildPublic], but for the files that the user has exempted.
+func (p *Publisher) builder(ctx context.Context) workcopy.Builder {
+	return func(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+		if slices.Contains(p.AllowKeys, path) {
+			return manifest.StreamFile(content, sink)
+		}
+		return buildPublic(ctx, path, content, sink)
 	}
-	return buildPublic(path, content, sink)
 }
 
-// buildPublic is a [workcopy.Builder] that refuses a file with a Slipway secret
+// buildPublic builds a file's entry and objects. It refuses a file with a Slipway secret
 // in it, before that part of the file reaches the sink.
-func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+func buildPublic(ctx context.Context, path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
 	plain := newSearcher(path, content)
 	defer plain.close()
 	head, err := plain.window()
@@ -42,7 +46,7 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	if holdsStreams(head) {
 		decoders <- struct{}{}
 		defer func() { <-decoders }()
-		inside := newCompressedSearcher(path, plain)
+		inside := newCompressedSearcher(ctx, path, plain)
 		defer inside.close()
 		content = inside
 	}

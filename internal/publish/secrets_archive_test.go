@@ -58,12 +58,12 @@ func TestASecretInACompressedMemberIsRefused(t *testing.T) {
 	}
 	for name, pack := range archives {
 		// Repeating the key makes sure that it is compressed.
-		if _, err := buildPublic("f", strings.NewReader(pack(strings.Repeat(secret+"\n", 100))), manifest.Discard); !errors.Is(err, fail.ErrUsage) {
+		if _, err := buildPublic(t.Context(), "f", strings.NewReader(pack(strings.Repeat(secret+"\n", 100))), manifest.Discard); !errors.Is(err, fail.ErrUsage) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		harmless := pack("harmless")
 		for _, content := range []string{harmless, harmless[:len(harmless)*3/4]} {
-			if e, err := buildPublic("f", strings.NewReader(content), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(content)) {
+			if e, err := buildPublic(t.Context(), "f", strings.NewReader(content), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(content)) {
 				t.Errorf("%s with no key: got %d of %d bytes, %v", name, e.Size, len(content), err)
 			}
 		}
@@ -76,7 +76,7 @@ func TestTheSearchOfAnArchiveThatExpandsWithoutBoundEnds(t *testing.T) {
 	for range 2 {
 		bomb = compress(t, "zstd", strings.Repeat(bomb, 5000))
 	}
-	if e, err := buildPublic("f", strings.NewReader(bomb), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(bomb)) {
+	if e, err := buildPublic(t.Context(), "f", strings.NewReader(bomb), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(bomb)) {
 		t.Errorf("got %d of %d bytes, %v", e.Size, len(bomb), err)
 	}
 }

@@ -2,15 +2,16 @@ package publish
 
 import (
 	"archive/zip"
-	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"io"
-	"regexp"
+	"slices"
 
 	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/zstd"
 )
 
 // Packages and archives hold compressed streams among their headers. Whatever the format, each
@@ -26,27 +27,30 @@ const (
 	// A compressed file is searched as far as freeExpansion, and maxExpansion times what has been read of it.
 	freeExpansion = 64 << 20
 	maxExpansion  = 100
-	// Magic numbers are looked for in magicWindow bytes at once. A stream is known by its first streamHead.
+	// As much time again may go on opening streams, and as much on their windows. It is counted as the bytes that
+	// could be decoded meanwhile: openCost for a stream, and one for each allocationsPerByte of a window.
+	openCost           = 512
+	allocationsPerByte = 256
+	bzip2Window        = 3_600_000
+	// Magic numbers are looked for in magicWindow bytes at once. None is longer than maxMagic.
 	magicWindow = 16 << 10
-	streamHead  = 40
+	maxMagic    = 8
+	// maxOverrun is more than a decoder reads after its stream, to see whether another follows.
+	maxOverrun = 16
 )
 
 // decoders has a slot for each file being decoded. Each of its nested decoders may hold a window of [maxWindow].
 var decoders = make(chan struct{}, 8)
 
 // streams are the kinds that are searched. A zip's members come first, since they may be many.
-var streams = append([]codec{{name: "zip", magic: "PK\x03\x04", open: openZipMember}}, codecs...)
+// A skippable zstd frame is left out: a chance match would skip gigabytes, and a frame with content follows a real one.
+var streams = append([]codec{{name: "zip", magic: zipMagic, open: openZipMember}},
+	slices.DeleteFunc(slices.Clone(codecs), func(c codec) bool { return c.magic == "\x50\x2a\x4d\x18" })...)
 
-// wideXZ is the start of an xz stream whose window is over [maxWindow]. The decoder would allocate it all.
-var wideXZ = regexp.MustCompile(`^fd377a585a00(?:..){8,26}?2101(?:1f|2[0-8])`)
+const zipMagic = "PK\x03\x04"
 
-// decodable reports whether a stream can be decoded in bounded memory.
-func decodable(head []byte) bool {
-	return !wideXZ.MatchString(hex.EncodeToString(head[:min(len(head), streamHead)]))
-}
-
-// archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive and a tar say what they are.
-var archiveMagics = map[string]int{"!<arch>\n": 0, "\xed\xab\xee\xdb": 0, "07070": 0, "ustar": 257}
+// archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive, a tar and a zip say what they are.
+var archiveMagics = map[string]int{"!<arch>\n": 0, "\xed\xab\xee\xdb": 0, "07070": 0, "ustar": 257, zipMagic: 0}
 
 // holdsStreams reports whether a file is compressed, or is an archive.
 func holdsStreams(head []byte) bool {
@@ -55,8 +59,8 @@ func holdsStreams(head []byte) bool {
 			return true
 		}
 	}
-	at, _ := findStream(head[:min(len(head), streamHead)])
-	return at == 0
+	_, compressed := codecOf(head)
+	return compressed
 }
 
 // findStream returns where the first magic number is, or -1.
@@ -91,31 +95,37 @@ func openZipMember(r io.Reader) (io.Reader, error) {
 }
 
 // A compressedSearcher gives a file's bytes once what they decode to has been searched.
-// A stream that can't be decoded is no fault: the search goes on after it.
+// A stream that can't be decoded is no fault: the search goes on after its magic number.
 type compressedSearcher struct {
+	ctx    context.Context
 	path   string
 	source *searcher
 
-	layers        []layer // the file, and each stream that is open within the last
+	layers        []*layer // the file, and each stream that is open within the last
 	withheld      bytes.Buffer
 	read, decoded int64
+	opening       int64                     // the cost of opening streams
+	allocating    int64                     // and of their windows, which leaves the cheap ones to be searched
+	zstd          [maxNesting]*zstd.Decoder // each keeps its window for the next stream at its depth
 	finished      bool
 }
 
 type layer struct {
-	text     *bufio.Reader
+	text     *tape
 	searcher *searcher // nil for the file, which has been searched
+	start    int64     // the stream's offset in the layer outside it
+	damaged  bool
 }
 
-func newCompressedSearcher(path string, source *searcher) *compressedSearcher {
-	s := &compressedSearcher{path: path, source: source}
-	s.layers = []layer{{text: bufio.NewReaderSize(readerFunc(s.feed), magicWindow)}}
+func newCompressedSearcher(ctx context.Context, path string, source *searcher) *compressedSearcher {
+	s := &compressedSearcher{ctx: ctx, path: path, source: source}
+	s.layers = []*layer{{text: newTape(readerFunc(s.feed))}}
 	return s
 }
 
 func (s *compressedSearcher) Read(p []byte) (int, error) {
 	for !s.finished && s.withheld.Len() <= decoderLag {
-		if err := s.searchMore(); err != nil {
+		if err := cmp.Or(s.searchMore(), context.Cause(s.ctx)); err != nil {
 			return 0, err
 		}
 		s.finished = len(s.layers) == 0 || s.overExpanded()
@@ -129,48 +139,97 @@ func (s *compressedSearcher) Read(p []byte) (int, error) {
 	return s.source.Read(p) // which gives again any error that a decoder met
 }
 
-func (s *compressedSearcher) overExpanded() bool {
-	return s.decoded > freeExpansion+maxExpansion*s.read
+func (s *compressedSearcher) allowance() int64   { return freeExpansion + maxExpansion*s.read }
+func (s *compressedSearcher) overExpanded() bool { return s.decoded > s.allowance() }
+
+// allocate counts the cost of a decoder, unless that is more than is left.
+func (s *compressedSearcher) allocate(window int) bool {
+	cost := int64(openCost + window/allocationsPerByte)
+	if s.allocating+cost > s.allowance() {
+		return false
+	}
+	s.allocating += cost
+	return true
 }
 
 // searchMore reads on in the innermost layer, up to its next stream or its end. It fails only at a secret.
 func (s *compressedSearcher) searchMore() error {
-	inner := s.layers[len(s.layers)-1].text
-	text, err := inner.Peek(magicWindow)
+	inner := s.layers[len(s.layers)-1]
+	text, err := inner.text.peek(magicWindow)
 	if errors.Is(err, errSecret) {
 		return err
 	}
-	at, c := findStream(text)
-	switch {
-	case at > 0:
-		_, _ = inner.Discard(at) // what has been peeked at is there
-	case at == 0 && len(s.layers) <= maxNesting && decodable(text):
-		s.open(c, inner)
-	case at == 0:
-		_, _ = inner.Discard(1)
-	case err == nil:
-		_, _ = inner.Discard(len(text) - streamHead)
-	default:
-		s.pop()
+	if len(s.layers) <= maxNesting && s.opening+openCost <= s.allowance() {
+		if at, c := findStream(text); at >= 0 {
+			inner.text.skip(at)
+			s.open(c, inner.text)
+			return nil
+		}
+	}
+	if err == nil {
+		inner.text.skip(len(text) - maxMagic)
+		return nil
+	}
+	s.pop()
+	if len(s.layers) > 0 {
+		s.resume(inner)
 	}
 	return nil
 }
 
 // open adds a layer for the stream that another has reached. Any error of that other layer shows again when it is next read.
-func (s *compressedSearcher) open(c codec, outer *bufio.Reader) {
-	plain, err := c.open(outer)
+func (s *compressedSearcher) open(c codec, outer *tape) {
+	s.opening += openCost
+	stream := &layer{start: outer.offset()}
+	plain, err := s.decoder(c, outer)
 	if err != nil {
+		stream.damaged = true
+		s.resume(stream)
 		return
 	}
-	decoded := newSearcher(s.path, readerFunc(func(p []byte) (int, error) {
+	stream.searcher = newSearcher(s.path, readerFunc(func(p []byte) (int, error) {
 		n, err := plain.Read(p)
 		s.decoded += int64(n)
-		if err != nil || s.overExpanded() {
+		if err != nil || s.overExpanded() || s.ctx.Err() != nil {
+			stream.damaged = !errors.Is(err, io.EOF) && !errors.Is(err, c.noStream)
 			return n, io.EOF
 		}
 		return n, nil
 	}))
-	s.layers = append(s.layers, layer{bufio.NewReaderSize(decoded, magicWindow), decoded})
+	stream.text = newTape(stream.searcher)
+	s.layers = append(s.layers, stream)
+}
+
+var errTooManyStreams = errors.New("too many streams to search")
+
+func (s *compressedSearcher) decoder(c codec, outer *tape) (io.Reader, error) {
+	switch c.name {
+	case "xz":
+		return openXZ(outer, s.allocate)
+	case "bzip2":
+		if !s.allocate(bzip2Window) {
+			return nil, errTooManyStreams
+		}
+	case "zstd":
+		kept := &s.zstd[len(s.layers)-1]
+		if *kept != nil {
+			return *kept, (*kept).Reset(outer)
+		}
+		plain, err := c.open(outer)
+		*kept, _ = plain.(*zstd.Decoder)
+		return plain, err
+	}
+	return c.open(outer)
+}
+
+// resume takes back from a stream's decoder what may belong to the next stream. A damaged one may have ended anywhere.
+func (s *compressedSearcher) resume(ended *layer) {
+	outer := s.layers[len(s.layers)-1].text
+	next := ended.start + 1
+	if !ended.damaged {
+		next = max(next, outer.offset()-maxOverrun)
+	}
+	s.opening += outer.rewind(next)
 }
 
 func (s *compressedSearcher) feed(p []byte) (int, error) {
@@ -185,6 +244,7 @@ func (s *compressedSearcher) feed(p []byte) (int, error) {
 
 func (s *compressedSearcher) pop() {
 	last := len(s.layers) - 1
+	s.layers[last].text.close()
 	if decoded := s.layers[last].searcher; decoded != nil {
 		decoded.close()
 	}

@@ -80,7 +80,7 @@ func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
 
 func (p *Publisher) hashTar(ctx context.Context, a *archive, newSink func() manifest.Sink, into *members) error {
 	hashers, ctx := errgroup.WithContext(ctx)
-	queue := newHashQueue(ctx, p.build)
+	queue := newHashQueue(ctx, p.builder(ctx))
 	for range workcopy.Workers() {
 		sink := newSink()
 		hashers.Go(func() error { return queue.hash(sink, into, &p.Progress.read) })

@@ -94,9 +94,9 @@ type treeSource struct {
 	recorded bool // scan compares it with a record
 }
 
-func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
+func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
 	return workcopy.Scan{
-		NewSink: newSink, Build: p.build, Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
+		NewSink: newSink, Build: p.builder(ctx), Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
 		Into: into, Tally: &p.Progress.read,
 	}
 }
@@ -105,7 +105,7 @@ func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) 
 func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workcopy.Copies, in input) error {
 	unknown := workcopy.NewEdits(p.StateDir)
 	defer unknown.Close()
-	scan := p.newScan(in.newSink, in.edits)
+	scan := p.newScan(ctx, in.newSink, in.edits)
 	scan.Only = tree.only
 	scan.Copies = copies
 	var example atomic.Pointer[string]

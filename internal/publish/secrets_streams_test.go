@@ -1,0 +1,111 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// helloBzip2 is what bzip2 makes of "hello".
+const helloBzip2 = "425a68393141592653591931653d00000081000244a000219a68334d07338bb9229c28480c98b29e80"
+
+// repeatedKey is long enough to be compressed.
+func repeatedKey(t *testing.T) string {
+	secret, _, err := trust.GenerateKey("example-root")
+	check(t, err)
+	return strings.Repeat(secret+"\n", 100)
+}
+
+func search(ctx context.Context, content string) error {
+	_, err := buildPublic(ctx, "f", strings.NewReader(content), manifest.Discard)
+	return err
+}
+
+func compressXZ(t *testing.T, config xz.WriterConfig, text string) string {
+	var out bytes.Buffer
+	w, err := config.NewWriter(&out)
+	check(t, err)
+	_, err = io.WriteString(w, text)
+	check(t, errors.Join(err, w.Close()))
+	return out.String()
+}
+
+func TestASecretRightAfterAnotherStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	bzip2, err := hex.DecodeString(helloBzip2)
+	check(t, err)
+	before := map[string]string{"bzip2": string(bzip2), "a chance gzip magic": "\x1f\x8b\x08\x04......\xff\xff", "a chance skippable frame": "P*M\x18\xff\xff\xff\x7f"}
+	for _, codec := range []string{"gzip", "xz", "zstd"} {
+		stream := compress(t, codec, hex.EncodeToString([]byte(randomText(1, 300_000))))
+		before[codec] = stream
+		before["cut "+codec] = stream[:len(stream)-100]
+	}
+	key := repeatedKey(t)
+	for kind, member := range map[string]string{"zip": makeZip(t, key), "zstd": compress(t, "zstd", key)} {
+		for name, stream := range before {
+			if err := search(t.Context(), "!<arch>\n"+stream+member); !errors.Is(err, errSecret) {
+				t.Errorf("%s after %s: got %v", kind, name, err)
+			}
+		}
+	}
+}
+
+func TestASecretInAnyXZBlockIsRefused(t *testing.T) {
+	t.Parallel()
+	inner := compress(t, "gzip", randomText(1, 5000)+repeatedKey(t))
+	for _, config := range []xz.WriterConfig{{NoCheckSum: true}, {CheckSum: xz.CRC32}, {CheckSum: xz.CRC64}, {CheckSum: xz.SHA256}} {
+		config.BlockSize = 1001
+		config.DictCap = 1 << 16
+		streams := compressXZ(t, config, inner[:2500]) + "\x00\x00\x00\x00" + compressXZ(t, config, inner[2500:])
+		if err := search(t.Context(), streams); !errors.Is(err, errSecret) {
+			t.Errorf("checksum %d: got %v", config.CheckSum, err)
+		}
+	}
+}
+
+// It isn't parallel, since it counts the process's allocations.
+func TestManySmallStreamsAreSearchedCheaply(t *testing.T) {
+	var wideZstd bytes.Buffer
+	w, err := zstd.NewWriter(&wideZstd, zstd.WithWindowSize(32<<20))
+	check(t, err)
+	_, err = io.WriteString(w, strings.Repeat("hello", 100))
+	check(t, errors.Join(err, w.Flush(), w.Close()))
+	key := repeatedKey(t)
+	for name, c := range map[string]struct {
+		content string
+		most    uint64
+	}{
+		"xz":    {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
+		"zstd":  {strings.Repeat(wideZstd.String()+"next", 500) + compress(t, "zstd", key), 1 << 30},
+		"bzip2": {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
+	} {
+		content := compress(t, "gzip", c.content)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := search(t.Context(), content)
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errSecret) || allocated > c.most {
+			t.Errorf("%s: got %v after allocating %d MiB", name, err, allocated>>20)
+		}
+	}
+}
+
+func TestTheSearchOfAFileThatHasBeenReadCanBeCancelled(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := search(ctx, compress(t, "gzip", strings.Repeat("0", 1<<20))); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
