@@ -85,10 +85,19 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 	for i, node := range nodes {
 		err = errors.Join(err, node.Save(filepath.Join(dir, NodeFile(i))))
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = repo.Save(filepath.Join(dir, RepoFile))
 	}
-	return repo.Save(filepath.Join(dir, RepoFile))
+	if err != nil { // a part is of no use, and would make the next try refuse
+		names := []string{RootKeyFile, AdminKeyFile, RepoFile}
+		for i := range nodes {
+			names = append(names, NodeFile(i))
+		}
+		for _, name := range names {
+			_ = os.Remove(filepath.Join(dir, name)) // it may not have been written
+		}
+	}
+	return err
 }
 
 func newSigner(name string) (secret string, signer trust.Signer, err error) {

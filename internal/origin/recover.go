@@ -292,6 +292,9 @@ func (r Recovery) obtainContent(ctx context.Context, kept *salvage, content trus
 		return err
 	}
 	ways := "start the other survivors, or name more mirrors with --mirror"
+	if len(r.DropOrders) > 0 {
+		ways += ", or, since servers erase the files of true takedowns, give --keep-takedown for one that you dropped"
+	}
 	if content.Version > 1 {
 		ways += fmt.Sprintf(", or give it up with --up-to %d", content.Version-1)
 	}
