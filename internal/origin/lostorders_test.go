@@ -1,11 +1,13 @@
 package origin_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -80,5 +82,31 @@ func TestASoleVoterIsNotHeldUpByAnOrderThatItHasLifted(t *testing.T) {
 		node.Stop()
 		node.Start()
 		awaitStatus(t, node.URL+"/v/1/good", http.StatusOK)
+	})
+}
+
+func TestKnownALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"bad": "backdoor"})
+		freeze := listMirror(t, c, version, 0)
+		node := c.Nodes[2]
+		node.AwaitVersion(version)
+		time.Sleep(time.Minute) // for the list to be saved
+		freeze()
+		node.Stop()
+		takeDownBad(t, c)
+		for _, other := range otherNodes(c, node) {
+			node.Cut(other)
+			other.Cut(node)
+		}
+		node.Start()
+		time.Sleep(10 * time.Second)
+		freeze() // now with the order
+		time.Sleep(2 * time.Minute)
+		var fault error
+		if status, _ := get(node.URL + "/v/1/bad"); status == http.StatusOK {
+			fault = errors.New("it gives the file")
+		}
+		testbug.Known(t, "new-empty-peer-hides-takedown", fault)
 	})
 }

@@ -10,6 +10,7 @@ It had never refused the file or been reported as complying, and it took no new 
 **Cause** A node asked only the other members, and took silence from all of them for no news.
 
 **Fix** If no majority answers after a start, it asks up to 16 listed mirrors, once. If one has a well-signed order that it lacks, it answers 503 until a member gives it the order, or a majority answers.
+[Later](new-empty-peer-hides-takedown.md), that became a proven majority.
 
 **Test** `TestANodeThatStartsAloneHeedsOrdersThatAMirrorHas`, seen to fail without the fix. `TestANodeThatStartsAloneServesIfItHasMissedNoOrder` guards the other side.
 
