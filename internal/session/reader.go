@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -75,8 +76,9 @@ type Reader struct {
 	cache     *diskCache
 	takedowns *takedowns
 	pool      *fetch.Pool
-	confined  *http.Client // for addresses that mirrors may have chosen
-	shared    *memory      // nil unless sessions share one
+	confined  *http.Client            // for addresses that mirrors may have chosen
+	named     map[string]*http.Client // likewise, for each of opts.Mirrors
+	shared    *memory                 // nil unless sessions share one
 	// sweepFailed is when the whole mirror list was last asked in vain.
 	sweepFailed atomic.Pointer[time.Time]
 
@@ -125,7 +127,12 @@ func Open(o Options) (*Reader, error) {
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
 		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
-		confined:  wire.Confine(&metered, o.Repo.Origins, slices.Concat(o.Repo.OriginURLs(), wire.Literal(o.Repo.Mirrors)), o.Mirrors...),
+		named:     map[string]*http.Client{},
+	}
+	trusted := slices.Concat(o.Repo.OriginURLs(), wire.Literal(o.Repo.Mirrors))
+	r.confined = wire.Confine(&metered, o.Repo.Origins, trusted)
+	for _, mirror := range o.Mirrors {
+		r.named[strings.TrimRight(mirror, "/")] = wire.Confine(&metered, o.Repo.Origins, trusted, mirror)
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()

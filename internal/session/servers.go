@@ -22,6 +22,7 @@ package session
 // origin is down, every other listed mirror is asked.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -332,7 +333,7 @@ func learn[T any](ctx context.Context, r *Reader, set serverSet, replies []reply
 func (r *Reader) servers(urls []string) (servers []server) {
 	list, _ := r.mirrorList()
 	for _, url := range urls {
-		hc := r.confined
+		hc := cmp.Or(r.named[strings.TrimRight(url, "/")], r.confined)
 		if slices.Contains(list.Origins, url) {
 			hc = r.opts.HTTPClient
 		}

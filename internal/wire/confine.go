@@ -22,8 +22,8 @@ var ownName = netip.MustParseAddr("127.0.1.1")
 
 // Confine is [Guard.Client] for readers and mirrors, which have an HTTP client of their own and
 // may need its proxy. The result holds every request and redirect to the guard's rule, unless it
-// is to the host of a trusted URL. origins are the origin nodes' HOST:PORT. named are the only mirrors
-// that the user wants used, if any: they are trusted, and may redirect within their own scope.
+// is to the host of a trusted URL. origins are the origin nodes' HOST:PORT. A client for one mirror that
+// the user has named gets its URL as named: it is trusted, and may redirect within its own scope.
 //
 // A host's name is judged by the address that it connects to, before anything is sent. That
 // needs hc to come from [NewHTTPClient], and the request to go through no proxy.

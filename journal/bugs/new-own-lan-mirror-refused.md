@@ -9,16 +9,16 @@ State: fixed
 
 **Cause** Everything was judged by the origin's scope, also what the user had chosen.
 
-**Fix** A named mirror sets the scope too, a literal address in `repo.toml` is trusted, and 127.0.1.1 passes where private addresses do. The refusal
+**Fix** A named mirror sets the scope of its own redirects, a literal address in `repo.toml` is trusted, and 127.0.1.1 passes where private addresses do. The refusal
 names `--mirror`.
 
 **Test** `TestANamedMirrorMayRedirectWithinItsOwnScope`, `TestAPrivateFleetsMirrorIsReachedByItsHostsOwnName` and
 `TestAReaderTrustsAnAddressInItsOwnSettings`, each seen to fail without its part of the fix. The mirror's test of the rule now learns of its relay
 from the signed list, and still fails without the rule. The tester's case passes.
 
-**Cost** A reader that names a private mirror and a public one would follow the public one's redirect to a private address.
+**Cost** None.
 
 **What failed, and wrong guesses** Judging each redirect by who sent it would be exact, but a permanent one is remembered, and later requests don't
-show where they came from.
+show where they came from. The next try gave all named mirrors one scope, and a tester had a public one redirect to loopback by it. Each now has a client of its own, and `TestANamedMirrorDoesNotBorrowAnothersScope` fails without that.
 
 **For the changelog** None: no release had it.
