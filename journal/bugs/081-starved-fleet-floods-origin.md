@@ -1,6 +1,6 @@
 # 81. Starved mirrors flood the origin
 
-State: partly fixed (not with fewer than eight working relays or only mirrors of 0.4.0, nor at a fleet's very first start)
+State: partly fixed (not with fewer than eight working relays, nor until nine upgraded mirrors are starved at one node, nor at a fleet's very first start)
 
 **Found by** the project's own measurements, and reproduced by a model on 0.4.0.
 
@@ -24,7 +24,8 @@ A mirror that has no working peer is never refused. [The design](../ration.md) h
 `slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed.
 
 **What remains** With fewer than eight working relays nothing is rationed, since [one slow relay](new-slow-relay-holds-back-fleet.md) would hold everyone back. Mirrors that all start
-for the first time have no peers yet, and took 12 copies. A fleet that is all on 0.4.0 [isn't rationed](new-dead-relay-rations-old-mirrors.md). Relays so slow that some followers get nothing for
+for the first time have no peers yet, and took 12 copies. Mirrors of 0.4.0 [don't count as starved](new-dead-relay-rations-old-mirrors.md), so a node rations nothing until nine upgraded ones are starved at it together.
+In a model's independent test, 62 old relays and 8 upgraded took 11 to 38 copies; with 14 upgraded, 6 to 15; and 35 old relays with 35 upgraded leaves, 9.7. Relays so slow that some followers get nothing for
 a minute let those insist: a simulated 10 relays with 0.5 Mbit/s uplinks and 40 leaves took 12.9 copies. In each case the other choice is to leave mirrors waiting beside an idle origin.
 
 **Test** `TestAStarvedFleetSparesTheOrigin`, `TestAStarvedFleetFinishesWithNoSeedAlive`, `TestCopiesAreRationedOnlyAmongMany`, `TestAnOriginRationsStarvedMirrorsAndNobodyElse`, and
@@ -37,7 +38,7 @@ Requests for objects have new values of `relay`, and `mirror`, which 0.4.0 ignor
 took the ration and the fleet then took 8 to 11 copies. Keeping half of it for seeds did not help; giving leaves one copy from each node did.
 
 **For the changelog** When many mirrors were short of CPU or bandwidth at once, each fetched its own copy from the origin. The origin now sends about six, and the fleet finishes more slowly.
-The bound needs upgraded mirrors. One on 0.4.0 that can reach no relay can't say so, and waits for as long as the others are starved.
+The bound needs most mirrors upgraded: a node rations nothing until nine upgraded ones are starved at it. One on 0.4.0 that can reach no relay can't say so, and waits for as long as the others are starved.
 
 **With 600 processes on 32 cores** One run each of `slipway-lab fleet --count 6 --settle 30s --warm-up 3`. The first two, of commit 1f27f98 and of 0.4.0, ended with the fast mirrors.
 The third is of the same product as the first, with `--await-slow`.
