@@ -24,7 +24,7 @@ const (
 	decoderLag = maxNesting * (3 << 19)
 	// maxWithheld ends the search of a stream that takes in bytes and gives none.
 	maxWithheld = 16 << 20
-	// A compressed file is searched as far as freeExpansion, and maxExpansion times what has been read of it.
+	// Each level of a compressed file is searched as far as freeExpansion, and maxExpansion times what has been read of it.
 	freeExpansion = 64 << 20
 	maxExpansion  = 100
 	// As much time again may go on opening streams, and as much on their windows. It is counted as the bytes that
@@ -101,13 +101,14 @@ type compressedSearcher struct {
 	path   string
 	source *searcher
 
-	layers        []*layer // the file, and each stream that is open within the last
-	withheld      bytes.Buffer
-	read, decoded int64
-	opening       int64                     // the cost of opening streams
-	allocating    int64                     // and of their windows, which leaves the cheap ones to be searched
-	zstd          [maxNesting]*zstd.Decoder // each keeps its window for the next stream at its depth
-	finished      bool
+	layers     []*layer // the file, and each stream that is open within the last
+	withheld   bytes.Buffer
+	read       int64
+	decoded    [maxNesting]int64
+	opening    int64                     // the cost of opening streams
+	allocating int64                     // and of their windows, which leaves the cheap ones to be searched
+	zstd       [maxNesting]*zstd.Decoder // each keeps its window for the next stream at its depth
+	finished   bool
 }
 
 type layer struct {
@@ -128,7 +129,7 @@ func (s *compressedSearcher) Read(p []byte) (int, error) {
 		if err := cmp.Or(s.searchMore(), context.Cause(s.ctx)); err != nil {
 			return 0, err
 		}
-		s.finished = len(s.layers) == 0 || s.overExpanded()
+		s.finished = len(s.layers) == 0
 	}
 	switch {
 	case !s.finished:
@@ -139,8 +140,16 @@ func (s *compressedSearcher) Read(p []byte) (int, error) {
 	return s.source.Read(p) // which gives again any error that a decoder met
 }
 
-func (s *compressedSearcher) allowance() int64   { return freeExpansion + maxExpansion*s.read }
-func (s *compressedSearcher) overExpanded() bool { return s.decoded > s.allowance() }
+func (s *compressedSearcher) allowance() int64 { return freeExpansion + maxExpansion*s.read }
+
+// overExpanded reports whether to pass over the rest of a stream that has given so many bytes.
+// Each depth has an allowance, and a second for the starts of streams, so that a bomb hides neither its archive's rest nor a small neighbour.
+func (s *compressedSearcher) overExpanded(depth int, given int64) bool {
+	if given < searchWindow {
+		return s.decoded[depth] > 2*s.allowance()
+	}
+	return s.decoded[depth] > s.allowance()
+}
 
 // allocate counts the cost of a decoder, unless that is more than is left.
 func (s *compressedSearcher) allocate(window int) bool {
@@ -187,10 +196,16 @@ func (s *compressedSearcher) open(c codec, outer *tape) {
 		s.resume(stream)
 		return
 	}
+	depth := len(s.layers) - 1
+	var given int64
 	stream.searcher = newSearcher(s.path, readerFunc(func(p []byte) (int, error) {
+		if s.overExpanded(depth, given) || s.ctx.Err() != nil {
+			return 0, io.EOF
+		}
 		n, err := plain.Read(p)
-		s.decoded += int64(n)
-		if err != nil || s.overExpanded() || s.ctx.Err() != nil {
+		given += int64(n)
+		s.decoded[depth] += int64(n)
+		if err != nil {
 			stream.damaged = !errors.Is(err, io.EOF) && !errors.Is(err, c.noStream)
 			return n, io.EOF
 		}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -20,11 +19,11 @@ import (
 // helloBzip2 is what bzip2 makes of "hello".
 const helloBzip2 = "425a68393141592653591931653d00000081000244a000219a68334d07338bb9229c28480c98b29e80"
 
-// repeatedKey is long enough to be compressed.
+// repeatedKey has enough text with it that no compressor leaves the key as it is.
 func repeatedKey(t *testing.T) string {
 	secret, _, err := trust.GenerateKey("example-root")
 	check(t, err)
-	return strings.Repeat(secret+"\n", 100)
+	return hex.EncodeToString([]byte(randomText(3, 5000))) + "\n" + strings.Repeat(secret+"\n", 100)
 }
 
 func search(ctx context.Context, content string) error {
@@ -76,18 +75,15 @@ func TestASecretInAnyXZBlockIsRefused(t *testing.T) {
 
 // It isn't parallel, since it counts the process's allocations.
 func TestManySmallStreamsAreSearchedCheaply(t *testing.T) {
-	var wideZstd bytes.Buffer
-	w, err := zstd.NewWriter(&wideZstd, zstd.WithWindowSize(32<<20))
-	check(t, err)
-	_, err = io.WriteString(w, strings.Repeat("hello", 100))
-	check(t, errors.Join(err, w.Flush(), w.Close()))
+	// This frame asks for a window of 32 MiB, and has two stored blocks.
+	const wideZstd = "\x28\xb5\x2f\xfd\x00\x78" + "\x10\x00\x00he" + "\x19\x00\x00llo"
 	key := repeatedKey(t)
 	for name, c := range map[string]struct {
 		content string
 		most    uint64
 	}{
 		"xz":    {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
-		"zstd":  {strings.Repeat(wideZstd.String()+"next", 500) + compress(t, "zstd", key), 1 << 30},
+		"zstd":  {strings.Repeat(wideZstd+"next", 500) + compress(t, "zstd", key), 1 << 30},
 		"bzip2": {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
 	} {
 		content := compress(t, "gzip", c.content)
@@ -107,5 +103,16 @@ func TestTheSearchOfAFileThatHasBeenReadCanBeCancelled(t *testing.T) {
 	cancel()
 	if err := search(ctx, compress(t, "gzip", strings.Repeat("0", 1<<20))); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestASecretAfterABombIsRefused(t *testing.T) {
+	t.Parallel()
+	bomb := strings.Repeat(compress(t, "zstd", strings.Repeat("\x00", 16<<20)), 12)
+	archive := "!<arch>\n" + bomb + "next" + makeZip(t, repeatedKey(t))
+	for _, codec := range []string{"plain", "gzip"} {
+		if err := search(t.Context(), compress(t, codec, archive)); !errors.Is(err, errSecret) {
+			t.Errorf("%s: got %v", codec, err)
+		}
 	}
 }
