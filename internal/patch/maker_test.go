@@ -22,6 +22,8 @@ type workshop struct {
 	job   *job
 	// order is against the newer edition.
 	order trust.Order
+	// objects is how many the store had before the job.
+	objects int64
 }
 
 func simulateJob(t *testing.T, test func(*testing.T, workshop)) {
@@ -32,10 +34,11 @@ func simulateJob(t *testing.T, test func(*testing.T, workshop)) {
 		to := edit(t, s, from, 2, files{"image": newer})
 		list := must(s.Nodes().Load(t.Context(), to)).Entries[0].Tree
 		test(t, workshop{
-			store: s,
-			board: must(bulletin.Open(s, must(repo.Config.Chain()))),
-			job:   &job{from: from, to: to, planned: make(chan struct{}), made: make(chan struct{})},
-			order: trust.Order{ID: 1, File: object.Sum(newer), Stamp: 2, Objects: []object.ID{list}, Versions: []uint64{2}},
+			store:   s,
+			board:   must(bulletin.Open(s, must(repo.Config.Chain()))),
+			job:     &job{from: from, to: to, planned: make(chan struct{}), made: make(chan struct{})},
+			order:   trust.Order{ID: 1, File: object.Sum(newer), Stamp: 2, Objects: []object.ID{list}, Versions: []uint64{2}},
+			objects: s.Stats().Objects,
 		})
 	})
 }
@@ -65,7 +68,12 @@ func (w workshop) comply(t *testing.T) {
 	}
 }
 
+// hasPatch reports whether the store has any of the patch. A job that was cancelled has objects, but no tree.
 func (w workshop) hasPatch(t *testing.T) bool {
+	return w.hasTree(t) || w.store.Stats().Objects != w.objects
+}
+
+func (w workshop) hasTree(t *testing.T) bool {
 	_, err := w.store.Get(t.Context(), w.job.result.Tree)
 	return err == nil
 }
@@ -81,7 +89,7 @@ func TestAPatchThatAnOrderOvertookIsShredded(t *testing.T) {
 				}
 			}
 			end()
-			if w.job.result.Tree.IsZero() || w.hasPatch(t) == overtaken {
+			if w.job.result.Tree.IsZero() || w.hasPatch(t) == overtaken || w.hasTree(t) == overtaken {
 				t.Errorf("overtaken: %t, and patch %s is in the store: %t", overtaken, w.job.result.Tree, w.hasPatch(t))
 			}
 		})

@@ -159,8 +159,11 @@ func TestAStoreOpensWithABadSectorInItsCatalog(t *testing.T) {
 	bad := &scratchedFS{FS: options.FS, name: catalog.FileName}
 	bad.to.Store(512)
 	options.FS = bad
-	s = open(t, options)
-	defer kill(s)
-	check(t, s.Collect(ctx))
-	wantOnly(t, s, tr)
+	for range 2 {
+		s = open(t, options)
+		check(t, s.Collect(ctx))
+		wantOnly(t, s, tr)
+		check(t, s.Close())
+		bad.to.Store(0) // the disk recovers
+	}
 }

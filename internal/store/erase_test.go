@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -176,24 +177,33 @@ func TestPiecesThatArriveAfterTheOrderAreErased(t *testing.T) {
 		},
 		"an upload that breaks off": func(s *Store) error { return s.Put(build(t, files{"file": file}).objects[0]) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			options := onePack()
-			options.TakesUploads = true
-			s := open(t, options)
-			defer kill(s)
-			publish(t, s, 1, build(t, files{"file": file}))
-			check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
-			if packsHold(t, s, piece) {
-				t.Fatal("the order erased nothing")
-			}
+		for _, takesUploads := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", takes uploads: ", takesUploads), func(t *testing.T) {
+				options := onePack()
+				options.TakesUploads = takesUploads
+				s := open(t, options)
+				defer kill(s)
+				publish(t, s, 1, build(t, files{"file": file}))
+				orders := []trust.Order{orderAgainst(t, file)}
+				check(t, errors.Join(s.Withdraw(orders), s.Erase(ctx)))
+				if packsHold(t, s, piece) {
+					t.Fatal("the order erased nothing")
+				}
 
-			// The ballast keeps the pack from being worth compacting.
-			publish(t, s, 2, build(t, files{"ballast": noise(9, 12*len(file))}))
-			check(t, errors.Join(s.Lease("upload"), send(s), s.Release("upload"), s.Collect(ctx), s.Erase(ctx)))
-			if packsHold(t, s, piece) {
-				t.Fatal("a pack holds a piece of the file")
-			}
-			wantSound(t, s)
-		})
+				// The ballast keeps the pack from being worth compacting.
+				other := noise(2, 3000)
+				publish(t, s, 2, build(t, files{"ballast": noise(9, 12*len(file)), "other": other}))
+				check(t, errors.Join(s.Lease("upload"), send(s), s.Release("upload"), s.Collect(ctx), s.Erase(ctx)))
+				if takesUploads && packsHold(t, s, piece) {
+					t.Fatal("a pack holds a piece of the file")
+				}
+				wantSound(t, s)
+
+				check(t, errors.Join(s.Withdraw(append(orders, orderAgainst(t, other))), s.Erase(ctx)))
+				if packsHold(t, s, piece) {
+					t.Fatal("the piece outlasts a later takedown")
+				}
+			})
+		}
 	}
 }

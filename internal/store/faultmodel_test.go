@@ -41,9 +41,9 @@ type faultModel struct {
 	orders   []trust.Order
 
 	destroyed map[object.ID]bool
-	// blind says that a node was destroyed. An erasure can't see what that needs, and may take it
+	// hidden has what is beneath a destroyed node. An erasure can't see that this is needed, and may take it
 	// if it is among the doomed: the objects of files that were taken down, and of shredded pins.
-	blind  bool
+	hidden map[object.ID]bool
 	doomed map[object.ID]bool
 }
 
@@ -336,12 +336,23 @@ func (m *faultModel) DropOrder(t *rapid.T) {
 
 func (m *faultModel) destroy(id object.ID) {
 	m.destroyed[id] = true
-	if _, err := manifest.Decode(m.everyone.byID[id].Plain); err == nil {
-		m.blind = true
+	m.hideBeneath(id)
+}
+
+func (m *faultModel) hideBeneath(id object.ID) {
+	node, err := manifest.Decode(m.everyone.byID[id].Plain)
+	if err != nil {
+		return // it is no node
+	}
+	for child := range node.Refs() {
+		m.hidden[child.ID] = true
+		if child.Node {
+			m.hideBeneath(child.ID)
+		}
 	}
 }
 
-func (m *faultModel) erasedBlindly(id object.ID) bool { return m.blind && m.doomed[id] }
+func (m *faultModel) erasedBlindly(id object.ID) bool { return m.hidden[id] && m.doomed[id] }
 
 func (m *faultModel) CleanUp(t *rapid.T) { m.attempt(t, m.cleanUp) }
 
@@ -407,7 +418,7 @@ func (m *faultModel) Repair(t *rapid.T) {
 	heal(t, m.store, m.everyone)
 	check(t, m.store.Sync())
 	clear(m.destroyed)
-	m.blind = false
+	clear(m.hidden)
 }
 
 func (m *faultModel) Check(t *rapid.T) {
@@ -458,6 +469,7 @@ func TestFaultsAgainstModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &faultModel{samples: all, everyone: &tree{byID: map[object.ID]object.Object{}}, fs: newFaultFS(), versions: map[uint64]object.ID{}}
 		m.destroyed = map[object.ID]bool{}
+		m.hidden = map[object.ID]bool{}
 		m.doomed = map[object.ID]bool{}
 		for _, file := range all {
 			for _, o := range file.parts.objects {
