@@ -116,3 +116,14 @@ func TestASecretAfterABombIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretAfterAnXZThatIsCutAnywhereIsRefused(t *testing.T) {
+	t.Parallel()
+	stream := compressXZ(t, xz.WriterConfig{DictCap: 1 << 16}, strings.Repeat("hello", 100))
+	member := makeZip(t, repeatedKey(t))
+	for cut := range len(stream) {
+		if err := search(t.Context(), "!<arch>\n"+stream[:cut]+member); !errors.Is(err, errSecret) {
+			t.Errorf("after %d of %d bytes: got %v", cut, len(stream), err)
+		}
+	}
+}

@@ -66,8 +66,10 @@ func (r *xzReader) beginStream() error {
 
 // skipPadded passes the padding up to a multiple of four bytes, and n more.
 func (r *xzReader) skipPadded(n int) error {
-	_, err := io.CopyN(io.Discard, r.source, (r.stream-r.source.offset())&3+int64(n))
-	return err
+	if _, err := io.CopyN(io.Discard, r.source, (r.stream-r.source.offset())&3+int64(n)); err != nil {
+		return errXZ
+	}
+	return nil
 }
 
 // advance begins the next block, or else the next stream.
@@ -110,9 +112,13 @@ func (r *xzReader) endStream() error {
 	for i := uint64(0); err == nil && i/2 < records; i++ {
 		_, err = binary.ReadUvarint(r.source)
 	}
-	if err != nil || r.skipPadded(4+xzEdge) != nil {
+	if err != nil || r.skipPadded(4) != nil { // the index's checksum
 		return errXZ
 	}
+	if footer, _ := r.source.peek(xzEdge); len(footer) < xzEdge || !bytes.HasSuffix(footer, []byte("YZ")) {
+		return errXZ
+	}
+	r.source.skip(xzEdge)
 	for {
 		if next, _ := r.source.peek(4); string(next) != "\x00\x00\x00\x00" {
 			return r.beginStream()
