@@ -141,9 +141,16 @@ Some were in 0.4.0, and some came from a fix.
 
 | Bug | State |
 |---|---|
+| [Two abandoned recoveries stop the node of the third](new-abandoned-fence-stops-recovered-node.md) | fixed |
+| [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
+| [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
+| [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
+| [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | open |
 | [A change of case deletes published files through a disk that ignores case](new-case-rename-deletes-published.md) | fixed |
+| [A change of case is half checked out](new-case-rename-half-checked-out.md) | partly fixed |
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
+| [A checkout writes into a folder whose case was changed locally](new-checkout-merges-into-recased-folder.md) | fixed |
 | [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
@@ -153,23 +160,33 @@ Some were in 0.4.0, and some came from a fix.
 | [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
+| [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
+| [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
+| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
+| [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
+| [A restart after failed syncs of the log leaves a node unproven](new-failed-log-syncs-void-the-mark.md) | fixed |
 | [A failed sync stops a server that has no peer from publishing](new-failed-sync-wedges-store.md) | fixed |
 | [A failed volume is reported as "file exists"](new-failed-volume-says-file-exists.md) | fixed |
+| [One heartbeat from a fast clock leaves mirror lists without an order](new-fast-heartbeat-dates-lists-ahead.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
 | [A survivor that `recover` has stopped still votes](new-fenced-survivor-still-votes.md) | fixed |
+| [A survivor that knows of a recovery tells nobody who asks](new-fenced-survivor-tells-nobody-who-asks.md) | fixed |
 | [A mirror that restarts in its first copy gives a taken-down object](new-first-copy-gives-taken-down-object.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
 | [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
+| [A node with another history gives a taken-down file by its hash](new-fork-gives-taken-down-by-hash.md) | fixed |
 | [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
+| [A file of a version that was given up stays newer than the recovered one](new-given-up-file-keeps-later-time.md) | fixed |
 | [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
+| [The origin doesn't ask a mirror at an address in its own config](new-guard-hides-configured-mirror.md) | fixed |
 | [Nodes that were left behind don't hear of a recovery on a private address](new-guard-hides-recovery-from-members.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
 | [An `--id` lands again if its revert comes after the recovery](new-id-relands-after-later-revert.md) | fixed |
@@ -179,6 +196,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An interrupted `up` leaves a mirror that is never granted](new-interrupted-up-never-grants-mirror.md) | fixed |
 | [A published ignore file guards only if the publish deletes it](new-kept-ignore-file-guards-nothing.md) | fixed |
 | [`recover --keep-takedown` keeps an order as lifted](new-kept-takedown-stays-lifted.md) | fixed |
+| [A key that follows a compressed file in a zip is published](new-key-after-stored-member-published.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
 | [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
@@ -186,7 +204,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
 | [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
 | [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
-| [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | open |
+| [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | partly fixed |
 | [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
 | [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
 | [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
@@ -208,8 +226,10 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
 | [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | partly fixed |
+| [Another copy's damaged record stops a checkout](new-other-copys-damage-breaks-checkout.md) | fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [`--overwrite` of a file deletes the excluded paths of a folder that has replaced it](new-overwrite-of-a-leaf-deletes-excluded.md) | fixed |
+| [A site's own mirror is refused for its address](new-own-lan-mirror-refused.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
 | [The pacman recipe never makes its first pin](new-pacman-recipe-never-starts.md) | fixed |
@@ -226,10 +246,12 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
+| [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
 | [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
 | [A takedown that `recover` finds is not in the record](new-recovered-takedown-not-in-record.md) | fixed |
+| [A refill repeats the reverted deletion of the copy's own file](new-refill-repeats-reverted-deletion.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
@@ -239,21 +261,27 @@ Some were in 0.4.0, and some came from a fix.
 | [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
 | [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
 | [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
+| [A replaced order makes a mirror of 0.4.0 erase part of another file](new-replaced-order-breaks-old-mirror.md) | open |
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
+| [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | open |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
+| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | open |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
+| [A second recovery resumes a key whose name was revoked](new-second-recovery-resumes-revoked-name.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
+| [Slow read errors stall a one-node origin for long after they end](new-slow-read-errors-stall-tenfold.md) | open |
 | [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
+| [A small archive stalls the search for keys](new-small-archive-stalls-key-search.md) | fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
 | [An object whose parts didn't fit is fetched several times at once](new-spoiled-objects-asked-for-twice.md) | fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
@@ -272,6 +300,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | fixed |
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
+| [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
