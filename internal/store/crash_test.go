@@ -150,32 +150,27 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 	for name, options := range map[string]func(vfs.FS) setup{"few checkpoints": roomy, "many checkpoints": tiny, "appends to the catalog": spacious} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			type crash struct {
-				moment string
-				fs     vfs.FS
-				promises
-			}
-			var crashes []crash
 			fs, h, rng := newFaultFS(), newHistory(t), rand.New(rand.NewPCG(1, 1))
+			crashes := 0
 			fs.onWrites(func(op, name string) error {
 				// A step that ends meanwhile only adds to the disk; one that begins
 				// may take a promise back.
 				h.mu.Lock()
 				defer h.mu.Unlock()
-				p := h.clone()
 				for _, survives := range []int{0, 50, 100} {
 					clone := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: rng})
-					crashes = append(crashes, crash{fmt.Sprintf("cut before %s %s, keeping %d%%", op, name, survives), clone, p})
+					crashes++
+					// Checked at once, since all the clones together take gigabytes.
+					t.Run(fmt.Sprintf("cut before %s %s, keeping %d%%", op, name, survives), func(t *testing.T) {
+						if strings.Contains(h.holds(t, clone, h.promises), "rebuilding") {
+							t.Fatal("the checkpoint did not survive")
+						}
+					})
 				}
 				return nil
 			})
 			h.run(options(fs), func(step func() error) { check(t, step()) })
-			for _, c := range crashes {
-				if log := h.holds(at{t, c.moment}, c.fs, c.promises); strings.Contains(log, "rebuilding") {
-					t.Fatalf("%s: the checkpoint did not survive", c.moment)
-				}
-			}
-			t.Logf("checked %d crashes", len(crashes))
+			t.Logf("checked %d crashes", crashes)
 		})
 	}
 }
