@@ -98,7 +98,7 @@ func describeOrder(order trust.Order) string {
 	case order.Lifted:
 		standing = "lifted"
 	case len(order.Objects) == 0:
-		standing = "in force, but not erased: another file contained all of it. Once none does, and every origin node is up and upgraded, it is erased after one more retention, or when you take it down again"
+		standing = "in force, but not erased: another file contained all of it. Once none does, and every origin node is up and upgraded, take it down again"
 	}
 	return fmt.Sprintf("takedown %d of SHA-256 %s is %s: %q", order.ID, order.File, standing, order.Reason)
 }

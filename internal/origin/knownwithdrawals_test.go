@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -74,5 +79,32 @@ func TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain(t *testing.T) 
 			fault = errors.New("its first chunk is given by hash")
 		}
 		testbug.Known(t, "062-taken-down-bytes-by-hash", fault)
+	})
+}
+
+func TestKnownAContainedFileIsErasedWhenItsContainerExpires(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
+		outer := noise(7, 900_000)
+		records, _, err := change{Files: files{"outer": outer}}.Build()
+		check(t, err)
+		c.Publish(files{"bad": outer[:records[0].Size], "outer": outer})
+		takeDownBad(t, c)
+		c.Publish(nil, "outer")
+		time.Sleep(5 * time.Minute)
+		if status, _ := get(c.Nodes[0].URL + "/v/1/outer"); status != http.StatusGone {
+			t.Fatalf("the container gives %d", status)
+		}
+		var fault error
+		if packsHave(c.Nodes[0], outer[:64]) {
+			fault = errors.New("the file is still in a pack")
+		}
+		testbug.Known(t, "062-erasure-never-finishes", fault)
+	})
+}
+
+func packsHave(n *testcluster.Node, content string) bool {
+	return slices.ContainsFunc(testrepo.Must(filepath.Glob(filepath.Join(n.Dir, store.DirName, "packs", "*"))), func(pack string) bool {
+		data, _ := os.ReadFile(pack) // it may have just been deleted
+		return strings.Contains(string(data), content)
 	})
 }

@@ -146,7 +146,6 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.leadership.syncWithLeader,
 		n.registrar.saveReported,
 		n.housekeeper.run,
-		n.admin.watchEmptyOrders,
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
 		n.fence.watch,

@@ -42,10 +42,10 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	ref, _ := file.Ref()
 	finder := newFileFinder(s.replica.store, file.Sum, ref.ID)
-	if err := s.giveOrder(ctx, from.Identity, finder, state.Takedown{Order: trust.Order{Reason: request.Reason}, Path: control.Path(path)}); err != nil {
+	if err := s.giveOrder(ctx, from, finder, state.Takedown{Order: trust.Order{Reason: request.Reason}, Path: control.Path(path)}); err != nil {
 		return trust.Order{}, err
 	}
-	if err := s.replaceOrders(ctx, from.Identity, s.emptyOrders()); err != nil {
+	if err := s.replaceEmptyOrders(ctx, from); err != nil {
 		return trust.Order{}, err
 	}
 	order, _ := s.replica.takedowns().Latest(file.Sum)
@@ -53,7 +53,7 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 }
 
 // giveOrder completes a takedown with what a search finds, and commits it.
-func (s *adminService) giveOrder(ctx context.Context, by credential.Identity, finder *fileFinder, takedown state.Takedown) error {
+func (s *adminService) giveOrder(ctx context.Context, from control.Caller, finder *fileFinder, takedown state.Takedown) error {
 	// Publishes wait only for the second search, of the versions made during the first.
 	if _, err := finder.search(ctx, view(s.replica, (*state.State).Roots)); err != nil {
 		return err
@@ -70,11 +70,35 @@ func (s *adminService) giveOrder(ctx context.Context, by credential.Identity, fi
 		}
 		takedown.Order = finder.order(takedown.Order.Reason)
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.path))
-		err = s.gateway.propose(state.Command{By: by, Takedown: &takedown}).Err
+		err = s.gateway.propose(state.Command{By: from.Identity, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
 			return err
 		}
 	}
+}
+
+// replaceEmptyOrders gives again each order that erased nothing, because another file contained
+// its own, if none does now. That waits until no member runs 0.4.0.
+func (s *adminService) replaceEmptyOrders(ctx context.Context, from control.Caller) error {
+	empty := slices.DeleteFunc(slices.Clone(s.replica.takedowns().Orders), func(o trust.Order) bool { return o.Lifted || len(o.Objects) > 0 })
+	if len(empty) == 0 || slices.ContainsFunc(s.probe.askAll(ctx), func(m memberAnswer) bool { return !m.Replaces }) {
+		return nil
+	}
+	for _, order := range slices.Backward(empty) { // a container is usually taken down after what it contains
+		// The order doesn't name the file's chunk list, and what contains that can't be seen without it.
+		first := newFileFinder(s.replica.store, order.File)
+		if _, err := first.search(ctx, view(s.replica, (*state.State).Roots)); err != nil {
+			return err
+		}
+		if len(first.objects) == 0 {
+			first.objects = []object.ID{order.File}
+		}
+		finder := newFileFinder(s.replica.store, order.File, first.objects...)
+		if err := s.giveOrder(ctx, from, finder, state.Takedown{Order: order, Replaces: order.ID}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findFile returns the file that a path leads to in a version, or in the newest, and its real path.

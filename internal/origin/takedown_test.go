@@ -98,6 +98,33 @@ func TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown(t *testin
 	})
 }
 
+// A mirror on 0.4.0 may serve the container for any time after the origin, and would erase the file from it.
+func TestAnOrderWhoseContainerExpiredIsReplacedOnlyByATakedown(t *testing.T) {
+	const retention = 10 * time.Second
+	for path, deleted := range map[control.Path][]string{"bad": {"outer"}, "other": {"bad", "outer"}} {
+		t.Run(string(path), func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *cluster) {
+				outer := noise(7, 900_000)
+				records, _, err := change{Files: files{"outer": outer}}.Build()
+				check(t, err)
+				c.Publish(files{"bad": outer[:records[0].Size], "other": "any file", "outer": outer})
+				takeDownBad(t, c)
+				c.Publish(nil, deleted...)
+				time.Sleep(10 * retention)
+				if orders := testrepo.Must(c.Admin.Compliance(t.Context(), 0)).Orders; len(orders) != 1 {
+					t.Fatalf("nobody asked, and the orders are %+v", orders)
+				}
+
+				testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "leak"}))
+				testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
+				if packsHave(c.Nodes[0], outer[:64]) {
+					t.Error("the file is still in a pack")
+				}
+			})
+		})
+	}
+}
+
 func TestAnOldEntryWhoseFileIsPartlyBackGives451(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		content, client := files{"bad": noise(7, 900_000)}, c.Client(c.AdminKey)
