@@ -64,3 +64,7 @@ It now takes 16 minutes there, on the same busy machine, against a target of 15.
 A race is now missed if one of its two accesses is only inside the skipped code. zstd stays watched, since its coders and buffers are pooled. A plain `go test -race ./...` watches everything.
 
 [The audit](audit.md) checks that the changed tests are as strict as they were.
+
+## Out of memory on 32 bits
+`TestPowerCutBeforeEveryWrite` kept all 6,102 of its crashed disks until the history had ended. With a third variant the store's tests reached 7 GB, and died as a 32-bit program.
+The first guess was `TestFailureOfEveryWrite`, which only stood in the stack dump. Each crash is now checked as it is taken: the same 6,102, in about 1 GB.

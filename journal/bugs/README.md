@@ -10,7 +10,7 @@ A number with several causes has a page for each.
 | Bug | State |
 |---|---|
 | [1. A file that is published again after a lift is freed](001-republished-file-freed.md) | fixed |
-| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed |
+| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed on servers of this release |
 | [3. An old data folder keeps a mark of its own](003-old-folder-keeps-its-mark.md) | partly fixed |
 | [4. A checkout through a repointed link mixes two versions](004-checkout-through-repointed-link.md) | fixed |
 | [5. `--sync --overwrite` undoes publishes in an excluded folder](005-sync-overwrite-undoes-excluded.md) | fixed |
@@ -153,6 +153,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A checkout writes into a folder whose case was changed locally](new-checkout-merges-into-recased-folder.md) | fixed |
 | [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
+| [A closed store stays locked while a child process starts](new-closed-store-stays-locked.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |

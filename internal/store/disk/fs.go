@@ -100,8 +100,13 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	if err := take(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return lockedFile{file}, nil
 }
+
+type lockedFile struct{ *os.File }
+
+// Close unlocks first, since a child process shares the open file until it has started its program.
+func (f lockedFile) Close() error { return errors.Join(unlock(f.File), f.File.Close()) }
 
 func (osFS) Free(path string) (uint64, error) {
 	var stat syscall.Statfs_t

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"syscall"
 
@@ -31,6 +32,10 @@ func lockReadOnly(file *os.File) error {
 		return err
 	}
 	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+}
+
+func unlock(file *os.File) error {
+	return errors.Join(unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}), unix.Flock(int(file.Fd()), unix.LOCK_UN))
 }
 
 func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Frsize) }

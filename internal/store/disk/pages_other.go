@@ -17,4 +17,6 @@ func lock(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LO
 
 func lockReadOnly(file *os.File) error { return lock(file) }
 
+func unlock(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_UN) }
+
 func blockSize(stat *syscall.Statfs_t) uint64 { return uint64(stat.Bsize) }
