@@ -60,9 +60,6 @@ func buildPublic(ctx context.Context, path string, content io.Reader, sink manif
 	return manifest.StreamFile(content, sink)
 }
 
-// errSecret marks the refusal of a secret.
-var errSecret = fail.As(fail.ErrUsage, "secret")
-
 // A searcher gives only bytes that no secret begins in.
 type searcher struct {
 	path    string
@@ -86,7 +83,7 @@ func (s *searcher) close() {
 func (s *searcher) window() ([]byte, error) {
 	text, err := s.source.Peek(searchWindow)
 	if secret := credential.FindSecret(text); secret != "" {
-		err = fail.As(errSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it; "+
+		err = fail.As(workcopy.ErrSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it; "+
 			"if the key is no secret, as a test's isn't, give that path to --allow-key", s.path, secret)
 	}
 	s.end = err

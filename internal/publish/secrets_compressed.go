@@ -12,6 +12,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // Packages and archives hold compressed streams among their headers. Whatever the format, each
@@ -165,7 +167,7 @@ func (s *compressedSearcher) allocate(window int) bool {
 func (s *compressedSearcher) searchMore() error {
 	inner := s.layers[len(s.layers)-1]
 	text, err := inner.text.peek(magicWindow)
-	if errors.Is(err, errSecret) {
+	if errors.Is(err, workcopy.ErrSecret) {
 		return err
 	}
 	if len(s.layers) <= maxNesting && s.opening+openCost <= s.allowance() {

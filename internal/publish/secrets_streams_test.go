@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // helloBzip2 is what bzip2 makes of "hello".
@@ -53,7 +54,7 @@ func TestASecretRightAfterAnotherStreamIsRefused(t *testing.T) {
 	key := repeatedKey(t)
 	for kind, member := range map[string]string{"zip": makeZip(t, key), "zstd": compress(t, "zstd", key)} {
 		for name, stream := range before {
-			if err := search(t.Context(), "!<arch>\n"+stream+member); !errors.Is(err, errSecret) {
+			if err := search(t.Context(), "!<arch>\n"+stream+member); !errors.Is(err, workcopy.ErrSecret) {
 				t.Errorf("%s after %s: got %v", kind, name, err)
 			}
 		}
@@ -67,7 +68,7 @@ func TestASecretInAnyXZBlockIsRefused(t *testing.T) {
 		config.BlockSize = 1001
 		config.DictCap = 1 << 16
 		streams := compressXZ(t, config, inner[:2500]) + "\x00\x00\x00\x00" + compressXZ(t, config, inner[2500:])
-		if err := search(t.Context(), streams); !errors.Is(err, errSecret) {
+		if err := search(t.Context(), streams); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("checksum %d: got %v", config.CheckSum, err)
 		}
 	}
@@ -91,7 +92,7 @@ func TestManySmallStreamsAreSearchedCheaply(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		err := search(t.Context(), content)
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errSecret) || allocated > c.most {
+		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, workcopy.ErrSecret) || allocated > c.most {
 			t.Errorf("%s: got %v after allocating %d MiB", name, err, allocated>>20)
 		}
 	}
@@ -111,7 +112,7 @@ func TestASecretAfterABombIsRefused(t *testing.T) {
 	bomb := strings.Repeat(compress(t, "zstd", strings.Repeat("\x00", 16<<20)), 12)
 	archive := "!<arch>\n" + bomb + "next" + makeZip(t, repeatedKey(t))
 	for _, codec := range []string{"plain", "gzip"} {
-		if err := search(t.Context(), compress(t, codec, archive)); !errors.Is(err, errSecret) {
+		if err := search(t.Context(), compress(t, codec, archive)); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("%s: got %v", codec, err)
 		}
 	}
@@ -122,7 +123,7 @@ func TestASecretAfterAnXZThatIsCutAnywhereIsRefused(t *testing.T) {
 	stream := compressXZ(t, xz.WriterConfig{DictCap: 1 << 16}, strings.Repeat("hello", 100))
 	member := makeZip(t, repeatedKey(t))
 	for cut := range len(stream) {
-		if err := search(t.Context(), "!<arch>\n"+stream[:cut]+member); !errors.Is(err, errSecret) {
+		if err := search(t.Context(), "!<arch>\n"+stream[:cut]+member); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("after %d of %d bytes: got %v", cut, len(stream), err)
 		}
 	}

@@ -307,6 +307,13 @@ func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 	} else {
 		now, err = w.files.read(w.ctx, dir, file)
 	}
+	if errors.Is(err, ErrSecret) && old.Kind == manifest.File && old.Size == file.Size {
+		// A file that is as the record has it isn't sent, whatever it holds.
+		again, readErr := discardingHasher(&w.Tally.Bytes).read(w.ctx, dir, file)
+		if readErr == nil && old.Same(again.Entry) {
+			return w.addEdit(dir, old, again)
+		}
+	}
 	if err != nil {
 		return w.unlessExcused(err)
 	}

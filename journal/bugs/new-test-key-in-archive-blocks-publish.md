@@ -18,4 +18,4 @@ its fixtures of earlier releases have keys. 0.4.0 published such files.
 **What failed, and wrong guesses** Refusing only this repository's keys would need no flag, but would let a production key out through a staging
 repository.
 
-**For the changelog** A file that holds a test's Slipway key inside an archive now needs `--allow-key PATH`, also when it is read again unchanged.
+**For the changelog** A file that holds a test's Slipway key inside an archive now needs `--allow-key PATH` to be published.
