@@ -57,7 +57,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	}
 	defer steps.Close()
 	if recoveries > 0 && !wiped {
-		if err := refuseDifferences(steps.all, p.spared, discard); err != nil {
+		if err := p.refuseDifferences(steps.all); err != nil {
 			return err
 		}
 	}
@@ -133,7 +133,8 @@ type planner struct {
 	tally     *Tally
 
 	ignored ignoredFiles
-	spared  []control.Path // as in a [base]
+	spared  []control.Path  // as in a [base]
+	settled map[string]bool // see [record.settledSpared]
 }
 
 // plan returns the steps from what the disk holds, as Old, to what it should.
@@ -153,6 +154,9 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 			return nil, err
 		}
 		defer rec.close()
+	}
+	if p.settled, err = rec.settledSpared(); err != nil {
+		return nil, err
 	}
 	if err := p.checkDiscard(ctx); err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ type Drift struct {
 	// Excluded has the first few of the outermost excluded paths at which there were changes.
 	Excluded []control.Path
 	// ExcludedOwn says that the record has one of the changed and excluded paths, or has published its deletion.
+	// One that an earlier checkout spared doesn't count.
 	ExcludedOwn bool
 }
 
@@ -48,13 +49,9 @@ func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*
 }
 
 func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (err error) {
-	from, err := rec.base()
+	settled, err := rec.settledSpared()
 	if err != nil {
 		return err
-	}
-	spared := map[string]bool{}
-	for _, path := range from.Spared {
-		spared[string(path)] = true
 	}
 	marks := rec.cursor()
 	defer func() { err = errors.Join(err, marks.close()) }()
@@ -66,14 +63,15 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (e
 		e := all.take()
 		excluded, err := filter.Outermost(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
 		filledFolder := !isLeaf(e.Old) && !isLeaf(e.New) && all.within(e.Path)
-		sparedFolder := e.Old.Kind == manifest.Dir && e.New.Kind == manifest.Absent && spared[e.Path]
+		spared := e.New.Kind == manifest.Absent && settled[e.Path]
+		sparedFolder := spared && e.Old.Kind == manifest.Dir
 		if err == nil && excluded == "" && !filledFolder && !sparedFolder {
 			err = d.add(e)
 		}
 		if err != nil {
 			return err
 		}
-		if excluded != "" && !d.ExcludedOwn {
+		if excluded != "" && !spared && !d.ExcludedOwn {
 			d.ExcludedOwn = e.Old.Kind != manifest.Absent || marks.marked(e.Path)
 		}
 		if excluded != "" && excluded != last && len(excluded) < room {

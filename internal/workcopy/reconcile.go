@@ -109,11 +109,11 @@ func (p *planner) discards(step Edit) bool {
 }
 
 // refuseDifferences refuses steps that would change the disk, other than those to discard.
-// A spared path counts, since a later checkout may remove it.
-func refuseDifferences(steps iter.Seq2[Edit, error], spared []control.Path, discard []string) error {
+// A newly spared path counts, since a later checkout may remove it.
+func (p *planner) refuseDifferences(steps iter.Seq2[Edit, error]) error {
 	var differing conflicts
-	for _, path := range spared {
-		if !withinAny(string(path), discard) {
+	for _, path := range p.spared {
+		if !p.settled[string(path)] && !withinAny(string(path), p.discard) {
 			differing.addOutermost(string(path))
 		}
 	}
@@ -123,8 +123,8 @@ func refuseDifferences(steps iter.Seq2[Edit, error], spared []control.Path, disc
 		}
 		// A folder that the version has is made on the way to what is discarded in it.
 		onTheWay := step.New.Kind == manifest.Dir && step.Old.Kind == manifest.Absent &&
-			slices.ContainsFunc(discard, func(named string) bool { return manifest.Within(named, step.Path) })
-		if !step.Old.Same(step.New) && !withinAny(step.Path, discard) && !onTheWay {
+			slices.ContainsFunc(p.discard, func(named string) bool { return manifest.Within(named, step.Path) })
+		if !step.Old.Same(step.New) && !withinAny(step.Path, p.discard) && !onTheWay {
 			differing.add(step.Path)
 		}
 	}

@@ -109,6 +109,21 @@ func (r record) base() (b base, err error) {
 	return b, json.Unmarshal(value, &b)
 }
 
+// settledSpared returns the paths that the last checkout spared, and that haven't been published since.
+// The repository had deleted them by then, so a recovery can't have lost them.
+func (r record) settledSpared() (map[string]bool, error) {
+	from, err := r.base()
+	if err != nil {
+		return nil, err
+	}
+	settled := map[string]bool{}
+	marks := r.cursor()
+	for _, path := range from.Spared {
+		settled[string(path)] = !marks.marked(string(path))
+	}
+	return settled, marks.close()
+}
+
 // updateRecord writes each edit's New into the record, durably. It is not
 // atomic, but may be repeated. With no new base, the paths are marked.
 func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error {
