@@ -35,6 +35,7 @@ func (p *Publisher) withHead(ctx context.Context, in input, use func(*session.Se
 }
 
 // checkDeletions refuses a path to delete that leads through a symlink. The origin would find nothing there to delete.
+// Any other path that the head lacks gets only a warning, since a job that is run again names what it has deleted.
 func (p *Publisher) checkDeletions(ctx context.Context, in input) error {
 	if len(p.Delete) == 0 {
 		return nil
@@ -44,8 +45,14 @@ func (p *Publisher) checkDeletions(ctx context.Context, in input) error {
 			if dir := path.Dir(deleted); dir != "." && p.deletes(dir) {
 				continue
 			}
-			if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), deleted)); err != nil {
+			name := manifest.Join(string(p.Request.Scope), deleted)
+			if err := refuseSymlinkAbove(ctx, head.Tree(), name); err != nil {
 				return err
+			}
+			if e, err := head.Tree().Find(ctx, name); err != nil {
+				return err
+			} else if e.Kind == manifest.Absent {
+				p.Logger.Warn("the repository has no such path to delete", "path", name)
 			}
 		}
 		return nil
