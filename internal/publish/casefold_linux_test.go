@@ -142,3 +142,42 @@ func TestACheckoutAddsNothingToAFolderWhoseCaseWasChangedLocally(t *testing.T) {
 	author.mustPublish()
 	u.wantConflict(u.checkout(steady()))
 }
+
+func TestAChangeOfTheLastLettersCaseIsCheckedOut(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	check(t, errors.Join(os.Rename(author.at("Pkg"), author.at("PkG")), os.Rename(author.at("File"), author.at("FilE"))))
+	author.mustPublish()
+	check(t, u.checkout(steady()))
+	if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+		t.Errorf("the copy differs at %q", differences(got, u.head()))
+	}
+}
+
+func TestADiscardSettlesAClashOfCaseThatHasJustBeenRefused(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	author.writeExecutables("new")
+	author.mustPublish()
+	check(t, os.Mkdir(u.at("New"), 0o755)) // a new file would be read only after the disk's tick of 2 s
+	u.wantConflict(u.checkout(steady()))
+	check(t, u.checkout(steady(), ""))
+	if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+		t.Errorf("the copy differs at %q", differences(got, u.head()))
+	}
+}
+
+func TestTwoNewNamesThatDifferOnlyInCaseAreAConflict(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	author.writeExecutables("dir/New", "dir/new")
+	author.mustPublish()
+	u.wantConflict(u.checkout(steady()))
+	u.mustPublish()
+	check(t, os.Remove(author.at("dir/New")))
+	author.mustPublish()
+	check(t, u.checkout(steady()))
+	if got := readTree(t, u.dir); got["dir/new"] == "" || !maps.Equal(got, u.head()) {
+		t.Errorf("the copy holds %q, and the head %q", got, u.head())
+	}
+}

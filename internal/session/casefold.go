@@ -14,7 +14,8 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 )
 
-var errCaseClash = errors.New("it differs only in case from another name in its folder, and this disk can't hold both")
+// ErrCaseClash ends a download at a name that the disk would take for an earlier one.
+var ErrCaseClash = errors.New("it differs only in case from another name in its folder, and this disk can't hold both")
 
 // clashes finds names that differ only in case, among paths that come in tree order.
 type clashes struct {
@@ -63,7 +64,7 @@ func (c *cursor) checkCase(path string) error {
 	}
 	err = unix.Close(fd)
 	if unix.Fstatat(c.fd, strings.ToUpper(probe), new(unix.Stat_t), 0) == nil {
-		err = errCaseClash
+		err = ErrCaseClash
 	}
 	return c.failure(path, errors.Join(err, unix.Unlinkat(c.fd, probe, 0)))
 }

@@ -61,7 +61,8 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 			return err
 		}
 	}
-	if err := refuseCaseClashes(c.Tree, steps, false); err != nil {
+	respelled, err := refuseCaseClashes(c.Tree, steps, false)
+	if err != nil {
 		return err
 	}
 	if err := c.begin(version, false); err != nil {
@@ -81,7 +82,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	results := c.NewEdits()
 	defer results.Close()
 	tally.Reset()
-	if err := c.write(ctx, v, steps, results, tally); err != nil {
+	if err := c.write(ctx, v, steps, respelled, results, tally); err != nil {
 		return err
 	}
 	newBase := &base{version, top.Tree, p.spared}

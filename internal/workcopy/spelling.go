@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"context"
 	"io/fs"
 	"maps"
 	"path"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -132,27 +134,47 @@ func (f *folder) caseClash(name, twin string) error {
 
 // refuseCaseClashes refuses to make a path that the disk would take for another. It runs before a checkout's
 // removals, which may take the other away, and again after them, since a folder stays for a file put there meanwhile.
-func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) error {
+// It returns the new paths that have a twin.
+func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) (respelled []string, _ error) {
 	root, err := openRoot(tree)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer root.release()
 	twins, err := findTwins(root, steps)
 	if err != nil || len(twins) == 0 {
-		return err
+		return nil, err
 	}
+	respelled = slices.Collect(maps.Values(twins))
 	if !removalsDone {
 		if err := dropRemoved(tree, twins, steps); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, twin := range slices.Sorted(maps.Keys(twins)) {
 		if root.answersFor(twins[twin]) {
-			return root.caseClash(twins[twin], path.Base(twin))
+			return nil, root.caseClash(twins[twin], path.Base(twin))
 		}
 	}
-	return nil
+	return respelled, nil
+}
+
+const (
+	// forgetTime is well over the second for which a FUSE mount remembers a name by default.
+	forgetTime = 5 * time.Second
+	forgetPoll = 20 * time.Millisecond
+)
+
+// awaitForgotten waits until the disk no longer answers for paths whose twins have been removed. A FUSE
+// mount goes on doing so for any spelling that has been looked up, and nothing can be made there meanwhile.
+func awaitForgotten(ctx context.Context, root *folder, paths []string) error {
+	deadline := time.Now().Add(forgetTime)
+	for _, name := range paths {
+		for ctx.Err() == nil && root.answersFor(name) && time.Now().Before(deadline) {
+			time.Sleep(forgetPoll)
+		}
+	}
+	return ctx.Err()
 }
 
 // dropRemoved deletes from twins each path that the steps remove with all that is beneath it.

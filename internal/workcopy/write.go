@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
 )
@@ -24,8 +25,9 @@ func (e Edit) clears() bool {
 
 func (e Edit) downloads() bool { return e.New.Kind != manifest.Absent && !e.Old.Same(e.New) }
 
-// write carries out a checkout's steps, durably, and notes what to record.
-func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tally *Tally) error {
+// write carries out a checkout's steps, durably, and notes what to record. The respelled
+// paths are new ones that take the place of a name in another case.
+func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, tally *Tally) error {
 	if steps.Empty() {
 		return nil
 	}
@@ -37,7 +39,10 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 	if err := clearWay(ctx, root, steps, results); err != nil {
 		return err
 	}
-	if err := refuseCaseClashes(c.Tree, steps, true); err != nil {
+	if err := awaitForgotten(ctx, root, respelled); err != nil {
+		return err
+	}
+	if _, err := refuseCaseClashes(c.Tree, steps, true); err != nil {
 		return err
 	}
 
@@ -75,7 +80,9 @@ func (c *Copy) write(ctx context.Context, v Version, steps, results *Edits, tall
 			return results.add(result)
 		},
 	})
-	if err != nil {
+	if errors.Is(err, session.ErrCaseClash) {
+		return fail.As(ErrRefused, "conflict: %w; remove one of them with publish --delete PATH --base N and no tree, and run checkout", err)
+	} else if err != nil {
 		return err
 	}
 	newest.settle() // so that any edit made after this checkout shows

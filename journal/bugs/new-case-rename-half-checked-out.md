@@ -1,21 +1,24 @@
 # A change of case is half checked out
 
-State: partly fixed (on FUSE, if only a name's last letter changes case)
+State: fixed
 
 **Found by** a model's independent test of [the fix for changes of case](new-case-rename-deletes-published.md), on exFAT over FUSE.
 
 **How it showed** A checkout that was refused, because `Pkg` held a local file and `pkg` was to be made, had already removed the rest of `Pkg`. And a
-checkout of the rename of `a` to `A` exited 1, with the folder's files gone until it was run again a second later. Nothing was lost.
+checkout of the rename of `a` to `A` exited 1, with the folder's files gone until it was run again a second later. So did `--discard .` just after a refused clash.
+A version that added both `NEW` and `new` gave exit 1, where the manual says 3. Nothing was lost.
 
-**Cause** The first check took a folder's removal for granted. For the second, a scan learns that a disk ignores case by asking for a name with its
-last letter swapped. FUSE then goes on answering for that spelling for a second after the folder has gone.
+**Cause** The first check took a folder's removal for granted. FUSE goes on answering for any spelling that has been looked up, for a second after the name has gone,
+and both a scan and a refusal look up other spellings. Two new names meet only in the download, whose error wasn't a conflict.
 
-**Fix** A twin counts as removed only if the steps remove all that the disk has in it. The second fault stays: any spelling that is tried may be the
-one that comes next, and listing every folder instead would make a checkout's work follow the tree.
+**Fix** A twin counts as removed only if the steps remove all that the disk has in it. After the removals, a checkout waits until the disk has stopped answering
+for each name that replaces a twin, for 5 s at most. The download's refusal is a conflict, and gives the way on.
 
-**Test** `TestAChangeOfCaseIsRefusedWhileTheOldFolderHoldsALocalFile` now checks that nothing changed, and fails without the fix. What remains has no
-test, since it shows only within that second, and a slow machine would pass it.
+**Test** `TestAChangeOfCaseIsRefusedWhileTheOldFolderHoldsALocalFile`, `TestAChangeOfTheLastLettersCaseIsCheckedOut`, `TestADiscardSettlesAClashOfCaseThatHasJustBeenRefused`
+and `TestTwoNewNamesThatDifferOnlyInCaseAreAConflict`, each seen to fail without its fix.
 
-**Cost** None.
+**Cost** Up to a second in such a checkout on FUSE. Two new names that clash leave the checkout interrupted, since an empty folder shows whether it ignores case only to a write.
+
+**What failed** Choosing a safer spelling to try can't work: any may be the one that comes next.
 
 **For the changelog** Nothing.
