@@ -223,6 +223,29 @@ func TestDnfKeepsOneCacheAndFailsWithoutItsPlugin(t *testing.T) {
 	}
 }
 
+func TestDnfSearchesThePinnedVersion(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	if out := s.sh("%s", dnf+"provides demo"); !strings.Contains(out, "demo-2-1") {
+		t.Errorf("dnf answered from its old index:\n%s", out)
+	}
+}
+
+func TestDnfKeepsACacheForEachFolder(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 2)
+	s.sh("mv tree/repo tree/typo")
+	m.publish(s, 1)
+	s.sh("%s; DNF_VAR_first=t DNF_VAR_second=y %[1]s", m.update)
+	if out := s.sh("%s", dnf+"-C provides demo"); !strings.Contains(out, "demo-1-1") {
+		t.Errorf("dnf answered from another folder's index:\n%s", out)
+	}
+}
+
 func TestAnInstallAfterThePinHasExpired(t *testing.T) {
 	t.Parallel()
 	for name, m := range managers {

@@ -74,7 +74,7 @@ A number with several causes has a page for each.
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
 | [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
-| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
+| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | partly fixed |
 | [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | partly fixed |
 | [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
@@ -143,6 +143,7 @@ Some were in 0.4.0, and some came from a fix.
 |---|---|
 | [Two abandoned recoveries stop the node of the third](new-abandoned-fence-stops-recovered-node.md) | fixed |
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
+| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | open |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
@@ -161,6 +162,8 @@ Some were in 0.4.0, and some came from a fix.
 | [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
+| [dnf takes one release's index for another's](new-dnf-cache-shared-between-paths.md) | fixed |
+| [`dnf search` answers from an old index, and can mix two versions](new-dnf-search-keeps-old-index.md) | fixed |
 | [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
@@ -262,11 +265,11 @@ Some were in 0.4.0, and some came from a fix.
 | [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
 | [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
 | [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
-| [A replaced order makes a mirror of 0.4.0 erase part of another file](new-replaced-order-breaks-old-mirror.md) | open |
+| [A replaced order makes a mirror of 0.4.0 erase part of another file](new-replaced-order-breaks-old-mirror.md) | fixed |
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
 | [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | open |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
-| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | open |
+| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |

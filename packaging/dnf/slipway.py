@@ -11,6 +11,7 @@ reports an error instead of reading an old version.
 """
 
 import fcntl
+import hashlib
 import json
 import os
 import shlex
@@ -19,6 +20,7 @@ import tempfile
 
 import dnf
 import dnf.exceptions
+import dnf.repo
 import libdnf.conf
 
 # dnf reads its mirror list again when it downloads packages, so no other dnf may
@@ -59,7 +61,9 @@ class Slipway(dnf.Plugin):
         with tempfile.TemporaryFile() as unnamed:
             descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, FIRST_DESCRIPTOR)
         mirrorlist = "/proc/self/fd/%d" % descriptor
-        repo.mirrorlist = "file://" + mirrorlist
+        # The fragment gives each folder a cache of its own, as for another $releasever.
+        source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path")])
+        repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
         load = repo.load
 
         def pin_and_load():
@@ -70,7 +74,9 @@ class Slipway(dnf.Plugin):
                 cached = os.path.join(repo._repo.getCachedir(), "mirrorlist")
                 if os.path.exists(cached):
                     write_list(cached, urls)
-                # The cached index is kept only if this version has the same one.
+                # The cached index is kept only if this version has the same one, also
+                # by commands such as "dnf search", which would take an expired one.
+                repo._repo.setSyncStrategy(dnf.repo.SYNC_TRY_CACHE)
                 repo._repo.expire()
             return load()
 
