@@ -85,6 +85,7 @@ func (m *Mirror) newFollower() *follower {
 			f.job.cutoffs = saved.Cutoffs
 			f.job.superseded = saved.Superseded
 			f.job.replaced.by = saved.ReplacedBy
+			f.job.longestRun = saved.LongestRun
 		}
 	}
 	if f.job == nil && m.board.State().Newest.Version <= m.version() {

@@ -65,8 +65,11 @@ func (f *follower) review(ctx context.Context, t *syncJob) error {
 
 // saveTarget saves the plan, unless that was done lately. A failure is tried again the next time.
 func (f *follower) saveTarget(t *syncJob) {
-	if time.Since(t.savedAt) > retention.Extension(t.target.Retention) && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by}) == nil {
+	period := t.target.Retention
+	due := time.Since(t.savedAt) > retention.Extension(period) || t.longestRun > t.savedRun+retention.TickEvery(period)
+	if due && saveMeta(f.store, targetKey, savedTarget{t.target.Note, t.cutoffs, t.superseded, t.replaced.by, t.longestRun}) == nil {
 		t.savedAt = time.Now()
+		t.savedRun = t.longestRun
 	}
 }
 

@@ -24,9 +24,10 @@ const (
 
 // stall counts a mirror's trials. It is saved, so that restarts and runs with --once add up.
 type stall struct {
-	Served   uint64 `json:"served"`
-	Failures int    `json:"failures"` // for want of room, in this trial
-	Patience int    `json:"patience"` // the failures that end it
+	Served   uint64    `json:"served"`
+	Since    time.Time `json:"since"`    // the first failure of this trial
+	Failures int       `json:"failures"` // for want of room, in this trial
+	Patience int       `json:"patience"` // the failures that end it
 }
 
 // nextTrial notes a failure for want of room, and returns the version to try: usually the target.
@@ -40,9 +41,15 @@ func (f *follower) nextTrial(ctx context.Context) trust.SignedRoot {
 		f.stall = stall{Served: f.version(), Patience: shortestTrial}
 	}
 	defer func() { _ = saveMeta(f.store, stallKey, f.stall) }() // or else a restart only waits longer
+	if f.stall.Failures == 0 {
+		f.stall.Since = time.Now()
+	}
 	f.stall.Failures++
 	// Another program may fill the disk for a while. So a slow link waits as long as it has worked.
 	waited := time.Duration(f.stall.Failures) * retention.TickEvery(job.target.Retention)
+	if f.config.Once { // its failures are as far apart as its runs
+		waited = time.Since(f.stall.Since).Abs()
+	}
 	if f.stall.Failures < f.stall.Patience || waited < job.longestRun {
 		return job.target
 	}

@@ -66,25 +66,27 @@ func TestAMirrorTakesASmallerStepWhenTheNewestCannotFit(t *testing.T) {
 	})
 }
 
+// syncOnce returns the version that a run with --once leaves, even if its disk is full.
+func syncOnce(t *testing.T, c Config) uint64 {
+	m := must(Open(c, logTo(t)))
+	_, err := m.SyncOnce(t.Context(), time.Minute)
+	if err != nil && !errors.Is(err, store.ErrFull) {
+		t.Fatal(err)
+	}
+	defer func() { check(t, m.Close()) }()
+	return m.version()
+}
+
 func TestRunsWithOnceFindAStepThatFits(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		c := u.config()
 		c.DiskLimit = smallDisk
 		c.Once = true
-		once := func() (version uint64) {
-			m := must(Open(c, logTo(t)))
-			_, err := m.SyncOnce(t.Context(), time.Minute)
-			if err != nil && !errors.Is(err, store.ErrFull) {
-				t.Fatal(err)
-			}
-			defer func() { check(t, m.Close()) }()
-			return m.version()
-		}
 		u.publish(files{"a": noise(2, 2<<20)})
-		once()
+		syncOnce(t, c)
 		u.publish(files{"a": nil, "b": noise(3, 5<<19)})
 		newest := u.publish(files{"c": noise(4, 3<<20)}) // which fits beside 2, but never beside 1
-		for runs := 0; once() != newest; runs++ {
+		for runs := 0; syncOnce(t, c) != newest; runs++ {
 			if runs > 2*shortestTrial {
 				t.Fatal("it is still behind")
 			}
@@ -137,4 +139,45 @@ func TestAFullMirrorKeepsWhatItsNextTargetShares(t *testing.T) {
 			t.Errorf("it has freed what it had fetched: %v", err)
 		}
 	})
+}
+
+func TestASlowMirrorThatRestartsFullWaitsAsLongAsItWorked(t *testing.T) {
+	const worked = 20 * time.Minute
+	for name, once := range map[string]bool{"serving": false, "with --once": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				c := u.config()
+				c.DownloadLimit = 3000
+				m := start(t, c)
+				m.await(u.publish(files{"a": {1}}))
+				m.stop()
+				u.publish(files{"a": {2}})
+				newest := u.publish(files{"large": noise(1, 8<<20)})
+				m = start(t, c)
+				time.Sleep(worked)
+				m.stop()
+
+				c.DownloadLimit = 0
+				c.DiskLimit = smallDisk - 1<<20
+				c.Once = once
+				onTrial := func() bool { return m.version() > 1 || m.Progress().Target != newest }
+				if once {
+					onTrial = func() bool { return syncOnce(t, c) > 1 }
+				} else {
+					m = start(t, c)
+				}
+				for began := time.Now(); time.Since(began) < 2*worked; {
+					time.Sleep(time.Minute)
+					if !onTrial() {
+						continue
+					}
+					if waited := time.Since(began); waited < worked*2/3 {
+						t.Errorf("it gave up its target after %v", waited)
+					}
+					return
+				}
+				t.Error("it began no trial")
+			})
+		})
+	}
 }

@@ -53,6 +53,7 @@ type syncJob struct {
 	nextSurvey time.Time
 	pace       retention.Pace
 	longestRun time.Duration // of the attempts so far
+	savedRun   time.Duration // longestRun when it was last saved
 
 	superseded time.Duration // running time since a newer version was heard of
 	expired    atomic.Bool   // at the origin
@@ -68,6 +69,7 @@ type savedTarget struct {
 	Cutoffs    []int64       `json:"cutoffs,omitempty"`
 	Superseded time.Duration `json:"superseded,omitempty"`
 	ReplacedBy object.ID     `json:"replaced_by,omitzero"`
+	LongestRun time.Duration `json:"longest_run,omitempty"`
 }
 
 // setTarget starts a job for target. It carries over the rate and the progress of the job that
@@ -187,6 +189,7 @@ func (f *follower) monitor(ctx context.Context, job *syncJob) error {
 		// compressed, and fall behind while the link is busy with manifests.
 		moved := max(fetched, f.sources.pool.Received()-receivedBefore)
 		job.pace.Observe(moved-lastMoved, now.Sub(last), job.target.Retention)
+		job.longestRun = max(job.longestRun, now.Sub(begun))
 		if f.board.State().Newest.Version > job.target.Version {
 			job.superseded += now.Sub(last)
 		}

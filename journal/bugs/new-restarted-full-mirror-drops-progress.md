@@ -1,6 +1,6 @@
 # A full mirror that restarts drops what it had fetched
 
-State: open (no fix has been tried)
+State: fixed
 
 **Found by** a model's independent test of the fixes to the store. It came with the trials of other versions.
 
@@ -9,6 +9,11 @@ that it had fetched.
 
 **Cause** The length of its longest run, which delays a trial, isn't saved.
 
-**Fix** None has been tried.
+**Fix** That length is saved with the target, whenever it has grown by a minute. Runs with `--once` measure their wait by the clock, since their failures may be hours apart.
 
-**Test** None in the project yet. The tester's case shows it on the real programs, and passes without its trigger.
+**Test** `TestASlowMirrorThatRestartsFullWaitsAsLongAsItWorked`, seen to fail without the fix in both forms. On the real programs, with a 55 s transfer and a volume that another
+program filled, the trial began early before the fix and not after it.
+
+**Cost** One write to the catalog each minute of a long transfer. A transfer that restarts broke up counts as its longest piece.
+
+**For the changelog** Nothing: it was never released.
