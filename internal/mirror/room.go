@@ -47,11 +47,16 @@ func (f *follower) fitsSooner(ctx context.Context, newer trust.SignedRoot) bool 
 	if err != nil {
 		return false
 	}
-	if other.beside <= target.beside || other.lacking < target.lacking {
-		return true
+	sooner := other.beside <= target.beside || other.lacking < target.lacking
+	if f.store.Kept().Count == 1 {
+		// No expiry will come, so only a smaller version is worth ending a trial for. What the
+		// store has of the newer one is left from an attempt that failed.
+		sooner = other.beside < target.beside
 	}
-	job.tooLarge = newer.Version
-	return false
+	if !sooner {
+		job.tooLarge = newer.Version
+	}
+	return sooner
 }
 
 // shortID tells objects apart well enough to add up their sizes.
@@ -68,7 +73,7 @@ func (m *Mirror) demandOf(ctx context.Context, tree object.ID, shared []uint64) 
 		seen[id] = true
 		if !ref.Node {
 			d.beside += ref.Size
-			if held, _ := m.store.Has(ref.ID); !held { // what can't be read must be fetched too
+			if !m.store.Holds(ref.ID) {
 				d.lacking += ref.Size
 			}
 		}

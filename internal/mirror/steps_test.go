@@ -181,3 +181,29 @@ func TestASlowMirrorThatRestartsFullWaitsAsLongAsItWorked(t *testing.T) {
 		})
 	}
 }
+
+func TestFrequentPublishesHoldUpNoTrial(t *testing.T) {
+	// Under the short retention the mirror fails again before its collector has run.
+	for _, retention := range []time.Duration{4 * time.Minute, 48 * time.Hour} {
+		t.Run(retention.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				u.retention = retention
+				c := u.config()
+				c.DiskLimit = smallDisk
+				m := start(t, c)
+				m.await(u.publish(files{"a": noise(1, 2<<20)}))
+				m.stop()
+				step := u.publish(files{"a": nil, "b": noise(2, 3<<20)})
+				newest := u.publish(files{"b": nil, "c": noise(3, 6<<20), "news": {0}}) // which never fits beside 1
+				m = start(t, c)
+				for i := 1; m.version() < step; i++ {
+					if i > 8*shortestTrial {
+						t.Fatalf("its target is %d of %d", m.Progress().Target, newest)
+					}
+					time.Sleep(min(retention/48, time.Minute) / 2)
+					newest = u.publish(files{"news": {byte(i)}})
+				}
+			})
+		})
+	}
+}

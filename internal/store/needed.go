@@ -8,6 +8,12 @@ func (s *Store) Needed(id object.ID) bool {
 	return err == nil && found.Refs > 0
 }
 
+// Holds is [Store.Has] for a reader: it waits for nothing, and keeps nothing.
+func (s *Store) Holds(id object.ID) bool {
+	found, err := s.index.Get(id)
+	return err == nil && readable(found.Entry)
+}
+
 // Sealed is [Store.Whole] for a reader: it waits for nothing, and keeps nothing.
 func (s *Store) Sealed(node object.ID) bool {
 	found, err := s.index.Get(node)
