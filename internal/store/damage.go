@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -101,8 +102,13 @@ func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
 	return slices.Compact(ids), s.damage.changed
 }
 
-// rereadRest is how many times as long as it took [Store.Reread] rests, since bad sectors are slow to fail.
-const rereadRest = 10
+// Bad sectors are slow to fail. So [Store.Reread] stops once its failed reads have taken rereadBudget,
+// and rests for rereadRest times as long as it took, up to maxRereadRest.
+const (
+	rereadBudget  = time.Second
+	rereadRest    = 10
+	maxRereadRest = 20 * time.Second
+)
 
 // Reread looks again on the disk for objects that [Store.Damaged] listed, in case it failed only for a
 // while. It does nothing if it has been busy lately.
@@ -115,12 +121,19 @@ func (s *Store) Reread(ctx context.Context, ids []object.ID) error {
 	if began.Before(s.nextReread) {
 		return nil
 	}
-	defer func() { s.nextReread = time.Now().Add(rereadRest * time.Since(began)) }()
-	for _, id := range ids {
+	defer func() { s.nextReread = time.Now().Add(min(rereadRest*time.Since(began), maxRereadRest)) }()
+	var wasted time.Duration
+	for _, i := range rand.Perm(len(ids)) { // so that a bad sector hides no other object for good
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		_, _ = s.Get(ctx, id) // which clears the flag of one that is sound
+		asked := time.Now()
+		if _, err := s.Get(ctx, ids[i]); err != nil { // it clears the flag of one that is sound
+			wasted += time.Since(asked)
+		}
+		if wasted >= rereadBudget {
+			break
+		}
 	}
 	return s.asCollector(s.reread)
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,27 +21,29 @@ import (
 	"github.com/harborline/slipway/internal/testnet"
 )
 
-// outageFS fails every read of a pack while down is set.
+// outageFS fails every read of a pack while down is set, after a wait.
 type outageFS struct {
 	store.FS
 	down *atomic.Bool
+	wait time.Duration
 }
 
 type outageFile struct {
 	disk.Handle
-	down *atomic.Bool
+	fs outageFS
 }
 
 func (fs outageFS) Open(path string) (disk.Handle, error) {
 	h, err := fs.FS.Open(path)
 	if err == nil && strings.HasSuffix(path, ".pack") {
-		h = outageFile{h, fs.down}
+		h = outageFile{h, fs}
 	}
 	return h, err
 }
 
 func (f outageFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.down.Load() {
+	if f.fs.down.Load() {
+		time.Sleep(f.fs.wait)
 		return 0, syscall.EIO
 	}
 	return f.Handle.ReadAt(p, offset)
@@ -58,7 +61,7 @@ func TestADiskThatRecoversNeedsNoPeer(t *testing.T) {
 					check(t, os.RemoveAll(filepath.Join(dir, "index")))
 				}
 
-				fs := outageFS{store.OS, new(atomic.Bool)}
+				fs := outageFS{FS: store.OS, down: new(atomic.Bool)}
 				fs.down.Store(true)
 				s, err := store.Open(dir, store.Options{FS: fs})
 				check(t, err)
@@ -66,11 +69,7 @@ func TestADiskThatRecoversNeedsNoPeer(t *testing.T) {
 				if _, err := s.Get(t.Context(), object.Sum(content)); err == nil {
 					t.Fatal("the outage spared the file")
 				}
-				ctx, stop := context.WithCancel(t.Context())
-				var running sync.WaitGroup
-				defer running.Wait()
-				defer stop()
-				running.Go(func() { Repair(ctx, s, fetch.NewPool(fetch.PoolOptions{}), slog.New(slog.DiscardHandler)) })
+				defer repairAlone(t, s)()
 				time.Sleep(time.Minute)
 				fs.down.Store(false)
 				time.Sleep(2 * lastRepairRetry)
@@ -79,5 +78,51 @@ func TestADiskThatRecoversNeedsNoPeer(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestSlowReadErrorsStallNothingLongAfterTheyEnd(t *testing.T) {
+	for _, wait := range []time.Duration{time.Second, 30 * time.Second} {
+		t.Run(wait.String(), func(t *testing.T) {
+			testnet.Bubble(t, func(t *testing.T) {
+				l, tree := newLibrary(t), map[string][]byte{}
+				for i := range 40 {
+					tree[fmt.Sprint(i)] = noise(byte(i), 100)
+				}
+				fs := outageFS{FS: store.OS, down: new(atomic.Bool), wait: wait}
+				dir := t.TempDir()
+				s := openStore(t, dir)
+				check(t, Sync(t.Context(), s, l.pool(), l.publish(1, tree), SyncOptions{}))
+				check(t, errors.Join(s.Pin("tree", l.head), s.Close()))
+				s, err := store.Open(dir, store.Options{FS: fs})
+				check(t, err)
+				defer s.Close()
+				fs.down.Store(true)
+				for _, content := range tree {
+					if _, err := s.Get(t.Context(), object.Sum(content)); err == nil {
+						t.Fatal("the outage spared a file")
+					}
+				}
+
+				defer repairAlone(t, s)()
+				time.Sleep(35 * time.Second)
+				fs.down.Store(false)
+				time.Sleep(wait + 3*lastRepairRetry)
+				if damaged := s.Stats().Damaged; damaged > 0 {
+					t.Errorf("%d objects are still taken for damaged", damaged)
+				}
+			})
+		})
+	}
+}
+
+// repairAlone runs the repairs of a server that has no peer.
+func repairAlone(t *testing.T, s *store.Store) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { Repair(ctx, s, fetch.NewPool(fetch.PoolOptions{}), slog.New(slog.DiscardHandler)) })
+	return func() {
+		cancel()
+		running.Wait()
 	}
 }

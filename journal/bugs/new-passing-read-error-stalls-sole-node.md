@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** The objects were flagged as damaged, or left out of the new index, and a repair asked only peers.
 
-**Fix** After each failed repair the store reads those objects, and any packs with unread sectors, again. It rests ten times as long as that took.
+**Fix** After each failed repair the store reads those objects, and any packs with unread sectors, again. It rests ten times as long as that took, [up to 20 s](new-slow-read-errors-stall-tenfold.md).
 
 **Test** `TestADiskThatRecoversNeedsNoPeer`, seen to fail without the fix. The tester's script passes in both forms.
 
