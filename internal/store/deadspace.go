@@ -17,7 +17,7 @@ import (
 type extent struct{ from, to uint32 }
 
 // searchDeadSpace marks each pack that has a dead copy of a part of a newly shredded file.
-// The index knows nothing of those copies, and nothing tells what a scrap holds.
+// The index knows nothing of those copies, and nothing tells what a scrap or a failed write holds.
 // The collector must be kept out.
 func (s *Store) searchDeadSpace(ctx context.Context) error {
 	s.mu.Lock()
@@ -30,6 +30,8 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 	for _, p := range s.packs.all() {
 		p.Suspect = p.Loose > 0
 		switch {
+		case p.attempted > p.Size:
+			p.markToErase()
 		case p.Withdrawn || p.waste() == 0:
 		case s.erasure.partsUnknown || p.Scraps:
 			p.markToErase()

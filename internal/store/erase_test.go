@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -205,5 +207,43 @@ func TestPiecesThatArriveAfterTheOrderAreErased(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAWriteThatTheStoreGaveUpIsErased(t *testing.T) {
+	t.Parallel()
+	for name, mishap := range map[string]func(*Store) error{
+		"the disk filled": func(*Store) error { return syscall.ENOSPC },
+		"another pack failed to sync": func(s *Store) error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.packs.get(1).open = false
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs, options, file := plainFS(), onePack(), noise(1, 3000)
+			options.FS = testfs.Wrap(fs)
+			s, kept := open(t, options), build(t, files{"kept": noise(2, 3000)})
+			defer kill(s)
+			publish(t, s, 1, kept)
+			fs.setHook(func(op, name string) error {
+				if op == "write" && strings.HasSuffix(name, pack.Name(1)) {
+					return mishap(s)
+				}
+				return nil
+			})
+			_ = s.Put(object.New(file))
+			fs.setHook(nil)
+			if !packsHold(t, s, file[:64]) {
+				t.Fatal("nothing was written")
+			}
+
+			check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+			if packsHold(t, s, file[:64]) {
+				t.Error("a pack still holds withdrawn bytes")
+			}
+			wantOnly(t, s, kept)
+		})
 	}
 }

@@ -45,6 +45,7 @@ type packFile struct {
 	packState
 	file       *disk.File
 	synced     int64  // the bytes known to be durable
+	attempted  int64  // the furthest that any write may have reached; one that was given up leaves bytes past Size
 	open       bool   // a pack writer may append to it
 	syncFailed bool   // a sync failed, so it can never be trusted past synced
 	recounted  bool   // for the objects that it lost then; under [Store.syncing]
@@ -202,6 +203,7 @@ func (s *Store) append(l *packWriter, frames *batch, claim func(old index.Item, 
 		frames.Bind(place)
 		err := p.file.Append(frames.Bytes, p.Size, s.writebackSize())
 		s.mu.Lock()
+		p.attempted = max(p.attempted, p.Size+int64(len(frames.Bytes)))
 		if p.open {
 			defer s.mu.Unlock()
 			if err != nil {
