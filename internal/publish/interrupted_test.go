@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testbug"
 )
 
 func TestAnEditAfterAnInterruptedCheckoutDoesNotUndoARevert(t *testing.T) {
@@ -54,4 +57,67 @@ func TestAnotherCopysDamagedRecordStopsNoCheckout(t *testing.T) {
 			t.Errorf("with %d of %s damaged: %v", damaged, files, err)
 		}
 	}
+}
+
+func TestUndoingAnInterruptedCheckoutsStepIsAConflict(t *testing.T) {
+	t.Parallel()
+	for name, undo := range map[string]func(u *user){
+		"added":     func(u *user) { check(u.t, os.Remove(u.at("added"))) },
+		"a":         func(u *user) { u.write("a", "") },
+		"b":         func(u *user) { u.write("b", "") },
+		"c":         func(u *user) { check(u.t, os.RemoveAll(u.at("c"))) },
+		"new":       func(u *user) { check(u.t, os.RemoveAll(u.at("new"))) },
+		"new/dir/f": func(u *user) { check(u.t, os.Remove(u.at("new/dir/f"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := interruptedCopy(t)
+			undo(u)
+			want := readTree(t, u.dir)
+			_, err := u.publish(nil)
+			u.wantConflict(err)
+			u.wantConflict(u.checkout(steady()))
+			if got := readTree(t, u.dir); !maps.Equal(got, want) {
+				t.Fatalf("the checkout changed %q", differences(got, want))
+			}
+
+			check(t, u.checkout(steady(), name))
+			if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+				t.Fatalf("the copy differs at %q", differences(got, u.head()))
+			}
+			undo(u)
+			u.mustPublish()
+			if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+				t.Errorf("the head differs at %q", differences(got, u.head()))
+			}
+		})
+	}
+}
+
+// interruptedCopy has had every step of a checkout but the last. It has replaced a, removed b, made c a folder and added the rest.
+func interruptedCopy(t *testing.T) *user {
+	u := newRig(t).user(t)
+	u.mustTar("a=", "b=", "c=", "d=", "e=", "f=")
+	check(t, u.checkout(steady()))
+	_, err := u.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{"b", "c"} })
+	check(t, err)
+	u.mustTar("a=2", "added=", "c/inside=", "new/dir/f=", "unreached=")
+	if err := u.checkout(&flakyVersion{stopAfter: 7}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	return u
+}
+
+func TestKnownDeletingAFileThatACheckoutPlacedAsItWasKilledIsAConflict(t *testing.T) {
+	t.Parallel()
+	u := interruptedCopy(t)
+	logs, err := filepath.Glob(filepath.Join(u.state, "copies/*/*/step-log"))
+	check(t, err)
+	entries, err := os.ReadFile(logs[0])
+	check(t, errors.Join(err, os.WriteFile(logs[0], bytes.Replace(entries, []byte("+added\x00"), nil, 1), 0o600), os.Remove(u.at("added"))))
+	var fault error
+	if _, err := u.publish(nil); err == nil && u.head()["added"] != "" {
+		fault = errors.New("the deletion is dropped")
+	}
+	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
 }

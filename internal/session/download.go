@@ -19,11 +19,13 @@ import (
 // 128 MiB or 32,768 files a round trip. Bytes go to disk as they arrive.
 const batchesInFlight = 32
 
-// Hooks let a caller follow a download. Either may be nil.
+// Hooks let a caller follow a download. Any may be nil.
 type Hooks struct {
 	// Before is called, from any goroutine, just before a file or symlink takes
 	// its name in the open directory dirfd. An error ends the download.
 	Before func(item manifest.Item, dirfd int, name string) error
+	// After is called, from the same goroutine, as soon as it has that name.
+	After func(manifest.Item) error
 	// Done is called for each item once it is in place, in order and from one
 	// goroutine, with its status as of then.
 	Done func(manifest.Item, *unix.Stat_t) error

@@ -185,7 +185,10 @@ func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) err
 			return err
 		}
 	}
-	return at.failure(out.Path, d.finish(at, out, name))
+	if err := d.finish(at, out, name); err != nil || d.hooks.After == nil {
+		return at.failure(out.Path, err)
+	}
+	return d.hooks.After(out.Item)
 }
 
 func (d *download) start(at *cursor, out *output) (err error) {

@@ -71,6 +71,11 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := p.saveSpared(); err != nil {
 		return err
 	}
+	log, err := c.createStepLog()
+	if err != nil {
+		return err
+	}
+	defer log.Close()
 	if err := c.save(pending{Stage: writing}, steps); err != nil {
 		return err
 	}
@@ -82,7 +87,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	results := c.NewEdits()
 	defer results.Close()
 	tally.Reset()
-	if err := c.write(ctx, v, steps, respelled, results, tally); err != nil {
+	if err := c.write(ctx, v, steps, respelled, results, log, tally); err != nil {
 		return err
 	}
 	newBase := &base{version, top.Tree, p.spared}

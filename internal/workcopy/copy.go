@@ -49,6 +49,7 @@ const (
 	recordName    = "record"
 	draftName     = "draft"
 	pendingName   = "pending.json"
+	stepLogName   = "step-log"
 	sparedName    = "spared.json"
 )
 

@@ -195,6 +195,14 @@ func (q *queue) take() Edit {
 // within reports whether the next edit is at or beneath dir.
 func (q *queue) within(dir string) bool { return q.more && manifest.Within(q.head.Path, dir) }
 
+// seek takes the edits that come before a path, and reports whether the next is at it.
+func (q *queue) seek(path string) bool {
+	for q.more && manifest.ComparePaths(q.head.Path, path) < 0 {
+		q.take()
+	}
+	return q.more && q.head.Path == path
+}
+
 // A pairing is what two sets say about one path; nil is nothing.
 type pairing struct{ left, right *Edit }
 

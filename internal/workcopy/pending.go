@@ -160,7 +160,7 @@ func (c *Copy) Abandon() error {
 		return err
 	}
 	err := durable.SyncDir(c.dir) // before the edits' files go, or are used again
-	for _, s := range []stage{publishing, writing, recording, draftName} {
+	for _, s := range []stage{publishing, writing, recording, draftName, stepLogName} {
 		if err == nil {
 			err = os.RemoveAll(c.file(string(s)))
 		}

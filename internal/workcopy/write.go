@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"path"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,7 +25,7 @@ func (e Edit) downloads() bool { return e.New.Kind != manifest.Absent && !e.Old.
 
 // write carries out a checkout's steps, durably, and notes what to record. The respelled
 // paths are new ones that take the place of a name in another case.
-func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, tally *Tally) error {
+func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, log stepLog, tally *Tally) error {
 	if steps.Empty() {
 		return nil
 	}
@@ -36,7 +34,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 		return err
 	}
 	defer root.release()
-	if err := clearWay(ctx, root, steps, results); err != nil {
+	if err := clearWay(ctx, root, steps, results, log); err != nil {
 		return err
 	}
 	if err := awaitForgotten(ctx, root, respelled); err != nil {
@@ -66,6 +64,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 			}
 			return checkUnedited(ctx, &folder{root: c.Tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
 		},
+		After: func(item manifest.Item) error { return log.add(logPlaced, item.Path) },
 		Done: func(item manifest.Item, st *unix.Stat_t) error {
 			result := Edit{Change: manifest.Change{Path: item.Path, New: item.Entry}}
 			// Another time or size is somebody's write, just after the rename.
@@ -105,113 +104,4 @@ func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) err
 		blocked.add(step.Path)
 	}
 	return blocked.err(inTheWay)
-}
-
-// salvage records the steps that an interrupted checkout had done, so that they
-// are neither fetched again nor taken for local edits.
-func (c *Copy) salvage(ctx context.Context, steps *Edits) error {
-	done := c.NewEdits()
-	defer done.Close()
-	if err := c.findDone(ctx, steps, done); err != nil {
-		return err
-	}
-	return c.recordEdits(done, nil)
-}
-
-func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
-	rec, err := readRecord(c.file(recordName))
-	if err != nil {
-		return err
-	}
-	defer rec.close()
-	root, err := openRoot(c.Tree)
-	if err != nil {
-		return err
-	}
-	defer root.release()
-	if err := removePartials(root, rec, steps); err != nil {
-		return err
-	}
-	local, err := c.localEdits(ctx, rec, steps, nil, new(Tally))
-	if err != nil {
-		return err
-	}
-	defer local.Close()
-	for pair, err := range align(steps, local) {
-		step := pair.left
-		found := pair.right
-		switch {
-		case step == nil || found == nil:
-		case step.explains(*found):
-			err = done.add(*found)
-		case step.mayUnderlie(*found):
-			err = done.add(Edit{Change: manifest.Change{Path: found.Path, New: unknownFile}})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return syncFileSystem(root.fd)
-}
-
-// explains reports whether a difference between record and disk is the step's work.
-func (e Edit) explains(found Edit) bool {
-	halfway := found.New.Kind == manifest.Absent && e.clears() && e.Old.Same(found.Old)
-	// A power cut can keep a file's name and time, and lose its content.
-	torn := found.New.Kind == manifest.File && e.New.Kind == manifest.File && found.New.Size < e.New.Size &&
-		found.seen[1] == uint64(time.Unix(e.New.Stamp, 0).UnixNano()) && !found.New.Same(e.Old)
-	return found.New.Same(e.New) || halfway || torn
-}
-
-// mayUnderlie reports whether an edit that the step doesn't explain may have been made on what the step
-// wrote. Nothing then says which content it replaces, so it has to be a conflict.
-func (e Edit) mayUnderlie(found Edit) bool {
-	recordKeepsFolder := found.Old.Kind == manifest.Dir && (!isLeaf(e.New) || !isLeaf(found.New)) // it may have entries beneath it
-	return found.changes() && !found.New.Same(e.Old) && !found.Old.Same(e.New) && !recordKeepsFolder
-}
-
-// removePartials removes a killed download's temporary files.
-func removePartials(root *folder, rec record, steps *Edits) (err error) {
-	entries := rec.cursor()
-	defer func() { err = errors.Join(err, entries.close()) }()
-	var swept []string // the directories above the last step that are done
-	for step, err := range steps.all {
-		if err != nil {
-			return err
-		} else if !step.downloads() || !isLeaf(step.New) {
-			continue
-		}
-		parent, _ := path.Split(step.Path)
-		for len(swept) > 0 && !strings.HasPrefix(parent, swept[len(swept)-1]) {
-			swept = swept[:len(swept)-1]
-		}
-		if len(swept) == 0 || swept[len(swept)-1] != parent {
-			swept = append(swept, parent)
-			if err := removePartialsBeside(root, entries, step.Path); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func removePartialsBeside(root *folder, entries *cursor, file string) error {
-	dir, err := root.parentOf(file)
-	if err != nil {
-		return err
-	}
-	defer dir.release()
-	for buffer := make([]byte, 8<<10); ; {
-		names, err := dir.names(buffer)
-		if len(names) == 0 {
-			return err
-		}
-		for _, name := range names {
-			if session.IsPartial(name) && entries.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
-				if err := unix.Unlinkat(dir.fd, name, 0); err != nil {
-					return dir.errorf(name, "cannot be removed: %v", err)
-				}
-			}
-		}
-	}
 }

@@ -16,8 +16,8 @@ disk.
 **Test** `TestAnEditAfterAnInterruptedCheckoutDoesNotUndoARevert`, seen to fail without the fix. `TestRandomHistoriesLoseNothing` now makes such
 edits. The tester's case passes.
 
-**Cost** An edit at a path that the checkout had not reached is a conflict too, as it nearly always was. A deletion of a file that it had just added
-can't be told from work that was never done, and the next checkout brings the file back.
+**Cost** An edit at a path that the checkout had not reached is a conflict too, as it nearly always was. Undoing one of its steps has
+[a page of its own](new-undo-after-interrupted-checkout-dropped.md).
 
 **What failed, and wrong guesses** The model had met this, and it was put down to the model. The first fix left out a file that had replaced a folder,
 which seed 73 of the model showed.

@@ -1,0 +1,175 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// salvage records the steps that an interrupted checkout had done, so that they
+// are neither fetched again nor taken for local edits.
+func (c *Copy) salvage(ctx context.Context, steps *Edits) error {
+	done := c.NewEdits()
+	defer done.Close()
+	if err := c.findDone(ctx, steps, done); err != nil {
+		return err
+	}
+	return c.recordEdits(done, nil)
+}
+
+func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return err
+	}
+	defer rec.close()
+	root, err := openRoot(c.Tree)
+	if err != nil {
+		return err
+	}
+	defer root.release()
+	if err := removePartials(root, rec, steps); err != nil {
+		return err
+	}
+	local, err := c.localEdits(ctx, rec, steps, nil, new(Tally))
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	if err := c.findUndone(rec, steps, local, done); err != nil { // first, since a path's first edit counts
+		return err
+	}
+	for pair, err := range align(steps, local) {
+		step := pair.left
+		found := pair.right
+		switch {
+		case step == nil || found == nil:
+		case step.explains(*found):
+			err = done.add(*found)
+		case step.mayUnderlie(*found):
+			err = done.add(Edit{Change: manifest.Change{Path: found.Path, New: unknownFile}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return syncFileSystem(root.fd)
+}
+
+// findUndone marks as unknown each path at which a logged step has been undone, so that it is a conflict.
+func (c *Copy) findUndone(rec record, steps, local, into *Edits) (err error) {
+	removedSet := c.NewEdits()
+	defer removedSet.Close()
+	placedSet := c.NewEdits()
+	defer placedSet.Close()
+	if err := c.readStepLog(removedSet, placedSet); err != nil {
+		return err
+	}
+	removed := newQueue(removedSet)
+	defer removed.stop()
+	placed := newQueue(placedSet)
+	defer placed.stop()
+	entries := rec.cursor()
+	defer func() { err = errors.Join(err, removed.err, placed.err, entries.close()) }()
+
+	missingDir := "" // the last new directory that the disk lacks; a record has no entry without its parents
+	for pair, err := range align(steps, local) {
+		if err != nil {
+			return err
+		}
+		step := pair.left
+		if step == nil || (missingDir != "" && manifest.Within(step.Path, missingDir)) {
+			continue
+		}
+		recorded := entries.get(step.Path).Entry
+		onDisk := recorded
+		if pair.right != nil {
+			onDisk = pair.right.New
+		}
+		// Undoing a discard makes a plain edit.
+		if onDisk.Kind == manifest.Dir || recorded.Same(step.New) {
+			continue
+		}
+		if step.New.Kind == manifest.Dir {
+			missingDir = step.Path
+		}
+		wasPlaced := placed.seek(step.Path)
+		deleted := wasPlaced && onDisk.Kind == manifest.Absent
+		restored := onDisk.Same(step.Old) && (wasPlaced || removed.seek(step.Path))
+		if deleted || restored {
+			if err := into.Add(manifest.Change{Path: step.Path, New: unknownFile}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// explains reports whether a difference between record and disk is the step's work.
+func (e Edit) explains(found Edit) bool {
+	halfway := found.New.Kind == manifest.Absent && e.clears() && e.Old.Same(found.Old)
+	// A power cut can keep a file's name and time, and lose its content.
+	torn := found.New.Kind == manifest.File && e.New.Kind == manifest.File && found.New.Size < e.New.Size &&
+		found.seen[1] == uint64(time.Unix(e.New.Stamp, 0).UnixNano()) && !found.New.Same(e.Old)
+	return found.New.Same(e.New) || halfway || torn
+}
+
+// mayUnderlie reports whether an edit that the step doesn't explain may have been made on what the step
+// wrote. Nothing then says which content it replaces, so it has to be a conflict.
+func (e Edit) mayUnderlie(found Edit) bool {
+	recordKeepsFolder := found.Old.Kind == manifest.Dir && (!isLeaf(e.New) || !isLeaf(found.New)) // it may have entries beneath it
+	return found.changes() && !found.New.Same(e.Old) && !found.Old.Same(e.New) && !recordKeepsFolder
+}
+
+// removePartials removes a killed download's temporary files.
+func removePartials(root *folder, rec record, steps *Edits) (err error) {
+	entries := rec.cursor()
+	defer func() { err = errors.Join(err, entries.close()) }()
+	var swept []string // the directories above the last step that are done
+	for step, err := range steps.all {
+		if err != nil {
+			return err
+		} else if !step.downloads() || !isLeaf(step.New) {
+			continue
+		}
+		parent, _ := path.Split(step.Path)
+		for len(swept) > 0 && !strings.HasPrefix(parent, swept[len(swept)-1]) {
+			swept = swept[:len(swept)-1]
+		}
+		if len(swept) == 0 || swept[len(swept)-1] != parent {
+			swept = append(swept, parent)
+			if err := removePartialsBeside(root, entries, step.Path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func removePartialsBeside(root *folder, entries *cursor, file string) error {
+	dir, err := root.parentOf(file)
+	if err != nil {
+		return err
+	}
+	defer dir.release()
+	for buffer := make([]byte, 8<<10); ; {
+		names, err := dir.names(buffer)
+		if len(names) == 0 {
+			return err
+		}
+		for _, name := range names {
+			if session.IsPartial(name) && entries.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
+				if err := unix.Unlinkat(dir.fd, name, 0); err != nil {
+					return dir.errorf(name, "cannot be removed: %v", err)
+				}
+			}
+		}
+	}
+}

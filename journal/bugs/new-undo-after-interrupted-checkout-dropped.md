@@ -1,0 +1,30 @@
+# Undoing what an interrupted checkout did is taken for no edit
+
+State: partly fixed (a step taken in the instant of a kill, or just before a power cut)
+
+**Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
+
+**How it showed** A checkout stopped at a full disk. Its user deleted a file that it had fetched, put back one that it had removed, and published. That exited 0 with neither
+change, and the next checkout deleted the second file.
+
+**Cause** A path that held what it had before counted as a step not yet taken.
+
+**Fix** A checkout logs each file or symlink in the state folder as soon as it has placed or removed it. A logged path that is as before, or a placed one that is gone, is
+recorded as unknown, and so is a conflict for `publish` and `checkout` alike.
+
+| Option | Why not |
+|---|---|
+| Refuse to publish until the checkout has finished | One that can't finish blocks the copy, and finishing still undoes the edits |
+| Compare fingerprints | An added file that has been deleted has none |
+| Record the finished steps on the way out | Misses a kill, and hashes all that was fetched before Ctrl-C takes effect |
+| Log a step before it is taken | Most kills would leave a conflict, and a checkout must resume |
+| Record a logged step as taken | After a power cut the log can outlive the file, whose deletion would then be published |
+
+**Test** `TestUndoingAnInterruptedCheckoutsStepIsAConflict`, all six parts seen to fail without the fix. The tester's script passes. Checkouts of 65,000 files that were killed resumed with no conflict.
+
+**Cost** A write for each file: about 5% of a checkout's CPU for 65,000 tiny files on tmpfs. After a power cut, a file that the log kept and the tree lost needs `--discard`.
+
+**What remains** The log and the tree can't change in one step. A step that a kill or a power cut keeps out of the log, and that its user then undoes, is taken again, as
+`TestKnownDeletingAFileThatACheckoutPlacedAsItWasKilledIsAConflict` shows. So is the making or removal of an empty folder.
+
+**For the changelog** After an interrupted `checkout`, deleting a file that it had fetched, or restoring one that it had removed, was passed over. It is now a conflict.
