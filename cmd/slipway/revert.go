@@ -91,6 +91,7 @@ func (o *revertOptions) reversal(cmd *cobra.Command, args []string) (r publish.R
 		}
 		r.AmendIn = clean[0]
 	}
+	r.AmendText = o.command
 	r.Amend, err = commandFlag(cmd, "run", o.command)
 	return r, err
 }

@@ -30,10 +30,12 @@ type receipt struct {
 	Format  int       `json:"format"`
 	Request string    `json:"request"`
 	Changes object.ID `json:"changes"`
-	// Release 0.4.0 left these three out.
+	// Release 0.4.0 left these four out.
 	Repository string `json:"repository,omitempty"` // a hash of its root key
 	Publisher  string `json:"publisher,omitempty"`
 	Revert     bool   `json:"revert,omitempty"`
+	// Terms is the digest of what Changes leaves out and the result may yet depend on.
+	Terms object.ID `json:"terms,omitzero"`
 	// Landed is set by a later run with other changes, for the retry yet to come.
 	Landed *control.Outcome `json:"landed,omitempty"`
 }
@@ -81,12 +83,13 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits
 	if err != nil {
 		return nil, err
 	}
-	if earlier != nil {
-		return earlier, box.checkRetry(ctx, ticket, edits, *earlier)
+	if earlier.Landed != nil {
+		sameTerms := earlier.Terms.IsZero() || earlier.Terms == digests.terms
+		return earlier.Landed, box.checkRetry(ctx, ticket, edits, *earlier.Landed, sameTerms)
 	}
 	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
 	r := receipt{
-		Format: receiptFormat, Request: ticket.ID, Changes: digests.own,
+		Format: receiptFormat, Request: ticket.ID, Changes: digests.own, Terms: digests.terms,
 		Repository: workcopy.ShortHash(box.Repo.RootKey), Publisher: ticket.Publisher, Revert: box.reversal != nil,
 	}
 	if err := durable.WriteJSON(path, r); err != nil {
@@ -101,6 +104,8 @@ type requestDigests struct {
 	own object.ID
 	// withKept is what release 0.4.0 wrote, and unnamed is own for a request with no id.
 	withKept, unnamed object.ID
+	// terms also covers the paths that a sync keeps, and a revert's command.
+	terms object.ID
 }
 
 func (d requestDigests) match(r receipt) bool { return r.Changes == d.own || r.Changes == d.withKept }
@@ -114,6 +119,10 @@ func (box *receiptOutbox) digests(edits *workcopy.Edits) (d requestDigests, err 
 	}
 	if err == nil && box.Request.Name != "" {
 		d.unnamed, err = box.digest("", box.ownChanges(edits))
+	}
+	d.terms = d.withKept
+	if r := box.reversal; r != nil && r.Amend != nil {
+		d.terms = object.Sum(fmt.Appendf(nil, "%s %q %q", d.own, r.AmendIn, r.AmendText))
 	}
 	return d, err
 }
@@ -139,14 +148,14 @@ func (box *receiptOutbox) digest(name string, all changes) (object.ID, error) {
 }
 
 // settleOrphans settles the receipts in dir whose runs are gone. If one of this request
-// has landed, it adopts that receipt and returns its outcome. It also reads the
+// has landed, it adopts that receipt and returns it. It also reads the
 // receipts of this machine's other keys, which it can't settle.
-func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests requestDigests) (*control.Outcome, error) {
+func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests requestDigests) (none receipt, _ error) {
 	box.superseded = nil
 	requests := filepath.Dir(dir)
 	files, err := fs.Glob(os.DirFS(requests), "*/*.json")
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	for _, file := range files {
 		lock := flock.New(filepath.Join(requests, file), flock.SetFlag(os.O_RDONLY))
@@ -160,20 +169,20 @@ func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests
 		if err == nil && r.Landed != nil && digests.match(r) {
 			box.own = lock
 			box.adopted = true
-			return r.Landed, nil
+			return r, nil
 		}
 		_ = lock.Close()
 		if err == nil {
 			err = box.refuseUndoingOwnRevert(r)
 		}
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
-			return nil, err
+			return none, err
 		}
 		if r.Changes == digests.unnamed {
 			box.superseded = append(box.superseded, lock.Path())
 		}
 	}
-	return nil, nil
+	return none, nil
 }
 
 const publishAnew = "to publish them anew, give a new --id"

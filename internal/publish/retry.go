@@ -16,11 +16,17 @@ import (
 // two pull apart it fails, and goes on failing until an id says that it is new.
 
 // checkRetry refuses to answer a request with an earlier run's outcome, unless that is the right answer either way.
-func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits, earlier control.Outcome) error {
+// On other terms, a sync keeps other paths than that run did, or a revert runs another command.
+func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits, earlier control.Outcome, sameTerms bool) error {
+	if !sameTerms && p.reversal != nil && p.Request.Name == "" {
+		return fmt.Errorf("nothing was published: an interrupted run had already made this revert, as version %d, "+
+			"with another --run or --run-in; to revert anew, give a new --id", earlier.Version)
+	}
 	// A base from before that outcome shows a request that was made without knowing of it.
 	forced := p.Request.Overwrite || p.syncsOverHead
 	olderBase := p.reversal == nil && !forced && p.Request.Base != 0 && p.Request.Base < earlier.Version
-	stands := p.Request.Name != "" || olderBase || earlier.Version >= ticket.Version
+	stillHead := earlier.Version >= ticket.Version
+	stands := p.Request.Name != "" || (sameTerms && (olderBase || stillHead))
 	var err error
 	switch {
 	case stands:
@@ -33,8 +39,11 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits
 		return err
 	}
 	if !stands {
-		return fmt.Errorf("nothing was published: an interrupted run had already published these changes, as version %d, "+
-			"and later versions have changed that; %s", earlier.Version, publishAnew)
+		why := "later versions have changed that"
+		if !sameTerms {
+			why = "it excluded other paths, or " + why
+		}
+		return fmt.Errorf("nothing was published: an interrupted run had already published these changes, as version %d, and %s; %s", earlier.Version, why, publishAnew)
 	}
 	p.Logger.Warn("an interrupted run had already published these changes", "version", earlier.Version)
 	return nil

@@ -213,3 +213,54 @@ func TestARevertIsNotTakenForARetryOnceItsFileIsBack(t *testing.T) {
 		t.Errorf("got version %d, and the head holds %q", got.Version, u.head())
 	}
 }
+
+func TestASyncThatExcludesLessIsNotTakenForARetry(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	archive := makeTar(t, "a=2")
+	base := u.mustTar("a=1", "contrib/x=")
+	_, err := u.tar(archive, syncing(t, base), failing(loseReply))
+	wantUnknown(t, err)
+	whole := func(p *Publisher) { p.Exclude = nil }
+	for _, base := range []uint64{base, base + 1} {
+		if _, err := u.tar(archive, syncing(t, base), whole); err == nil {
+			t.Fatalf("over %d it succeeded, and the head holds %q", base, u.head())
+		}
+	}
+	if _, err := u.tar(archive, syncing(t, base+1), whole, named("anew")); err != nil || u.head()["contrib"] != "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}
+
+func TestASyncsRetrySucceedsThoughExcludedPathsHaveChanged(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	archive := makeTar(t, "a=2")
+	_, err := u.tar(archive, syncing(t, u.mustTar("a=1", "contrib/x=1")), failing(loseReply))
+	wantUnknown(t, err)
+	if got, err := u.tar(archive, syncing(t, u.rig.user(t).mustTar("contrib/x=2"))); err != nil || got.Version != 2 {
+		t.Errorf("got version %d, %v", got.Version, err)
+	}
+}
+
+func TestARevertWithAnotherCommandIsNotTakenForARetry(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("dists/a=1")
+	u.mustTar("dists/a=2")
+	revert := func(r Reversal, options ...option) (control.Outcome, error) {
+		r.Version, r.Since = 1, true
+		return u.run(options, func(p *Publisher) error { return p.Revert(t.Context(), r) })
+	}
+	first := Reversal{Amend: passes, AmendText: "true"}
+	_, err := revert(first, failing(loseReply))
+	wantUnknown(t, err)
+	for _, other := range []Reversal{{}, {Amend: passes, AmendText: "sign"}, {Amend: passes, AmendText: "true", AmendIn: "dists"}} {
+		if _, err := revert(other); err == nil {
+			t.Fatalf("%q in %q passed for a retry", other.AmendText, other.AmendIn)
+		}
+	}
+	if got, err := revert(first); err != nil || got.Version != 3 {
+		t.Errorf("the retry gave version %d, %v", got.Version, err)
+	}
+}

@@ -23,6 +23,8 @@ type Reversal struct {
 	Since bool
 	// Amend, if set, runs in a copy of the result, and what it changes there is published too.
 	Amend Command
+	// AmendText is how the user gave Amend. A retry has the same.
+	AmendText string
 	// AmendIn is the one folder to copy for Amend, relative to the prefix.
 	AmendIn string
 
