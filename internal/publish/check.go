@@ -65,13 +65,7 @@ func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in inpu
 	} else if ticket.Version == 0 {
 		return refuse(manifest.Tree{})
 	}
-	return p.withHead(ctx, in, func(head *session.Session) error {
-		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
-		if err != nil {
-			return err
-		}
-		return refuse(manifest.Tree{Nodes: head, Root: top})
-	})
+	return p.withScope(ctx, in, func(_ *session.Session, scope manifest.Tree) error { return refuse(scope) })
 }
 
 // expectChecked refuses a head that differs from the checked working copy by more than its edits,

@@ -34,6 +34,17 @@ func (p *Publisher) withHead(ctx context.Context, in input, use func(*session.Se
 	return use(head)
 }
 
+// withScope is withHead, and also gives that version's folder for the prefix.
+func (p *Publisher) withScope(ctx context.Context, in input, use func(*session.Session, manifest.Tree) error) error {
+	return p.withHead(ctx, in, func(head *session.Session) error {
+		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
+		if err != nil {
+			return err
+		}
+		return use(head, manifest.Tree{Nodes: head, Root: top})
+	})
+}
+
 // checkDeletions refuses a path to delete that leads through a symlink. The origin would find nothing there to delete.
 // Any other path that the head lacks gets only a warning, since a job that is run again names what it has deleted.
 func (p *Publisher) checkDeletions(ctx context.Context, in input) error {
@@ -74,24 +85,41 @@ func refuseSymlinkAbove(ctx context.Context, tree manifest.Tree, name string) er
 
 // addUnknown adds the deletions of the listed paths that are neither on disk nor in a record, and spares what
 // is excluded. If the repository has such a path, and no base says that the publisher knew so, that is a conflict.
-func (p *Publisher) addUnknown(ctx context.Context, in input, unknown *workcopy.Edits, filter *pathlist.Filter) error {
+func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, unknown *workcopy.Edits) error {
 	if unknown.Empty() {
 		return nil
 	}
-	return p.withHead(ctx, in, func(head *session.Session) error {
-		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
-		if err != nil {
-			return err
-		}
-		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, unknown.Changes(""), func(c manifest.Change) error {
+	filter := workcopy.Filter(tree.dir, p.Exclude)
+	warned := tree.recorded // which has a warning of its own
+	return p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+		return lookUpAll(ctx, scope, unknown.Changes(""), func(c manifest.Change) error {
 			if c.Old.Kind == manifest.Absent {
 				if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
 					return err
+				}
+				if err := refuseMisspelt(ctx, scope, tree.name, c.Path); err != nil {
+					return err
+				}
+				if !warned {
+					p.Logger.Warn("listed paths are neither in the tree nor in the repository", "example", c.Path)
+					warned = true
 				}
 			}
 			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, in.edits)
 		})
 	})
+}
+
+// refuseMisspelt is [pathlist.CheckSpelling] for a deletion, whose path only the repository still has.
+func refuseMisspelt(ctx context.Context, published manifest.Tree, tree, listed string) error {
+	for _, meant := range pathlist.OtherSpellings(tree, listed) {
+		if e, err := published.Find(ctx, meant); err != nil {
+			return err
+		} else if e.Kind != manifest.Absent {
+			return fail.As(fail.ErrUsage, "the list has %q, which is neither in %q nor in the repository; did it mean %q?", listed, tree, meant)
+		}
+	}
+	return nil
 }
 
 func deleteUnlessExcluded(ctx context.Context, head *session.Session, name string, held manifest.Entry, filter *pathlist.Filter, into *workcopy.Edits) error {
@@ -157,12 +185,8 @@ func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, filter
 	if removals.Empty() {
 		return nil
 	}
-	return p.withHead(ctx, in, func(head *session.Session) error {
-		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
-		if err != nil {
-			return err
-		}
-		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, removals.Changes(""), func(c manifest.Change) error {
+	return p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+		return lookUpAll(ctx, scope, removals.Changes(""), func(c manifest.Change) error {
 			if holds, err := holdsExcluded(ctx, head, c.Path, c.Old, filter); !holds || err != nil {
 				return err
 			}

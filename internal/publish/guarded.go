@@ -60,12 +60,8 @@ func (p *Publisher) refuseGuardedDeletions(ctx context.Context, in input, tree *
 	if deleted.Empty() {
 		return nil
 	}
-	return p.withHead(ctx, in, func(head *session.Session) error {
-		top, err := head.Tree().Folder(ctx, string(p.Request.Scope))
-		if err != nil {
-			return err
-		}
-		guard := p.guard(ctx, tree, head, top)
+	return p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+		guard := p.guard(ctx, tree, head, scope.Root)
 		refuse := func(name string, kind manifest.Kind) error {
 			// What the tree itself excludes is there only if others have added it, which is a conflict of its own.
 			if own, err := tree.Excludes(name, kind == manifest.Dir); own || err != nil {
@@ -73,7 +69,7 @@ func (p *Publisher) refuseGuardedDeletions(ctx context.Context, in input, tree *
 			}
 			return refuseGuarded(guard, name, kind)
 		}
-		return lookUpAll(ctx, manifest.Tree{Nodes: head, Root: top}, deleted.Changes(""), func(c manifest.Change) error {
+		return lookUpAll(ctx, scope, deleted.Changes(""), func(c manifest.Change) error {
 			if c.Old.Kind == manifest.Absent {
 				return nil
 			}

@@ -124,7 +124,7 @@ func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workc
 			return err
 		}
 	}
-	if err := p.addUnknown(ctx, in, unknown, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
+	if err := p.addUnknown(ctx, in, tree, unknown); err != nil {
 		return err
 	}
 	if err := p.refuseGuardedDeletions(ctx, in, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
