@@ -54,8 +54,13 @@ const zipMagic = "PK\x03\x04"
 // archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive, a tar and a zip say what they are.
 var archiveMagics = map[string]int{"!<arch>\n": 0, "\xed\xab\xee\xdb": 0, "07070": 0, "ustar": 257, zipMagic: 0}
 
-// holdsStreams reports whether a file is compressed, or is an archive.
+// holdsStreams reports whether a file is compressed, or is an archive, or is a script with one attached.
 func holdsStreams(head []byte) bool {
+	if bytes.HasPrefix(head, []byte("#!")) {
+		if at, _ := findStream(head); at >= 0 {
+			return true
+		}
+	}
 	for magic, at := range archiveMagics {
 		if len(head) > at && bytes.HasPrefix(head[at:], []byte(magic)) {
 			return true
@@ -192,6 +197,7 @@ func (s *compressedSearcher) searchMore() error {
 func (s *compressedSearcher) open(c codec, outer *tape) {
 	s.opening += openCost
 	stream := &layer{start: outer.offset()}
+	outer.keepToTarMember()
 	plain, err := s.decoder(c, outer)
 	if err != nil {
 		stream.damaged = true
@@ -228,15 +234,40 @@ func (s *compressedSearcher) decoder(c codec, outer *tape) (io.Reader, error) {
 			return nil, errTooManyStreams
 		}
 	case "zstd":
+		frames := narrowWindow(outer)
 		kept := &s.zstd[len(s.layers)-1]
 		if *kept != nil {
-			return *kept, (*kept).Reset(outer)
+			return *kept, (*kept).Reset(frames)
 		}
-		plain, err := c.open(outer)
+		plain, err := c.open(frames)
 		*kept, _ = plain.(*zstd.Decoder)
 		return plain, err
 	}
 	return c.open(outer)
+}
+
+// narrowWindow gives a zstd frame that asks for over [maxWindow] a header that asks for just that.
+// The frame then decodes up to its first match from further back.
+func narrowWindow(frame *tape) io.Reader {
+	var header zstd.Header
+	start, _ := frame.peek(zstd.HeaderMaxSize)
+	if header.Decode(start) != nil {
+		return frame
+	}
+	if header.SingleSegment {
+		header.WindowSize = header.FrameContentSize
+	}
+	if header.WindowSize <= maxWindow {
+		return frame
+	}
+	header.SingleSegment = false
+	header.WindowSize = maxWindow
+	narrowed, err := header.AppendTo(nil)
+	if err != nil {
+		return frame
+	}
+	frame.skip(header.HeaderSize)
+	return io.MultiReader(bytes.NewReader(narrowed), frame)
 }
 
 // resume takes back from a stream's decoder what may belong to the next stream. A damaged one may have ended anywhere.
