@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // An archive is a tar that can be read again: to learn its ignore files before anything
@@ -13,12 +15,17 @@ import (
 type archive struct {
 	content *io.SectionReader
 	spool   *os.File // an unnamed copy of a pipe, or nil
+	// touched, unless nil, reports whether the user's file may have been written since it was opened.
+	touched func() bool
 	survey
 }
 
 // openArchive reads a tar through once. It copies one that is not in a file to the state folder.
 func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive, error) {
-	a := &archive{content: sectionOf(input), survey: survey{rules: p.Exclude, tally: &p.Progress.read}}
+	a := &archive{survey: survey{rules: p.Exclude, tally: &p.Progress.read}}
+	if err := a.useInPlace(input); err != nil {
+		return nil, err
+	}
 	var first io.Reader
 	if a.content != nil {
 		first = a.reader()
@@ -53,18 +60,46 @@ func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive,
 	return a, nil
 }
 
-// sectionOf returns the rest of a regular file, or nil for any other input.
-func sectionOf(input io.Reader) *io.SectionReader {
+// useInPlace takes the rest of a regular file as the content. It does nothing with any other input.
+func (a *archive) useInPlace(input io.Reader) error {
 	switch input := input.(type) {
 	case *io.SectionReader:
-		return input
+		a.content = input
 	case *os.File:
 		info, err := input.Stat()
-		if start, seekErr := input.Seek(0, io.SeekCurrent); err == nil && seekErr == nil && info.Mode().IsRegular() {
-			return io.NewSectionReader(input, start, info.Size()-start)
+		start, seekErr := input.Seek(0, io.SeekCurrent)
+		if err == nil && seekErr == nil && info.Mode().IsRegular() {
+			var size int64
+			size, a.touched, err = workcopy.Watch(input)
+			a.content = io.NewSectionReader(input, start, size-start)
+			return err
 		}
 	}
 	return nil
+}
+
+// refuseRewritten reads a tar again if its file has been touched, and refuses it unless that gives the same
+// edits. A new name, link or time changes no content, but a new tar in its place leaves members torn.
+func (p *Publisher) refuseRewritten(ctx context.Context, a *archive, input io.Reader, edits *workcopy.Edits) error {
+	if a.touched == nil || !a.touched() {
+		return nil
+	}
+	const refusal = "nothing was published, because the tar changed while it was being read"
+	again := workcopy.NewEdits(p.StateDir)
+	defer again.Close()
+	now, err := p.openArchive(ctx, input)
+	if err == nil {
+		defer now.close()
+		err = p.unpack(ctx, now, discard, again)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", refusal, err)
+	}
+	changed, err := workcopy.FirstDifference(edits, again)
+	if changed != "" {
+		return fmt.Errorf("%s, at %q", refusal, changed)
+	}
+	return err
 }
 
 func (a *archive) reader() *io.SectionReader {

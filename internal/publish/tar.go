@@ -43,7 +43,10 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 				return err
 			}
 		}
-		if err := p.unpack(ctx, a, in); err != nil {
+		if err := p.unpack(ctx, a, in.newSink, in.edits); err != nil {
+			return err
+		}
+		if err := p.refuseRewritten(ctx, a, stream, in.edits); err != nil {
 			return err
 		}
 		if err := p.checkDeletions(ctx, in); err != nil {
@@ -59,12 +62,12 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 	})
 }
 
-// unpack adds a tar's members to the input.
-func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
+// unpack adds a tar's members to a set.
+func (p *Publisher) unpack(ctx context.Context, a *archive, newSink func() manifest.Sink, into *workcopy.Edits) error {
 	members := newMembers(p.StateDir)
 	defer members.close()
 	p.Progress.read.Reset()
-	if err := p.hashTar(ctx, a, in.newSink, members); err != nil {
+	if err := p.hashTar(ctx, a, newSink, members); err != nil {
 		return err
 	}
 	return members.resolve(func(m member) error {
@@ -74,7 +77,7 @@ func (p *Publisher) unpack(ctx context.Context, a *archive, in input) error {
 		if !p.Request.KeepTimes {
 			m.Stamp = 0
 		}
-		return in.edits.Add(manifest.Change{Path: m.path, New: m.Entry})
+		return into.Add(manifest.Change{Path: m.path, New: m.Entry})
 	})
 }
 

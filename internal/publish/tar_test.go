@@ -65,7 +65,7 @@ func unpackInto(edits *workcopy.Edits, scratch string, source io.Reader) error {
 		return err
 	}
 	defer a.close()
-	return p.unpack(context.Background(), a, input{edits: edits, newSink: discard})
+	return p.unpack(context.Background(), a, discard, edits)
 }
 
 func unpack(t testing.TB, scratch string, archive []byte) (map[string]string, error) {

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -52,6 +53,17 @@ func (f fingerprint) settle() fingerprint {
 	}
 	time.Sleep(wait)
 	return f
+}
+
+// Watch returns an open file's size, and a function that reports whether its fingerprint has moved since, as any write makes it.
+func Watch(file *os.File) (size int64, moved func() bool, _ error) {
+	var st unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &st); err != nil {
+		return 0, nil, err
+	}
+	seen := fingerprintOf(&st)
+	seen.settle()
+	return st.Size, func() bool { return unix.Fstat(int(file.Fd()), &st) != nil || fingerprintOf(&st) != seen }, nil
 }
 
 // A folder is an open directory of the tree. Everything on disk is reached one
