@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -246,4 +248,51 @@ func TestAWriteThatTheStoreGaveUpIsErased(t *testing.T) {
 			wantOnly(t, s, kept)
 		})
 	}
+}
+
+// A disk that is too full for a checkpoint gives up the old one, and a crash then costs the index.
+func TestKnownAnErasureThatLostItsIndexHalfwayIsCompleted(t *testing.T) {
+	t.Parallel()
+	fs, options, large := plainFS(), onePack(), noise(7, 300_000)
+	options.FS = testfs.Wrap(fs)
+	tr := build(t, files{"large": large, "kept": noise(2, 3000)})
+	s := openWithNodesApart(t, options, tr)
+	fs.setHook(func(op, name string) error {
+		if op == "remove" && strings.HasSuffix(name, pack.Name(1)) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	check(t, s.Withdraw([]trust.Order{orderAgainst(t, large)}))
+	wantErr(t, s.Erase(ctx), syscall.EIO)
+	kill(s)
+	fs.setHook(nil)
+	check(t, options.FS.Remove("/data/store/index/checkpoint"))
+
+	s = open(t, options)
+	defer kill(s)
+	check(t, s.Erase(ctx))
+	var fault error
+	if packsHold(t, s, large[:64]) {
+		fault = errors.New("the erasure is said to be complete, and a pack holds the file's chunks")
+	}
+	check(t, s.Collect(ctx))
+	if packsHold(t, s, large[:64]) {
+		t.Error("they outlast a collection")
+	}
+	testbug.Known(t, "new-lost-index-cuts-erasure-short", fault)
+}
+
+// openWithNodesApart returns a store with a tree as version 1, whose blobs are in pack 1 and whose nodes are in pack 2.
+func openWithNodesApart(t *testing.T, options setup, tr *tree) *Store {
+	s := open(t, options)
+	for _, o := range tr.objects {
+		if !slices.Contains(tr.nodes(), o.ID) {
+			check(t, s.Put(o))
+		}
+	}
+	check(t, s.Close())
+	s = open(t, options)
+	publish(t, s, 1, tr)
+	return s
 }

@@ -131,3 +131,31 @@ func TestAFailedSyncOfACompactionLosesNothing(t *testing.T) {
 	check(t, s.Collect(ctx))
 	wantOnly(t, s, kept)
 }
+
+// The version lacks a file for a bad sector, so the store looks through that pack for whatever isn't in the index.
+func TestARereadBringsNoShreddedChunkBack(t *testing.T) {
+	t.Parallel()
+	options, large := onePack(), noise(7, 300_000)
+	tr := build(t, files{"a": noise(1, 20_000), "large": large})
+	order := orderAgainst(t, large)
+	s := openWithNodesApart(t, options, tr)
+	check(t, errors.Join(s.Close(), options.FS.Remove("/data/store/index/checkpoint")))
+	bad := &scratchedFS{FS: options.FS, name: pack.Name(1)}
+	bad.from.Store(8192)
+	bad.to.Store(8192 + 512)
+	options.FS = bad
+	s = open(t, options)
+	defer kill(s)
+
+	check(t, s.Withdraw([]trust.Order{order}))
+	if err := s.Erase(ctx); err == nil {
+		t.Fatal("the erasure is said to be complete")
+	}
+	bad.to.Store(0)
+	ids, _ := s.Damaged()
+	check(t, errors.Join(s.Reread(ctx, ids), s.Recheck(ctx), s.Erase(ctx)))
+	if packsHold(t, s, large[:64]) {
+		t.Error("a pack still holds withdrawn bytes")
+	}
+	wantSound(t, s)
+}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -188,16 +189,20 @@ func (s *Store) reread() error {
 	defer s.checkpointing.Unlock()
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
-		unread := p.Unread
+		state := p.packState
 		s.mu.Unlock()
-		if !unread {
+		if !state.Unread {
 			continue
+		}
+		var wanted map[object.ID]bool // nil for all
+		if state.Withdrawn {          // the index also lacks what has been shredded
+			wanted = s.lackedBlobs()
 		}
 		_, err := s.scan(p, func(item pack.Item) error {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			found, err := s.index.Get(item.ID)
-			if err == nil && !found.Exists() && s.keptForRereading(p) {
+			if err == nil && !found.Exists() && s.keptForRereading(p) && (wanted == nil || wanted[item.ID]) {
 				s.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
 				p.drained = false
 			}
@@ -211,6 +216,25 @@ func (s *Store) reread() error {
 		s.mu.Unlock()
 	}
 	return nil
+}
+
+// lackedBlobs returns all that the held trees lack, or nil if a node that can't be read may hide more.
+func (s *Store) lackedBlobs() map[object.ID]bool {
+	var roots []manifest.Ref
+	for _, tree := range s.uncounted() {
+		roots = append(roots, manifest.Ref{ID: tree, Node: true})
+	}
+	lacked := map[object.ID]bool{}
+	unseen, err := s.walk(context.Background(), roots, func(c child) bool {
+		if !c.Exists() {
+			lacked[c.ID] = true
+		}
+		return !c.Sealed
+	})
+	if err != nil || len(unseen) > 0 {
+		return nil
+	}
+	return lacked
 }
 
 // keptForRereading reports whether a pack's unread frames may be what a held tree lacks.
