@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -11,6 +12,9 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
+
+// repairWait is how long a search waits in all for damaged nodes to be fetched again.
+const repairWait = 5 * time.Second
 
 // A fileFinder finds where the retained versions have a file. It reads each of their
 // nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
@@ -27,6 +31,8 @@ type fileFinder struct {
 	// its chunks or nodes. The order then names no object, since servers that run
 	// 0.4.0 would erase it from that too.
 	embedded bool
+	unread   bool          // a node stayed damaged, and may hide a container
+	waited   time.Duration // for repairs
 }
 
 func newFileFinder(s *store.Store, file object.ID, objects ...object.ID) *fileFinder {
@@ -62,12 +68,13 @@ func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, dir string, v
 		return ctx.Err()
 	}
 	f.visited[ref.ID] = struct{}{}
-	node, err := f.store.NodesLessWithdrawn().Load(ctx, ref.ID)
+	node, err := f.load(ctx, ref.ID)
 	switch {
 	case errors.Is(err, store.ErrIndexDamaged):
 		return awaitRepair(err)
 	case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
-		// It may be beyond repair, so the order can't wait. The version may have added the file there.
+		// It may be beyond repair, so the order can wait no longer. The version may have added the file there.
+		f.unread = true
 		f.versions = slices.Compact(append(f.versions, version))
 		return nil
 	case err != nil:
@@ -94,6 +101,21 @@ func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, dir string, v
 		}
 	}
 	return nil
+}
+
+// load reads a node, and gives the other origin nodes a moment to replace one that is damaged.
+func (f *fileFinder) load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	nodes := f.store.NodesLessWithdrawn()
+	node, err := nodes.Load(ctx, id)
+	if !errors.Is(err, fail.ErrCorrupt) || f.waited >= repairWait {
+		return node, err
+	}
+	began := time.Now()
+	waiting, cancel := context.WithTimeout(ctx, repairWait-f.waited)
+	defer cancel()
+	_ = f.store.Await(waiting, id) // the second read tells how it went
+	f.waited += time.Since(began)
+	return nodes.Load(ctx, id)
 }
 
 func (f *fileFinder) note(entry manifest.Ref, version uint64) {

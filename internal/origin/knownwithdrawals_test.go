@@ -108,3 +108,9 @@ func packsHave(n *testcluster.Node, content string) bool {
 		return strings.Contains(string(data), content)
 	})
 }
+
+func TestKnownARottenListThatNobodyRepairsHidesNoContainer(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		testbug.Known(t, "new-rotten-list-hides-container", takeDownPastRot(t, c, false))
+	})
+}

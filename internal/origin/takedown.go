@@ -65,7 +65,7 @@ func (s *adminService) giveOrder(ctx context.Context, from control.Caller, finde
 	defer unlock()
 	for {
 		takedown.Head, err = finder.search(ctx, view(s.replica, (*state.State).Roots))
-		if err != nil || (takedown.Replaces != 0 && finder.embedded) {
+		if err != nil || (takedown.Replaces != 0 && (finder.embedded || finder.unread)) {
 			return err
 		}
 		takedown.Order = finder.order(takedown.Order.Reason)

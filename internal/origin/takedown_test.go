@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -123,6 +124,38 @@ func TestAnOrderWhoseContainerExpiredIsReplacedOnlyByATakedown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// takeDownPastRot takes down a file whose container's chunk list has rotted on the leader, and
+// fails if the order names its object. Mirrors on 0.4.0 would erase that from the container.
+func takeDownPastRot(t *testing.T, c *cluster, again bool) error {
+	outer := noise(7, 900_000)
+	records, _, err := change{Files: files{"outer": outer}}.Build()
+	check(t, err)
+	version := c.Publish(files{"bad": outer[:records[0].Size], "outer": outer})
+	if again {
+		takeDownBad(t, c)
+	}
+	for _, n := range c.Nodes { // so that none has the list in its cache
+		n.AwaitVersion(version)
+		n.Stop()
+		n.Start()
+		n.AwaitVersion(version)
+	}
+	rot(t, c.Leader(), string(records[len(records)-1].Data))
+	order := testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "leak"}))
+	if len(order.Objects) > 0 {
+		return errors.New("the order names the container's chunk")
+	}
+	return nil
+}
+
+func TestARottenListOnTheLeaderHidesNoContainer(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) { check(t, takeDownPastRot(t, c, false)) })
+}
+
+func TestNoOrderIsReplacedWhileRotMayHideAContainer(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) { check(t, takeDownPastRot(t, c, true)) })
 }
 
 func TestAnOldEntryWhoseFileIsPartlyBackGives451(t *testing.T) {
