@@ -18,8 +18,8 @@ import (
 // with the public key and the name. The disk may have missed a grant too, and a later recovery
 // may bring that back, so grants are noted likewise.
 
-func (a *Admin) revokedFile() string { return a.keyFile + ".revoked" }
-func (a *Admin) grantedFile() string { return a.keyFile + ".granted" }
+func (a *Admin) revokedFile() string { return noteFile(a.keyFile, ".revoked") }
+func (a *Admin) grantedFile() string { return noteFile(a.keyFile, ".granted") }
 
 // noteRevoked notes the name's present key, if it has one, and those that it was granted from here.
 func (a *Admin) noteRevoked(ctx context.Context, name string) error {
