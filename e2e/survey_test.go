@@ -125,7 +125,7 @@ func TestASecondRecoveryDropsNoVersionInSilence(t *testing.T) {
 	d.loseDisk()
 	d.recover(false, "--abandon-list 2", "--mirror http://"+d.mirror)
 	d.recover(true, "content of version 2", "--abandon-list 2 --mirror http://"+d.mirror)
-	d.wantServed("2 2", "2/index", "1000000001/index")
+	d.wantServed("2 2", "2/index", "2000000001/index")
 }
 
 func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
@@ -227,4 +227,22 @@ func TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes(t *testing.T) {
 		fault = fmt.Errorf("it landed again: %s", out)
 	}
 	testbug.Known(t, "046-id-lands-twice-after-recover", fault)
+}
+
+func TestUpToGivesUpNoVersionBelowItUnasked(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(3)
+	d.loseDisk()
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
+	skipping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/roots/2" {
+			http.Error(w, "not held", http.StatusConflict)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer skipping.Close()
+	flags := "--state unused --up-to 2 --mirror " + skipping.URL
+	d.recover(false, "add --without acknowledged-versions", flags)
+	d.recover(true, "content of version 2", flags+" --mirror http://"+d.mirror)
 }

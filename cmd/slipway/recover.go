@@ -123,6 +123,9 @@ func recoveryReport(done admin.Recovered) string {
 	if dryRun {
 		return text.String() + "Nothing was signed, and the node's log and config are as they were."
 	}
+	if len(done.Untold) > 0 {
+		line("The news of this recovery didn't reach %s. Stop each such node and keep it stopped: until it hears, it may acknowledge publishes that are lost.", strings.Join(done.Untold, " or "))
+	}
 	if done.Suspended > 0 {
 		line(`Keys suspended, in case a revocation was missed: %d. Once the node runs, restore them with "slipway grant resume --all".`, done.Suspended)
 	}

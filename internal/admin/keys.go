@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
@@ -41,7 +42,7 @@ func loadRootKey(file string, repo config.Repo) (rootKey, error) {
 	if err == nil && signer.Public() != repo.RootKey {
 		err = fail.As(control.ErrDenied, "%s is not the root key of the repository %q", file, repo.Name)
 	}
-	return rootKey{signer, file + ".lists"}, err
+	return rootKey{signer, noteFile(file, ".lists")}, err
 }
 
 // appendKeyList extends chain with a list, made by next, that names a new online key.
@@ -61,6 +62,15 @@ func (k rootKey) saveLists(chain *trust.Chain, unconfirmed []byte) error {
 	return durable.WriteJSON(config.LinkTarget(k.listsFile), listsFile{listsFormat, state.Lists(chain), unconfirmed})
 }
 
+// saveRecovery leaves a rotation noted as unconfirmed, in case the recovery is abandoned.
+func (k rootKey) saveRecovery(chain *trust.Chain) error {
+	file, err := k.readLists()
+	if err != nil {
+		return err
+	}
+	return k.saveLists(chain, file.Unconfirmed)
+}
+
 func (k rootKey) readLists() (file listsFile, _ error) {
 	err := durable.ReadJSON(k.listsFile, &file)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -72,13 +82,16 @@ func (k rootKey) readLists() (file listsFile, _ error) {
 	return file, err
 }
 
-// withUnconfirmed extends chain by a rotation that may be in force. To leave it out could fork
-// the chain. It is not in force if the old key went on to sign the newest known version.
-func (k rootKey) withUnconfirmed(chain *trust.Chain, newest uint64) (*trust.Chain, error) {
+// withUnconfirmed extends chain by the rotations that may be in force: those at the end of a log, and one
+// that got no answer. To leave one out could fork the chain. It is not in force if another list
+// has its place, or if the old key went on to sign the newest version that is known under chain.
+func (k rootKey) withUnconfirmed(chain *trust.Chain, inLog [][]byte, newestUnder func(*trust.Chain) uint64) (*trust.Chain, error) {
 	file, err := k.readLists()
-	longer, notNext := chain.Extend(file.Unconfirmed)
-	if notNext == nil && newest < longer.Latest().Current().First {
-		chain = longer
+	for _, note := range append(slices.Clip(inLog), file.Unconfirmed) {
+		longer, notNext := chain.Extend(note)
+		if notNext == nil && newestUnder(chain) < longer.Latest().Current().First {
+			chain = longer
+		}
 	}
 	return chain, err
 }
@@ -120,6 +133,9 @@ func (k rootKey) loadLists(chain *trust.Chain, abandon uint64) (*trust.Chain, er
 	if err == nil && abandon > 0 && abandon <= uint64(len(file.Lists)) {
 		err = checkUnused(chain, file.Lists[abandon-1:])
 		file.Lists = file.Lists[:abandon-1]
+		if last := len(file.Lists) - 1; last >= 0 && bytes.Equal(file.Lists[last], file.Unconfirmed) {
+			file.Lists = file.Lists[:last] // the recovery only took that rotation to be in force
+		}
 	}
 	if err == nil {
 		chain, err = state.Extend(chain, file.Lists)

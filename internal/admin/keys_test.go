@@ -25,7 +25,7 @@ func TestARotationWithNoAnswerCountsUnlessTheOldKeyWentOn(t *testing.T) {
 		t.Fatal(err)
 	}
 	for newest, lists := range map[uint64]uint64{3: 2, 7: 2, 8: 1} {
-		if chain, err := root.withUnconfirmed(first, newest); err != nil || chain.Seq() != lists {
+		if chain, err := root.withUnconfirmed(first, nil, func(*trust.Chain) uint64 { return newest }); err != nil || chain.Seq() != lists {
 			t.Errorf("with version %d known: %d lists, %v", newest, chain.Seq(), err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/trust"
@@ -32,30 +33,44 @@ func (s *survey) newest() (newest uint64) {
 	return newest
 }
 
-// listVersions takes the roots of every server's versions above after, and up to
-// upTo unless that is 0.
-func (s *survey) listVersions(ctx context.Context, after, upTo uint64) error {
+func (s *survey) allRoots() []trust.SignedRoot {
+	return slices.Concat(slices.Collect(maps.Values(s.roots))...)
+}
+
+// listVersions takes the roots of every server's versions above those that the log marks
+// as committed, and up to upTo unless that is 0.
+func (s *survey) listVersions(ctx context.Context, log origin.Survivor, upTo uint64) error {
 	last := s.newest() // no server can hold a version above the newest that verifies
 	last = min(last, cmp.Or(upTo, last))
 	eachOf(s.all(), func(server *server) {
-		if newest := min(server.news.Whole, last); newest > after {
-			server.err = cmp.Or(server.err, s.list(ctx, server, after, newest))
+		if newest := min(server.news.Whole, last); newest > log.Committed {
+			server.err = cmp.Or(server.err, s.list(ctx, server, log, newest))
 		}
 	})
 	return ctx.Err()
 }
 
-func (s *survey) list(ctx context.Context, server *server, after, newest uint64) error {
+func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, newest uint64) error {
 	status, err := patiently(ctx, server.Status)
 	if err != nil {
 		return err
 	}
-	if status.Version == 0 && server.log != nil {
-		return nil // an origin node that isn't proven gives no roots, but they are in its log
+	ask := server.Root
+	if status.Version == 0 && server.log != nil { // an origin node that isn't proven gives readers no roots
+		ask = func(ctx context.Context, version uint64) ([]byte, error) {
+			note, err := s.nodes.storedRoot(ctx, server.address, version)
+			switch {
+			case !errors.Is(err, control.ErrNoSuchCall):
+				return note, err
+			case version <= log.Head:
+				return nil, wire.ErrNotHeld // the log has it
+			}
+			return nil, errors.New("no log has it, and that node's release can't give it: recover on that node instead")
+		}
 	}
 	var versions []uint64
 	keys := s.chain.Latest()
-	for version := keys.Before(newest + 1); version > after && version >= status.Oldest; version = keys.Before(version) {
+	for version := keys.Before(newest + 1); version > log.Committed && version >= status.Oldest; version = keys.Before(version) {
 		if len(versions) == maxListed {
 			return fmt.Errorf("it has numbers from %d to %d, which are too many to ask for; if a stolen key signed the last, give --up-to", status.Oldest, newest)
 		}
@@ -68,7 +83,7 @@ func (s *survey) list(ctx context.Context, server *server, after, newest uint64)
 	settled := make([]bool, len(versions))
 	for i := 0; i < len(versions) && hurried.Err() == nil; i++ {
 		group.Go(func() error {
-			err := s.takeRoot(hurried, server, versions[i])
+			err := s.takeRoot(hurried, ask, versions[i])
 			settled[i] = err == nil
 			return err
 		})
@@ -80,7 +95,7 @@ func (s *survey) list(ctx context.Context, server *server, after, newest uint64)
 			continue
 		}
 		if failures < maxListingFailures {
-			err := s.takeRoot(ctx, server, version)
+			err := s.takeRoot(ctx, ask, version)
 			if err == nil {
 				failures = 0
 				continue
@@ -94,14 +109,14 @@ func (s *survey) list(ctx context.Context, server *server, after, newest uint64)
 }
 
 // takeRoot asks for a version's root, unless another server has given it.
-func (s *survey) takeRoot(ctx context.Context, server *server, version uint64) error {
+func (s *survey) takeRoot(ctx context.Context, ask func(context.Context, uint64) ([]byte, error), version uint64) error {
 	s.mu.Lock()
 	known := len(s.roots[version]) > 0
 	s.mu.Unlock()
 	if known {
 		return nil
 	}
-	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.Root(ctx, version) })
+	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
 	if errors.Is(err, wire.ErrNotHeld) || errors.Is(err, fail.ErrExpired) {
 		return nil // a mirror skips versions
 	}
@@ -113,7 +128,7 @@ func (s *survey) takeRoot(ctx context.Context, server *server, version uint64) e
 
 // found returns what the servers have, for a recovery that continues chain.
 func (s *survey) found(chain *trust.Chain) origin.Found {
-	found := origin.Found{Chain: chain, Roots: slices.Concat(slices.Collect(maps.Values(s.roots))...), Takedowns: slices.Collect(maps.Values(s.orders))}
+	found := origin.Found{Chain: chain, Roots: s.allRoots(), Takedowns: slices.Collect(maps.Values(s.orders))}
 	servers := s.all()
 	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(b.news.Whole, a.news.Whole) })
 	for _, server := range servers {

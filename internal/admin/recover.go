@@ -68,6 +68,8 @@ type Recovered struct {
 	// Compared and Unheard are the other origin nodes, by whether they gave a log.
 	Compared []string `json:"compared,omitempty"`
 	Unheard  []string `json:"unheard,omitempty"`
+	// Untold are those that didn't confirm the news of the recovery, and so may go on working.
+	Untold []string `json:"untold,omitempty"`
 	// Takedowns are the orders that the log lacked, and that servers or the admin's copy supplied.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Suspended counts the keys that wait for [Admin.Resume].
@@ -83,9 +85,11 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
-	fences       [][]byte // the key lists that have stopped this node and the others
-	leastEpoch   uint64   // for the new list
-	acknowledged uint64   // the version that ReadState gave, if that verifies
+	fences [][]byte // the key lists that have stopped this node and the others
+	// The new list must exceed these, to stop the nodes of earlier recoveries, abandoned or not.
+	usedEpoch, usedSeq uint64
+	firstNewList       uint64
+	acknowledged       uint64 // the version that ReadState gave, if that verifies
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -112,10 +116,14 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 		return run.describe(done), nil
 	}
 	// Nobody can see the new key list until a node is fenced or the new config is used.
-	if err := run.root.saveLists(run.chain, nil); err != nil {
+	if err := run.root.saveRecovery(run.chain); err != nil {
 		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
 	run.servers.fence(ctx, run.chain.Note(run.chain.Seq()))
+	if moved, _ := run.servers.rereadLogs(ctx, run.Decisions); len(moved) > 0 {
+		return Recovered{}, fail.As(fail.ErrUnavailable, "the old origin went on at the last moment, and %s may have acknowledged changes that this node lacks: "+
+			"empty this node's folder, stop that node, and recover there with --abandon-list %d", moved[0], run.firstNewList)
+	}
 	if err := run.saveConfigs(done); err != nil {
 		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
@@ -203,15 +211,22 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 	if err := s.discover(ctx); err != nil {
 		return old, err
 	}
-	r.fences = [][]byte{disk.Fence}
-	for _, node := range s.originNodes() {
-		r.fences = append(r.fences, node.fence)
-	}
 	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.news.KeySeq == 0 })
 	if !r.DryRun {
 		if err := refuseIfWorking(ctx, answered, r.Decisions); err != nil {
 			return old, err
 		}
+		// A leader that had only just lost its majority went on adding to its log until now.
+		for _, node := range answered {
+			node.log = nil
+		}
+		if err := s.discover(ctx); err != nil {
+			return old, err
+		}
+	}
+	r.fences = [][]byte{disk.Fence}
+	for _, node := range s.originNodes() {
+		r.fences = append(r.fences, node.fence)
 	}
 	old = s.survivors(disk)
 	old.Members = r.membersAtHand()
@@ -247,11 +262,11 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	if r.ReadState != nil {
 		saved, unreadable = r.ReadState(r.repo)
 	}
-	if err := r.settleChain(log, saved.KeyList); err != nil {
+	if err := r.settleChain(log, saved); err != nil {
 		return found, err
 	}
 	s.chain = r.chain
-	if err := s.listVersions(ctx, log.Committed, r.UpTo); err != nil {
+	if err := s.listVersions(ctx, log, r.UpTo); err != nil {
 		return found, err
 	}
 	found = s.found(r.chain)
@@ -275,18 +290,42 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 			found.Roots = append(found.Roots, root)
 		}
 	}
-	// A server that nobody has named may have it, whichever others were given up.
-	newest := max(s.newest(), log.Head)
-	if min(r.acknowledged, cmp.Or(r.UpTo, r.acknowledged)) > newest {
-		why := fmt.Sprintf("this machine's state folder has seen version %d, and no server that was found has one above %d: name a mirror with --mirror", r.acknowledged, newest)
-		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
+	return found, r.Refuse(append(missing, r.unfoundVersions(log)...))
+}
+
+// unfoundVersions says so if the last version that is wanted is known to exist, and nobody has given its root.
+// A server that nobody has named may have it, whichever others were given up.
+func (r *recoveryRun) unfoundVersions(log origin.Survivor) []origin.Missing {
+	roots := slices.Concat(r.servers.allRoots(), log.Stored)
+	known := max(r.acknowledged, newestOf(roots, r.chain))
+	upTo := min(known, cmp.Or(r.UpTo, known))
+	wanted := r.chain.Latest().Before(upTo + 1)
+	roots = slices.DeleteFunc(roots, func(root trust.SignedRoot) bool { return root.Version > wanted })
+	newest := max(newestOf(roots, r.chain), log.Head)
+	if newest >= wanted {
+		return nil
 	}
-	return found, r.Refuse(missing)
+	why := fmt.Sprintf("this machine's state folder has seen version %d, and no server that was found has one above %d", r.acknowledged, newest)
+	if wanted < known {
+		why = fmt.Sprintf("there is a version %d, and no server that was found has any from %d to %d", known, newest+1, wanted)
+	}
+	return []origin.Missing{{Name: origin.AcknowledgedVersions, Why: why + ": name a mirror with --mirror"}}
+}
+
+// newestOf returns the highest version among the roots that verify under chain, or 0.
+func newestOf(roots []trust.SignedRoot, chain *trust.Chain) uint64 {
+	newestFirst := func(a, b trust.SignedRoot) int { return cmp.Compare(b.Version, a.Version) }
+	for _, root := range slices.SortedFunc(slices.Values(roots), newestFirst) {
+		if _, err := chain.OpenRoot(root.Note); err == nil {
+			return root.Version
+		}
+	}
+	return 0
 }
 
 // settleChain finds the key lists to continue. To miss a recovery's would use its numbers again.
-func (r *recoveryRun) settleChain(log origin.Survivor, savedList []byte) error {
-	used, err := state.Extend(r.servers.chain, state.Lists(log.Chain))
+func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
+	used, err := state.Extend(r.servers.chain, state.Lists(log.CommittedChain))
 	if err != nil {
 		return fmt.Errorf("the log's key lists are not the servers': %w", err)
 	}
@@ -297,7 +336,7 @@ func (r *recoveryRun) settleChain(log origin.Survivor, savedList []byte) error {
 	}{
 		{"repo.toml", credential.Recovery(r.repo.Authority)},
 		{r.ConfigFile, credential.Recovery(r.node.Repo.Authority)},
-		{"the state folder", savedList},
+		{"the state folder", saved.KeyList},
 	} {
 		if used, err = r.root.extendTo(used, held.note); err != nil {
 			return fail.As(fail.ErrUsage, "%s: %w; recover on that recovery's node, or use a copy from before it", held.by, err)
@@ -306,35 +345,51 @@ func (r *recoveryRun) settleChain(log origin.Survivor, savedList []byte) error {
 	if r.chain, err = r.root.loadLists(used, r.AbandonList); err != nil {
 		return err
 	}
-	r.allowForFences()
-	if r.chain, err = r.root.withUnconfirmed(r.chain, max(r.servers.newest(), log.Head)); err != nil {
+	remembered, err := r.root.readLists()
+	if err != nil {
 		return err
 	}
-	return r.refuseIfCutOff(used, log)
+	r.allowForEarlier(append(slices.Clip(r.fences), remembered.Lists[max(0, len(remembered.Lists)-1):]...))
+	savedRoot, _ := used.OpenRoot(saved.Root) // or none
+	roots := slices.Concat(r.servers.allRoots(), log.Stored, []trust.SignedRoot{savedRoot})
+	newestUnder := func(chain *trust.Chain) uint64 {
+		if chain.Seq() < log.Chain.Seq() { // a later key may have signed the log's head
+			return newestOf(roots, chain)
+		}
+		return max(newestOf(roots, chain), log.Head)
+	}
+	if r.chain, err = r.root.withUnconfirmed(r.chain, state.Lists(log.Chain)[log.CommittedChain.Seq():], newestUnder); err != nil {
+		return err
+	}
+	versions := []uint64{r.servers.newest(), log.Head, newestOf(log.Stored, used)}
+	if !slices.Contains(r.Without, origin.AcknowledgedVersions) {
+		versions = append(versions, savedRoot.Version)
+	}
+	return r.refuseIfCutOff(used, versions)
 }
 
-// allowForFences continues the recoveries that have stopped old nodes. Each did so before its own node
-// was started, so it may have been abandoned. Its list would still stop a node of an earlier epoch.
-func (r *recoveryRun) allowForFences() {
-	for _, note := range r.fences {
+// allowForEarlier continues the recoveries that made some key lists, unless they are abandoned.
+// Even then, such a list would stop a node of an earlier epoch, and its own node may yet be started.
+func (r *recoveryRun) allowForEarlier(notes [][]byte) {
+	for _, note := range notes {
 		list, err := r.chain.OpenKeyList(note)
 		if err != nil {
 			continue
 		}
+		r.usedEpoch = max(r.usedEpoch, list.Epoch())
+		r.usedSeq = max(r.usedSeq, list.Seq) // a node asks only for the lists after its own
 		if r.AbandonList > 0 && list.Seq >= r.AbandonList {
-			r.leastEpoch = max(r.leastEpoch, list.Epoch())
 			continue
 		}
-		r.leastEpoch = max(r.leastEpoch, list.Epoch()+1)
-		if fenced, err := r.root.extendTo(r.chain, note); err == nil {
-			r.chain = fenced
+		if longer, err := r.root.extendTo(r.chain, note); err == nil {
+			r.chain = longer
 		}
 	}
 }
 
-// refuseIfCutOff fails if a recovery that no server has announced would cost a version.
+// refuseIfCutOff fails if a recovery that no server has announced would cost one of the versions.
 // Unless its list is one of those used, only the operator knows whether that recovery was abandoned, or lost with its node.
-func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, log origin.Survivor) error {
+func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, versions []uint64) error {
 	keys := r.chain.Latest().Keys // list N added the N'th
 	for seq := r.servers.chain.Seq() + 1; seq <= r.chain.Seq(); seq++ {
 		if !isRecovery(keys, seq) {
@@ -346,7 +401,7 @@ func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, log origin.Survivor) err
 			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror or, " +
 				"if that was a trial on copies, use a repo.toml and a --state that it never touched"
 		}
-		for _, version := range []uint64{r.servers.newest(), log.Head} {
+		for _, version := range versions {
 			wanted := min(version, cmp.Or(r.UpTo, version))
 			if wanted > closed.Last && trust.Epoch(wanted) == trust.Epoch(closed.First) {
 				return fail.As(fail.ErrUsage, "nothing has changed, because there is a version %d, and an earlier recovery (key list %d) went on without all above %d; "+
@@ -359,17 +414,14 @@ func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, log origin.Survivor) err
 
 // rekey signs the key list that opens a fresh range.
 func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, secret string, err error) {
-	// Fetching may have taken long enough for a lost node to come back.
-	if err := refuseIfWorking(ctx, r.servers.originNodes(), r.Decisions); err != nil {
-		return nil, "", err
-	}
 	if err := r.servers.refuseIfMoved(ctx, r.Decisions); err != nil {
 		return nil, "", err
 	}
+	r.firstNewList = r.chain.Seq() + 1
 	for {
 		current := r.chain.Latest()
 		r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
-		if err != nil || r.chain.Latest().Epoch() >= r.leastEpoch {
+		if err != nil || (r.chain.Latest().Epoch() > r.usedEpoch && r.chain.Seq() > r.usedSeq) {
 			return r.chain, secret, err
 		}
 	}
@@ -418,6 +470,9 @@ func (r *recoveryRun) describe(done origin.Recovered) Recovered {
 	for _, server := range r.servers.all() {
 		if server.news.KeySeq > 0 {
 			report.Answered++
+		}
+		if server.untold && server.address != r.node.Address() {
+			report.Untold = append(report.Untold, server.address)
 		}
 		switch {
 		case server.log != nil:

@@ -12,7 +12,8 @@ import (
 )
 
 // A node that was given up may be back for a moment while a recovery fetches, and make a
-// majority with a survivor. So the servers are asked again just before the key list is signed.
+// majority with a survivor. So the servers are asked again just before the key list is signed,
+// and the survivors once more when it has stopped them.
 
 // progress is how far the origin is known to have come, in what a recovery keeps.
 type progress struct{ keyList, version, takedowns uint64 }
@@ -28,33 +29,43 @@ func (s *survey) progress(decisions origin.Decisions) progress {
 	return p
 }
 
-// refuseIfMoved fails if a server that answered has since got something new. A survivor's
-// log may have an acknowledged change before any server announces it, so each must be read.
+// refuseIfMoved fails if a server that answered has since got something new. The logs
+// come last, since any other server may be slow, and only repeats what they have.
 func (s *survey) refuseIfMoved(ctx context.Context, decisions origin.Decisions) error {
 	before := s.progress(decisions)
-	var mu sync.Mutex
-	var logsMoved bool
-	var missing []origin.Missing
 	eachOf(s.all(), func(asked *server) {
 		if asked.news.KeySeq > 0 {
 			again := *asked
-			_ = s.query(ctx, &again) // a mirror only repeats what the logs have
-		}
-		if asked.log == nil || mayBeThiefs(asked, decisions) {
-			return
-		}
-		log, err := s.nodes.copyLog(ctx, asked.address)
-		mu.Lock()
-		defer mu.Unlock()
-		if err != nil {
-			missing = append(missing, origin.Missing{Name: asked.address, Why: fmt.Sprintf("origin node %s may have got later versions since it was first asked: %v", asked.address, err)})
-		} else if !log.EndsAs(*asked.log) {
-			logsMoved = true
+			_ = s.query(ctx, &again)
 		}
 	})
-	if logsMoved || s.progress(decisions) != before {
+	if err := refuseIfWorking(ctx, s.originNodes(), decisions); err != nil {
+		return err
+	}
+	moved, unread := s.rereadLogs(ctx, decisions)
+	if len(moved) > 0 || s.progress(decisions) != before {
 		return fail.As(fail.ErrUnavailable, "nothing has changed, because the old origin has gone on since its servers were asked: "+
 			"keep the nodes that you gave up stopped, and run this again, which keeps what has been fetched")
 	}
-	return cmp.Or(ctx.Err(), decisions.Refuse(missing))
+	return cmp.Or(ctx.Err(), decisions.Refuse(unread))
+}
+
+// rereadLogs returns the survivors whose logs have changed since they were first read.
+// A log may have an acknowledged change before any server announces it.
+func (s *survey) rereadLogs(ctx context.Context, decisions origin.Decisions) (moved []string, unread []origin.Missing) {
+	var mu sync.Mutex
+	eachOf(s.originNodes(), func(node *server) {
+		if node.log == nil || mayBeThiefs(node, decisions) {
+			return
+		}
+		log, err := s.nodes.copyLog(ctx, node.address)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			unread = append(unread, origin.Missing{Name: node.address, Why: fmt.Sprintf("origin node %s may have got later versions since it was first asked: %v", node.address, err)})
+		} else if !log.EndsAs(*node.log) {
+			moved = append(moved, node.address)
+		}
+	})
+	return moved, unread
 }

@@ -59,6 +59,17 @@ func (c *nodeClient) reader(address string) *wire.Client {
 	return wire.NewClient("https://"+config.ControlAddr(address)+peer.ReadPrefix, &http.Client{Transport: transport})
 }
 
+// storedRoot returns a root from a node's store, even if the node may not answer readers.
+func (c *nodeClient) storedRoot(ctx context.Context, address string, version uint64) ([]byte, error) {
+	client := control.NewPeer(address, c.transport, surveyTimeout)
+	defer client.Close()
+	note, err := origin.StoredRootCall.Do(ctx, client, version)
+	if err == nil && note == nil {
+		err = wire.ErrNotHeld
+	}
+	return note, err
+}
+
 // originNodes includes the recovered node's own address, since a node restored
 // on another machine may share it with the one that it replaces.
 func (s *survey) originNodes() []*server {
@@ -95,6 +106,7 @@ func (s *survey) fence(ctx context.Context, keyList []byte) {
 	eachOf(s.originNodes(), func(node *server) {
 		client := control.NewPeer(node.address, s.nodes.transport, surveyTimeout)
 		defer client.Close()
-		_, _ = control.Fence.Do(ctx, client, keyList)
+		_, err := control.Fence.Do(ctx, client, keyList)
+		node.untold = err != nil
 	})
 }

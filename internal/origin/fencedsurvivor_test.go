@@ -3,10 +3,12 @@ package origin_test
 import (
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -91,5 +93,41 @@ func TestAbandonedRecoveriesDoNotStopTheNodeOfTheNext(t *testing.T) {
 		last.Start()
 		time.Sleep(time.Minute)
 		wantFiles(t, last, done.Version, files{"f": "two"})
+	})
+}
+
+func TestTheNodeOfAnAbandonedRecoveryIsLeftBehindByTheNext(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		abandoned, recovered := c.Nodes[0], c.Nodes[1]
+		stopAll(c, c.Publish(files{"f": "one"}))
+		restoreRepo := keepFiles(t, c.RepoFile)
+		first, err := recoveryOf(c, abandoned).Run(t.Context())
+		check(t, err)
+		restoreRepo()
+		recovery := recoveryOf(c, recovered)
+		recovery.AbandonList = 2
+		second, err := recovery.Run(t.Context())
+		if err != nil || second.Version <= first.Version {
+			t.Fatalf("version %d after %d: %v", second.Version, first.Version, err)
+		}
+		recovered.Start()
+		recovered.AwaitVersion(second.Version)
+
+		settings := testrepo.Must(origin.LoadConfig(abandoned.ConfigFile))
+		settings.Repo.Mirrors = []string{recovered.URL} // stands for a mirror that follows it
+		check(t, settings.Save(abandoned.ConfigFile))
+		abandoned.Start()
+		awaitProblem(t, abandoned, "left behind")
+	})
+}
+
+func TestARecoveryNamesTheNodesThatItCouldNotTell(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"f": "one"}))
+		c.Nodes[1].Start()
+		done, err := recoveryOf(c, c.Nodes[0]).Run(t.Context())
+		if err != nil || !slices.Equal(done.Untold, []string{c.Nodes[2].Address}) {
+			t.Errorf("%+v, %v", done, err)
+		}
 	})
 }

@@ -1,12 +1,16 @@
 package origin_test
 
 import (
+	"context"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestARecoveryDoesNotDropWhatWasAcknowledgedWhileItRan(t *testing.T) {
@@ -43,4 +47,45 @@ func TestARecoveryDoesNotDropWhatWasAcknowledgedWhileItRan(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowMirrorHidesNoPublishFromARecovery(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, survivor, visitor := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		var askingAgain atomic.Bool
+		held, release := context.WithCancel(t.Context())
+		defer release()
+		asked := make(chan struct{})
+		mirror := newStandIn(t, c, "slow", survivor, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == wire.PathWatch && askingAgain.Swap(false) {
+					close(asked)
+					<-held.Done()
+					http.NotFound(w, r)
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+		stopAll(c, c.Publish(files{"f": "one"}))
+		survivor.Start()
+		recovery := recoveryOf(c, recovered)
+		recovery.Mirrors = []string{mirror.url}
+		recovery.Without = append(recovery.Without, mirror.url)
+		recovery.ReadState = func(config.Repo) (admin.Saved, error) {
+			askingAgain.Store(true)
+			return admin.Saved{}, nil
+		}
+		result := make(chan error, 1)
+		go func() {
+			_, err := recovery.Run(t.Context())
+			result <- err
+		}()
+		<-asked
+		time.Sleep(time.Second)
+		visitor.Start()
+		c.Publish(files{"g": "two"})
+		release()
+		wantRefusal(t, <-result, "still has a quorum")
+	})
 }

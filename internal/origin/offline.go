@@ -12,20 +12,44 @@ type offline struct {
 	consensus.StateMachine // nothing is fetched
 	first                  *trust.Chain
 	state                  *state.State
-	heads                  []headAfter // in the log's order
+	steps                  []replayStep // in the log's order
 }
 
-// headAfter is the newest version once the log has been applied up to an index.
-type headAfter struct{ index, version uint64 }
+// A replayStep is a snapshot or an entry, and the newest version and key list after it.
+type replayStep struct {
+	index, version, keyList uint64
+	redo                    func() error
+}
 
-// headAt returns the version that was the newest at a log index.
-func (o *offline) headAt(index uint64) (version uint64) {
-	for _, head := range o.heads {
-		if head.index <= index {
-			version = head.version
+func (o *offline) addStep(index uint64, redo func() error) {
+	o.steps = append(o.steps, replayStep{index, o.state.Head().Version, o.state.Chain().Seq(), redo})
+}
+
+// at returns the last step up to a log index.
+func (o *offline) at(index uint64) replayStep {
+	last := replayStep{keyList: o.first.Seq()}
+	for _, step := range o.steps {
+		if step.index <= index {
+			last = step
 		}
 	}
-	return version
+	return last
+}
+
+// rewind takes back the entry that added the key list after keyList, and all later ones.
+func (o *offline) rewind(keyList uint64) error {
+	steps := o.steps
+	o.steps = nil
+	o.state = state.New(o.first)
+	for _, step := range steps {
+		if step.keyList > keyList {
+			break
+		}
+		if err := step.redo(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *offline) Apply(index uint64, data []byte) (any, error) {
@@ -34,7 +58,10 @@ func (o *offline) Apply(index uint64, data []byte) (any, error) {
 		return nil, err
 	}
 	result := o.state.ApplyAt(index, command)
-	o.heads = append(o.heads, headAfter{index, o.state.Head().Version})
+	o.addStep(index, func() error {
+		_, err := o.Apply(index, data)
+		return err
+	})
 	if command.Recover != nil {
 		return nil, result.Err
 	}
@@ -49,6 +76,6 @@ func (o *offline) Restore(index uint64, snapshot []byte) error {
 		return err
 	}
 	o.state = restored
-	o.heads = append(o.heads, headAfter{index, restored.Head().Version})
+	o.addStep(index, func() error { return o.Restore(index, snapshot) })
 	return nil
 }

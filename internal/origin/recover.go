@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -55,16 +56,18 @@ type Disk struct {
 	Fence   []byte // the key list of a recovery that left the node behind, or nil
 }
 
-// A Survivor is what the best log knows.
+// A Survivor is what the best log and the stopped node's store know.
 type Survivor struct {
-	Chain     *trust.Chain
-	Head      uint64 // the last version in the log, committed or not
-	Committed uint64 // the last that the log marks as committed
+	Chain          *trust.Chain // the key lists in the log, committed or not
+	CommittedChain *trust.Chain
+	Head           uint64 // the last version in the log, committed or not
+	Committed      uint64 // the last that the log marks as committed
+	Stored         []trust.SignedRoot
 }
 
 // Found is what other servers have. All but their clocks has been verified.
 type Found struct {
-	Chain     *trust.Chain // nil if no longer than the log's
+	Chain     *trust.Chain // nil for the log's; it may leave out lists that weren't committed
 	Roots     []trust.SignedRoot
 	Takedowns []trust.Takedowns
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
@@ -162,20 +165,31 @@ func (r Recovery) meet(objects *store.Store, board *bulletin.Board) (old consens
 
 // prepare decides what to keep, fetches it, and has the new key list signed.
 func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Board, replay *offline, done *Recovered) (*state.Recover, error) {
-	log := replay.state
-	known := Survivor{Chain: log.Chain(), Head: log.Head().Version, Committed: replay.headAt(done.Choice.Commit)}
+	committed := replay.at(done.Choice.Commit)
+	known := Survivor{
+		Chain: replay.state.Chain(), CommittedChain: replay.state.Chain().Through(committed.keyList),
+		Head: replay.state.Head().Version, Committed: committed.version,
+		Stored: append(kept.store.Versions(), board.State().Newest),
+	}
 	found, err := r.Search(known)
 	if err != nil {
 		return nil, err
 	}
 	keys := cmp.Or(found.Chain, known.Chain)
+	if shared := sharedLists(keys, known.Chain); shared < known.Chain.Seq() {
+		done.Choice.Elected = false // the other nodes went on without the end of this log
+		if err := replay.rewind(shared); err != nil {
+			return nil, err
+		}
+	}
+	log := replay.state
 	// A later key list may have closed a key's range below what this disk holds.
 	retired := func(root trust.SignedRoot) bool {
 		_, err := keys.OpenRoot(root.Note)
 		return err != nil
 	}
-	signed := slices.DeleteFunc(slices.Concat(found.Roots, kept.store.Versions(), []trust.SignedRoot{board.State().Newest}), retired)
-	done.Seen = known.Head
+	signed := slices.DeleteFunc(slices.Concat(found.Roots, known.Stored), retired)
+	done.Seen = log.Head().Version
 	done.ClockAhead = r.clockAhead(found.Clocks)
 	for _, root := range signed {
 		done.Seen = max(done.Seen, root.Version)
@@ -248,6 +262,15 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	command.Lists = state.Lists(chain)
 	command.Secret = secret
 	return command, nil
+}
+
+// sharedLists returns how many key lists two chains have in common.
+func sharedLists(a, b *trust.Chain) uint64 {
+	seq := min(a.Seq(), b.Seq())
+	for !bytes.Equal(a.Note(seq), b.Note(seq)) {
+		seq--
+	}
+	return seq
 }
 
 // clockAhead returns how far this machine's clock is ahead of the median of all, or 0 if that is not far.

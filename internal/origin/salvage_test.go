@@ -233,7 +233,7 @@ func TestARehearsedRecoveryCanBeAbandoned(t *testing.T) {
 		_, err = recovery.Run(ctx)
 		wantRefusal(t, err, "can't be abandoned")
 		recovery.AbandonList = 3
-		if done, err := recovery.Run(ctx); err != nil || done.From != 2 || done.Version != trust.EpochSize+1 || len(done.Unreadable) > 0 {
+		if done, err := recovery.Run(ctx); err != nil || done.From != 2 || done.Version != 2*trust.EpochSize+1 || len(done.Unreadable) > 0 {
 			t.Errorf("%+v, %v", done, err)
 		}
 	})

@@ -10,7 +10,10 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 )
 
 // What a node that has lost its quorum does for a recovery on another node.
@@ -23,6 +26,22 @@ const (
 	// logTimeout is how long the copy of a log may take once it has begun.
 	logTimeout = 5 * time.Minute
 )
+
+// StoredRootCall gives a member the signed root of a version in this node's store, or nil. Unlike
+// the public port, it does so while the node is unproven, when its log may lack that version.
+const StoredRootCall control.Call[uint64, []byte] = "/v1/peer/root"
+
+func (n *node) serveStoredRoot(_ context.Context, _ control.Caller, version uint64) ([]byte, error) {
+	root, release, err := n.replica.store.Acquire(version)
+	if errors.Is(err, store.ErrNotHeld) || errors.Is(err, fail.ErrExpired) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	release()
+	return root.Note, nil
+}
 
 func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
 	if err := n.raft.CopyLog(w); err != nil {
