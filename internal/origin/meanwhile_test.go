@@ -3,6 +3,8 @@ package origin_test
 import (
 	"context"
 	"net/http"
+	"net/http/httptrace"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -87,5 +89,43 @@ func TestASlowMirrorHidesNoPublishFromARecovery(t *testing.T) {
 		c.Publish(files{"g": "two"})
 		release()
 		wantRefusal(t, <-result, "still has a quorum")
+	})
+}
+
+func TestARecoveryFailsIfAPublishSlipsInBeforeTheFence(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, survivor, visitor := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		stopAll(c, c.Publish(files{"f": "one"}))
+		survivor.Start()
+		fencing, reached := context.WithCancel(t.Context())
+		held, release := context.WithCancel(t.Context())
+		defer release()
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GetConn: func(string) {
+			if _, err := os.Stat(c.RootKey + ".lists"); err == nil { // written just before the fence
+				reached()
+				<-held.Done()
+			}
+		}})
+		result := make(chan error, 1)
+		recovery := recoveryOf(c, recovered)
+		go func() {
+			defer reached()
+			_, err := recovery.Run(ctx)
+			result <- err
+		}()
+		<-fencing.Done()
+		visitor.Start()
+		survivor.AwaitVersion(c.Publish(files{"g": "two"}))
+		visitor.Stop()
+		release()
+		wantRefusal(t, <-result, "recover there with --abandon-list 2")
+
+		survivor.Stop()
+		recovery = recoveryOf(c, survivor)
+		recovery.AbandonList = 2
+		done, err := recovery.Run(t.Context())
+		check(t, err)
+		survivor.Start()
+		wantFiles(t, survivor, done.Version, files{"f": "one", "g": "two"})
 	})
 }

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix** The order is now: all servers, the quorum, the logs. The logs are read once more after the survivors have been stopped. If one has grown by then, `recover` leaves the config alone, exits 6, and says to recover on that node.
 
-**Test** `TestASlowMirrorHidesNoPublishFromARecovery`, seen to fail without the fix. The tester's script passes.
+**Test** `TestASlowMirrorHidesNoPublishFromARecovery` and `TestARecoveryFailsIfAPublishSlipsInBeforeTheFence`, seen to fail without the fix. The tester's script passes.
 
 **Cost** Each survivor's log is copied four times in all.
 
