@@ -171,9 +171,21 @@ func TestTwoNewNamesThatDifferOnlyInCaseAreAConflict(t *testing.T) {
 	t.Parallel()
 	author, u := copiesOnTwoDisks(t)
 	author.writeExecutables("dir/New", "dir/new")
+	check(t, os.Remove(author.at("1")))
 	author.mustPublish()
+	before := readTree(t, u.dir)
 	u.wantConflict(u.checkout(steady()))
-	u.mustPublish()
+	if got := readTree(t, u.dir); !maps.Equal(got, before) {
+		t.Errorf("the refused checkout changed %q", differences(got, before))
+	}
+
+	// An empty tree doesn't show that it ignores case.
+	empty := u.otherCopy()
+	empty.dir = u.at("empty")
+	check(t, os.Mkdir(empty.dir, 0o755))
+	empty.wantConflict(empty.checkout(steady()))
+	check(t, os.RemoveAll(empty.dir))
+
 	check(t, os.Remove(author.at("dir/New")))
 	author.mustPublish()
 	check(t, u.checkout(steady()))

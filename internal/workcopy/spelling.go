@@ -141,6 +141,11 @@ func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) (respelled 
 		return nil, err
 	}
 	defer root.release()
+	if !removalsDone {
+		if err := refuseNewTwins(root, steps); err != nil {
+			return nil, err
+		}
+	}
 	twins, err := findTwins(root, steps)
 	if err != nil || len(twins) == 0 {
 		return nil, err
@@ -175,6 +180,55 @@ func awaitForgotten(ctx context.Context, root *folder, paths []string) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// refuseNewTwins refuses two new names that differ only in case, if the tree's top is seen to ignore case.
+// Where it isn't, as in an empty tree, the download finds out.
+func refuseNewTwins(root *folder, steps *Edits) error {
+	if ignores, err := root.ignoresCase(); err != nil || !ignores {
+		return err
+	}
+	names := map[string]map[string]string{} // by folder above the last step, and then by folded name
+	for step, err := range steps.all {
+		if err != nil {
+			return err
+		}
+		if !step.downloads() || step.Old.Kind != manifest.Absent {
+			continue
+		}
+		maps.DeleteFunc(names, func(above string, _ map[string]string) bool { return !strings.HasPrefix(step.Path, above) })
+		dir, name := path.Split(step.Path)
+		if names[dir] == nil {
+			names[dir] = map[string]string{}
+		}
+		folded := foldCase(name)
+		if twin := names[dir][folded]; twin != "" {
+			return root.caseClash(step.Path, twin)
+		}
+		names[dir][folded] = name
+	}
+	return nil
+}
+
+// ignoresCase reports whether the folder answers for one of its first names in a case that it doesn't list.
+func (f *folder) ignoresCase() (bool, error) {
+	again, err := f.open(".")
+	if err != nil {
+		return false, err
+	}
+	defer again.release()
+	names, err := again.names(make([]byte, 4<<10))
+	for _, name := range names {
+		other := strings.ToUpper(name)
+		if other == name {
+			other = strings.ToLower(name)
+		}
+		if other != name && f.answersFor(other) {
+			twin, err := f.spellings.twin(f, other)
+			return twin != "", err
+		}
+	}
+	return false, err
 }
 
 // dropRemoved deletes from twins each path that the steps remove with all that is beneath it.
