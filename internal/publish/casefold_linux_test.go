@@ -193,3 +193,28 @@ func TestTwoNewNamesThatDifferOnlyInCaseAreAConflict(t *testing.T) {
 		t.Errorf("the copy holds %q, and the head %q", got, u.head())
 	}
 }
+
+func TestADiskThatKeepsNoModesChangesNone(t *testing.T) {
+	t.Parallel()
+	author, u := copiesOnTwoDisks(t)
+	for _, name := range []string{"edited", "removed", "replaced"} {
+		author.write(name, "1")
+	}
+	author.mustPublish()
+	check(t, u.checkout(steady()))
+
+	author.write("replaced", "2")
+	author.write("added", "")
+	check(t, errors.Join(os.Remove(author.at("removed")), os.Chmod(author.at("File"), 0o644)))
+	author.mustPublish()
+	if err := u.checkout(&flakyVersion{stopAfter: 3}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	check(t, u.checkout(steady()))
+	u.write("edited", "2")
+	u.mustPublish()
+	author.write("edited", "2")
+	if want := readTree(t, author.dir); !maps.Equal(u.head(), want) {
+		t.Errorf("the head differs at %q", differences(u.head(), want))
+	}
+}

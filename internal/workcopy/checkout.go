@@ -382,6 +382,7 @@ func (c *Copy) scanAround(ctx context.Context, rec record, around *Edits, more [
 	}
 	local := c.NewEdits()
 	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: how.Tally, lenient: how.lenient, obstacles: true, wanted: wanted}
+	scan.noModes = c.keepsNoModes()
 	if err := scan.run(ctx, c.Tree, rec); err != nil {
 		local.Close()
 		return nil, fmt.Errorf("look for local edits: %w", err)

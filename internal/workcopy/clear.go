@@ -13,7 +13,7 @@ import (
 )
 
 // clearWay does the steps that need no download, and the removals of the rest.
-func clearWay(ctx context.Context, root *folder, steps, results *Edits, log stepLog) error {
+func (w writer) clearWay(ctx context.Context, root *folder, steps, results *Edits) error {
 	var leaves, emptying, emptied []Edit // a directory goes after what it holds
 	leave := func(next string) {
 		for last := len(emptying) - 1; last >= 0 && !manifest.Within(next, emptying[last].Path); last-- {
@@ -24,11 +24,11 @@ func clearWay(ctx context.Context, root *folder, steps, results *Edits, log step
 	flush := func() error {
 		removals, running := errgroup.WithContext(ctx)
 		for run := range slices.Chunk(leaves, batchSize) {
-			removals.Go(func() error { return removeAll(running, root, run, log) })
+			removals.Go(func() error { return w.removeAll(running, root, run) })
 		}
 		err := removals.Wait()
 		if err == nil {
-			err = removeAll(ctx, root, emptied, log)
+			err = w.removeAll(ctx, root, emptied)
 		}
 		leaves = leaves[:0]
 		emptied = emptied[:0]
@@ -60,7 +60,7 @@ func clearWay(ctx context.Context, root *folder, steps, results *Edits, log step
 }
 
 // removeAll does removals in order. Neighbours share their open directory.
-func removeAll(ctx context.Context, root *folder, steps []Edit, log stepLog) error {
+func (w writer) removeAll(ctx context.Context, root *folder, steps []Edit) error {
 	dir := root.retain()
 	defer func() { dir.release() }()
 	for _, step := range steps {
@@ -72,21 +72,21 @@ func removeAll(ctx context.Context, root *folder, steps []Edit, log stepLog) err
 			dir.release()
 			dir = next
 		}
-		if err := errors.Join(ctx.Err(), remove(ctx, dir, path.Base(step.Path), step, log)); err != nil {
+		if err := errors.Join(ctx.Err(), w.remove(ctx, dir, path.Base(step.Path), step)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func remove(ctx context.Context, dir *folder, name string, step Edit, log stepLog) error {
-	err := checkUnedited(ctx, dir, name, step)
+func (w writer) remove(ctx context.Context, dir *folder, name string, step Edit) error {
+	err := w.checkUnedited(ctx, dir, name, step)
 	if err != nil {
 		return err
 	}
 	if step.Old.Kind != manifest.Dir {
 		if err = unix.Unlinkat(dir.fd, name, 0); err == nil {
-			return log.add(logRemoved, step.Path)
+			return w.log.add(logRemoved, step.Path)
 		}
 	} else {
 		err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR)

@@ -50,6 +50,7 @@ const (
 	draftName     = "draft"
 	pendingName   = "pending.json"
 	stepLogName   = "step-log"
+	noModesName   = "no-modes.json"
 	sparedName    = "spared.json"
 )
 

@@ -116,6 +116,9 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 // name needs no more attention, since it is unchanged or is left out.
 func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool, _ error) {
 	now, statErr := w.statExactly(dir, old)
+	if w.noModes && dir.fileSystem == w.top {
+		now.takeMode(old.Entry)
+	}
 	if statErr == nil && old.provesUnchanged(now) {
 		return now, true, nil
 	}

@@ -46,9 +46,13 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 	if err := c.findUndone(rec, steps, local, done); err != nil { // first, since a path's first edit counts
 		return err
 	}
+	noModes := c.keepsNoModes()
 	for pair, err := range align(steps, local) {
 		step := pair.left
 		found := pair.right
+		if noModes && step != nil && found != nil && found.New.Sum == step.New.Sum {
+			found.New.Exec = step.New.Exec
+		}
 		switch {
 		case step == nil || found == nil:
 		case step.explains(*found):

@@ -75,6 +75,8 @@ type Scan struct {
 	wanted map[string]bool
 	// lenient passes over names that a tree cannot hold, such as pipes, and what may not be read.
 	lenient bool
+	// noModes says that the disk of the tree's top keeps none, so a recorded file's executable bit stands.
+	noModes bool
 }
 
 // Unrecorded scans a tree that has no record, so that everything in it is new.
@@ -87,6 +89,7 @@ func (c *Copy) Scan(ctx context.Context, s Scan) error {
 		return err
 	}
 	defer rec.close()
+	s.noModes = c.keepsNoModes()
 	return s.run(ctx, c.Tree, rec)
 }
 
@@ -94,6 +97,7 @@ func (c *Copy) Scan(ctx context.Context, s Scan) error {
 // none waits for another; the edits are sorted afterwards.
 type workerPool struct {
 	Scan
+	top   fileSystem
 	ctx   context.Context
 	abort context.CancelCauseFunc
 	tasks chan task
@@ -118,7 +122,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 		return err
 	}
 	root.exclusions.rules = s.Exclude
-	c := &workerPool{Scan: s, tasks: make(chan task, 4*Workers())}
+	c := &workerPool{Scan: s, top: root.fileSystem, tasks: make(chan task, 4*Workers())}
 	c.ctx, c.abort = context.WithCancelCause(parent)
 	defer c.abort(nil)
 	c.open.Add(1)

@@ -23,6 +23,12 @@ func (e Edit) clears() bool {
 
 func (e Edit) downloads() bool { return e.New.Kind != manifest.Absent && !e.Old.Same(e.New) }
 
+// A writer changes the disk for one checkout.
+type writer struct {
+	log     stepLog
+	noModes bool // see [Copy.keepsNoModes]
+}
+
 // write carries out a checkout's steps, durably, and notes what to record. The respelled
 // paths are new ones that take the place of a name in another case.
 func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, log stepLog, tally *Tally) error {
@@ -34,7 +40,8 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 		return err
 	}
 	defer root.release()
-	if err := clearWay(ctx, root, steps, results, log); err != nil {
+	w := writer{log, c.keepsNoModes()}
+	if err := w.clearWay(ctx, root, steps, results); err != nil {
 		return err
 	}
 	if err := awaitForgotten(ctx, root, respelled); err != nil {
@@ -56,16 +63,23 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 		}
 	}
 	var newest fingerprint
+	modesChecked := w.noModes
 	err = v.Download(ctx, c.Tree, items, session.Hooks{
 		Before: func(item manifest.Item, dirfd int, name string) error {
 			step := Edit{Change: manifest.Change{Path: item.Path}}
 			if stored, ok := replacing.LoadAndDelete(item.Path); ok {
 				step = stored.(Edit)
 			}
-			return checkUnedited(ctx, &folder{root: c.Tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
+			return w.checkUnedited(ctx, &folder{root: c.Tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
 		},
 		After: func(item manifest.Item) error { return log.add(logPlaced, item.Path) },
 		Done: func(item manifest.Item, st *unix.Stat_t) error {
+			if item.Kind == manifest.File && item.Exec != (st.Mode&0o100 != 0) && !modesChecked {
+				modesChecked = true
+				if err := c.checkModes(root, item.Path); err != nil {
+					return err
+				}
+			}
 			result := Edit{Change: manifest.Change{Path: item.Path, New: item.Entry}}
 			// Another time or size is somebody's write, just after the rename.
 			if item.Kind == manifest.File && st.Mtim.Nano() == item.Stamp*1e9 && uint64(st.Size) == item.Size {
@@ -89,8 +103,11 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 }
 
 // checkUnedited looks once more, at the last moment, at what a step overwrites.
-func checkUnedited(ctx context.Context, dir *folder, name string, step Edit) error {
+func (w writer) checkUnedited(ctx context.Context, dir *folder, name string, step Edit) error {
 	now, err := dir.stat(name)
+	if w.noModes {
+		now.takeMode(step.Old)
+	}
 	if err != nil || (fileState{Entry: step.Old, seen: step.seen}).provesUnchanged(now) {
 		return err
 	}
