@@ -125,7 +125,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		p.replica.patches.Prepare(p.replica.head().Tree, verdict.Next.Tree)
 		group.Go(func() error { return p.pin(verdict) })
 		// Not groupCtx, so that the slower followers carry on after the majority is done.
-		return p.replicate(ctx, verdict)
+		return p.replicate(ctx, verdict, p.upload.forwarder.SendTree)
 	})
 	err = group.Wait()
 	if verdict.Refusal != nil && errors.Is(verdict.Refusal.Err(), fail.ErrTakenDown) {
@@ -135,12 +135,12 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 }
 
 // replicate has a quorum fetch a tree, without which its entry would hold up the log.
-func (p *publication) replicate(ctx context.Context, verdict state.Publish) error {
+func (p *publication) replicate(ctx context.Context, verdict state.Publish, send func(context.Context, object.ID, []object.ID, uint64) error) error {
 	if verdict.Next == nil {
 		return nil
 	}
 	defer p.activity.begin()()
-	err := p.upload.forwarder.SendTree(ctx, verdict.Next.Tree, p.newNodes, verdict.Takedowns)
+	err := send(ctx, verdict.Next.Tree, p.newNodes, verdict.Takedowns)
 	if err != nil && p.replica.store.Stats().Damaged > 0 { // the damage may be to the only copy
 		return filecheck.Incomplete(errors.New("its disk has damaged some"))
 	}
@@ -203,7 +203,7 @@ func (p *publication) refresh(ctx context.Context, verdict state.Publish) (state
 	}
 	var storing errgroup.Group
 	storing.Go(func() error { return p.pin(verdict) })
-	storing.Go(func() error { return p.replicate(ctx, verdict) })
+	storing.Go(func() error { return p.replicate(ctx, verdict, p.upload.forwarder.SendTreeAgain) })
 	return verdict, storing.Wait()
 }
 

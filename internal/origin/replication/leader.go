@@ -214,6 +214,16 @@ func (f *Forwarder) window(follower uint64) *window {
 // It returns nil once enough followers for a quorum hold the tree. The others
 // go on for a little after ctx ends.
 func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
+	return f.sendTree(ctx, tree, newNodes, takedowns, true)
+}
+
+// SendTreeAgain is SendTree for a tree that was remade on another head, while other publishes wait.
+// Little but its manifests is new, so each follower fetches from the leader, and waits for no other.
+func (f *Forwarder) SendTreeAgain(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
+	return f.sendTree(ctx, tree, newNodes, takedowns, false)
+}
+
+func (f *Forwarder) sendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64, chained bool) error {
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
@@ -224,9 +234,13 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	from := []uint64{leader}
 	for _, m := range chain {
 		request := Request{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: takedowns}
-		from = []uint64{m.ID, leader}
+		if chained {
+			from = []uint64{m.ID, leader}
+		}
 		go func() {
-			f.awaitBatches(sending, m.ID)
+			if chained {
+				f.awaitBatches(sending, m.ID)
+			}
 			err := f.leader.send(sending, m, request)
 			if err != nil {
 				failures <- err
