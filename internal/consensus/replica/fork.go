@@ -74,16 +74,21 @@ type Sample struct {
 	Differs bool
 	// Unvouchable says that the sender would refuse a vouch. The header has no room for it.
 	Unvouchable bool
+	// Superseded says that the sender's log has left the lineage of the receiver's boot behind.
+	Superseded bool
 }
 
 // membershipIndex is the index as of which r.membership stands.
 func (r *Replica) membershipIndex() uint64 { return max(r.machine.applied, r.machine.snapshotIndex) }
 
-// sample returns the latest that a peer with this commit index can compare.
-func (r *Replica) sample(commit uint64) Sample {
+// sample returns the latest that a peer's boot with this commit index can compare.
+func (r *Replica) sample(node, boot, commit uint64) Sample {
 	through := min(commit, r.membershipIndex())
 	last := r.membership.Record.lastThrough(through)
-	return Sample{Index: last.Index, Boot: last.Boot, Through: through, Unvouchable: r.unvouchable()}
+	return Sample{
+		Index: last.Index, Boot: last.Boot, Through: through,
+		Unvouchable: r.unvouchable(), Superseded: r.superseded(node, lineageOf(boot)),
+	}
 }
 
 // contradicts reports whether an envelope's sender has committed other entries than this node.

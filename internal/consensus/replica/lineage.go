@@ -70,6 +70,18 @@ func (r *Replica) checkLineage() {
 	}
 }
 
+// heedSuperseded takes a peer's word that this node has run elsewhere. Only a leader can extend
+// this log to show that, and the node must not answer from its old disk meanwhile. A peer with
+// fewer commits is not believed: it may have yet to learn of this lineage.
+func (r *Replica) heedSuperseded(e Envelope) {
+	if e.Sample.Superseded && e.Commit >= r.hard.Commit {
+		r.proof.silentUntil = max(r.proof.silentUntil, e.Commit+1)
+	}
+}
+
+// toldSuperseded reports whether the node has yet to get past the log of a peer that said so.
+func (r *Replica) toldSuperseded() bool { return r.machine.applied < r.proof.silentUntil }
+
 // superseded reports whether this log shows that a node may have run since the
 // boots of a lineage. It is so until an entry that names the lineage commits again.
 func (r *Replica) superseded(node uint64, l Lineage) bool {

@@ -190,3 +190,44 @@ func TestRandomHistoriesWithASpareMachine(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatAFollowerKnowsToHaveRunElsewhereDoesNotAnswer(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		leader, moved := n[0], n[2]
+		moveBack := moved.moveAway()
+		moved.start()
+		w.await(5*second, "its proof", moved.replica.proven)
+		w.commit(second)
+		moveBack()
+		w.intercept = func(to uint64, e Envelope) bool { return to == moved.ID && e.From == leader.ID }
+		moved.start()
+		w.wait(second)
+		if moved.replica.Status().Proven {
+			violated("it answers from its old disk")
+		}
+		w.expectWaiting(moved, "has run on another machine")
+		w.intercept = nil
+		w.await(5*second, "it to answer", func() bool { return moved.replica.Status().Proven })
+	})
+}
+
+func TestALaggardThatNeverHeardOfALineageDoesNotSilenceIt(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		leader, laggard, moved := n[0], n[1], n[2]
+		moved.reboot()
+		moved.start()
+		w.withhold(func(_, to *node, _ pb.MessageType) bool { return to == laggard }) // all but greetings
+		moved.vouch()
+		w.commit(5 * second)
+		w.wait(second)
+		leader.crash()
+		moved.crash()
+		moved.start()
+		w.wait(second)
+		if !moved.replica.Status().Proven {
+			violated("it doesn't answer: %s", moved.replica.Status().Waiting)
+		}
+	})
+}

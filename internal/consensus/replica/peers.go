@@ -96,7 +96,7 @@ func (r *Replica) admit(e Envelope) *peer {
 		reply := r.envelope(p, e.FromBoot, nil)
 		reply.Echo = e.Challenge
 		reply.Removed = removed
-		reply.Sample = r.sample(e.Commit) // p may be of an earlier boot
+		reply.Sample = r.sample(p.id, e.FromBoot, e.Commit) // p may be of an earlier boot
 		r.host.Send(r.locate(p.id), reply)
 		if !accept {
 			return nil
@@ -115,6 +115,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	if p.forked || r.proof.doubt.Forked {
 		return nil
 	}
+	r.heedSuperseded(e)
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}
@@ -173,7 +174,7 @@ func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 	h.ToBoot = boot
 	h.Challenge = to.challenge
 	h.Echo = to.last.Challenge
-	sample := r.sample(to.last.Commit)
+	sample := r.sample(to.id, boot, to.last.Commit)
 	sample.Differs = to.forked
 	return Envelope{Header: h, Addr: r.locate(r.id).Addr, Sample: sample, Message: m}
 }

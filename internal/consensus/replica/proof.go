@@ -34,6 +34,8 @@ type proof struct {
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
 	rival      bool // see [Evidence]
+	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
+	silentUntil uint64
 
 	// logCurrent is the first condition.
 	logCurrent bool

@@ -50,7 +50,7 @@ func (r *Replica) Status() Status {
 		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.membership.Removed,
 	}
-	s.Proven = s.Proven && !s.Removed
+	s.Proven = s.Proven && !s.Removed && !r.toldSuperseded()
 	if r.leader != 0 {
 		s.Leader = r.locate(r.leader)
 	}
@@ -112,6 +112,8 @@ func (r *Replica) waiting(s Status) string {
 		return fmt.Sprintf("this node can't fetch the objects of an entry in its log: %v", r.proof.checkEntry.err)
 	case r.proof.checkStore.err != nil:
 		return fmt.Sprintf("this node can't fetch the retained objects: %v", r.proof.checkStore.err)
+	case r.leader == 0 && r.toldSuperseded():
+		return "this node has run on another machine since it last ran here, and must reach a leader to catch up"
 	case r.leader == 0:
 		return "electing a leader"
 	case r.proof.logCurrent && !r.proof.storeWhole, r.gate.held.GetSnapshot() != nil:
