@@ -116,6 +116,11 @@ func (g *gateway) propose(command state.Command) state.Result {
 	if err := g.replica.checkKeysNotLost(); err != nil && (command.Publish != nil || command.Rotate != nil) {
 		return state.Result{Err: err}
 	}
+	if command.Publish != nil || command.Takedown != nil || command.Lift != 0 {
+		if err := g.refuseIfOrdersLost(); err != nil {
+			return state.Result{Err: err}
+		}
+	}
 	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
 	data, err := command.Encode()
 	if err != nil {

@@ -16,7 +16,8 @@ import (
 
 // An origin that runs on old disks, and can't tell, would use version numbers again.
 // What it signed before is the evidence: a root that it lacks (see
-// [gateway.haltIfUnknown]), or a key list, if it has also lost a rotation.
+// [gateway.haltIfUnknown]), a key list, if it has also lost a rotation, or a takedown
+// order (see lostorders.go).
 
 const (
 	// lostKeysKey holds such a key list in the store's metadata. The log has no
@@ -89,8 +90,9 @@ func (l *leadership) surveyMirrors(ctx context.Context) error {
 	var asking sync.WaitGroup
 	asking.Go(func() { l.gateway.fence.ask(asked, members) })
 	for i, url := range urls {
+		mirror := wire.NewClient(url, client)
+		asking.Go(func() { l.replica.compareOrders(asked, mirror) })
 		asking.Go(func() {
-			mirror := wire.NewClient(url, client)
 			head, err := mirror.Head(asked, false)
 			if err != nil {
 				return

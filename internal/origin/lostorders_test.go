@@ -1,15 +1,16 @@
 package origin_test
 
 import (
-	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func wantUnavailableForAWhile(t *testing.T, url string) {
@@ -55,9 +56,97 @@ func TestASoleVoterOnABackupHeedsOrdersThatAMirrorHas(t *testing.T) {
 		node := startOnBackupWithoutAnOrder(t, c)
 		wantUnavailableForAWhile(t, node.URL+"/v/1/bad")
 		awaitProblem(t, node, "a mirror has a takedown order")
-		takeDownBad(t, c)
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		recovery.Without = []string{"silent-mirrors"} // the stand-in shows orders, but no versions
+		_, err := recovery.Run(t.Context())
+		check(t, err)
+		node.Start()
 		awaitStatus(t, node.URL+"/v/1/bad", http.StatusUnavailableForLegalReasons)
 		awaitStatus(t, node.URL+"/v/1/good", http.StatusOK)
+	})
+}
+
+// wantNoChange checks that the origin refuses a publish and a takedown, and gives the reason.
+func wantNoChange(t *testing.T, c *cluster) {
+	t.Helper()
+	_, publishErr := change{Files: files{"again": "backdoor"}}.Send(t.Context(), c.Client(c.AdminKey))
+	_, takedownErr := c.Admin.TakeDown(t.Context(), control.Takedown{Path: "good", Reason: "later"})
+	for _, err := range []error{publishErr, takedownErr} {
+		if err == nil || !strings.Contains(err.Error(), "a mirror has a takedown order") {
+			t.Errorf("a change ended with %v", err)
+		}
+	}
+}
+
+func TestAnOriginThatLacksAnOrderTakesNoChange(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := startOnBackupWithoutAnOrder(t, c)
+		wantNoChange(t, c)
+		wantUnavailableForAWhile(t, node.URL+"/v/1/bad")
+	})
+}
+
+func TestAnOriginRemembersThatItLacksAnOrder(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		freeze := listMirror(t, c, c.Publish(files{"bad": "backdoor", "good": "good"}), 0)
+		time.Sleep(time.Minute)
+		restore := backUp(t, node)
+		takeDownBad(t, c)
+		freeze()
+		restore()
+		node.Reboot()
+		node.Start()
+		awaitProblem(t, node, "a mirror has a takedown order")
+		freeze() // the mirror shows no order from here on
+		node.Stop()
+		node.Start()
+		wantNoChange(t, c)
+		wantUnavailableForAWhile(t, node.URL+"/v/1/bad")
+	})
+}
+
+// The mirror would ignore the next order, which would have the lift's serial.
+func TestAnOriginThatLacksALiftServesButTakesNoChange(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		freeze := listMirror(t, c, c.Publish(files{"bad": "worm", "good": "good"}), 0)
+		time.Sleep(time.Minute)
+		order := takeDownBad(t, c)
+		restore := backUp(t, node)
+		testrepo.Must(control.LiftTakedown.Do(t.Context(), c.Client(c.AdminKey), order))
+		freeze()
+		restore()
+		node.Reboot()
+		node.Start()
+		wantNoChange(t, c)
+		awaitStatus(t, node.URL+"/v/1/good", http.StatusOK)
+	})
+}
+
+func TestAClusterOnOldDisksHeedsOrdersThatAMirrorHas(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		freeze := listMirror(t, c, c.Publish(files{"bad": "backdoor", "good": "good"}), 0)
+		time.Sleep(time.Minute) // for the list to be saved
+		var restores []func()
+		for _, n := range c.Nodes {
+			restores = append(restores, backUp(t, n))
+		}
+		takeDownBad(t, c)
+		awaitStatus(t, c.Nodes[0].URL+"/v/1/bad", http.StatusUnavailableForLegalReasons)
+		freeze()
+		for i, n := range c.Nodes {
+			restores[i]()
+			n.Reboot()
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		wantNoChange(t, c)
+		for _, n := range c.Nodes {
+			wantUnavailableForAWhile(t, n.URL+"/v/1/bad")
+		}
 	})
 }
 
@@ -85,7 +174,7 @@ func TestASoleVoterIsNotHeldUpByAnOrderThatItHasLifted(t *testing.T) {
 	})
 }
 
-func TestKnownALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
+func TestALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		version := c.Publish(files{"bad": "backdoor"})
 		freeze := listMirror(t, c, version, 0)
@@ -102,11 +191,8 @@ func TestKnownALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
 		node.Start()
 		time.Sleep(10 * time.Second)
 		freeze() // now with the order
-		time.Sleep(2 * time.Minute)
-		var fault error
-		if status, _ := get(node.URL + "/v/1/bad"); status == http.StatusOK {
-			fault = errors.New("it gives the file")
-		}
-		testbug.Known(t, "new-empty-peer-hides-takedown", fault)
+		time.Sleep(time.Minute)
+		wantUnavailableForAWhile(t, node.URL+"/v/1/bad")
+		wantUnavailableForAWhile(t, node.URL+wire.PathObject+object.Sum([]byte("backdoor")).String())
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -22,18 +21,23 @@ type memberProgress struct {
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
 	// Replaces says that it can replace an order, which release 0.4.0 can't.
 	Replaces bool `json:"replaces,omitempty"`
+	// LacksOrders says that a mirror has shown it orders that it doesn't have.
+	LacksOrders bool `json:"lacks_orders,omitempty"`
 }
 
 // A memberProbe makes and answers the progressCall.
 type memberProbe struct {
-	board   *bulletin.Board
+	replica *replica
 	members *peer.Membership
 	peers   *peer.Clients
 }
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
-	posted := p.board.State()
-	return memberProgress{Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true}, nil
+	posted := p.replica.board.State()
+	return memberProgress{
+		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true,
+		LacksOrders: p.replica.checkOrdersNotLost() != nil,
+	}, nil
 }
 
 // memberAnswer is the outcome of a progressCall.

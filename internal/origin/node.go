@@ -173,7 +173,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n := &node{config: c, log: r.log, raft: raft, members: members, peers: r.peers, replica: r}
 	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
 	checker := filecheck.New(r.store)
-	probe := &memberProbe{board: r.board, members: members, peers: r.peers}
+	probe := &memberProbe{replica: r, members: members, peers: r.peers}
 	replicator := &replication.Leader{Members: members, Clients: r.peers, Go: n.background.Go}
 
 	n.fence = newFence(r, members)
@@ -209,7 +209,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Forked: func() bool { return members.Status().Forked },
-		Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
+		Withholds: r.checkNoFileExposed, Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

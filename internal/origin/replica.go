@@ -54,6 +54,9 @@ type replica struct {
 
 	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
 
+	shownOrders atomic.Pointer[trust.SignedTakedowns] // see lostorders.go
+	savingShown sync.Mutex
+
 	reconciling  sync.Mutex
 	reconcileErr atomic.Pointer[error] // why the store is behind the state
 }
@@ -82,6 +85,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()
+	r.loadShownOrders()
 	return r, nil
 }
 

@@ -25,7 +25,10 @@ func (n *node) Ready() error {
 	case !status.Proven:
 		return fail.As(fail.ErrUnavailable, "this origin node is not yet proven current: %s", cmp.Or(status.Waiting, "starting"))
 	case !n.orders.hasAsked():
-		return fail.As(fail.ErrUnavailable, "%v", cmp.Or(n.orders.checkNoneMissed(), errJustStarted))
+		return fail.As(fail.ErrUnavailable, "%v", errJustStarted)
+	}
+	if err := n.replica.checkNoFileExposed(); err != nil {
+		return fail.As(fail.ErrUnavailable, "%v", err)
 	}
 	return nil
 }
@@ -62,7 +65,7 @@ func (n *node) Status() wire.Status {
 			status.Problems = append(status.Problems, problem)
 		}
 	}
-	if err := n.orders.checkNoneMissed(); err != nil {
+	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	if behind != nil {

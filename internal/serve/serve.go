@@ -80,6 +80,8 @@ type Config struct {
 	// roots and orders are well signed, so it must then tell nobody of them. It gets none of
 	// the cluster's orders either, so it gives no objects.
 	Forked func() bool
+	// Withholds, if set, says why the node gives no objects or patches for now, or returns nil.
+	Withholds func() error
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
 	Fence func() []byte
 	// Fleet is set on an origin node. It returns the leader's view of the
@@ -293,6 +295,11 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 			return r.Context().Err()
 		case <-s.stopping.Done():
 			return unavailable{errors.New("this server is stopping")}
+		}
+	}
+	if s.Withholds != nil && byHash {
+		if err := s.Withholds(); err != nil {
+			return unavailable{err}
 		}
 	}
 	return rt.handle(s, w, r, rest)

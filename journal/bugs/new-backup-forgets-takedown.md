@@ -12,7 +12,7 @@ Its next order took the same serial, so the mirror ignored it.
 **Fix** A sole voter asks at every start. If a mirror has a later, well-signed order that it lacks, it answers 503, and `status` says to run `recover`, which takes over the mirrors' orders. It can't tell a lost order from
 one that was made with a stolen online key, so `rotate` ends the wait too.
 
-This is a last guard behind `recover`. It misses the order if no mirror that has it answers within 3 s of the start, and it goes by serials, so any new order of the same serial ends the wait.
+This is a last guard behind `recover`. It went by serials at first, which was [a bug](new-next-takedown-hides-missed-order.md), and [asked only once](new-empty-peer-hides-takedown.md).
 
 **Test** `TestASoleVoterOnABackupHeedsOrdersThatAMirrorHas` and `TestARotationFreesASoleVoterFromAMirrorsOrder`, seen to fail without the fix. `TestASoleVoterIsNotHeldUpByAnOrderThatItHasLifted` guards the other side.
 The tester's script passes.

@@ -1,6 +1,6 @@
 # A peer on an empty disk keeps a starting node from asking its mirrors
 
-State: partly fixed (mirrors are asked only once, at a start)
+State: fixed
 
 **Found by** a model's independent test of the fix for [new-lone-node-serves-taken-down](new-lone-node-serves-taken-down.md). 0.4.0 gives the file too.
 
@@ -8,14 +8,14 @@ State: partly fixed (mirrors are asked only once, at a start)
 
 **Cause** Every voter that answered counted towards the majority that makes it needless to ask the mirrors, proven or not.
 
-**Fix** Only proven voters count.
+**Fix** Only proven voters count. A node that reaches no proven majority also asks the mirrors again every 30 s, and stops giving files, by path or by hash, once one shows an order that it lacks.
 
-The mirrors are still asked once. A node that reaches neither a member with the order nor, at its start, such a mirror serves what it has, like one that is cut off while it runs.
-The tester's script shows that with `HOW=late`. Asking again would have a node that is already answering stop on a mirror's word. That was not tried, as no time was left to test it independently.
+A node that reaches neither a member nor a mirror with the order serves what it has. Nothing tells it of the order, and a node that stopped whenever it was alone would break the promise that reads outlast a lost majority.
 
-**Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown`, seen to fail without the fix. The tester's script passes.
-`TestKnownALoneNodeHeedsAnOrderThatAMirrorShowsLater` shows what remains.
+**Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown` and `TestALoneNodeHeedsAnOrderThatAMirrorShowsLater`, both seen to fail without their fix. The tester's script passes.
 
-**Cost** Most starts now ask the mirrors, since a node is not yet proven in its first round. If one is silent, the node answers a second later.
+**Cost** A node with no majority, or a sole voter, makes up to 16 small requests every 30 s. Whoever has stolen the online key, and can feed a listed mirror, can stop such a node while it runs, until `rotate`.
 
-**For the changelog** Known issue: an origin node that missed a takedown and can reach no other node gives the file, unless a mirror shows it the order as it starts.
+**What failed, and wrong guesses** The first fix asked only at a start, so that a mirror's word could not stop a running node. But a root shown by a mirror already stops publishing, and the same thief could wait for a restart.
+
+**For the changelog** An origin node that missed a takedown, and can reach no other node, stops giving files once a mirror shows it the order.

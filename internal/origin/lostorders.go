@@ -1,0 +1,108 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// A mirror may have a well-signed takedown order, or a lift, that this node lacks. Then the
+// node is behind, the origin has lost data, or the online key was stolen. The node doesn't take
+// the order, or a thief could erase the origin's own copies. It keeps the note as evidence, until
+// its own orders include all that the note has, or are signed under a later key.
+
+// shownOrdersKey holds that note in the store's metadata.
+const shownOrdersKey = "shown-takedowns"
+
+var errLostOrders = errors.New("a mirror has a takedown order or lift that this origin node lacks, so it takes no changes " +
+	"and, if it is an order, gives no files; unless another node has it, the origin has lost data: " +
+	"run slipway recover or, if no admin gave that order, slipway rotate")
+
+// loadShownOrders restores what an earlier run was shown.
+func (r *replica) loadShownOrders() {
+	note, _ := r.store.Meta(shownOrdersKey) // the store is open
+	if shown, err := trust.ParseTakedowns(note); err == nil {
+		r.shownOrders.Store(&shown)
+	}
+}
+
+// compareOrders keeps a mirror's note if it is the latest that has what this node lacks.
+func (r *replica) compareOrders(ctx context.Context, mirror *wire.Client) {
+	theirs, err := readOrders(ctx, mirror, r.board.Chain())
+	if err != nil || len(r.ordersLacking(&theirs)) == 0 {
+		return
+	}
+	r.savingShown.Lock()
+	defer r.savingShown.Unlock()
+	if kept := r.shownOrders.Load(); len(r.ordersLacking(kept)) > 0 && kept.Serial >= theirs.Serial {
+		return
+	}
+	r.shownOrders.Store(&theirs)
+	if err := r.store.SetMeta(shownOrdersKey, theirs.Note); err != nil {
+		r.log.Warn("can't record a mirror's takedown orders", "error", err)
+	}
+}
+
+// ordersLacking returns the orders of a note that this node doesn't have, or has not lifted.
+// Serials can't tell, since an origin that has lost an order uses its serial again.
+func (r *replica) ordersLacking(shown *trust.SignedTakedowns) []trust.Order {
+	held := r.board.State().Takedowns
+	if shown == nil || held.Serial>>32 > shown.Serial>>32 { // see [trust.TakedownSerial]
+		return nil
+	}
+	var lacking []trust.Order
+	for i, order := range shown.Orders {
+		if i >= len(held.Orders) || held.Orders[i].File != order.File || (order.Lifted && !held.Orders[i].Lifted) {
+			lacking = append(lacking, order)
+		}
+	}
+	return lacking
+}
+
+// checkOrdersNotLost fails while the node lacks any order or lift that a mirror has shown it.
+func (r *replica) checkOrdersNotLost() error {
+	if len(r.ordersLacking(r.shownOrders.Load())) > 0 {
+		return errLostOrders
+	}
+	return nil
+}
+
+// checkNoFileExposed fails while such an order is in force against a file that the node would give.
+func (r *replica) checkNoFileExposed() error {
+	held := r.board.State().Takedowns
+	exposed := func(o trust.Order) bool { return !o.Lifted && held.Check(o.File) == nil }
+	if slices.ContainsFunc(r.ordersLacking(r.shownOrders.Load()), exposed) {
+		return errLostOrders
+	}
+	return nil
+}
+
+// refuseIfOrdersLost stops a leader that lacks orders from taking the bytes again, or using their serials.
+func (g *gateway) refuseIfOrdersLost() error {
+	if g.replica.checkOrdersNotLost() == nil {
+		return nil
+	}
+	if err := g.confirm(g.running); err != nil { // this node may merely have been behind
+		return err
+	}
+	return g.replica.checkOrdersNotLost()
+}
+
+// readOrders verifies a server's orders, with any later key lists that they need.
+func readOrders(ctx context.Context, server *wire.Client, chain *trust.Chain) (trust.SignedTakedowns, error) {
+	note, err := server.Takedowns(ctx)
+	for err == nil {
+		orders, refusal := chain.OpenTakedowns(note)
+		if !errors.Is(refusal, trust.ErrUnknownKey) {
+			return orders, refusal
+		}
+		var list []byte
+		if list, err = server.KeyList(ctx, chain.Seq()+1); err == nil {
+			chain, err = chain.Extend(list)
+		}
+	}
+	return trust.SignedTakedowns{}, err
+}
