@@ -49,6 +49,25 @@ func (m *Mirror) askOriginIfUnannounced(ctx context.Context) {
 	}
 }
 
+// pollOrigin stands in for check-ins while there are none, until ctx ends. Relays that are cut
+// off from the origin look just like relays with no news, and would keep a takedown from the mirror.
+func (m *Mirror) pollOrigin(ctx context.Context) {
+	for delay.For(ctx, jitter(probeEvery)) {
+		if m.fleet != nil && !m.health.failing(checkingIn) {
+			continue
+		}
+		origins := m.sources.origins()
+		for _, i := range rand.Perm(len(origins)) { // any one may be cut off too
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			_, err := askHead(asking, origins[i], m.board, false)
+			cancel()
+			if err == nil {
+				break
+			}
+		}
+	}
+}
+
 // cutOff reports whether the origin, every source or a known version is out of reach.
 func (m *Mirror) cutOff() bool {
 	originFails := func(s fetch.SourceStats) bool { return s.Failures >= 2 && m.sources.isOrigin(s.Source.String()) }

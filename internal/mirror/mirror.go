@@ -155,6 +155,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.watch,
 		m.followOffers,
 		m.probeRelays,
+		m.pollOrigin,
 		m.askOriginIfSilent,
 		m.patches.Run,
 		m.enforceTakedowns,
