@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -118,6 +119,44 @@ func TestACopyKeepsItsVersionThroughARestartOfTheMount(t *testing.T) {
 	s.awaitOutput("2", "./rsync -c 'read f <mnt/latest/f; echo $f'")
 	if got := resume(); got != "1 1" {
 		t.Errorf("it read %s", got)
+	}
+}
+
+func TestACopierIsNotToldBetweenTwoMountsThatItsFilesHaveGone(t *testing.T) {
+	s := newMountSite(t)
+	stop := s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	resume := s.pausedReader("rsync")
+	stop()
+	if _, err := os.Stat(s.dir + "/mnt/latest/f"); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("with no mount, a file gives %v", err)
+	}
+	stop = s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	resume()
+	stop()
+	s.sh("rmdir mnt")
+}
+
+func TestCopiersOutlastTheDeletionOfTheirRecord(t *testing.T) {
+	s := newMountSite(t)
+	s.serve("slipway mount mnt --state mount-state")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	s.sh("rm -r mount-state/mounts; cp mnt/latest/f copy")
+}
+
+// A process that is killed while it waits for its own answer never ends.
+func TestAMountOpensNothingInItself(t *testing.T) {
+	s := newMountSite(t)
+	if out, err := s.try("strace -o /dev/null true"); err != nil {
+		t.Skip(out)
+	}
+	s.serve("strace -f -e trace=open,openat -o trace slipway mount $W/mnt")
+	s.awaitOutput("1", "cat mnt/latest/f")
+	s.sh("umount -l mnt")
+	s.awaitOutput("exited with 0", "cat trace")
+	if opened := s.sh("grep -F $W/mnt/ trace || true"); opened != "" {
+		t.Errorf("it opened %s", opened)
 	}
 }
 

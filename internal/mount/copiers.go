@@ -43,9 +43,6 @@ func loadCopiers(stateDir, mountDir string) (*copiers, error) {
 		return nil, err
 	}
 	c := &copiers{file: filepath.Join(state, "mounts", object.Sum([]byte(mountDir)).String()[:32]), versions: map[string]uint64{}}
-	if err := durable.MkdirAll(filepath.Dir(c.file), 0o700); err != nil {
-		return nil, err
-	}
 	text, err := os.ReadFile(c.file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -61,6 +58,9 @@ func (c *copiers) save() error {
 	const room = 64 << 10 // for about a thousand
 	text, err := json.Marshal(c.versions)
 	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(filepath.Dir(c.file), 0o700); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(c.file, os.O_WRONLY|os.O_CREATE, 0o600)
@@ -95,13 +95,25 @@ func (c *copiers) latest(pid uint32, newest func() (uint64, error)) (uint64, err
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.versions, func(other string, _ uint64) bool { return ended(other) })
+	c.forgetEnded()
 	c.versions[process] = version
 	if err := c.save(); err != nil {
 		delete(c.versions, process)
 		return 0, err
 	}
 	return version, nil
+}
+
+// running reports whether any copier that has a version may still be at work.
+func (c *copiers) running() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forgetEnded()
+	return len(c.versions) > 0
+}
+
+func (c *copiers) forgetEnded() {
+	maps.DeleteFunc(c.versions, func(process string, _ uint64) bool { return ended(process) })
 }
 
 // ended reports whether no process has this one's id. If a later one has, the record

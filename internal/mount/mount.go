@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Lister io.Writer
 	// Ready, if set, is called once the mount can be read.
 	Ready func()
+
+	readsItself bool // as in a test, where Go's poller would deadlock without [fuse.Server.WaitMount]
 }
 
 // Run mounts the repository on dir until ctx ends or someone unmounts it.
@@ -73,6 +76,20 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 
+	// Between two mounts a copier would take the bare folder's ENOENT for files that have
+	// vanished, and go on. A symlink to itself gives it ELOOP instead.
+	loop := filepath.Join(absolute, "latest")
+	_ = os.Symlink("latest", loop) // it may be there already
+	bare := deviceAt(dir)
+	defer func() {
+		if deviceAt(dir) != bare || copiers.running() {
+			return
+		}
+		if target, _ := os.Readlink(loop); target == "latest" {
+			_ = os.Remove(loop)
+		}
+	}()
+
 	server, err := fuse.NewServer(newFileSystem(ctx, versions, copiers, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
 		Name:                 "slipway",
 		FsName:               o.Session.Repo.Name,
@@ -94,8 +111,12 @@ func Run(ctx context.Context, dir string, o Options) error {
 		defer close(unmounted)
 		server.Serve()
 	}()
-	if err := server.WaitMount(); err != nil {
-		return fmt.Errorf("mount %s: %w", dir, err)
+	// On Linux the mount is up by now. WaitMount would open a file in it, and a process
+	// that is killed while it waits for its own answer never ends.
+	if o.readsItself || runtime.GOOS != "linux" {
+		if err := server.WaitMount(); err != nil {
+			return fmt.Errorf("mount %s: %w", dir, err)
+		}
 	}
 	own := deviceAt(dir)
 	if o.Ready != nil {

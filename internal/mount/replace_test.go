@@ -21,7 +21,7 @@ func TestStoppingAMountLeavesItsSuccessor(t *testing.T) {
 	start := func() (stop func()) {
 		ready, ended := make(chan struct{}), make(chan error)
 		ctx, cancel := context.WithCancel(context.Background())
-		o := Options{Session: session.Options{Repo: repo.Config, StateDir: t.TempDir()}, Ready: func() { close(ready) }}
+		o := Options{Session: session.Options{Repo: repo.Config, StateDir: t.TempDir()}, Ready: func() { close(ready) }, readsItself: true}
 		go func() { ended <- Run(ctx, dir, o) }()
 		select {
 		case <-ready:
