@@ -70,3 +70,15 @@ func TestANamedMirrorDoesNotBorrowAnothersScope(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckHeldAsksALocalMirrorThatTheCallerLists(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		local := repo.NewMirror()
+		repo.Publish(files{"f": "1"}, local)
+		o := options(t, repo)
+		o.Repo.Origins = []string{"192.0.2.9:7000"} // never contacted
+		if err := openWith(t, o).CheckHeld(t.Context(), 1, []string{local.URL}); err != nil {
+			t.Error(err)
+		}
+	})
+}

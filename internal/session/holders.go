@@ -43,13 +43,13 @@ func (s *Session) namedHolders(ctx context.Context) []server {
 func (s *Session) listedHolders(ctx context.Context) []server {
 	r := s.reader
 	set := s.servers
-	sources := r.listSources(s.list, set)
-	if s.list.at.IsZero() { // nobody has said how old the cached list is
+	sources := r.listSources(s.lists, set)
+	if len(s.lists) == 0 { // nobody has said how old the cached list is
 		sources = set.waves()
 	}
 	if sources != nil {
 		refreshing, cancel := context.WithTimeout(ctx, 2*s.patience)
-		_ = r.refreshList(refreshing, sources)
+		_ = r.refreshList(refreshing, sources, s.lists...)
 		cancel()
 		set = r.known()
 	}

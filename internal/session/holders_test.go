@@ -1,11 +1,17 @@
 package session
 
 import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestTheFirstHoldersAfterAWithdrawalLeaveTheMirrorOut(t *testing.T) {
@@ -28,4 +34,40 @@ func TestTheFirstHoldersAfterAWithdrawalLeaveTheMirrorOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFalseOfferOfALaterListKeepsNoMirrorListed(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		var mirrors []*testrepo.Server
+		for range wantedHolders {
+			mirrors = append(mirrors, repo.NewMirror())
+		}
+		repo.Publish(files{"f": "1"}, mirrors...)
+		repo.List(mirrors...)
+		o := options(t, repo)
+		pin(t, openWith(t, o), 1)
+		liar, oldList := mirrors[0], must(os.ReadFile(openWith(t, o).state.path("mirrors")))
+		liar.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			switch r.URL.Path {
+			case "/mirrors":
+				_, _ = w.Write(oldList)
+			case "/head":
+				recorded := httptest.NewRecorder()
+				honest.ServeHTTP(recorded, r)
+				var head wire.Head
+				_ = json.Unmarshal(recorded.Body.Bytes(), &head)
+				head.MirrorsAt = time.Now().AddDate(50, 0, 0)
+				maps.Copy(w.Header(), recorded.Header())
+				w.Header().Del("Content-Length")
+				_ = json.NewEncoder(w).Encode(head)
+			default:
+				honest.ServeHTTP(w, r)
+			}
+		})
+		time.Sleep(time.Second)
+		repo.List(mirrors[1:]...)
+		if got := pin(t, openWith(t, o), 1).Holders(t.Context()); slices.Contains(got, liar.URL) {
+			t.Errorf("a stock tool would get %q", got)
+		}
+	})
 }

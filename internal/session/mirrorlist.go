@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/durable"
@@ -50,8 +51,9 @@ func (r *Reader) mirrorList() (list mirrorList, have bool) {
 }
 
 // refreshList fetches the mirror list, and caches it if it is newer. Most callers
-// can do without: the old list and the origin remain.
-func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
+// can do without: the old list and the origin remain. A server that gives an older
+// list than it offered has failed, so that a false offer can't keep the others unasked.
+func (r *Reader) refreshList(ctx context.Context, waves [][]server, offers ...listOffer) error {
 	type signedList struct {
 		mirrorList
 		note []byte
@@ -64,6 +66,9 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server) error {
 			got.keySeq = chain.Seq()
 			return chain.OpenMirrors(note)
 		})
+		if err == nil && slices.ContainsFunc(offers, func(o listOffer) bool { return o.from == c && got.Time.Before(o.at) }) {
+			err = errors.New("its mirror list is older than it said")
+		}
 		return got, err
 	})
 	if err != nil {
@@ -88,27 +93,28 @@ type listOffer struct {
 	at   time.Time // zero if it has none
 }
 
-// latestList returns the latest list that came with any of the heads.
-func latestList(replies []reply[offer]) (latest listOffer) {
+// listOffers returns the offers that came with the heads, latest first.
+func listOffers(replies []reply[offer]) (offers []listOffer) {
 	for _, reply := range replies {
-		if reply.err == nil && reply.value.list.at.After(latest.at) {
-			latest = reply.value.list
+		if reply.err == nil {
+			offers = append(offers, reply.value.lists...)
 		}
 	}
-	return latest
+	offers = slices.DeleteFunc(offers, func(o listOffer) bool { return o.at.IsZero() })
+	slices.SortStableFunc(offers, func(a, b listOffer) int { return b.at.Compare(a.at) })
+	return offers
 }
 
-// listSources returns whom to ask for a better list than the cached one, or nil if an offer shows none.
-func (r *Reader) listSources(offered listOffer, set serverSet) [][]server {
+// listSources returns whom to ask for a better list than the cached one, or nil if the offers show none.
+func (r *Reader) listSources(offers []listOffer, set serverSet) (waves [][]server) {
 	list, _ := r.mirrorList()
-	origins := growing(set.origins, 1)
-	switch {
-	case offered.at.IsZero():
-		return nil
-	case list.retired || offered.at.After(list.Time):
-		return append([][]server{{offered.from}}, origins...)
-	case offered.at.Before(list.Time) && trust.InFuture(list.Time):
-		return origins
+	for _, offered := range offers {
+		if list.retired || offered.at.After(list.Time) {
+			waves = append(waves, []server{offered.from})
+		}
+	}
+	if waves != nil || len(offers) > 0 && offers[0].at.Before(list.Time) && trust.InFuture(list.Time) {
+		return append(waves, growing(set.origins, 1)...)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ const (
 type offer struct {
 	root      trust.SignedRoot
 	heartbeat trust.Heartbeat // zero if it had none that verifies
-	list      listOffer
+	lists     []listOffer
 }
 
 // newestAt is the last moment at which the root is proven to have been the
@@ -66,11 +66,27 @@ func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) 
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 	return retry(ctx, r, true, func() (*Session, error) {
 		set := r.known()
+		origins := set.origins
 		if set.named() {
-			return r.pin(ctx, set, growing(r.servers(set.originURLs), 1), true, 0, nil)
+			origins = r.servers(set.originURLs)
 		}
-		return r.pin(ctx, set, growing(set.origins, 1), true, 0, nil)
+		learnt := slices.DeleteFunc(slices.Clone(origins), r.inRepoFile)
+		return r.pin(ctx, set, growing(slices.Concat(without(origins, learnt), learnt), 1), true, 0, nil)
 	})
+}
+
+func (r *Reader) inRepoFile(origin server) bool {
+	return slices.Contains(r.opts.Repo.OriginURLs(), origin.String())
+}
+
+// newestElsewhere returns the highest version that repo.toml's nodes and some mirrors soon offer.
+func (r *Reader) newestElsewhere(ctx context.Context, set serverSet) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+	defer cancel()
+	servers := slices.Concat(r.servers(r.opts.Repo.OriginURLs()), set.mirrors[:min(len(set.mirrors), sampleSize)])
+	ask := func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, false) }
+	best, _ := r.bestOffer(hedge(ctx, [][]server{servers}, ask, func(offer) bool { return false }, 0))
+	return best.root.Version
 }
 
 // retry repeats an attempt that needs the origin through a start or an election.
@@ -111,6 +127,10 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 	early := r.startEarlyLookup(ctx, waves[0][0], 0, expected)
 	defer early.cancelIf(&err)
 	ask := func(ctx context.Context, c server) (offer, error) {
+		seen := floor.Version
+		if linearizable && !r.inRepoFile(c) { // it may have joined since, or a recovery may have left it behind
+			seen = max(seen, r.newestElsewhere(ctx, set))
+		}
 		o, err := r.askHead(ctx, c, linearizable)
 		// A server that fails is also a poor source of content, unless it was only cut short.
 		excused := errors.Is(ctx.Err(), context.Canceled)
@@ -120,8 +140,8 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		if err != nil && !excused {
 			r.pool.BackOff(c, err)
 		}
-		if err == nil && o.root.Version < floor.Version {
-			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, floor.Version)
+		if err == nil && o.root.Version < seen {
+			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, seen)
 		}
 		return o, err
 	}
@@ -141,9 +161,9 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
-	best.list = latestList(replies)
-	if sources := r.listSources(best.list, set); !set.named() && sources != nil && r.listAged() {
-		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, sources) })
+	best.lists = listOffers(replies)
+	if sources := r.listSources(best.lists, set); !set.named() && sources != nil && r.listAged() {
+		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, sources, best.lists...) })
 	}
 
 	floor, err = r.raise(best.root)
@@ -194,7 +214,7 @@ func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offe
 		return offer{}, err
 	}
 	heartbeat, _ := r.state.chain().OpenHeartbeat(head.Heartbeat) // without one, the offer is merely stale
-	return offer{root, heartbeat, listOffer{c, head.MirrorsAt}}, nil
+	return offer{root, heartbeat, []listOffer{{c, head.MirrorsAt}}}, nil
 }
 
 // At opens a session on the version named, which may be below the floor. It
@@ -224,10 +244,16 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	})
 }
 
-// CheckHeld returns nil if one of some servers still has a version. Otherwise the
-// error is fail.ErrExpired if any says so.
+// CheckHeld returns nil if one of the caller's servers still has a version. Otherwise
+// the error is fail.ErrExpired if any says so.
 func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
-	replies := hedge(ctx, growing(r.servers(urls), 1), r.askRoot(version), anyAnswer, 0)
+	var servers []server
+	for _, url := range urls {
+		servers = append(servers, wire.NewClient(url, r.trusting(url)))
+	}
+	// The time is short, and the origin comes last, so there are only two waves.
+	n := min(len(servers), 1)
+	replies := hedge(ctx, [][]server{servers[:n], servers[n:]}, r.askRoot(version), anyAnswer, 0)
 	if slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return r.err == nil }) {
 		return nil
 	}

@@ -328,3 +328,36 @@ func TestAStampFarAheadOfTheClockProvesNoFreshness(t *testing.T) {
 		pin(t, open(t, repo), 2)
 	})
 }
+
+func TestPinOriginBelievesNoNodeThatARecoveryLeftBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		o, left, mirror := options(t, repo), repo.NewMirror(), repo.NewMirror()
+		repo.Config.Origins = append(slices.Clone(repo.Config.Origins), strings.TrimPrefix(left.URL, "http://"))
+		repo.Publish(files{"a": "1"}, left, mirror)
+		repo.List(mirror)
+		pin(t, openWith(t, o), 1) // the saved list names both nodes
+		repo.Rotate()
+		repo.Publish(files{"a": "2"}, mirror)
+		repo.Origin.Stop()
+		if s, err := openWith(t, o).PinOrigin(t.Context()); err == nil {
+			t.Errorf("it gave version %d as the head", s.root.Version)
+		}
+	})
+}
+
+func TestCheckHeldSoonReachesTheOriginPastSilentMirrors(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		var urls []string
+		for range wantedHolders {
+			m := repo.NewMirror()
+			m.Break(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
+			urls = append(urls, m.URL)
+		}
+		repo.Publish(files{"a": "1"})
+		repo.Publish(files{"a": "2"})
+		repo.Origin.Expire(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		wantKind(t, openWith(t, options(t, repo)).CheckHeld(ctx, 1, append(urls, repo.Origin.URL)), fail.ErrExpired)
+	})
+}

@@ -76,9 +76,10 @@ type Reader struct {
 	cache     *diskCache
 	takedowns *takedowns
 	pool      *fetch.Pool
-	confined  *http.Client            // for addresses that mirrors may have chosen
-	named     map[string]*http.Client // likewise, for each of opts.Mirrors
-	shared    *memory                 // nil unless sessions share one
+	confined  *http.Client                       // for addresses that mirrors may have chosen
+	named     map[string]*http.Client            // likewise, for each of opts.Mirrors
+	trusting  func(named ...string) *http.Client // makes those
+	shared    *memory                            // nil unless sessions share one
 	// sweepFailed is when the whole mirror list was last asked in vain.
 	sweepFailed atomic.Pointer[time.Time]
 
@@ -130,9 +131,10 @@ func Open(o Options) (*Reader, error) {
 		named:     map[string]*http.Client{},
 	}
 	trusted := slices.Concat(o.Repo.OriginURLs(), wire.Literal(o.Repo.Mirrors))
-	r.confined = wire.Confine(&metered, o.Repo.Origins, trusted)
+	r.trusting = func(named ...string) *http.Client { return wire.Confine(&metered, o.Repo.Origins, trusted, named...) }
+	r.confined = r.trusting()
 	for _, mirror := range o.Mirrors {
-		r.named[strings.TrimRight(mirror, "/")] = wire.Confine(&metered, o.Repo.Origins, trusted, mirror)
+		r.named[strings.TrimRight(mirror, "/")] = r.trusting(mirror)
 	}
 	if o.ShareMemory {
 		r.shared = newMemory()

@@ -28,7 +28,7 @@ type Session struct {
 	// holderFailed stops lookups from waiting for the holder again.
 	holderFailed atomic.Bool
 	hold         hold
-	list         listOffer // the latest that was offered when it was opened
+	lists        []listOffer // as offered when it was opened, latest first
 
 	early      atomic.Pointer[lookupCall] // begun before the session, until it is awaited
 	patience   time.Duration              // with a lookup that isn't moving
@@ -43,7 +43,7 @@ type Session struct {
 // it was pinned. confirmed says that they hold its version.
 func (r *Reader) newSession(o offer, set serverSet, answered []server, confirmed bool, early *lookupCall) *Session {
 	answered = set.inOrder(answered)
-	s := &Session{reader: r, root: o.root, servers: set.preferring(answered...), holder: answered[0], list: o.list, memory: early.into}
+	s := &Session{reader: r, root: o.root, servers: set.preferring(answered...), holder: answered[0], lists: o.lists, memory: early.into}
 	if confirmed {
 		s.holders = answered
 	}

@@ -137,10 +137,15 @@ func (s *Session) Listen(ctx context.Context) {
 	if time.Since(t.listened) < listenEvery {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.patience)
-	defer cancel()
-	ask := func(ctx context.Context, c server) (wire.Head, error) { return c.Head(ctx, false) }
-	_, _, _ = first(ctx, s.servers.waves(), ask) // the transport notes what any reply says
+	// The search outlasts the wait, so that silent servers don't hide those after them.
+	waiting, answered := context.WithTimeout(ctx, s.patience)
+	defer answered()
+	s.reader.inBackground(func(ctx context.Context) {
+		defer answered()
+		ask := func(ctx context.Context, c server) (wire.Head, error) { return c.Head(ctx, false) }
+		_, _, _ = first(ctx, s.servers.waves(), ask) // the transport notes what any reply says
+	})
+	<-waiting.Done()
 	t.listened = time.Now()
 }
 
