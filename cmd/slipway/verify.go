@@ -27,9 +27,10 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a stopped node's data folder, or a backup of one",
 		Long: `Verify hashes every object in a stopped mirror's or origin node's store, and
 checks that each retained version has all that it needs. For an origin node it
-also checks the permanent record and the log. It prints a line for each problem
-and then exits with 7. The node fetches what is wrong from others when it next
-runs. A damaged index is rebuilt on the spot.`,
+also checks the permanent record, the log, and that the store isn't older than
+the log. It prints a line for each problem and then exits with 7. The node
+fetches what is wrong from others when it next runs. A damaged index is rebuilt
+on the spot.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, data) },
 	}
@@ -81,7 +82,13 @@ func verifyLog(data string, s *store.Store, report func(store.Problem)) error {
 		return err
 	}
 	problem := store.Problem{File: origin.LogPath, Fault: "damaged"}
-	switch err := origin.VerifyLog(data); {
+	lacked, err := origin.VerifyLog(data, s)
+	for _, p := range lacked {
+		report(p)
+	}
+	switch {
+	case len(lacked) > 0:
+		return fail.As(fail.ErrCorrupt, "the store lacks versions that the origin node's log has: copy the whole folder again")
 	case errors.Is(err, fs.ErrNotExist) && s.Stats().Versions > 0:
 		problem.Fault = "missing"
 	case err == nil, errors.Is(err, fs.ErrNotExist):

@@ -17,7 +17,22 @@ func TestVerifyRefusesASpoiltBackupOfAnOriginNode(t *testing.T) {
 	node := c.Leader()
 	node.AwaitVersion(c.Publish(map[string]string{"f": "one"}))
 	node.Shutdown()
+	older := t.TempDir()
+	if err := os.CopyFS(older, os.DirFS(filepath.Join(node.Dir, "store"))); err != nil {
+		t.Fatal(err)
+	}
+	node.Start()
+	node.AwaitVersion(c.Publish(map[string]string{"f": "two"}))
+	node.Shutdown()
 
+	useOlderStore := func(dir string) error {
+		store := filepath.Join(dir, "store")
+		return errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(older)))
+	}
+	emptyStore := func(dir string) error {
+		remove := func(name string) error { return os.RemoveAll(filepath.Join(dir, "store", name)) }
+		return errors.Join(remove("catalog"), remove("index"), remove("packs"), os.Mkdir(filepath.Join(dir, "store", "packs"), 0o700))
+	}
 	flipLog := func(dir string) error {
 		path := filepath.Join(dir, "log", "log")
 		data, err := os.ReadFile(path)
@@ -32,6 +47,8 @@ func TestVerifyRefusesASpoiltBackupOfAnOriginNode(t *testing.T) {
 		"store/catalog: missing": func(dir string) error { return os.Remove(filepath.Join(dir, "store", "catalog")) },
 		"log/log: missing":       func(dir string) error { return os.RemoveAll(filepath.Join(dir, "log")) },
 		"log/log: damaged":       flipLog,
+		"version 2: object":      useOlderStore,
+		"version 1: object":      emptyStore,
 	} {
 		backup := t.TempDir()
 		if err := errors.Join(os.CopyFS(backup, os.DirFS(node.Dir)), spoil(backup)); err != nil {

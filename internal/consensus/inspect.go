@@ -11,8 +11,8 @@ import (
 // ErrLogDamaged is a log with a record that can't be read.
 var ErrLogDamaged = errors.New("a record of the log is torn or damaged")
 
-// InspectLog reads the log of a stopped node, and changes nothing. It returns the last index.
-func InspectLog(dir string) (lastIndex uint64, err error) {
+// InspectLog replays the whole log of a stopped node on sm, and changes nothing. It returns the last index.
+func InspectLog(dir string, sm StateMachine) (lastIndex uint64, err error) {
 	data, err := os.ReadFile(filepath.Join(dir, "log"))
 	if err != nil {
 		return 0, err
@@ -24,5 +24,5 @@ func InspectLog(dir string) (lastIndex uint64, err error) {
 	if len(disk.TrimPadding(data[len(data)-contents.unread:])) > 0 {
 		return 0, ErrLogDamaged
 	}
-	return contents.image.Position().LastIndex, nil
+	return contents.image.Position().LastIndex, contents.image.Replay(sm)
 }

@@ -10,7 +10,7 @@ catalog and log.
 **Cause** It checked only retained versions. The catalog and the log are rewritten over a spare file's blocks, whatever its link count.
 
 **Fix** `verify` checks pinned trees, that the catalog has any sound line, and an origin node's log. On a read-only file system it opens a stand-in in a temporary folder.
-A spare or a reserve with another link is replaced. A copy whose catalog or log is sound but older than the rest still passes, for the versions that it prints.
+A spare or a reserve with another link is replaced. A copy whose [store is older than its log](new-verify-passes-store-behind-its-log.md) fails. One whose log is the older passes, for the versions that it prints.
 
 **Test** `TestVerifyChecksPinnedTrees` and `TestALogNeverWritesToAHardLinkedCopy`, seen to fail without the fix; `TestVerifyRefusesASpoiltBackupOfAnOriginNode`
 and `TestAShadowIsVerifiedWithNoWriteToTheOriginal`, which need the new code. Both cases pass, and read-only mounts were tried with the real program.

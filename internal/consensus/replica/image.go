@@ -127,26 +127,34 @@ type Machine interface {
 	Restore(index uint64, snapshot []byte) error
 }
 
+// Replay gives a machine the snapshot and every entry, committed or not.
+func (im Image) Replay(m Machine) error {
+	if im.Snapshot != nil {
+		_, state, err := decodeSnapshot(im.Snapshot)
+		if err != nil {
+			return err
+		}
+		if err := m.Restore(im.Snapshot.GetMetadata().GetIndex(), state); err != nil {
+			return fmt.Errorf("restore snapshot: %w", err)
+		}
+	}
+	for _, e := range im.Entries {
+		if data, ok := payload(e); ok {
+			if _, err := m.Apply(e.GetIndex(), data); err != nil {
+				return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+			}
+		}
+	}
+	return nil
+}
+
 // Refound makes the first disk of a new cluster from one that survived another.
 // It applies every entry, since any may have been acknowledged, and then the one
 // that last returns. The disk may be empty.
 func Refound(disk Image, members []Member, removed []uint64, m Machine, last func() ([]byte, error)) (Image, error) {
 	at := disk.Position()
-	if disk.Snapshot != nil {
-		_, state, err := decodeSnapshot(disk.Snapshot)
-		if err != nil {
-			return Image{}, err
-		}
-		if err := m.Restore(disk.Snapshot.GetMetadata().GetIndex(), state); err != nil {
-			return Image{}, fmt.Errorf("restore snapshot: %w", err)
-		}
-	}
-	for _, e := range disk.Entries {
-		if data, ok := payload(e); ok {
-			if _, err := m.Apply(e.GetIndex(), data); err != nil {
-				return Image{}, fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
-			}
-		}
+	if err := disk.Replay(m); err != nil {
+		return Image{}, err
 	}
 	index := at.LastIndex + 1
 	term := at.Term + 1
