@@ -166,14 +166,6 @@ func (f *Filter) Outermost(p string, isDir bool) (string, error) {
 	return parent.excluded, err
 }
 
-// HasPatternsFor reports whether the command line, or an ignore file above p, has any pattern.
-func (f *Filter) HasPatternsFor(p string) (bool, error) {
-	dir, _ := path.Split(p)
-	parent, err := f.level(strings.TrimSuffix(dir, "/"))
-	const builtIn = 1 // volumeDebris
-	return parent.rules != nil && len(parent.rules.patterns)+len(parent.rules.overrides) > builtIn, err
-}
-
 // level makes the trail end at dir, and returns that end.
 func (f *Filter) level(dir string) (_ level, err error) {
 	for len(f.trail) > 0 && !manifest.Within(dir, f.trail[len(f.trail)-1].dir) {

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -83,6 +84,16 @@ const eitherSide = "to publish every file of this tree give --base %d, or to tak
 
 func anyChange(manifest.Change) bool { return true }
 
+func (s *copySource) newFilter() *pathlist.Filter { return workcopy.Filter(s.tree.dir, s.Exclude) }
+
+// readUnrecorded is read for a tree with no record, whose request may itself overwrite.
+func (s *copySource) readUnrecorded(ctx context.Context, in input) error {
+	if err := s.read(ctx, in); err != nil {
+		return err
+	}
+	return s.refuseReplacingExcluded(ctx, in, s.newFilter)
+}
+
 func (s *copySource) readToOverwrite(ctx context.Context, in input) error {
 	if err := s.read(ctx, in); err != nil {
 		return err
@@ -91,7 +102,7 @@ func (s *copySource) readToOverwrite(ctx context.Context, in input) error {
 	if err != nil {
 		return err
 	}
-	if err := s.refuseRemovingExcluded(ctx, in, workcopy.Filter(s.tree.dir, s.Exclude)); err != nil {
+	if err := s.refuseRemovingExcluded(ctx, in, s.newFilter); err != nil {
 		return err
 	}
 	return s.refuseDrift(ctx, in, ticket.Version, takesAway,

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -161,48 +162,74 @@ func holdsExcluded(ctx context.Context, head *session.Session, name string, held
 }
 
 // refuseRemovingExcluded is for edits that will replace whatever the head has. A folder then goes
-// with all that is in it, though others may have published excluded paths there.
-func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
-	removals := workcopy.NewEdits(p.StateDir)
-	defer removals.Close()
-	outer := ""
-	for c, err := range in.edits.Changes("") {
-		if err != nil {
-			return err
-		}
-		if c.New.Kind == manifest.Dir || p.deletes(c.Path) || (outer != "" && manifest.Within(c.Path, outer)) {
-			continue
-		}
-		outer = c.Path
-		ruled, err := filter.HasPatternsFor(c.Path)
-		if err == nil && ruled {
-			err = removals.Add(manifest.Change{Path: c.Path})
-		}
-		if err != nil {
-			return err
-		}
+// with all that is in it, though others may have published excluded paths there, or an ignore file.
+func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, newFilter func() *pathlist.Filter) error {
+	removals, err := p.outermost(in.edits, func(c manifest.Change) bool { return c.New.Kind != manifest.Dir })
+	if err != nil {
+		return err
 	}
+	defer removals.Close()
 	if removals.Empty() {
 		return nil
 	}
-	return p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+	err = p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+		filter := newFilter()
+		guard := p.guard(ctx, newFilter(), head, scope.Root)
 		return lookUpAll(ctx, scope, removals.Changes(""), func(c manifest.Change) error {
-			if holds, err := holdsExcluded(ctx, head, c.Path, c.Old, filter); !holds || err != nil {
+			if holds, err := holdsExcluded(ctx, head, c.Path, c.Old, filter); err != nil {
 				return err
+			} else if holds {
+				return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because it would delete the excluded paths that the repository has in %q; "+
+					"in a working copy run checkout first, or else name that folder with --delete", c.Path)
 			}
-			if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
-				return err // the request will get the earlier one's outcome
-			}
-			return fail.As(workcopy.ErrRefused, "conflict: nothing was published, because it would delete the excluded paths that the repository has in %q; "+
-				"in a working copy run checkout first, or else name that folder with --delete", c.Path)
+			return visitBeneath(ctx, head, c.Path, c.Old, func(name string, kind manifest.Kind) error { return refuseGuarded(guard, name, kind) })
 		})
 	})
+	if errors.Is(err, workcopy.ErrRefused) {
+		if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
+			return err // the request will get the earlier one's outcome
+		}
+	}
+	return err
+}
+
+// outermost returns the paths of the changes that remove something, but for those beneath another and those that the user has named for deletion.
+func (p *Publisher) outermost(edits *workcopy.Edits, removes func(manifest.Change) bool) (*workcopy.Edits, error) {
+	paths := workcopy.NewEdits(p.StateDir)
+	outer := ""
+	for c, err := range edits.Changes("") {
+		if err == nil && removes(c) && !p.deletes(c.Path) && (outer == "" || !manifest.Within(c.Path, outer)) {
+			outer = c.Path
+			err = paths.Add(manifest.Change{Path: c.Path})
+		}
+		if err != nil {
+			paths.Close()
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+// visitBeneath visits all that lies beneath an entry of the head.
+func visitBeneath(ctx context.Context, head *session.Session, name string, held manifest.Entry, visit func(string, manifest.Kind) error) error {
+	if held.Kind != manifest.Dir {
+		return nil
+	}
+	for c, err := range head.DiffTrees(ctx, object.ID{}, held.Tree) {
+		if err == nil {
+			err = visit(manifest.Join(name, c.Path), c.New.Kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // refuseReplacingExcluded is for a source with no record, which only adds unless it has a base or overwrites. Sync names what it keeps.
-func (p *Publisher) refuseReplacingExcluded(ctx context.Context, in input, filter *pathlist.Filter) error {
+func (p *Publisher) refuseReplacingExcluded(ctx context.Context, in input, newFilter func() *pathlist.Filter) error {
 	if p.Request.Sync || (p.Request.Base == 0 && !p.Request.Overwrite) {
 		return nil
 	}
-	return p.refuseRemovingExcluded(ctx, in, filter)
+	return p.refuseRemovingExcluded(ctx, in, newFilter)
 }

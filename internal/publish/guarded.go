@@ -41,22 +41,13 @@ func refuseGuarded(guard *pathlist.Filter, name string, kind manifest.Kind) erro
 
 // refuseGuardedDeletions is for the edits that a scan of a tree has found.
 func (p *Publisher) refuseGuardedDeletions(ctx context.Context, in input, tree *pathlist.Filter) error {
-	deleted := workcopy.NewEdits(p.StateDir)
-	defer deleted.Close()
-	outer := ""
-	for c, err := range in.edits.Changes("") {
-		if err != nil {
-			return err
-		}
-		removes := c.New.Kind == manifest.Absent || (c.Old.Kind == manifest.Dir && c.New.Kind != manifest.Dir)
-		if !removes || p.deletes(c.Path) || (outer != "" && manifest.Within(c.Path, outer)) {
-			continue
-		}
-		outer = c.Path
-		if err := deleted.Add(manifest.Change{Path: c.Path}); err != nil {
-			return err
-		}
+	deleted, err := p.outermost(in.edits, func(c manifest.Change) bool {
+		return c.New.Kind == manifest.Absent || (c.Old.Kind == manifest.Dir && c.New.Kind != manifest.Dir)
+	})
+	if err != nil {
+		return err
 	}
+	defer deleted.Close()
 	if deleted.Empty() {
 		return nil
 	}
@@ -73,18 +64,10 @@ func (p *Publisher) refuseGuardedDeletions(ctx context.Context, in input, tree *
 			if c.Old.Kind == manifest.Absent {
 				return nil
 			}
-			if err := refuse(c.Path, c.Old.Kind); err != nil || c.Old.Kind != manifest.Dir {
+			if err := refuse(c.Path, c.Old.Kind); err != nil {
 				return err
 			}
-			for inside, err := range head.DiffTrees(ctx, object.ID{}, c.Old.Tree) {
-				if err == nil {
-					err = refuse(manifest.Join(c.Path, inside.Path), inside.New.Kind)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
+			return visitBeneath(ctx, head, c.Path, c.Old, refuse)
 		})
 	})
 }

@@ -74,7 +74,7 @@ func (o *overlay) read(ctx context.Context, in input) error {
 		return err
 	}
 	newFilter := func() *pathlist.Filter { return workcopy.Filter(o.tree.dir, o.Exclude) }
-	if err := o.refuseReplacingExcluded(ctx, in, newFilter()); err != nil {
+	if err := o.refuseReplacingExcluded(ctx, in, newFilter); err != nil {
 		return err
 	}
 	if o.copy != nil {

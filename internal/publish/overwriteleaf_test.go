@@ -57,3 +57,33 @@ func TestAFileFromNoWorkingCopyReplacesNoFolderWithExcludedPaths(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSourceReplacesAFolderWithPathsThatAnIgnoreFileExcludes(t *testing.T) {
+	t.Parallel()
+	for name, ignoreFile := range map[string]string{"its own": "extra/.slipwayignore=ports/", "the top's": ".slipwayignore=ports/"} {
+		t.Run(name, func(t *testing.T) {
+			u := newRig(t).user(t)
+			u.mustTar("a=", "b=", "c=", "d=", "extra/ports/theirs=")
+			base := u.mustTar(ignoreFile)
+			based := func(p *Publisher) { p.Request.Base = base }
+			u.write("extra", "mine")
+			_, err := u.tar(makeTar(t, "extra=mine"), ignoring, based)
+			u.wantConflict(err)
+			_, err = u.run([]option{ignoring, based}, func(p *Publisher) error { return p.Overlay(t.Context(), u.dir, nil) })
+			u.wantConflict(err)
+			if u.head()["extra/ports/theirs"] == "" {
+				t.Errorf("the head holds %q", u.head())
+			}
+		})
+	}
+}
+
+func TestATreeWithNoRecordOverwritesNoFolderWithExcludedPaths(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("a=", "b=", "c=", "extra/ports/theirs=")
+	u.write(".slipwayignore", "ports/")
+	u.write("extra", "mine")
+	_, err := u.publish(nil, ignoring, overwriting)
+	u.wantConflict(err)
+}

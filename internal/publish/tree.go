@@ -42,7 +42,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if wc.Recorded() {
 		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
 	}
-	return p.run(ctx, s.read, box)
+	return p.run(ctx, s.readUnrecorded, box)
 }
 
 // resume finishes an interrupted run's work on a copy, and returns the outcome if that made a version.
