@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
 func TestAnEditAfterAnInterruptedCheckoutDoesNotUndoARevert(t *testing.T) {
@@ -120,4 +122,36 @@ func TestKnownDeletingAFileThatACheckoutPlacedAsItWasKilledIsAConflict(t *testin
 		fault = errors.New("the deletion is dropped")
 	}
 	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
+}
+
+// cancelling is a context that ends a checkout once that has saved its plan, before any removal.
+type cancelling struct {
+	context.Context
+	state string
+}
+
+func (c cancelling) Err() error {
+	if saved, _ := filepath.Glob(filepath.Join(c.state, "copies/*/*/pending.json")); len(saved) > 0 {
+		return errInterrupted
+	}
+	return nil
+}
+
+func TestAnInterruptedAdoptionStillNamesWhatTheVersionLacks(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("a=")
+	u.write("a", "")
+	u.write("withdrawn", "")
+	head, err := u.reader.PinOrigin(t.Context())
+	check(t, err)
+	defer head.Close()
+	wc, err := workcopy.Open(t.Context(), u.copyOptions())
+	check(t, err)
+	err = wc.Checkout(cancelling{t.Context(), u.state}, head, []string{""}, new(workcopy.Tally))
+	wc.Close()
+	if !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	u.wantConflict(u.checkout(steady()))
 }

@@ -38,10 +38,11 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 		return fail.As(fail.ErrNotFound, "%q is a %s in version %d, not a folder", c.Prefix, top.Kind, v.Root().Version)
 	}
 	version := v.Root().Version
-	wiped, err := c.wiped()
+	empty, err := c.empty()
 	if err != nil {
 		return err
 	}
+	wiped := empty && c.Recorded() // which is a fresh start, and not a deletion of every file
 	recoveries, err := c.Recoveries(version)
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err != nil {
 		return err
 	}
-	if err := c.begin(version, false); err != nil {
+	if err := c.begin(version, !empty); err != nil { // an adoption is partial until it ends
 		return err
 	}
 	if err := p.saveSpared(); err != nil {
@@ -103,16 +104,15 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	return c.Compared(version)
 }
 
-// wiped reports whether a recorded tree is empty, which to a checkout is a
-// fresh start and not a deletion of every file.
-func (c *Copy) wiped() (bool, error) {
+// empty reports whether the tree holds nothing.
+func (c *Copy) empty() (bool, error) {
 	root, err := openRoot(c.Tree)
 	if err != nil {
 		return false, err
 	}
 	defer root.release()
 	names, err := root.names(make([]byte, 4<<10))
-	return len(names) == 0 && c.Recorded(), err
+	return len(names) == 0, err
 }
 
 // forget drops the record, so that it begins again with a version.

@@ -17,7 +17,7 @@ type label struct {
 	// Epoch is the one in which the record was begun, or last compared with a version. A later
 	// recovery may have lost changes that the record takes as published.
 	Epoch uint64 `json:"epoch,omitempty"`
-	// Partial says that the record has only ever taken listed paths, or nothing.
+	// Partial says that the record has only ever taken listed paths, part of an adoption, or nothing.
 	Partial bool `json:"partial,omitempty"`
 	// Sent is the lowest version that the record's last publish can have made, or 0.
 	Sent uint64 `json:"sent,omitempty"`
