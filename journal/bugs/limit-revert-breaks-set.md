@@ -1,6 +1,6 @@
 # A revert can restore an index whose package is gone
 
-State: open
+State: open (no fix is possible)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -9,7 +9,8 @@ State: open
 **Cause** The revert undoes N's changes and no others, as it promises. Slipway doesn't read indexes.
 
 **Fix** None. Refusing whenever a later version has deleted or changed any other file, as `--overwrite` does, would stop nearly every revert in a shared tree, when
-it is most urgent. `--to` restores the whole set, and `--run` can check it.
+it is most urgent. Nor can the bytes decide. A restored file that names the deleted package may be a changelog, and that revert must land, as 0.4.0's manual promises. One that
+doesn't may be an index that names it by hash, or in a database. Only a program that knows the format can tell. `--to` restores the whole set, and `--run` can check it.
 
 **Test** `TestKnownARevertRestoresNoIndexWithoutItsPackage` shows it.
 

@@ -27,6 +27,8 @@ hid a refill. The second fix, for [the edits that the first refused](new-other-c
   every deletion of a file that some copy has yet to fetch (`TestKnownARefillFromAnOlderCopyDeletesNoFile`);
 - has been checked out since the refill, or was interrupted before it had recorded its publish.
 
+Each of these leaves the same files, records and history as an edit by hand, which a checkout must keep. Inodes don't differ either, since rsync leaves unchanged files alone.
+Searching the history for reverts would catch the first only until those versions expire, and would refuse a change that is made again on purpose.
 `checkout --discard .` after a refill is always right.
 
 **For the changelog** `checkout` in a directory that had been refilled from another working copy kept reverted files, which the next publish sent again. It now exits 3.
