@@ -207,6 +207,9 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 		err = box.Abandon()
 	}
 	box.saved = false
+	if err == nil && applied {
+		err = box.ForgetResumed()
+	}
 	if err == nil && applied && box.comparedWith != 0 {
 		return box.Compared(box.comparedWith)
 	}
@@ -215,6 +218,9 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 
 // repeated records what the named version has of the edits. They would otherwise go out again, even after a revert.
 func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
+	if err := box.ForgetResumed(); err != nil {
+		return err
+	}
 	if !box.saved || version == 0 {
 		return box.remove(edits, false)
 	}

@@ -92,7 +92,9 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 	}
 	filter := workcopy.Filter(tree.dir, p.Exclude)
 	warned := tree.recorded // which has a warning of its own
-	return p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
+	deletions := workcopy.NewEdits(p.StateDir)
+	defer deletions.Close()
+	err := p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
 		return lookUpAll(ctx, scope, unknown.Changes(""), func(c manifest.Change) error {
 			if c.Old.Kind == manifest.Absent {
 				if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
@@ -106,9 +108,15 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 					warned = true
 				}
 			}
-			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, in.edits)
+			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, deletions)
 		})
 	})
+	if err != nil {
+		return err
+	} else if tree.deleted != nil {
+		return addAll(in.edits, "", deletions.Without(tree.deleted))
+	}
+	return addAll(in.edits, "", deletions.Changes(""))
 }
 
 // refuseMisspelt is [pathlist.CheckSpelling] for a deletion, whose path only the repository still has.

@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"maps"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -262,5 +263,40 @@ func TestARevertWithAnotherCommandIsNotTakenForARetry(t *testing.T) {
 	}
 	if got, err := revert(first); err != nil || got.Version != 3 {
 		t.Errorf("the retry gave version %d, %v", got.Version, err)
+	}
+}
+
+func TestAListedDeletionAppliesOnceThoughUndoneSince(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	other := u.user(t)
+	other.mustTar("a=", "b=", "c=", "old/pkg=")
+	check(t, errors.Join(u.checkout(steady()), os.RemoveAll(u.at("old"))))
+	list := []string{"old"}
+	_, err := u.publish(list, overwriting, failing(loseReply))
+	wantUnknown(t, err)
+	other.mustRevert(2)
+
+	// The first retry learns the outcome, and can't report it.
+	_, err = u.publish(list, overwriting, func(p *Publisher) { p.Report = func(control.Outcome) error { return errInterrupted } })
+	wantUnknown(t, err)
+	if _, err := u.publish(list, overwriting); err != nil || u.head()["old/pkg"] == "" {
+		t.Fatalf("got %v, and the head holds %q", err, u.head())
+	}
+	// After a success, the list asks anew.
+	_, err = u.publish(list)
+	u.wantConflict(err)
+}
+
+func TestAListedDeletionsRetryGivesItsOwnVersion(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("a=", "b=", "c=")
+	check(t, errors.Join(u.checkout(steady()), os.Remove(u.at("a"))))
+	_, err := u.publish([]string{"a"}, failing(loseReply))
+	wantUnknown(t, err)
+	u.mustTar("unrelated=")
+	if got, err := u.publish([]string{"a"}); err != nil || got.Version != 2 {
+		t.Errorf("got version %d, %v", got.Version, err)
 	}
 }

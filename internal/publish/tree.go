@@ -38,7 +38,12 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if box.earlier, err = p.resume(ctx, wc); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true}}
+	deleted, err := wc.ResumedDeletions()
+	if err != nil {
+		return err
+	}
+	defer deleted.Close()
+	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true, deleted: deleted}}
 	if wc.Recorded() {
 		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
 	}
@@ -92,6 +97,8 @@ type treeSource struct {
 	only     *workcopy.Edits // the listed paths, or nil
 	scan     func(context.Context, workcopy.Scan) error
 	recorded bool // scan compares it with a record
+	// deleted, unless nil, has what an interrupted run has deleted already. Listing that again repeats the run.
+	deleted *workcopy.Edits
 }
 
 func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {

@@ -51,6 +51,7 @@ const (
 	pendingName   = "pending.json"
 	stepLogName   = "step-log"
 	noModesName   = "no-modes.json"
+	resumedName   = "resumed-deletions"
 	sparedName    = "spared.json"
 )
 

@@ -82,6 +82,9 @@ func (c *Copy) resume(ctx context.Context, settle Settler) error {
 	case err != nil:
 		return err
 	case landed:
+		if err := c.keepResumedDeletions(edits); err != nil {
+			return err
+		}
 		c.sentWhole = p.Whole
 		return c.Landed(edits)
 	}
