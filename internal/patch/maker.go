@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delta"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -154,7 +155,8 @@ func (m *Maker) work(ctx context.Context, j *job) {
 		j.result, err = m.make(ctx, j.plan.pairs, func(id object.ID) { written = append(written, id) })
 	}
 	close(j.made)
-	if err != nil && ctx.Err() == nil {
+	// A node that replays its log meets versions that have expired, and a base may have been taken down.
+	if err != nil && ctx.Err() == nil && !errors.Is(err, fail.ErrNotFound) {
 		m.log.Warn("making a patch failed", "error", err)
 	}
 	<-ctx.Done()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -24,6 +25,7 @@ type workshop struct {
 	order trust.Order
 	// objects is how many the store had before the job.
 	objects int64
+	log     *strings.Builder
 }
 
 func simulateJob(t *testing.T, test func(*testing.T, workshop)) {
@@ -39,6 +41,7 @@ func simulateJob(t *testing.T, test func(*testing.T, workshop)) {
 			job:     &job{from: from, to: to, planned: make(chan struct{}), made: make(chan struct{})},
 			order:   trust.Order{ID: 1, File: object.Sum(newer), Stamp: 2, Objects: []object.ID{list}, Versions: []uint64{2}},
 			objects: s.Stats().Objects,
+			log:     new(strings.Builder),
 		})
 	})
 }
@@ -49,7 +52,7 @@ func (w workshop) begin(t *testing.T, beforeMaking func()) (end func()) {
 		beforeMaking()
 		return func() {}
 	}
-	m := must(NewMaker(w.store, w.board, lease, slog.New(slog.DiscardHandler)))
+	m := must(NewMaker(w.store, w.board, lease, slog.New(slog.NewTextHandler(w.log, nil))))
 	ctx, cancel := context.WithCancel(t.Context())
 	m.running.Go(func() { m.work(ctx, w.job) })
 	return func() {
@@ -141,6 +144,18 @@ func TestAPatchThatAnOrderCoversIsNotKept(t *testing.T) {
 		late.Version = 2
 		if err := errors.Join(w.adoptOrder(), kept.Sweep(), kept.keep(late)); err != nil || len(kept.versions()) > 0 {
 			t.Errorf("kept %v: %v", kept.versions(), err)
+		}
+	})
+}
+
+func TestAVersionThatHasGoneIsNoCauseForAWarning(t *testing.T) {
+	simulateJob(t, func(t *testing.T, w workshop) {
+		w.job.from = object.Sum([]byte("an expired tree"))
+		end := w.begin(t, func() {})
+		synctest.Wait()
+		end()
+		if w.log.Len() > 0 {
+			t.Errorf("it logged %s", w.log)
 		}
 	})
 }
