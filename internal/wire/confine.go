@@ -13,8 +13,11 @@ import (
 	"time"
 )
 
-// originLookupTimeout keeps an origin whose name servers are down from holding up its mirrors.
-const originLookupTimeout = time.Second
+// These keep an origin whose name servers are down from holding up its mirrors.
+const (
+	originLookupTimeout = time.Second
+	lookUpAgainAfter    = 30 * time.Second
+)
 
 // ownName is what Debian resolves a machine's own name to. It leads only where the machine's
 // private address would, and not to what listens on 127.0.0.1.
@@ -32,26 +35,44 @@ func Confine(hc *http.Client, origins, trusted []string, named ...string) *http.
 	for _, origin := range origins {
 		urls = append(urls, "http://"+origin)
 	}
+	resolver := network{lookUp: net.DefaultResolver.LookupNetIP}
+	// A private fleet must go on serving when the origin's names have gone with it.
+	scopes := []func() scope{resolver.lazyScope(urls, private)}
+	for _, mirror := range named {
+		scopes = append(scopes, resolver.lazyScope([]string{mirror}, public))
+	}
 	confined := *hc
 	confined.Transport = &confinedTransport{
 		base:    cmp.Or(hc.Transport, http.DefaultTransport),
 		trusted: hostsOf(slices.Concat(trusted, named)),
-		narrowest: sync.OnceValue(func() scope {
-			// A private fleet must go on serving when the origin's names have gone with it.
-			s := cmp.Or(scopeOfHosts(urls...), private)
-			for _, mirror := range named {
-				s = min(s, cmp.Or(scopeOfHosts(mirror), public))
+		narrowest: func() scope {
+			s := public
+			for _, next := range scopes {
+				s = min(s, next())
 			}
 			return s
-		}),
+		},
 	}
 	return &confined
 }
 
-func scopeOfHosts(urls ...string) scope {
-	ctx, cancel := context.WithTimeout(context.Background(), originLookupTimeout)
-	defer cancel()
-	return network{lookUp: net.DefaultResolver.LookupNetIP}.widestScope(ctx, urls)
+// lazyScope returns a function that gives the widest scope of some hosts. It keeps the first
+// answer. Until there is one it gives fallback, and looks them up again now and then.
+func (n network) lazyScope(urls []string, fallback scope) func() scope {
+	var mu sync.Mutex
+	var found scope
+	var next time.Time
+	return func() scope {
+		mu.Lock()
+		defer mu.Unlock()
+		if found == unusable && !time.Now().Before(next) {
+			ctx, cancel := context.WithTimeout(context.Background(), originLookupTimeout)
+			defer cancel()
+			found = n.widestScope(ctx, urls)
+			next = time.Now().Add(lookUpAgainAfter)
+		}
+		return cmp.Or(found, fallback)
+	}
 }
 
 // Literal returns the URLs that give an address and not a name, so that no mirror can repoint them.

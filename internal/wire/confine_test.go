@@ -6,10 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // The origin is never contacted: its address only sets the rule.
@@ -118,4 +122,30 @@ func TestAPrivateFleetsMirrorIsReachedByItsHostsOwnName(t *testing.T) {
 			t.Errorf("under %s: %v", origin, err)
 		}
 	}
+}
+
+func TestAFailedLookupOfTheOriginIsMadeAgain(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var addresses []netip.Addr
+		lookups := 0
+		resolver := network{lookUp: func(context.Context, string, string) ([]netip.Addr, error) {
+			lookups++
+			return addresses, nil
+		}}
+		originScope := resolver.lazyScope([]string{"http://origin.test:7000"}, private)
+		want := func(s scope, wantLookups int) {
+			t.Helper()
+			if got := originScope(); got != s || lookups != wantLookups {
+				t.Fatalf("the scope is %v after %d lookups", got, lookups)
+			}
+		}
+		want(private, 1)
+		addresses = []netip.Addr{netip.MustParseAddr("192.0.2.9")}
+		want(private, 1)
+		time.Sleep(lookUpAgainAfter)
+		want(public, 2)
+		addresses = nil
+		time.Sleep(lookUpAgainAfter)
+		want(public, 2)
+	})
 }
