@@ -81,7 +81,11 @@ func describeStatus(s admin.Status) string {
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 
-	row(fmt.Sprintf("%s is at version %d, with %d retained", s.Repository, s.Version, s.Retained))
+	if s.Version == 0 && s.NewestKnown > 0 {
+		row(fmt.Sprintf("%s has version %d, but %s can't offer any now", s.Repository, s.NewestKnown, s.Name))
+	} else {
+		row(fmt.Sprintf("%s is at version %d, with %d retained", s.Repository, s.Version, s.Retained))
+	}
 	for _, problem := range s.Problems {
 		row("problem: " + problem)
 	}

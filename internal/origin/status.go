@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 var errJustStarted = errors.New("this origin node has just started, and is asking the others for takedowns")
+
+const keysSuspended = `publishers' and mirrors' keys suspended since the recovery: %d; "slipway grants" lists them, and "slipway grant resume" or "slipway revoke" ends that`
 
 // Ready says why the node may not answer readers.
 func (n *node) Ready() error {
@@ -67,6 +71,9 @@ func (n *node) Status() wire.Status {
 	}
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
+	}
+	if suspended := len(view(n.replica, (*state.State).SuspendedGrants)); suspended > 0 && cluster.Leading {
+		status.Problems = append(status.Problems, fmt.Sprintf(keysSuspended, suspended))
 	}
 	if behind != nil {
 		status.Problems = append(status.Problems, behind.Error())
