@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestVersionsThatExpireTogetherShareTheirSyncs(t *testing.T) {
@@ -50,6 +52,24 @@ func TestVersionsExpireThoughNoLeaderLastsATick(t *testing.T) {
 		}
 		if status, _ := get(node.URL + "/v/1/f"); status != http.StatusGone {
 			t.Errorf("version 1 gives %d", status)
+		}
+	})
+}
+
+// With so short a retention, the record is archived before its last prefetch has idled out.
+func TestAFollowerFreesVersionsWhileTheRecordIsArchived(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: 4 * time.Second}, func(t *testing.T, c *cluster) {
+		content := func(i int) string { return noise(byte(i), 100) }
+		for i := range 30 {
+			c.Publish(files{"f": content(i)})
+			time.Sleep(2 * time.Second)
+		}
+		expired := object.Sum([]byte(content(10)))
+		for _, n := range c.Nodes {
+			if status, _ := get(n.URL + wire.PathObject + expired.String()); status != http.StatusNotFound {
+				t.Errorf("%s gives %d for a file that expired long ago", n.Address, status)
+			}
 		}
 	})
 }

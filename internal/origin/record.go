@@ -154,9 +154,9 @@ func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64)
 	if tree.IsZero() {
 		return nil
 	}
+	defer r.leases.Drop(archiving) // also after a prefetch, or the next one would keep its lease
+	defer r.leases.Use(archiving)()
 	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error
-		defer r.leases.Drop(archiving)
-		defer r.leases.Use(archiving)()
 		if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
 			return fmt.Errorf("fetch the permanent record: %w", err)
 		}
