@@ -89,6 +89,23 @@ func TestARecipeReplacesACopyOnlyWithTheVersion(t *testing.T) {
 	}
 }
 
+func TestARecipeLeavesASilentServer(t *testing.T) {
+	t.Parallel()
+	for program, result := range map[string]string{"curl": "big.iso", "wget": "copy/big.iso"} {
+		t.Run(program, func(t *testing.T) {
+			need(t, program)
+			s := newLoneSite(t, time.Hour)
+			s.write("tree/repo/big.iso", "image")
+			s.publish()
+			silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+			defer silent.Close()
+			s.write("urls", silent.URL+"/v/1/repo/\n")
+			s.write("recipe", regexp.MustCompile(`(time |timeout=)60`).ReplaceAllString(recipe(program), "${1}10"))
+			s.sh("slipway pin --for urls --path repo --write honest >version; cat honest >>urls; timeout 100 sh recipe; cmp tree/repo/big.iso %s", result)
+		})
+	}
+}
+
 func TestTheWgetRecipeFailsOnNamesThatWgetChanges(t *testing.T) {
 	need(t, "wget")
 	s := newLoneSite(t, time.Hour)
