@@ -148,3 +148,18 @@ func TestAClockAheadOfTheServersMovesNoStampInARecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryRestampsAFileThatOnlyAMirrorsEarlierVersionReplaced(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("echo backdoor >tree/file; slipway publish tree")
+	d.awaitLatest(d.mirror, 2)
+	d.sh("rm tree/file; slipway publish tree --allow-mass-delete")
+	d.awaitLatest(d.mirror, 3)
+	const modified = `date +%%s -d "$(curl -fsI %s/file | sed -n 's/^last-modified: //Ip')"`
+	d.awaitOutput("later", "[ $(date +%%s) -gt $("+modified+") ] && echo later", "http://"+d.mirror+"/v/2")
+	copied := d.sh(modified, "http://"+d.mirror+"/v/2")
+	d.loseDisk()
+	d.recover(true, "content of version 1", "--up-to 1 --mirror http://"+d.mirror)
+	d.wantServed("sound", "1000000001/file")
+	d.awaitOutput("later", "[ $("+modified+") -gt %s ] && echo later", d.origin.Nodes[0].URL+"/v/1000000001", copied)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,9 @@ const (
 	maxListed = 1 << 20
 	// maxListingFailures in a row end the listing of a server.
 	maxListingFailures = 3
+	// The listing of the versions that are given up asks each server for maxGivenUp numbers, within givenUpListing.
+	maxGivenUp     = 10_000
+	givenUpListing = time.Minute
 )
 
 // newest returns the highest version whose root has been seen.
@@ -38,7 +42,7 @@ func (s *survey) allRoots() []trust.SignedRoot {
 }
 
 // listVersions takes the roots of every server's versions above those that the log marks
-// as committed, and up to upTo unless that is 0.
+// as committed. Unless upTo is 0, those above it are being given up.
 func (s *survey) listVersions(ctx context.Context, log origin.Survivor, upTo uint64) error {
 	last := s.newest() // no server can hold a version above the newest that verifies
 	last = min(last, cmp.Or(upTo, last))
@@ -47,6 +51,9 @@ func (s *survey) listVersions(ctx context.Context, log origin.Survivor, upTo uin
 			server.err = cmp.Or(server.err, s.list(ctx, server, log, newest))
 		}
 	})
+	if upTo > 0 {
+		s.listGivenUp(ctx, log, upTo)
+	}
 	return ctx.Err()
 }
 
@@ -55,19 +62,7 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 	if err != nil {
 		return err
 	}
-	ask := server.Root
-	if status.Version == 0 && server.log != nil { // an origin node that isn't proven gives readers no roots
-		ask = func(ctx context.Context, version uint64) ([]byte, error) {
-			note, err := s.nodes.storedRoot(ctx, server.address, version)
-			switch {
-			case !errors.Is(err, control.ErrNoSuchCall):
-				return note, err
-			case version <= log.Head:
-				return nil, wire.ErrNotHeld // the log has it
-			}
-			return nil, errors.New("no log has it, and that node's release can't give it: recover on that node instead")
-		}
-	}
+	ask := s.rootsOf(server, status, log)
 	var versions []uint64
 	keys := s.chain.Latest()
 	for version := keys.Before(newest + 1); version > log.Committed && version >= status.Oldest; version = keys.Before(version) {
@@ -108,8 +103,57 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 	return nil
 }
 
+// listGivenUp takes the roots above upTo, which show the files that need a new time. A thief
+// may have signed and be serving them, so it does without any that it can't get soon.
+func (s *survey) listGivenUp(ctx context.Context, log origin.Survivor, upTo uint64) {
+	ctx, cancel := context.WithTimeout(ctx, givenUpListing)
+	defer cancel()
+	last := s.newest()
+	keys := s.chain.Latest()
+	eachOf(s.all(), func(server *server) {
+		newest := min(server.news.Whole, last)
+		if newest <= upTo {
+			return
+		}
+		status, err := patiently(ctx, server.Status)
+		if err != nil {
+			return
+		}
+		ask := s.rootsOf(server, status, log)
+		group, asking := errgroup.WithContext(ctx)
+		group.SetLimit(rootsAtOnce)
+		version := keys.Before(newest + 1)
+		for n := 0; n < maxGivenUp && version > upTo && version >= status.Oldest && asking.Err() == nil; n++ {
+			wanted := version
+			group.Go(func() error { return s.takeRoot(asking, ask, wanted) })
+			version = keys.Before(version)
+		}
+		_ = group.Wait()
+	})
+}
+
+// A rootSource gives a version's signed root.
+type rootSource func(ctx context.Context, version uint64) ([]byte, error)
+
+// rootsOf returns the way to a server's roots. An origin node that isn't proven gives readers none.
+func (s *survey) rootsOf(server *server, status wire.Status, log origin.Survivor) rootSource {
+	if status.Version > 0 || server.log == nil {
+		return server.Root
+	}
+	return func(ctx context.Context, version uint64) ([]byte, error) {
+		note, err := s.nodes.storedRoot(ctx, server.address, version)
+		switch {
+		case !errors.Is(err, control.ErrNoSuchCall):
+			return note, err
+		case version <= log.Head:
+			return nil, wire.ErrNotHeld // the log has it
+		}
+		return nil, errors.New("no log has it, and that node's release can't give it: recover on that node instead")
+	}
+}
+
 // takeRoot asks for a version's root, unless another server has given it.
-func (s *survey) takeRoot(ctx context.Context, ask func(context.Context, uint64) ([]byte, error), version uint64) error {
+func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) error {
 	s.mu.Lock()
 	known := len(s.roots[version]) > 0
 	s.mu.Unlock()

@@ -18,7 +18,6 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -85,11 +84,12 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
-	fences [][]byte // the key lists that have stopped this node and the others
+	fences   [][]byte // the key lists that have stopped this node and the others
+	lostKeys []byte   // see [origin.Disk]
 	// The new list must exceed these, to stop the nodes of earlier recoveries, abandoned or not.
 	usedEpoch, usedSeq uint64
 	firstNewList       uint64
-	acknowledged       uint64 // the version that ReadState gave, if that verifies
+	known              uint64 // the newest version that is known to have existed
 }
 
 // Run retires every online key, moves to a fresh range of numbers, and rewrites
@@ -100,6 +100,10 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 		return Recovered{}, err
 	}
 	defer run.servers.close()
+	if r.DryRun && r.ReadState != nil { // or it may get ahead of what the servers of a working origin have said
+		saved, unreadable := r.ReadState(run.repo)
+		run.ReadState = func(config.Repo) (Saved, error) { return saved, unreadable }
+	}
 	if err := errors.Join(checkWritable(run.root.listsFile), checkWritable(r.ConfigFile)); err != nil {
 		return Recovered{}, err
 	}
@@ -205,6 +209,7 @@ func (r *recoveryRun) errRemoved(source string) error {
 // meet finds every server, and refuses unless each has answered or been given up.
 func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus.Survivors, err error) {
 	s := r.servers
+	r.lostKeys = disk.LostKeys
 	s.chain = disk.Chain
 	s.addListed(disk.Mirrors)
 	s.addMembers(disk.Log)
@@ -284,132 +289,14 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", unreadable)
 		missing = append(missing, origin.Missing{Name: origin.AcknowledgedVersions, Why: why})
 	}
+	var acknowledged uint64
 	if root, err := r.chain.OpenRoot(saved.Root); err == nil {
-		r.acknowledged = root.Version
+		acknowledged = root.Version
 		if root.Version <= log.Head { // it may show that the log's last entries were committed
 			found.Roots = append(found.Roots, root)
 		}
 	}
-	return found, r.Refuse(append(missing, r.unfoundVersions(log)...))
-}
-
-// unfoundVersions says so if the last version that is wanted is known to exist, and nobody has given its root.
-// A server that nobody has named may have it, whichever others were given up.
-func (r *recoveryRun) unfoundVersions(log origin.Survivor) []origin.Missing {
-	roots := slices.Concat(r.servers.allRoots(), log.Stored)
-	known := max(r.acknowledged, newestOf(roots, r.chain))
-	upTo := min(known, cmp.Or(r.UpTo, known))
-	wanted := r.chain.Latest().Before(upTo + 1)
-	roots = slices.DeleteFunc(roots, func(root trust.SignedRoot) bool { return root.Version > wanted })
-	newest := max(newestOf(roots, r.chain), log.Head)
-	if newest >= wanted {
-		return nil
-	}
-	why := fmt.Sprintf("this machine's state folder has seen version %d, and no server that was found has one above %d", r.acknowledged, newest)
-	if wanted < known {
-		why = fmt.Sprintf("there is a version %d, and no server that was found has any from %d to %d", known, newest+1, wanted)
-	}
-	return []origin.Missing{{Name: origin.AcknowledgedVersions, Why: why + ": name a mirror with --mirror"}}
-}
-
-// newestOf returns the highest version among the roots that verify under chain, or 0.
-func newestOf(roots []trust.SignedRoot, chain *trust.Chain) uint64 {
-	newestFirst := func(a, b trust.SignedRoot) int { return cmp.Compare(b.Version, a.Version) }
-	for _, root := range slices.SortedFunc(slices.Values(roots), newestFirst) {
-		if _, err := chain.OpenRoot(root.Note); err == nil {
-			return root.Version
-		}
-	}
-	return 0
-}
-
-// settleChain finds the key lists to continue. To miss a recovery's would use its numbers again.
-func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
-	used, err := state.Extend(r.servers.chain, state.Lists(log.CommittedChain))
-	if err != nil {
-		return fmt.Errorf("the log's key lists are not the servers': %w", err)
-	}
-	// These lists came from a running origin, so none of them can be abandoned.
-	for _, held := range []struct {
-		by   string
-		note []byte
-	}{
-		{"repo.toml", credential.Recovery(r.repo.Authority)},
-		{r.ConfigFile, credential.Recovery(r.node.Repo.Authority)},
-		{"the state folder", saved.KeyList},
-	} {
-		if used, err = r.root.extendTo(used, held.note); err != nil {
-			return fail.As(fail.ErrUsage, "%s: %w; recover on that recovery's node, or use a copy from before it", held.by, err)
-		}
-	}
-	if r.chain, err = r.root.loadLists(used, r.AbandonList); err != nil {
-		return err
-	}
-	remembered, err := r.root.readLists()
-	if err != nil {
-		return err
-	}
-	r.allowForEarlier(append(slices.Clip(r.fences), remembered.Lists[max(0, len(remembered.Lists)-1):]...))
-	savedRoot, _ := used.OpenRoot(saved.Root) // or none
-	roots := slices.Concat(r.servers.allRoots(), log.Stored, []trust.SignedRoot{savedRoot})
-	newestUnder := func(chain *trust.Chain) uint64 {
-		if chain.Seq() < log.Chain.Seq() { // a later key may have signed the log's head
-			return newestOf(roots, chain)
-		}
-		return max(newestOf(roots, chain), log.Head)
-	}
-	if r.chain, err = r.root.withUnconfirmed(r.chain, state.Lists(log.Chain)[log.CommittedChain.Seq():], newestUnder); err != nil {
-		return err
-	}
-	versions := []uint64{r.servers.newest(), log.Head, newestOf(log.Stored, used)}
-	if !slices.Contains(r.Without, origin.AcknowledgedVersions) {
-		versions = append(versions, savedRoot.Version)
-	}
-	return r.refuseIfCutOff(used, versions)
-}
-
-// allowForEarlier continues the recoveries that made some key lists, unless they are abandoned.
-// Even then, such a list would stop a node of an earlier epoch, and its own node may yet be started.
-func (r *recoveryRun) allowForEarlier(notes [][]byte) {
-	for _, note := range notes {
-		list, err := r.chain.OpenKeyList(note)
-		if err != nil {
-			continue
-		}
-		r.usedEpoch = max(r.usedEpoch, list.Epoch())
-		r.usedSeq = max(r.usedSeq, list.Seq) // a node asks only for the lists after its own
-		if r.AbandonList > 0 && list.Seq >= r.AbandonList {
-			continue
-		}
-		if longer, err := r.root.extendTo(r.chain, note); err == nil {
-			r.chain = longer
-		}
-	}
-}
-
-// refuseIfCutOff fails if a recovery that no server has announced would cost one of the versions.
-// Unless its list is one of those used, only the operator knows whether that recovery was abandoned, or lost with its node.
-func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, versions []uint64) error {
-	keys := r.chain.Latest().Keys // list N added the N'th
-	for seq := r.servers.chain.Seq() + 1; seq <= r.chain.Seq(); seq++ {
-		if !isRecovery(keys, seq) {
-			continue
-		}
-		closed := keys[seq-2]
-		wayOn := fmt.Sprintf("so if its node was never started, add --abandon-list %d", seq)
-		if seq <= used.Seq() {
-			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror or, " +
-				"if that was a trial on copies, use a repo.toml and a --state that it never touched"
-		}
-		for _, version := range versions {
-			wanted := min(version, cmp.Or(r.UpTo, version))
-			if wanted > closed.Last && trust.Epoch(wanted) == trust.Epoch(closed.First) {
-				return fail.As(fail.ErrUsage, "nothing has changed, because there is a version %d, and an earlier recovery (key list %d) went on without all above %d; "+
-					"no server knows of that recovery, %s; otherwise give them up with --up-to %[3]d", version, seq, closed.Last, wayOn)
-			}
-		}
-	}
-	return nil
+	return found, r.Refuse(append(missing, r.unfoundVersions(log, acknowledged)...))
 }
 
 // rekey signs the key list that opens a fresh range.
@@ -456,7 +343,7 @@ func (r *recoveryRun) saveConfigs(done origin.Recovered) error {
 
 func (r *recoveryRun) describe(done origin.Recovered) Recovered {
 	report := Recovered{
-		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest(), r.acknowledged),
+		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest(), r.known),
 		Unreadable: done.Lost, Forked: done.Plan.Forked, Takedowns: done.Orders, Suspended: len(done.Suspended),
 	}
 	if len(done.Plan.Adopted) == 0 && done.Plan.Certain < report.From {

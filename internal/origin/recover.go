@@ -54,6 +54,8 @@ type Disk struct {
 	Mirrors trust.MirrorList
 	Log     consensus.Log
 	Fence   []byte // the key list of a recovery that left the node behind, or nil
+	// LostKeys is a key list that the node was shown and lacks, or nil.
+	LostKeys []byte
 }
 
 // A Survivor is what the best log and the stopped node's store know.
@@ -62,6 +64,7 @@ type Survivor struct {
 	CommittedChain *trust.Chain
 	Head           uint64 // the last version in the log, committed or not
 	Committed      uint64 // the last that the log marks as committed
+	HaltedBy       uint64 // a version that the origin was shown and lacks, or 0
 	Stored         []trust.SignedRoot
 }
 
@@ -155,7 +158,8 @@ func (r Recovery) meet(objects *store.Store, board *bulletin.Board) (old consens
 			return old, err
 		}
 		fence, _ := objects.Meta(fenceKey) // the store is open
-		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own, Fence: fence}); err != nil {
+		lostKeys, _ := objects.Meta(lostKeysKey)
+		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own, Fence: fence, LostKeys: lostKeys}); err != nil {
 			return old, err
 		}
 	}
@@ -168,7 +172,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	committed := replay.at(done.Choice.Commit)
 	known := Survivor{
 		Chain: replay.state.Chain(), CommittedChain: replay.state.Chain().Through(committed.keyList),
-		Head: replay.state.Head().Version, Committed: committed.version,
+		Head: replay.state.Head().Version, Committed: committed.version, HaltedBy: replay.state.HaltedBy(),
 		Stored: append(kept.store.Versions(), board.State().Newest),
 	}
 	found, err := r.Search(known)

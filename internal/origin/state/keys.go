@@ -122,9 +122,18 @@ func (s *State) Lacks(note []byte) (trust.SignedRoot, bool) {
 	return shown, shown.Version > s.Head().Version || (retained && own.ID() != shown.ID())
 }
 
+// haltFormat is all that a state keeps of the root that halted it, as in release 0.4.0.
+const haltFormat = "publishing has stopped: the origin was shown a signed version %d that it lacks (its head is %d), " +
+	"so it has lost data or its key is in other hands; run slipway recover"
+
 func (s *State) witness(note []byte) {
 	if shown, lacks := s.Lacks(note); lacks && s.Halt == "" {
-		s.Halt = fmt.Sprintf("publishing has stopped: the origin was shown a signed version %d that it lacks (its head is %d), "+
-			"so it has lost data or its key is in other hands; run slipway recover", shown.Version, s.Head().Version)
+		s.Halt = fmt.Sprintf(haltFormat, shown.Version, s.Head().Version)
 	}
+}
+
+// HaltedBy returns the version whose root stopped publishing, or 0.
+func (s *State) HaltedBy() (version uint64) {
+	_, _ = fmt.Sscanf(s.Halt, haltFormat, &version, new(uint64))
+	return version
 }

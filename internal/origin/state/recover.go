@@ -90,6 +90,9 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 	adopted, forked := oneHistory(later)
 	plan.Adopted = adopted
 	plan.Forked = cmp.Or(plan.Forked, forked)
+	if shown := s.HaltedBy(); shown <= min(s.Head().Version, cmp.Or(e.UpTo, shown)) { // not above the head, so another root with that number
+		plan.Forked = cmp.Or(plan.Forked, shown)
+	}
 	if len(adopted) > 0 {
 		plan.Content = adopted[len(adopted)-1]
 		return plan

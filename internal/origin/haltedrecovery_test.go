@@ -1,0 +1,91 @@
+package origin_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// haltOnBackup starts a one-node origin on a backup from before lose, beside a mirror that
+// makes it halt. It then stops it, and returns a recovery that gets nothing from that mirror.
+func haltOnBackup(t *testing.T, c *cluster, lose func()) admin.Recovery {
+	node := c.Nodes[0]
+	freeze := listMirror(t, c, c.Publish(files{"f": "one"}), 0)
+	time.Sleep(time.Minute) // for the list to be saved
+	restore := backUp(t, node)
+	lose()
+	freeze()
+	restore()
+	node.Reboot()
+	node.Start()
+	awaitProblem(t, node, "publishing has stopped")
+	node.Stop()
+	recovery := recoveryOf(c, node)
+	recovery.Without = []string{origin.SilentMirrors}
+	return recovery
+}
+
+func TestARecoveryLooksForTheVersionThatHaltedTheOrigin(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		recovery := haltOnBackup(t, c, func() { c.Publish(files{"f": "two"}) })
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "was shown version 2")
+		recovery.Without = append(recovery.Without, origin.AcknowledgedVersions)
+		if done, err := recovery.Run(t.Context()); err != nil || done.From != 1 || done.Seen != 2 {
+			t.Errorf("%+v, %v", done, err)
+		}
+	})
+}
+
+func TestARecoveryContinuesTheKeyListThatHaltedTheOrigin(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		var rotated []byte
+		recovery := haltOnBackup(t, c, func() {
+			testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+			rotated = testrepo.Must(node.Reader().KeyList(t.Context(), 2))
+			check(t, os.Remove(c.RootKey+".lists"))
+		})
+		done, err := recovery.Run(t.Context())
+		check(t, err)
+		node.Start()
+		node.AwaitVersion(done.Version)
+		if !bytes.Equal(rotated, testrepo.Must(node.Reader().KeyList(t.Context(), 2))) {
+			t.Error("there is another key list 2")
+		}
+	})
+}
+
+func TestARecoveryLooksForTheVersionAtWhichTheKeyWasRotated(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, c.Nodes[0])
+		c.Publish(files{"f": "two"})
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		restore()
+		_, err := recoveryOf(c, c.Nodes[0]).Run(t.Context())
+		wantRefusal(t, err, "rotated at version 2")
+	})
+}
+
+func TestARehearsalIsNotRefusedForAPublishMadeMeanwhile(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopped := othersThan(c, c.Leader())[0]
+		stopped.AwaitVersion(c.Publish(files{"f": "one"}))
+		stopped.Stop()
+		recovery := recoveryOf(c, stopped)
+		recovery.DryRun = true
+		recovery.ReadState = func(config.Repo) (admin.Saved, error) {
+			outcome, err := change{Files: files{"g": "two"}}.Send(t.Context(), c.Client(c.AdminKey))
+			return admin.Saved{Root: outcome.Root}, err
+		}
+		_, err := recovery.Run(t.Context())
+		check(t, err)
+	})
+}
