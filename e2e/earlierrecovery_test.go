@@ -163,3 +163,45 @@ func TestRecoveryRestampsAFileThatOnlyAMirrorsEarlierVersionReplaced(t *testing.
 	d.wantServed("sound", "1000000001/file")
 	d.awaitOutput("later", "[ $("+modified+") -gt %s ] && echo later", d.origin.Nodes[0].URL+"/v/1000000001", copied)
 }
+
+const runJob = "mkdir -p job; echo precious >job/x; tar -cf job.tar -C job x; slipway publish --tar job.tar --id job --state builder"
+
+func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(4)
+	d.stopMirror()
+	d.loseDisk()
+	node := d.origin.Nodes[0]
+	node.Reboot()
+	node.Start()
+	d.sh(runJob + "; echo other >job/y; tar -cf other.tar -C job y; slipway publish --tar other.tar --state builder")
+	node.Stop()
+	d.startMirror()
+	d.awaitLatest(d.mirror, 4)
+	d.recover(true, "Version 2 was published twice", "--mirror http://"+d.mirror)
+	d.wantServed("4", "1000000001/index")
+	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" { // with a state folder that has no receipt
+		t.Errorf("the job printed %q", got)
+	}
+}
+
+func TestAnIDThatAnEarlierRecoveryLostCanLandAgain(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.stopMirror()
+	d.sh(runJob)
+	node.Stop()
+	d.sh("cp -a %s first", node.Dir)
+	d.loseDisk()
+	d.recover(true, "content of version 1", "")
+	d.wantServed("1", "1000000001/index")
+	d.startMirror()
+	d.awaitLatest(d.mirror, 1000000001)
+	d.sh("rm -r backup; mv first backup")
+	d.loseDisk()
+	d.recover(true, "content of version 1000000001", "--mirror http://"+d.mirror)
+	node.Start()
+	if got := d.sh(runJob + " 2>/dev/null"); got != "2000000002" {
+		t.Errorf("the job printed %q", got)
+	}
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -100,7 +101,27 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 		}
 		server.unlisted = append(server.unlisted, version)
 	}
+	s.findFork(ctx, ask, log, status.Oldest)
 	return nil
+}
+
+// findFork takes a server's roots from the log's last committed version down to one that they share.
+// That is the first, unless a backup was started without a recovery. A failure only ends the search.
+func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Survivor, oldest uint64) {
+	keys := s.chain.Latest()
+	for version := keys.Before(log.Committed + 1); version >= max(1, oldest); version = keys.Before(version) {
+		own, retained := log.Root(version)
+		if !retained {
+			return
+		}
+		note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
+		if errors.Is(err, wire.ErrNotHeld) {
+			continue
+		}
+		if err != nil || bytes.Equal(note, own.Note) || s.addRoot(s.chain, note) != nil {
+			return
+		}
+	}
 }
 
 // listGivenUp takes the roots above upTo, which show the files that need a new time. A thief

@@ -66,6 +66,8 @@ type Survivor struct {
 	Committed      uint64 // the last that the log marks as committed
 	HaltedBy       uint64 // a version that the origin was shown and lacks, or 0
 	Stored         []trust.SignedRoot
+	// Root returns one of the log's retained versions.
+	Root func(version uint64) (trust.SignedRoot, bool)
 }
 
 // Found is what other servers have. All but their clocks has been verified.
@@ -173,7 +175,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	known := Survivor{
 		Chain: replay.state.Chain(), CommittedChain: replay.state.Chain().Through(committed.keyList),
 		Head: replay.state.Head().Version, Committed: committed.version, HaltedBy: replay.state.HaltedBy(),
-		Stored: append(kept.store.Versions(), board.State().Newest),
+		Stored: append(kept.store.Versions(), board.State().Newest), Root: replay.state.Root,
 	}
 	found, err := r.Search(known)
 	if err != nil {

@@ -63,6 +63,8 @@ type Plan struct {
 	// Forked, unless 0, is the first number known to have been published with two
 	// different contents, as when a backup was started without a recovery.
 	Forked uint64 `json:"forked"`
+	// Foreign says that Content may be of the other history, and so lack the log's changes from Forked on.
+	Foreign bool `json:"foreign,omitempty"`
 }
 
 // PlanRecovery weighs the evidence against the state, to which every entry of
@@ -95,6 +97,8 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 	}
 	if len(adopted) > 0 {
 		plan.Content = adopted[len(adopted)-1]
+		own, _ := s.Root(plan.Certain)
+		plan.Foreign = plan.Forked > 0 && adopted[0].Parent != own.ID()
 		return plan
 	}
 
@@ -206,9 +210,14 @@ func (s *State) recover(r Recover) error {
 // redirectRequests corrects the records of requests whose versions have lost
 // their numbers. One whose changes may not be in the head can be made again.
 func (s *State) redirectRequests(plan Plan) {
+	keys := s.chain.Latest()
+	leftOut := func(version uint64) bool {
+		cutOff := keys.Before(version+1) != version // by an earlier recovery or rotation that this log never saw
+		return (len(plan.Adopted) > 0 && cutOff) || (plan.Foreign && version >= plan.Forked)
+	}
 	for _, request := range s.Requests.Records {
 		switch {
-		case request.Version <= plan.Certain:
+		case request.Version <= plan.Certain && !leftOut(request.Version):
 		case len(plan.Adopted) == 0 && request.Version <= plan.Content.Version:
 			request.Version = s.Head().Version
 		default:
