@@ -84,6 +84,7 @@ func TestATakedownThatOnlyTheStateFolderHasOutlastsARecovery(t *testing.T) {
 			d.loseDisk()
 			d.sh("rm %s.takedowns", d.origin.AdminKey)
 			d.recover(false, "--keep-takedown", "--up-to 1")
+			d.recover(false, "not the SHA-256 of any takedown", "--up-to 1 --keep-takedown 1 --drop-takedown others")
 			d.recover(true, "content of version 1", c.flags)
 			d.wantServed(c.served, "1000000001/file")
 		})
@@ -117,31 +118,50 @@ func TestTheRecordListsTheTakedownsThatARecoveryFound(t *testing.T) {
 	d.sh("slipway log --all --path index | grep backdoor")
 }
 
+// skewedMirror returns the URL of a proxy that gives the mirror a wrong clock.
+func (d *disaster) skewedMirror(skew time.Duration) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
+	proxy.ModifyResponse = func(r *http.Response) error {
+		r.Header.Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	d.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (d *disaster) stampOf(url string, version int) int64 {
+	return must(trust.ParseRoot([]byte(d.sh("curl -fs %s/roots/%d", url, version) + "\n"))).Stamp
+}
+
+func TestASlowMirrorClockDatesNoRecoveryBeforeTheStateFoldersVersion(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.stopMirror()
+	d.sh("for i in 2 3 4; do echo $i >tree/index; slipway publish tree; done")
+	lost := d.stampOf(node.URL, 4)
+	d.loseDisk()
+	d.startMirror()
+	d.awaitLatest(d.mirror, 1)
+	d.recover(true, "content of version 1", "--without acknowledged-versions --mirror "+d.skewedMirror(-time.Hour))
+	d.wantServed("1", "1000000001/index")
+	if got := d.stampOf(node.URL, 1000000001); got <= lost {
+		t.Errorf("stamp %d follows %d", got, lost)
+	}
+}
+
 func TestAClockAheadOfTheServersMovesNoStampInARecovery(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for name, skew := range map[string]time.Duration{"they are behind": -year, "they are ahead": year} {
 		t.Run(name, func(t *testing.T) {
 			d := newDisaster(t)
-			stampOf := func(url string, version int) int64 {
-				return must(trust.ParseRoot([]byte(d.sh("curl -fs %s/roots/%d", url, version) + "\n"))).Stamp
-			}
-			kept := stampOf("http://"+d.mirror, 1)
+			kept := d.stampOf("http://"+d.mirror, 1)
 			d.loseDisk()
-			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
-			proxy.ModifyResponse = func(r *http.Response) error {
-				r.Header.Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
-				return nil
-			}
-			var flags string
-			for range 2 {
-				server := httptest.NewServer(proxy)
-				defer server.Close()
-				flags += " --mirror " + server.URL
-			}
+			flags := "--mirror " + d.skewedMirror(skew) + " --mirror " + d.skewedMirror(skew)
 			time.Sleep(time.Until(time.Unix(kept+2, 0))) // so that this clock would give another stamp
 			d.recover(true, "this machine's clock", flags)
 			d.wantServed("1", "1000000001/index")
-			got := stampOf(d.origin.Nodes[0].URL, 1000000001)
+			got := d.stampOf(d.origin.Nodes[0].URL, 1000000001)
 			if (got == kept+1) != (skew < 0) || got > time.Now().Unix()+1 {
 				t.Errorf("stamp %d follows %d", got, kept)
 			}

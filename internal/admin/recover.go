@@ -292,6 +292,7 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	var acknowledged uint64
 	if root, err := r.chain.OpenRoot(saved.Root); err == nil {
 		acknowledged = root.Version
+		found.Saved = root
 		if root.Version <= log.Head { // it may show that the log's last entries were committed
 			found.Roots = append(found.Roots, root)
 		}

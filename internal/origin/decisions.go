@@ -66,6 +66,12 @@ func (d Decisions) Refuse(missing []Missing) error {
 // chooseOrders numbers the takedowns that are to stand. To keep a false one would erase
 // a sound file, and to drop a true one would serve a bad file, so neither is a default.
 func (d Decisions) chooseOrders(found []state.FoundOrder) (orders []trust.Order, _ error) {
+	for _, name := range slices.Concat(d.KeepOrders, d.DropOrders) {
+		if name != OtherOrders && !slices.ContainsFunc(found, func(order state.FoundOrder) bool { return order.File.String() == name }) {
+			return nil, fail.As(fail.ErrUsage, "nothing has changed, because %q is not the SHA-256 of any takedown that was found: "+
+				"run this without --keep-takedown and --drop-takedown to see those in doubt", name)
+		}
+	}
 	var undecided strings.Builder
 	for _, order := range found {
 		name := order.File.String()

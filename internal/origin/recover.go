@@ -74,6 +74,7 @@ type Survivor struct {
 type Found struct {
 	Chain     *trust.Chain // nil for the log's; it may leave out lists that weren't committed
 	Roots     []trust.SignedRoot
+	Saved     trust.SignedRoot // the state folder's newest, which is only for its stamp if no server has it
 	Takedowns []trust.Takedowns
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
 	Sources   []fetch.Source    // best first
@@ -199,6 +200,12 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	done.ClockAhead = r.clockAhead(found.Clocks)
 	for _, root := range signed {
 		done.Seen = max(done.Seen, root.Version)
+	}
+	dated := signed
+	if found.Saved.Version > done.Seen {
+		dated = append(slices.Clip(signed), found.Saved)
+	}
+	for _, root := range dated {
 		if age := time.Since(time.Unix(root.Stamp, 0)); age >= 0 { // no server's clock may date the recovery before a version
 			done.ClockAhead = min(done.ClockAhead, age)
 		}
@@ -248,7 +255,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	done.Lost = append(done.Lost, incomplete...)
 	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
-	if err := r.allowForLosses(ctx, kept, command, earlier, versionsGivenUp(signed, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
+	if err := r.allowForLosses(ctx, kept, command, earlier, versionsGivenUp(dated, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
 		return nil, err
 	}
 
