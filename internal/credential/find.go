@@ -32,9 +32,29 @@ func FindSecret(text []byte) string {
 	if !bytes.Contains(text, []byte("PRIVATE")) {
 		return ""
 	}
-	if signingKey.Match(text) {
+	if signingKey.Match(bytes.ReplaceAll(text, []byte(`\/`), []byte("/"))) { // as JSON may have it
 		return "signing key"
 	}
+	if holdsCredential(text) || holdsCredential(sideOfDiff(text, '+', '-')) || holdsCredential(sideOfDiff(text, '-', '+')) {
+		return "credential"
+	}
+	return ""
+}
+
+// sideOfDiff takes text for a unified diff, and returns the lines of one side without their marks.
+func sideOfDiff(text []byte, mark, otherMark byte) (side []byte) {
+	if !bytes.Contains(text, []byte("-----BEGIN ")) {
+		return nil
+	}
+	for line := range bytes.Lines(text) {
+		if line[0] != otherMark {
+			side = append(side, bytes.TrimPrefix(line, []byte{mark})...)
+		}
+	}
+	return side
+}
+
+func holdsCredential(text []byte) bool {
 	var certificates, publicKeys [][]byte
 	for _, block := range pemBlock.FindAllSubmatch(text, -1) {
 		der, _ := base64.StdEncoding.AppendDecode(nil, notBase64.ReplaceAll(block[2], nil))
@@ -47,8 +67,5 @@ func FindSecret(text []byte) string {
 		}
 	}
 	certified := bytes.Join(certificates, nil)
-	if slices.ContainsFunc(publicKeys, func(key []byte) bool { return bytes.Contains(certified, key) }) {
-		return "credential"
-	}
-	return ""
+	return slices.ContainsFunc(publicKeys, func(key []byte) bool { return bytes.Contains(certified, key) })
 }
