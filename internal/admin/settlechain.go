@@ -39,7 +39,10 @@ func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
 	if err != nil {
 		return err
 	}
-	r.allowForEarlier(append(slices.Clip(r.fences), remembered.Lists[max(0, len(remembered.Lists)-1):]...))
+	earlier := append(slices.Clip(r.fences), remembered.Lists[max(0, len(remembered.Lists)-1):]...)
+	if err := r.Refuse(r.allowForEarlier(earlier)); err != nil {
+		return err
+	}
 	savedRoot, _ := used.OpenRoot(saved.Root) // or none
 	roots := slices.Concat(r.servers.allRoots(), log.Stored, []trust.SignedRoot{savedRoot})
 	newestUnder := func(chain *trust.Chain) uint64 {
@@ -60,7 +63,8 @@ func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
 
 // allowForEarlier continues the recoveries that made some key lists, unless they are abandoned.
 // Even then, such a list would stop a node of an earlier epoch, and its own node may yet be started.
-func (r *recoveryRun) allowForEarlier(notes [][]byte) {
+// It says so if one can't be continued.
+func (r *recoveryRun) allowForEarlier(notes [][]byte) (missing []origin.Missing) {
 	for _, note := range notes {
 		list, err := r.chain.OpenKeyList(note)
 		if err != nil {
@@ -71,10 +75,16 @@ func (r *recoveryRun) allowForEarlier(notes [][]byte) {
 		if r.AbandonList > 0 && list.Seq >= r.AbandonList {
 			continue
 		}
-		if longer, err := r.root.extendTo(r.chain, note); err == nil {
+		longer, err := r.root.extendTo(r.chain, note)
+		if err == nil {
 			r.chain = longer
+			continue
 		}
+		why := fmt.Sprintf("an earlier recovery has stopped an old node, and %v: if it ran, recover on its node or a copy of that, "+
+			"or its versions are lost and its mirrors and clients can't follow", err)
+		missing = []origin.Missing{{Name: origin.EarlierRecovery, Why: why}}
 	}
+	return missing
 }
 
 // refuseIfCutOff fails if a recovery that no server has announced would cost one of the versions.

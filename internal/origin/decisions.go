@@ -30,6 +30,7 @@ const (
 	PermanentRecord      = "record"
 	KnownAddress         = "known-address"
 	AcknowledgedVersions = "acknowledged-versions"
+	EarlierRecovery      = "earlier-recovery"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.

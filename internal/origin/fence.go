@@ -172,9 +172,27 @@ func (f *fence) ask(ctx context.Context, urls []string) {
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
 	for _, url := range urls {
-		asking.Go(func() { f.observe(wire.NewClient(url, client).LastKeyList(ctx, chain, chain.Seq())) })
+		asking.Go(func() { f.observe(f.laterKeyList(ctx, wire.NewClient(url, client), chain)) })
 	}
 	asking.Wait()
+}
+
+// laterKeyList returns a server's newest key list, if that may be news to chain. A
+// recovery that missed a rotation has a list whose number is already in chain.
+func (f *fence) laterKeyList(ctx context.Context, server *wire.Client, chain *trust.Chain) []byte {
+	if note := server.LastKeyList(ctx, chain, chain.Seq()); note != nil || !f.missesMember() {
+		return note
+	}
+	head, err := server.Head(ctx, false)
+	if err != nil {
+		return nil
+	}
+	root, err := trust.ParseRoot(head.Root)
+	if err != nil || trust.Epoch(root.Version) <= chain.Latest().Epoch() {
+		return nil
+	}
+	note, _ := server.KeyList(ctx, head.KeySeq) // asked again next time
+	return note
 }
 
 func (f *fence) tellMembers(ctx context.Context) {

@@ -131,3 +131,34 @@ func TestARecoveryNamesTheNodesThatItCouldNotTell(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryThatMissedARotationStillStopsTheOldNodes(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		behind, rotated := c.Nodes[0], c.Nodes[1]
+		behind.AwaitVersion(c.Publish(files{"f": "one"}))
+		behind.Stop()
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		rotated.AwaitVersion(c.Publish(files{"f": "two"}))
+		rotated.Stop()
+		c.Nodes[2].Stop()
+		restore := keepFiles(t, c.RepoFile, c.RootKey+".lists")
+		check(t, os.Remove(c.RootKey+".lists"))
+		first, err := recoveryOf(c, behind).Run(t.Context())
+		check(t, err)
+		behind.Start()
+		behind.AwaitVersion(first.Version)
+		rotated.Start()
+		awaitProblem(t, rotated, "left behind")
+
+		behind.Stop()
+		rotated.Stop()
+		restore()
+		recovery := recoveryOf(c, rotated)
+		_, err = recovery.Run(t.Context())
+		wantRefusal(t, err, "add --without earlier-recovery")
+		recovery.Without = append(recovery.Without, "earlier-recovery")
+		if second, err := recovery.Run(t.Context()); err != nil || second.Version <= first.Version {
+			t.Errorf("version %d after %d: %v", second.Version, first.Version, err)
+		}
+	})
+}
