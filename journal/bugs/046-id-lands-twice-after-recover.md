@@ -17,6 +17,6 @@ and the revert, nothing at hand shows the change either. See [the options](../re
 **Test** `TestAnIDThatARecoveryLostDoesNotUndoItsRevert`, and `TestARecoveryThatKeepsDamagedFilesStillGuardsLostIDs`, since at first `--without damaged-files` skipped the notes. Seen to fail with the fix taken out. The case id-lands-twice-after-recover passes.
 `TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes` and `TestKnownAnIDThatOnlySkippedVersionsShowDoesNotLandAgain` are expected failures.
 
-**Cost** The state holds a digest of each change, which 0.4.0 ignores. A new job that puts the same bytes back at such a path is refused too.
+**Cost** The state holds a digest of each change, which [0.4.0 refuses to read](new-old-member-drops-notes-of-lost-ids.md). A new job that puts the same bytes back at such a path is refused too.
 
 **For the changelog** After a recovery from mirrors, a job with an `--id` no longer redoes a change that had been undone.

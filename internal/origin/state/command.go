@@ -17,7 +17,8 @@ import (
 const (
 	firstFormat  = 1
 	secondFormat = 2
-	// thirdFormat is only for a [Takedown] that replaces an order, which 0.4.0 would ignore.
+	// thirdFormat is only for what 0.4.0 would ignore: a [Takedown] that replaces an
+	// order, and a snapshot with the changes whose names a recovery lost.
 	thirdFormat = 3
 )
 

@@ -1,10 +1,13 @@
 package state
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestRecoveriesRememberEveryChangeThatTheyTake(t *testing.T) {
@@ -22,5 +25,15 @@ func TestRecoveriesRememberEveryChangeThatTheyTake(t *testing.T) {
 		if got := s.MadeNamelessly("ci", deletion(i)); got != (i < 2*each) {
 			t.Fatalf("change %d: %v", i, got)
 		}
+	}
+}
+
+func TestRelease040CannotReadASnapshotWithNamelessChanges(t *testing.T) {
+	s := &State{chain: &trust.Chain{}}
+	s.Nameless = s.Nameless.with([]uint64{1})
+	data, err := s.Snapshot()
+	var snap snapshot
+	if err = errors.Join(err, json.Unmarshal(data, &snap)); err != nil || snap.Format <= secondFormat {
+		t.Errorf("format %d, %v", snap.Format, err)
 	}
 }

@@ -43,7 +43,7 @@ type stored struct {
 	Upgraded bool             `json:"upgraded,omitempty"` // every member has read the second format
 	// Suspended are the grants that a recovery took out of force. See suspended.go.
 	Suspended []control.Grant `json:"suspended,omitempty"`
-	// Nameless is for [State.MadeNamelessly]. Only the leader reads it.
+	// Nameless is for [State.MadeNamelessly]. Only the leader reads it, but any node may pass it on.
 	Nameless digestSet `json:"nameless,omitempty"`
 }
 
@@ -66,6 +66,9 @@ func (s *State) Snapshot() ([]byte, error) {
 	snap := snapshot{Format: firstFormat, Lists: Lists(s.chain), Takedowns: string(s.takedowns.Note), stored: s.stored}
 	if s.NeedsSecondFormat() {
 		snap.Format = secondFormat
+	}
+	if len(s.Nameless) > 0 {
+		snap.Format = thirdFormat
 	}
 	rest, err := json.Marshal(&snap)
 	if err != nil {
