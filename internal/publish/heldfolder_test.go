@@ -46,3 +46,17 @@ func TestADiscardedFolderThatHoldsAnIgnoredFileIsNotPublished(t *testing.T) {
 		t.Errorf("the head holds %q, and the copy %q", u.head(), readTree(t, u.dir))
 	}
 }
+
+func TestADiscardNamesAnIgnoredFolderThatHasTakenAFilesPlace(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("a=", "b=", "build=")
+	u.mustTar(".slipwayignore=build/")
+	check(t, errors.Join(u.checkout(steady()), os.Remove(u.at("build"))))
+	u.write("build/x.o", "the only copy")
+	u.wantConflict(u.checkout(steady(), ""))
+	check(t, errors.Join(os.RemoveAll(u.at("build")), u.checkout(steady(), "")))
+	if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+		t.Errorf("the copy holds %q", got)
+	}
+}

@@ -45,6 +45,8 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 		if edited && !p.discards(step) {
 			if incoming || (step.Old.Kind != manifest.Absent && beneath(step.Path, replacedDir)) {
 				blocked.add(step.Path)
+			} else if step.Old.Kind == manifest.Dir && isLeaf(step.New) && withinAny(step.Path, p.discard) {
+				ignoredInTheWay.addOutermost(step.Path) // a publish would take it for the deletion of that file
 			} else if p.overtaken || (p.partial && step.removes()) {
 				strays.addOutermost(step.Path)
 			} else if err := kept.add(step); err != nil {
