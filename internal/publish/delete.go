@@ -10,21 +10,43 @@ import (
 
 // changes yields what a request sends: the edits, and the deletions asked for.
 func (p *Publisher) changes(edits *workcopy.Edits) changes {
+	prefix := string(p.Request.Scope)
 	if p.kept.Empty() {
-		return p.ownChanges(edits)
+		return p.withNamedDeletions(edits.Changes(prefix))
 	}
-	return edits.With(p.kept, string(p.Request.Scope)) // Sync has no deletions
+	return edits.With(p.kept, prefix) // Sync has no deletions
 }
 
-// ownChanges is changes without what a request with Sync names only to keep it.
+// ownChanges is changes as the source asks for them, whatever the head holds. It lacks what a request
+// with Sync names only to keep it, and has a listed folder in place of what is deleted in that.
 func (p *Publisher) ownChanges(edits *workcopy.Edits) changes {
 	prefix := string(p.Request.Scope)
+	if p.gone.Empty() {
+		return p.withNamedDeletions(edits.Changes(prefix))
+	}
+	return p.withNamedDeletions(func(yield func(manifest.Change, error) bool) {
+		deleted := ""
+		for c, err := range edits.With(p.gone, prefix) {
+			if err == nil && deleted != "" && manifest.Within(c.Path, deleted) {
+				continue
+			}
+			if c.New.Kind == manifest.Absent {
+				deleted = c.Path
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	})
+}
+
+func (p *Publisher) withNamedDeletions(source changes) changes {
 	var deletions []string
 	for _, path := range p.Delete {
-		deletions = append(deletions, manifest.Join(prefix, path))
+		deletions = append(deletions, manifest.Join(string(p.Request.Scope), path))
 	}
 	slices.SortFunc(deletions, manifest.ComparePaths)
-	return withDeletions(edits.Changes(prefix), slices.Compact(deletions))
+	return withDeletions(source, slices.Compact(deletions))
 }
 
 // withDeletions merges sorted deletions in. A deletion comes first in effect,

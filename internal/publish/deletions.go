@@ -108,6 +108,13 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 					warned = true
 				}
 			}
+			excluded, err := filter.Excludes(c.Path, false)
+			if err == nil && !excluded {
+				err = p.gone.Add(manifest.Change{Path: c.Path})
+			}
+			if err != nil {
+				return err
+			}
 			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, deletions)
 		})
 	})

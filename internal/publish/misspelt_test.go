@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -21,9 +20,7 @@ func TestAListsMisspeltDeletionIsRefused(t *testing.T) {
 		_, copyErr := u.publish(list)
 		_, baseErr := u.run(nil, func(p *Publisher) error {
 			p.Request.Base = base
-			return p.Overlay(t.Context(), u.dir, func(yield func(string, error) bool) {
-				slices.Values(list)(func(path string) bool { return yield(path, nil) })
-			})
+			return p.Overlay(t.Context(), u.dir, listOf(list))
 		})
 		if !errors.Is(copyErr, fail.ErrUsage) || !errors.Is(baseErr, fail.ErrUsage) {
 			t.Errorf("%q gave %v, and with a base %v", misspelt, copyErr, baseErr)

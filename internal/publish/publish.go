@@ -94,7 +94,9 @@ type Publisher struct {
 	// syncsOverHead says that a request with Sync is to win conflicts.
 	syncsOverHead bool
 	// Of the attempt under way.
-	kept   *workcopy.Edits // the base's excluded entries, which Sync must name
+	kept *workcopy.Edits // the base's excluded entries, which Sync must name
+	// gone are the listed paths that the source lacks. What is deleted for a folder among them depends on the head.
+	gone   *workcopy.Edits
 	bases  *baseCache
 	opaque *opaqueIndexes
 }
@@ -186,6 +188,8 @@ func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error 
 	defer edits.Close()
 	p.kept = workcopy.NewEdits(p.StateDir)
 	defer p.kept.Close()
+	p.gone = workcopy.NewEdits(p.StateDir)
+	defer p.gone.Close()
 	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()

@@ -102,9 +102,9 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits
 // requestDigests are what the receipts of one request may hold.
 type requestDigests struct {
 	own object.ID
-	// withKept is what release 0.4.0 wrote, and unnamed is own for a request with no id.
+	// withKept is of all that is sent, as release 0.4.0 wrote it, and unnamed is own for a request with no id.
 	withKept, unnamed object.ID
-	// terms also covers the paths that a sync keeps, and a revert's command.
+	// terms is withKept, and also covers a revert's command.
 	terms object.ID
 }
 
@@ -114,7 +114,7 @@ func (box *receiptOutbox) digests(edits *workcopy.Edits) (d requestDigests, err 
 	d.own, err = box.digest(box.Request.Name, box.ownChanges(edits))
 	d.withKept = d.own
 	d.unnamed = d.own
-	if err == nil && !box.kept.Empty() {
+	if err == nil && (!box.kept.Empty() || !box.gone.Empty()) {
 		d.withKept, err = box.digest(box.Request.Name, box.changes(edits))
 	}
 	if err == nil && box.Request.Name != "" {

@@ -16,7 +16,7 @@ import (
 // two pull apart it fails, and goes on failing until an id says that it is new.
 
 // checkRetry refuses to answer a request with an earlier run's outcome, unless that is the right answer either way.
-// On other terms, a sync keeps other paths than that run did, or a revert runs another command.
+// On other terms, a sync or a listed deletion keeps other paths than that run did, or a revert runs another command.
 func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits, earlier control.Outcome, sameTerms bool) error {
 	if !sameTerms && p.reversal != nil && p.Request.Name == "" {
 		return fmt.Errorf("nothing was published: an interrupted run had already made this revert, as version %d, "+

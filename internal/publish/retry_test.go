@@ -300,3 +300,34 @@ func TestAListedDeletionsRetryGivesItsOwnVersion(t *testing.T) {
 		t.Errorf("got version %d, %v", got.Version, err)
 	}
 }
+
+func TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	other := u.user(t)
+	u.write(".slipwayignore", "db/")
+	u.write("new", "")
+	send := func(base uint64, options ...option) (control.Outcome, error) {
+		return u.run(append(options, ignoring), func(p *Publisher) error {
+			p.Request.Base = base
+			return p.Overlay(t.Context(), u.dir, listOf([]string{"new", "old"}))
+		})
+	}
+	_, err := send(other.mustTar("a=", "b=", "old/db/x=", "old/p="), failing(loseReply))
+	wantUnknown(t, err)
+	unreported := func(p *Publisher) {
+		p.Report = func(o control.Outcome) error {
+			if o.Version != 2 {
+				t.Errorf("the retry gave version %d", o.Version)
+			}
+			return errInterrupted
+		}
+	}
+	_, err = send(other.mustTar("unrelated="), unreported)
+	wantUnknown(t, err)
+
+	other.mustRevert(2)
+	if _, err := send(other.mustTar("old/q=")); err == nil || u.head()["new"] != "" {
+		t.Errorf("got %v, and the head holds %q", err, u.head())
+	}
+}

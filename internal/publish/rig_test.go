@@ -82,17 +82,20 @@ func (u *user) run(options []option, work func(*Publisher) error) (outcome contr
 
 // publish scans the whole working copy if listed is nil.
 func (u *user) publish(listed []string, options ...option) (control.Outcome, error) {
-	var paths iter.Seq2[string, error]
-	if listed != nil {
-		paths = func(yield func(string, error) bool) {
-			for _, path := range listed {
-				if !yield(path, nil) {
-					return
-				}
+	return u.run(options, func(p *Publisher) error { return p.Tree(u.t.Context(), u.dir, listOf(listed)) })
+}
+
+func listOf(paths []string) iter.Seq2[string, error] {
+	if paths == nil {
+		return nil
+	}
+	return func(yield func(string, error) bool) {
+		for _, path := range paths {
+			if !yield(path, nil) {
+				return
 			}
 		}
 	}
-	return u.run(options, func(p *Publisher) error { return p.Tree(u.t.Context(), u.dir, paths) })
 }
 
 func (u *user) tar(archive []byte, options ...option) (control.Outcome, error) {

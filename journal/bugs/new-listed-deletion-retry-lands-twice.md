@@ -5,17 +5,18 @@ State: fixed
 **Found by** a model that tested this round's code independently. 0.4.0 has it too.
 
 **How it showed** A working copy's `--paths-from` publish with a deleted path landed and was interrupted. Run again, it printed the head's number in place of its own. If the deletion had been
-reverted meanwhile it exited 3, or with `--overwrite` deleted the file again.
+reverted meanwhile it exited 3, or with `--overwrite` deleted the file again. With `--base`, a list that named a folder with excluded paths landed again after a revert,
+if that folder had changed or 0.4.0 had made the first run.
 
-**Cause** The retry first entered the deletion in the record. The path was then neither on disk nor recorded, which in a list asks for a deletion.
+**Cause** The retry first entered the deletion in the record. The path was then neither on disk nor recorded, which in a list asks for a deletion. With `--base`, the receipt's digest covered what the head had in that folder.
 
 **Fix** The deletions of an interrupted publish that had landed are kept beside the record until a publish succeeds, and a list doesn't repeat them.
+The digest has the listed path in place of what is deleted beneath it.
 
-**Test** `TestAListedDeletionAppliesOnceThoughUndoneSince` and `TestAListedDeletionsRetryGivesItsOwnVersion`, both seen to fail without the fix. The tester's script passes.
+**Test** `TestAListedDeletionAppliesOnceThoughUndoneSince`, `TestAListedDeletionsRetryGivesItsOwnVersion` and `TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds`, each seen to fail without the fix. The tester's script passes.
 
 **Cost** A file beside the record, which 0.4.0 ignores.
 
 **What failed, and wrong guesses** Passing over every listed path that a whole record lacks would drop the deletion of a file that another machine published, which is [bug 43](043-deletions-dropped.md).
-With `--base`, a retry whose list names a folder with excluded paths finds nothing left to delete, and prints the head's number. That version has its change, and nothing lands twice.
 
 **For the changelog** A retried `--paths-from --overwrite` could delete a file again after a revert.
