@@ -35,9 +35,11 @@ func (s scope) String() string {
 }
 
 var (
-	thisNetwork = netip.MustParsePrefix("0.0.0.0/8")     // RFC 1122
-	carrierNAT  = netip.MustParsePrefix("100.64.0.0/10") // RFC 6598
-	nat64       = netip.MustParsePrefix("64:ff9b::/96")  // RFC 6052
+	thisNetwork = netip.MustParsePrefix("0.0.0.0/8")      // RFC 1122
+	carrierNAT  = netip.MustParsePrefix("100.64.0.0/10")  // RFC 6598
+	nat64       = netip.MustParsePrefix("64:ff9b::/96")   // RFC 6052
+	localNAT64  = netip.MustParsePrefix("64:ff9b:1::/48") // RFC 8215
+	siteLocal   = netip.MustParsePrefix("fec0::/10")      // RFC 3879
 )
 
 func scopeOf(address netip.Addr) scope {
@@ -50,7 +52,7 @@ func scopeOf(address netip.Addr) scope {
 		return loopback
 	case !address.IsGlobalUnicast() || thisNetwork.Contains(address):
 		return unusable
-	case address.IsPrivate() || carrierNAT.Contains(address):
+	case address.IsPrivate() || carrierNAT.Contains(address) || localNAT64.Contains(address) || siteLocal.Contains(address):
 		return private
 	}
 	return public

@@ -44,7 +44,7 @@ func TestAMirrorsAddressIsNoNarrowerThanTheOrigins(t *testing.T) {
 	hosts := map[scope][]string{
 		unusable: {"0.0.0.0", "0.1.2.3", "[::]", "[fe80::1]", "224.0.0.1"},
 		loopback: {"127.0.0.1", "[::1]", "[::ffff:127.0.0.1]", "localhost", "itself.test"},
-		private:  {"10.1.2.3", "100.64.0.1", "[fd00::1]", "[64:ff9b::10.0.0.1]", "private.test", "both.test"},
+		private:  {"10.1.2.3", "100.64.0.1", "[fd00::1]", "[fec0::1]", "[64:ff9b::10.0.0.1]", "[64:ff9b:1::1]", "private.test", "both.test"},
 		public:   {"192.0.2.1", "[2001:db8::1]", "public.test"},
 	}
 	for origin, narrowest := range map[string]scope{
