@@ -22,6 +22,8 @@ const (
 	lingerListed = 50 * time.Millisecond
 	lingerNamed  = 500 * time.Millisecond
 	retryPause   = 200 * time.Millisecond
+	// staleOfferWait bounds a pin that has only stale offers, as all are by a wrong clock.
+	staleOfferWait = 7 * time.Second
 )
 
 // offer is a server's verified head.
@@ -146,8 +148,17 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		return o, err
 	}
 	// A stale offer is kept, but further servers are asked in the hope of a better one.
-	enough := func(o offer) bool { return linearizable || o.fresh() }
-	replies := hedge(ctx, waves, ask, enough, linger)
+	hoping, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	hopeEnds := time.Now().Add(staleOfferWait)
+	enough := func(o offer) bool {
+		if linearizable || o.fresh() {
+			return true
+		}
+		time.AfterFunc(time.Until(hopeEnds), giveUp)
+		return false
+	}
+	replies := hedge(hoping, waves, ask, enough, linger)
 	if !linearizable {
 		replies = sweep(ctx, r, set, replies, ask)
 	}

@@ -361,3 +361,22 @@ func TestCheckHeldSoonReachesTheOriginPastSilentMirrors(t *testing.T) {
 		wantKind(t, openWith(t, options(t, repo)).CheckHeld(ctx, 1, append(urls, repo.Origin.URL)), fail.ErrExpired)
 	})
 }
+
+func TestAPinWithOnlyStaleOffersWaitsLittleForSilentServers(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		live, frozen := repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"a": "1"}, live, frozen)
+		repo.List(live, frozen)
+		r := openWith(t, options(t, repo))
+		pin(t, r, 1)
+		time.Sleep(2 * staleAfter)
+		for _, s := range []*testrepo.Server{frozen, repo.Origin} {
+			s.Break(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
+		}
+		start := time.Now()
+		wantFile(t, pin(t, r, 1), "a", "1")
+		if took := time.Since(start); took >= askTimeout {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
