@@ -296,3 +296,31 @@ func openWithNodesApart(t *testing.T, options setup, tr *tree) *Store {
 	publish(t, s, 1, tr)
 	return s
 }
+
+func TestAnErasureOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	fs, file := newFaultFS(), noise(1, 3000)
+	s := open(t, spacious(fs))
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": file, "kept": noise(2, 3000)}))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+
+	after := open(t, spacious(fs.CrashClone(vfs.CrashCloneCfg{})))
+	defer kill(after)
+	if packsHold(t, after, file) {
+		t.Error("a deleted pack has come back")
+	}
+}
+
+// The store has the list only as the other file's bytes, so one reference and no seal keep it.
+func TestAnErasureSparesAFileThatEqualsTheChunkList(t *testing.T) {
+	t.Parallel()
+	large := noise(7, 300_000)
+	order := orderAgainst(t, large)
+	twin := build(t, files{"twin": build(t, files{"large": large}).byID[order.Objects[0]].Plain})
+	s := open(t, onePack())
+	defer kill(s)
+	publish(t, s, 1, twin)
+	check(t, errors.Join(s.Withdraw([]trust.Order{order}), s.Erase(ctx)))
+	wantReadable(t, s, twin)
+}
