@@ -142,38 +142,48 @@ Some were in 0.4.0, and some came from a fix.
 | Bug | State |
 |---|---|
 | [Two abandoned recoveries stop the node of the third](new-abandoned-fence-stops-recovered-node.md) | fixed |
+| [The node of an abandoned recovery is never stopped](new-abandoned-recovery-node-never-fenced.md) | fixed |
+| [A takedown on a restored origin erases the admin's copy of an earlier one](new-admins-copy-loses-order.md) | fixed |
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
+| [A cluster that starts whole on old disks forgets a takedown](new-all-on-old-disks-forget-takedown.md) | fixed |
+| [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
 | [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | open |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
-| [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | open |
+| [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | fixed |
 | [A change of case deletes published files through a disk that ignores case](new-case-rename-deletes-published.md) | fixed |
-| [A change of case is half checked out](new-case-rename-half-checked-out.md) | partly fixed |
+| [A change of case is half checked out](new-case-rename-half-checked-out.md) | fixed |
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
 | [A checkout writes into a folder whose case was changed locally](new-checkout-merges-into-recased-folder.md) | fixed |
+| [A copy on a disk that keeps no modes publishes every file as executable](new-checkout-on-exfat-publishes-modes.md) | fixed |
 | [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A closed store stays locked while a child process starts](new-closed-store-stays-locked.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
+| [The curl recipe hangs on a frozen mirror](new-curl-recipe-hangs-on-frozen-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
 | [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | fixed |
 | [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
+| [A discard leaves a deletion under an ignored folder](new-discard-leaves-deletion-under-ignored-folder.md) | fixed |
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [dnf takes one release's index for another's](new-dnf-cache-shared-between-paths.md) | fixed |
 | [`dnf search` answers from an old index, and can mix two versions](new-dnf-search-keeps-old-index.md) | fixed |
 | [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
+| [`recover --dry-run` refuses at random beside a working origin](new-dry-run-refuses-beside-working-origin.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
-| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
+| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
 | [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
 | [A restart after failed syncs of the log leaves a node unproven](new-failed-log-syncs-void-the-mark.md) | fixed |
+| [A `rotate` that once failed switches off `recover`'s check of the state folder](new-failed-rotate-hides-acknowledged-versions.md) | fixed |
 | [A failed sync stops a server that has no peer from publishing](new-failed-sync-wedges-store.md) | fixed |
 | [A failed volume is reported as "file exists"](new-failed-volume-says-file-exists.md) | fixed |
+| [Part of a file that filled the disk outlasts its takedown](new-failed-write-survives-takedown.md) | fixed |
 | [One heartbeat from a fast clock leaves mirror lists without an order](new-fast-heartbeat-dates-lists-ahead.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
 | [A survivor that `recover` has stopped still votes](new-fenced-survivor-still-votes.md) | fixed |
@@ -185,11 +195,14 @@ Some were in 0.4.0, and some came from a fix.
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [A node with another history gives a taken-down file by its hash](new-fork-gives-taken-down-by-hash.md) | fixed |
 | [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
+| [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | fixed |
+| [A recovery that missed a rotation doesn't stop the old nodes](new-forked-recovery-stops-no-old-node.md) | fixed |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
 | [A file of a version that was given up stays newer than the recovered one](new-given-up-file-keeps-later-time.md) | fixed |
 | [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
+| [`recover --up-to` gives new times only for a server's newest version](new-given-up-version-on-mirror-not-restamped.md) | fixed |
 | [The origin doesn't ask a mirror at an address in its own config](new-guard-hides-configured-mirror.md) | fixed |
 | [Nodes that were left behind don't hear of a recovery on a private address](new-guard-hides-recovery-from-members.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
@@ -201,14 +214,21 @@ Some were in 0.4.0, and some came from a fix.
 | [A published ignore file guards only if the publish deletes it](new-kept-ignore-file-guards-nothing.md) | fixed |
 | [`recover --keep-takedown` keeps an order as lifted](new-kept-takedown-stays-lifted.md) | fixed |
 | [A key that follows a compressed file in a zip is published](new-key-after-stored-member-published.md) | fixed |
+| [Archives and diffs hide a key from the search](new-key-search-misses-members.md) | partly fixed |
+| [A keyless mirror misses a takedown while its relays are cut off](new-keyless-mirror-misses-takedown.md) | fixed |
+| [An adoption that is killed early loses its guard](new-killed-adoption-restores-deleted.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
 | [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
+| [A revoked mirror stays in clients' lists by claiming a later mirror list](new-liar-freezes-clients-mirror-list.md) | fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
 | [An old entry of a lifted file breaks off, and doesn't give 451](new-lifted-file-cut-not-451.md) | fixed |
 | [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
 | [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
+| [The retry of a listed deletion isn't taken for one](new-listed-deletion-retry-lands-twice.md) | fixed |
+| [Two local IPv6 ranges pass as public](new-local-ipv6-passes-as-public.md) | fixed |
 | [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
 | [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | partly fixed |
+| [A server that loses its index during an erasure complies too soon](new-lost-index-cuts-erasure-short.md) | open |
 | [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
 | [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
 | [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
@@ -217,18 +237,29 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
 | [A mirror can redirect clients and other mirrors to their own loopback](new-mirror-redirects-clients-to-loopback.md) | fixed |
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
+| [A list's misspelt deletion is dropped](new-misspelt-deletion-dropped.md) | fixed |
+| [`--delete` of a mistyped path says nothing](new-mistyped-delete-is-silent.md) | not a fault |
+| [A `--keep-takedown` that names no order is ignored](new-mistyped-keep-takedown-drops-order.md) | fixed |
 | [An edit through a mapping is never published from some overlays](new-mmap-edit-lost-on-volatile-overlay.md) | fixed |
+| [A mount hears of no order while its first mirror is frozen](new-mount-deaf-beside-frozen-mirror.md) | fixed |
+| [A mount that is killed as it starts never ends](new-mount-killed-as-it-starts-hangs.md) | fixed |
+| [A mount refuses copiers once its state folder has been tidied](new-mount-refuses-copiers-after-state-cleanup.md) | fixed |
 | [The mount refuses `cp` as a script's last command](new-mount-refuses-last-command-of-script.md) | fixed |
+| [Between two mounts, rsync takes its files for vanished](new-mount-stop-shows-files-as-vanished.md) | fixed |
 | [A moved mirror can't be accepted once it has heard the origin](new-moved-mirror-cannot-be-accepted.md) | fixed |
 | [A one-node origin that once had a peer takes a tried backup, or is locked out](new-moved-sole-voter-takes-tried-backup.md) | fixed |
 | [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | partly fixed |
 | [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
+| [An origin that has lost a takedown takes changes, and its next takedown ends the guard](new-next-takedown-hides-missed-order.md) | fixed |
 | [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
 | [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
+| [A member on 0.4.0 drops the notes of lost ids](new-old-member-drops-notes-of-lost-ids.md) | fixed |
 | [An origin on 0.4.0 ignores `expect`](new-old-origin-ignores-expect.md) | fixed |
 | [A file with an earlier `Date:` made the origin read the whole tree](new-older-date-scans-whole-tree.md) | fixed |
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
+| [One failed lookup of the origin loosens the rule on addresses for good](new-origin-scope-kept-after-failed-lookup.md) | fixed |
+| [A command that asks for more is taken for a retry](new-other-command-taken-for-retry.md) | fixed |
 | [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | partly fixed |
 | [Another copy's damaged record stops a checkout](new-other-copys-damage-breaks-checkout.md) | fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
@@ -242,17 +273,24 @@ Some were in 0.4.0, and some came from a fix.
 | [A passing read error during a takedown loses a chunk, or blocks the erasure](new-passing-read-error-spoils-erasure.md) | fixed |
 | [A passing read error stalls a server that has no peer](new-passing-read-error-stalls-sole-node.md) | fixed |
 | [A patch that the origin was still making outlasted a takedown](new-patch-being-made-survives-takedown.md) | fixed |
+| [`pin --origin` believes nodes that `recover` left behind](new-pin-origin-believes-left-behind-nodes.md) | fixed |
 | [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
 | [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
+| [A follower frees nothing while the record is archived often](new-record-job-pins-followers-disk.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
+| [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
+| [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
+| [`recover` doesn't say which nodes it failed to stop](new-recover-silent-on-untold-nodes.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
+| [`recover` drops the versions of a survivor that has lost its log](new-recover-skips-unproven-survivors-versions.md) | fixed |
+| [`recover` believes a rotation that was never committed](new-recover-trusts-uncommitted-rotation.md) | fixed |
 | [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
 | [A takedown that `recover` finds is not in the record](new-recovered-takedown-not-in-record.md) | fixed |
 | [A refill repeats the reverted deletion of the copy's own file](new-refill-repeats-reverted-deletion.md) | fixed |
@@ -261,20 +299,28 @@ Some were in 0.4.0, and some came from a fix.
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
 | [Repointing a folder hid an older `Release` behind a second symlink](new-relinked-folder-hides-older-release.md) | partly fixed |
 | [`member remove` counts an idle follower whose disk is full](new-remove-counts-idle-full-follower.md) | fixed |
+| [`pin --renew` drops a site's own mirror from its list](new-renew-drops-own-lan-mirror.md) | fixed |
+| [`pin --renew` keeps an expired list whose mirrors are silent](new-renew-fails-beside-silent-mirrors.md) | fixed |
 | [`pin --renew` keeps a list whose servers are all down](new-renew-keeps-dead-list.md) | fixed |
 | [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
 | [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
+| [Two more ways for a file to replace a folder with excluded paths](new-replaced-folder-loses-excluded.md) | fixed |
 | [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
 | [A replaced order makes a mirror of 0.4.0 erase part of another file](new-replaced-order-breaks-old-mirror.md) | fixed |
+| [A node that starts warns that patches failed](new-replay-warns-of-patches.md) | fixed |
+| [A second look at a pack brings back chunks that a takedown had freed](new-reread-revives-shredded-chunks.md) | fixed |
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
-| [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | open |
+| [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | fixed |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
-| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes |
+| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes.md) |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
+| [A node back from a spare machine offers its old head, though its peer knows better](new-returned-node-offers-old-head.md) | fixed |
 | [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
+| [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
+| [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | partly fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A second recovery resumes a key whose name was revoked](new-second-recovery-resumes-revoked-name.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
@@ -283,13 +329,17 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
-| [Slow read errors stall a one-node origin for long after they end](new-slow-read-errors-stall-tenfold.md) | open |
+| [A mirror's slow clock dates a recovery before a lost version](new-slow-mirror-dates-recovery-before-lost-index.md) | fixed |
+| [One slow mirror hides a publish from `recover`](new-slow-mirror-reopens-recover-window.md) | fixed |
+| [Slow read errors stall a one-node origin for long after they end](new-slow-read-errors-stall-tenfold.md) | fixed |
 | [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
 | [A small archive stalls the search for keys](new-small-archive-stalls-key-search.md) | fixed |
 | [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
+| [What a checkout had spared is taken for lost after a recovery](new-spared-path-taken-for-lost.md) | fixed |
 | [An object whose parts didn't fit is fetched several times at once](new-spoiled-objects-asked-for-twice.md) | fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
 | [A start on a copy locks a one-node origin out of its own folder](new-start-on-copy-locks-out-right-disk.md) | fixed |
+| [`status` says nothing of suspended keys, and misdescribes a node that lacks an order](new-status-hides-why-origin-waits.md) | fixed |
 | [`status` offers a vouch that the node refuses](new-status-offers-refused-vouch.md) | fixed |
 | [Stopping a mount detaches the one that replaced it](new-stopped-mount-detaches-successor.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
@@ -300,17 +350,23 @@ Some were in 0.4.0, and some came from a fix.
 | [Every takedown stalls publishing](new-takedown-stalls-publishing.md) | fixed |
 | [A takedown wedges a server whose disk is full](new-takedown-wedges-full-disk.md) | fixed |
 | [`--exclude` switches off a tar's ignore file](new-tar-exclude-disables-ignore-file.md) | fixed |
+| [A tar that is written again during its publish gives a torn file](new-tar-rewritten-while-read.md) | fixed |
 | [An archive with a test's key in it can't be published](new-test-key-in-archive-blocks-publish.md) | fixed |
 | [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | fixed |
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
+| [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
+| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | partly fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
+| [`recover --up-to N` gives up versions below N unasked](new-up-to-keeps-less-than-asked.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
 | [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
 | [Acts from while some nodes ran 0.3.0 vanish from the record](new-upgrade-drops-recorded-acts.md) | fixed |
+| [`verify` passes a backup whose store is older than its log](new-verify-passes-store-behind-its-log.md) | fixed |
 | [Counting a listing's length lets one host keep every core busy](new-wide-listing-burns-cpu.md) | fixed |
+| [A reader with a wrong clock waits ten seconds beside a frozen server](new-wrong-clock-read-waits.md) | fixed |
 
 ## With no known fix
 
