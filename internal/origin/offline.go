@@ -15,14 +15,15 @@ type offline struct {
 	steps                  []replayStep // in the log's order
 }
 
-// A replayStep is a snapshot or an entry, and the newest version and key list after it.
+// A replayStep is a snapshot or an entry, and the newest version, key list and orders after it.
 type replayStep struct {
 	index, version, keyList uint64
+	orders                  []trust.Order
 	redo                    func() error
 }
 
 func (o *offline) addStep(index uint64, redo func() error) {
-	o.steps = append(o.steps, replayStep{index, o.state.Head().Version, o.state.Chain().Seq(), redo})
+	o.steps = append(o.steps, replayStep{index, o.state.Head().Version, o.state.Chain().Seq(), o.state.Takedowns().Orders, redo})
 }
 
 // at returns the last step up to a log index.

@@ -228,11 +228,21 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 			doubtful = append(doubtful, note)
 		}
 	}
-	orders, err := r.chooseOrders(log.MergeOrders(trusted, doubtful))
+	if done.Choice.Elected {
+		committed.orders = log.Takedowns().Orders
+	}
+	orders, err := r.chooseOrders(log.MergeOrders(committed.orders, trusted, doubtful))
 	if err != nil {
 		return nil, err
 	}
-	done.Orders = orders[len(log.Takedowns().Orders):]
+	logs := log.Takedowns().Orders
+	for i, order := range orders {
+		if i >= len(logs) {
+			done.Orders = append(done.Orders, order)
+		} else if logs[i].Lifted && !order.Lifted {
+			r.Logger.Warn("nothing shows that the lifting of a takedown was committed, so the order stands", "order", order.ID)
+		}
+	}
 
 	var earlier []trust.SignedRoot
 	for _, root := range log.Kept(done.Plan) {

@@ -416,13 +416,7 @@ func TestAPublishersSignedRootKeepsAnAcknowledgedNumber(t *testing.T) {
 		leader.Wipe()
 		survivor.Stop()
 
-		// Its log ends with the entry, before any news of the commit.
-		log, err := os.ReadFile(filepath.Join(survivor.Dir, "log", "log"))
-		check(t, err)
-		end := 0
-		for !bytes.Contains(log[:end], []byte("last words")) { // a record is a checksum, a length and a body
-			end += 8 + int(binary.LittleEndian.Uint32(log[end+4:]))
-		}
+		log := logThrough(t, survivor, "last words")
 		for want, root := range map[uint64][]byte{2: nil, 0: outcome.Root} {
 			recovery := recoveryOf(c, survivor)
 			recovery.DataDir = t.TempDir()
@@ -430,11 +424,48 @@ func TestAPublishersSignedRootKeepsAnAcknowledgedNumber(t *testing.T) {
 			recovery.AbandonList = 2
 			restoreConfigs := keepFiles(t, survivor.ConfigFile, c.RepoFile)
 			check(t, os.CopyFS(recovery.DataDir, os.DirFS(before)))
-			check(t, os.WriteFile(filepath.Join(recovery.DataDir, "log", "log"), log[:end], 0o600))
+			check(t, os.WriteFile(filepath.Join(recovery.DataDir, "log", "log"), log, 0o600))
 			if done, err := recovery.Run(t.Context()); err != nil || done.From != 2 || done.Renumbered != want {
 				t.Errorf("with the root %q: %+v, %v", root, done, err)
 			}
 			restoreConfigs()
+		}
+	})
+}
+
+// logThrough returns a follower's log up to the entry that has some text, before any news of its commit.
+func logThrough(t *testing.T, n *testcluster.Node, text string) []byte {
+	log, err := os.ReadFile(filepath.Join(n.Dir, "log", "log"))
+	check(t, err)
+	end := 0
+	for !bytes.Contains(log[:end], []byte(text)) { // a record is a checksum, a length and a body
+		end += 8 + int(binary.LittleEndian.Uint32(log[end+4:]))
+	}
+	return log[:end]
+}
+
+func TestARecoveryLiftsNoOrderOnTheWordOfAnUncommittedEntry(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.Leader()
+		survivor, down := othersThan(c, leader)[0], othersThan(c, leader)[1]
+		survivor.AwaitVersion(c.Publish(files{"bad": "backdoor"}))
+		order := takeDownBad(t, c)
+		down.Wipe()
+		restore := backUp(t, survivor)
+		_, err := control.LiftTakedown.Do(t.Context(), c.Client(c.AdminKey), order)
+		check(t, err)
+		leader.Wipe()
+		survivor.Stop()
+		log := logThrough(t, survivor, `"lift"`)
+		restore()
+		check(t, os.WriteFile(filepath.Join(survivor.Dir, "log", "log"), log, 0o600))
+
+		_, err = recoveryOf(c, survivor).Run(t.Context())
+		check(t, err)
+		survivor.Start()
+		report, err := c.Admin.Compliance(t.Context(), 0)
+		if err != nil || len(report.Orders) != 1 || report.Orders[0].Lifted {
+			t.Errorf("%+v, %v", report.Orders, err)
 		}
 	})
 }

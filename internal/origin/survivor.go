@@ -66,6 +66,9 @@ func CopyLog(ctx context.Context, transport http.RoundTripper, address string) (
 	if response.StatusCode == http.StatusForbidden {
 		return consensus.Log{}, errors.New("it gives its log only to its own members, so recover on that node instead")
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return consensus.Log{}, errors.New("its release gives no log, so start it with this one, or recover on that node instead")
+	}
 	if response.StatusCode != http.StatusOK {
 		return consensus.Log{}, fmt.Errorf("it answered %s", response.Status)
 	}

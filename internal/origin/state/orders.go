@@ -19,7 +19,8 @@ type FoundOrder struct {
 
 // MergeOrders returns the log's orders, and after them those that only the notes have.
 // No note takes an order away, and only a trusted one lifts any. The IDs are as found.
-func (s *State) MergeOrders(trusted, doubtful []trust.Takedowns) (merged []FoundOrder) {
+// The log's own lifts need such a note too, unless they are among the committed orders.
+func (s *State) MergeOrders(committed []trust.Order, trusted, doubtful []trust.Takedowns) (merged []FoundOrder) {
 	type identity struct {
 		file  object.ID
 		stamp int64
@@ -46,7 +47,13 @@ func (s *State) MergeOrders(trusted, doubtful []trust.Takedowns) (merged []Found
 			met[id]++
 		}
 	}
-	merge(s.takedowns.Orders, true)
+	own := slices.Clone(s.takedowns.Orders)
+	for i, order := range own {
+		if latest, _ := s.takedowns.Latest(order.File); latest.ID == order.ID {
+			own[i].Lifted = i < len(committed) && committed[i].Lifted
+		}
+	}
+	merge(own, true)
 	newestFirst := func(a, b trust.Takedowns) int { return cmp.Compare(b.Serial, a.Serial) }
 	for _, note := range slices.SortedFunc(slices.Values(trusted), newestFirst) {
 		merge(note.Orders, true)

@@ -124,7 +124,7 @@ func orderSubject(order trust.Order) string {
 func (s *State) recordFoundOrders(logs []trust.Order, now time.Time) {
 	for i, order := range s.takedowns.Orders {
 		act := control.Act{Time: now, By: recoverer, Subject: orderSubject(order), Message: control.Path(order.Reason)}
-		if i >= len(logs) {
+		if i >= len(logs) || (logs[i].Lifted && !order.Lifted) {
 			given := act
 			given.Action = control.TookDown
 			given.PathsUnknown = true
