@@ -53,8 +53,9 @@ func (c *clock) readOthers(ctx context.Context) {
 	})
 }
 
-// now returns this machine's time, unless that is far from the median of the members'. Of two
-// it takes the earlier. The caller's clock, if it gave one, counts only where no member's does.
+// now returns this machine's time, unless that is far from the median of the members'. Those
+// that have not been read count as early, since a stamp that is too early does no lasting harm.
+// The caller's clock, if it gave one, counts only where no member's does.
 func (c *clock) now(caller reading) time.Time {
 	c.mu.Lock()
 	readings := slices.Collect(maps.Values(c.others))
@@ -68,8 +69,10 @@ func (c *clock) now(caller reading) time.Time {
 		times = append(times, r.now())
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	if median := times[(len(times)-1)/2]; median.Sub(own).Abs() > clockTolerance {
-		return median
+	median := (len(times) - 1) / 2
+	reachedByMajority := max(0, len(times)-c.succession.members.Majority())
+	if agreed := times[min(median, reachedByMajority)]; agreed.Sub(own).Abs() > clockTolerance {
+		return agreed
 	}
 	return own
 }

@@ -60,3 +60,21 @@ func lastModified(t *testing.T, url string) time.Time {
 	defer response.Body.Close()
 	return testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
 }
+
+func TestTwoWrongClocksOfFiveMoveNoStampWhileTwoNodesAreDown(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader := c.Leader()
+		rest := otherNodes(c, leader)
+		for _, n := range rest[:2] {
+			n.ClockError.Store(int64(365 * 24 * time.Hour))
+		}
+		rest[3].Stop()
+		leader.Stop()
+		version := c.Publish(files{"f": "two"})
+		stamp := lastModified(t, fmt.Sprintf("%s/v/%d/f", c.Leader().URL, version))
+		if off := time.Since(stamp); off.Abs() > 5*time.Second {
+			t.Errorf("the stamp is off by %v", -off)
+		}
+	})
+}
