@@ -22,6 +22,9 @@ func (a *Admin) fenceOldCluster(ctx context.Context) error {
 		_, err = control.Fence.Do(ctx, a.origin, credential.Recovery(a.repo.Authority))
 		return err
 	}
+	if err := a.origin.RefuseLoneFounder(ticket); err != nil {
+		return err
+	}
 	if ticket.Doubt == nil { // also after a refusal: an origin that has stopped publishing still takes the admin's changes
 		return nil
 	}

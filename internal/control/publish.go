@@ -57,11 +57,22 @@ func (c *Client) begin(ctx context.Context) (ticket Ticket, err error) {
 		}
 		return try.post(string(Begin), noFields(), &ticket)
 	})
-	if listed := len(*c.origins.Load()); err == nil && ticket.Alone && listed > 1 {
-		return Ticket{}, fail.As(fail.ErrUnavailable, "repo.toml lists %d origin nodes, but the one that answered has never had a peer, so it may be "+
+	if err == nil {
+		err = c.RefuseLoneFounder(ticket)
+	}
+	if err != nil {
+		return Ticket{}, err
+	}
+	return ticket, nil
+}
+
+// RefuseLoneFounder fails if a ticket is from a node that has never had a peer, though the client knows of several.
+func (c *Client) RefuseLoneFounder(ticket Ticket) error {
+	if listed := len(*c.origins.Load()); ticket.Alone && listed > 1 {
+		return fail.As(fail.ErrUnavailable, "repo.toml lists %d origin nodes, but the one that answered has never had a peer, so it may be "+
 			"on an old or empty disk: start it with its current config or, if it is the only node, correct repo.toml", listed)
 	}
-	return ticket, err
+	return nil
 }
 
 // connectAhead leaves idle connections to every node, since any may turn out to lead.

@@ -3,13 +3,13 @@ package origin_test
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/publish"
@@ -37,13 +37,7 @@ func listMirror(t *testing.T, c *cluster, version uint64, slowness time.Duration
 				http.NotFound(w, r)
 				return
 			}
-			headers := httptest.NewRecorder()
-			next.ServeHTTP(headers, r)
-			for name := range headers.Header() {
-				if name != "Content-Length" && name != "Content-Encoding" {
-					w.Header().Set(name, headers.Header().Get(name))
-				}
-			}
+			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
 			_, _ = io.WriteString(w, body)
 		})
 	})
@@ -153,5 +147,9 @@ func TestAPublisherThatKnowsOfPeersRefusesALoneFounder(t *testing.T) {
 		if !strings.Contains(err.Error(), "never had a peer") {
 			t.Errorf("the publisher said %v", err)
 		}
+		current, err := admin.Open(c.RepoFile, c.AdminKey, 10*time.Second)
+		check(t, err)
+		defer current.Close()
+		wantRefusal(t, current.Revoke(t.Context(), "builder"), "never had a peer")
 	})
 }

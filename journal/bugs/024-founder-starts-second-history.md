@@ -10,7 +10,7 @@ State: partly fixed (a founder that hears nobody, with a config and a publisher 
 
 **Fix** A sole voter waits for every node that its list or log names. It asks its mirrors (25). A publisher whose `repo.toml` lists several nodes refuses one that has
 never had a peer. When the founder does meet the others, it stops (23). What remains is, to every party, the same as the cluster's first day: see [the design entry](../old-evidence.md).
-Only a publish makes the check of `repo.toml`: an admin's command that reaches such a founder is taken, and must be given again.
+The admin's commands make the same check of `repo.toml`. At first they didn't, so such a founder could take a revocation that was then lost.
 
 **Test** `TestASoleVoterOnABackupWaitsForASilentNewcomer` and `TestAPublisherThatKnowsOfPeersRefusesALoneFounder` fail on 0.4.0. The cases founder-ignores-silent-newcomer and
 founder-starts-second-history pass. `TestAMemberThatNeverStartedBlocksNobody` no longer runs on one node, where `TestAVouchEndsASoleVotersWaitForAMemberThatNeverStarted` takes its place.

@@ -17,6 +17,7 @@ halts it until `recover` (`origin/lostdata.go`). That halt is kept in the store,
 **Cost** Each start of a one-node origin takes up to 3 s more if a mirror is silent. After a rotation each publish carries the key list.
 
 **What failed, and wrong guesses** The design entry says that a backup is the same disk. That is true of a volume's snapshot, but a copy made file by file has new inodes, so the node could ask for a vouch on one.
-It would ask as well after every move to a larger disk, and at every rehearsal. It could not bring back the lost versions, and would miss the snapshots. It was weighed, and not tried.
+It would ask as well after every move to a larger disk, and at every rehearsal. Overlays, FAT and some network disks renumber their inodes at each mount, so there a sound origin would stop after every reboot.
+It could not bring back the lost versions, and would miss snapshots, and a backup that is copied over the old files. It was weighed twice, and not tried.
 
 **For the changelog** A one-node origin that is started on a backup asks its mirrors first, and stops publishing if they have more. Still run `recover` after restoring one.
