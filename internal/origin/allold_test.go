@@ -11,8 +11,16 @@ import (
 
 // To the nodes this is a power cut that all have come back from.
 func TestAClusterOnOldDisksAsksItsMirrorsBeforeItSigns(t *testing.T) {
+	wantHaltOnOldDisks(t, 0)
+}
+
+func TestAClusterOnOldDisksWaitsForADistantMirror(t *testing.T) {
+	wantHaltOnOldDisks(t, 1500*time.Millisecond)
+}
+
+func wantHaltOnOldDisks(t *testing.T, mirrorTakes time.Duration) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		freeze := listMirror(t, c, c.Publish(files{"f": "one"}), 0)
+		freeze := listMirror(t, c, c.Publish(files{"f": "one"}), mirrorTakes)
 		time.Sleep(time.Minute) // for the list to be saved
 		var restores []func()
 		for _, n := range c.Nodes {

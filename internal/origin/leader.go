@@ -134,7 +134,7 @@ func (l *leadership) tryInitialize(ctx context.Context) error {
 	if err := l.gateway.haltIfUnknown(l.replica.board.State().Newest.Note); err != nil {
 		return err
 	}
-	if err := l.surveyMirrors(ctx); err != nil {
+	if err := l.surveyMirrors(ctx, l.firstSurveyPatience()); err != nil {
 		return err
 	}
 	if view(l.replica, (*state.State).Founded) {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -28,6 +27,9 @@ const (
 	surveyEvery     = time.Minute
 	// briefSurvey is how long they get if it has peers, since a change of leader must stay quick.
 	briefSurvey = 500 * time.Millisecond
+	// startSurvey is how long they get if all the members may just have started, which is so for justProven.
+	startSurvey = 2 * time.Second
+	justProven  = 3 * time.Second
 	// newlyProven is long enough for a first survey and one more.
 	newlyProven = surveyEvery * 3 / 2
 )
@@ -69,11 +71,9 @@ func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
 // surveyMirrors looks for lost data if no other node could tell this one that its disk is old: it is the
 // sole voter, a member that may know more is absent, or all may just have started on old disks.
 // A mirror that doesn't answer in time is done without. So are the members, who are asked meanwhile whether a recovery has replaced them.
-func (l *leadership) surveyMirrors(ctx context.Context) error {
-	patience := peer.Timeout
+func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) error {
 	var members []string
 	if !l.isSoleVoter() {
-		patience = briefSurvey
 		if doubt := l.gateway.fence.doubt(); doubt != nil && !doubt.Recent {
 			members = doubt.Members
 		} else if time.Since(l.provenAt) > newlyProven {
@@ -109,12 +109,21 @@ func (l *leadership) surveyMirrors(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// keepSurveying repeats the survey until ctx ends, for the mirrors that were missed.
+// firstSurveyPatience returns how long changes wait for the mirrors under a new leader.
+func (l *leadership) firstSurveyPatience() time.Duration {
+	switch {
+	case l.isSoleVoter():
+		return peer.Timeout
+	case time.Since(l.provenAt) < justProven && !l.gateway.fence.missesMember():
+		return startSurvey
+	}
+	return briefSurvey
+}
+
+// keepSurveying repeats the survey until ctx ends, for the mirrors that were missed. Nobody waits for it.
 func (l *leadership) keepSurveying(ctx context.Context) {
 	warn := warnOnce(l.replica.log, "can't record what a mirror has")
-	for delay.For(ctx, surveyEvery) {
-		warn(ctx, l.surveyMirrors(ctx))
-	}
+	every(ctx, surveyEvery, func() { warn(ctx, l.surveyMirrors(ctx, peer.Timeout)) })
 }
 
 func (l *leadership) isSoleVoter() bool {

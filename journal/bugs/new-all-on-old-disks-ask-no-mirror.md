@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** A leader asked its mirrors only while a member was absent. One that every voter elects, all unproven, knows no more than that.
 
-**Fix** A leader also asks during the first 90 s after it was proven: before it takes a change, and once more a minute later. This is a last guard behind `recover`, and misses a mirror that doesn't answer within half a second.
+**Fix** A leader also asks during the first 90 s after it was proven: before it takes a change, and once more a minute later. This is a last guard behind `recover`, and misses a mirror that [doesn't answer in time](new-survey-misses-distant-mirror.md).
 
 **Test** `TestAClusterOnOldDisksAsksItsMirrorsBeforeItSigns`, seen to fail without the fix. The tester's script passes, also with the empty disk.
 
