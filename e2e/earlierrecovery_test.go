@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -186,7 +188,8 @@ func TestRecoveryRestampsAFileThatOnlyAMirrorsEarlierVersionReplaced(t *testing.
 
 const runJob = "mkdir -p job; echo precious >job/x; tar -cf job.tar -C job x; slipway publish --tar job.tar --id job --state builder"
 
-func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {
+// newFork has the mirror at version 4, and the stopped origin with another 2, which runJob made, and another 3.
+func newFork(t *testing.T) *disaster {
 	d := newDisaster(t)
 	d.publishUpTo(4)
 	d.stopMirror()
@@ -198,6 +201,22 @@ func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {
 	node.Stop()
 	d.startMirror()
 	d.awaitLatest(d.mirror, 4)
+	return d
+}
+
+func TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain(t *testing.T) {
+	d := newFork(t)
+	d.recover(true, "was published twice", "--mirror "+d.skipping("2", "3"))
+	d.wantServed("4", "1000000001/index")
+	var fault error
+	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" {
+		fault = fmt.Errorf("the job printed %q", got)
+	}
+	testbug.Known(t, "new-forked-id-says-landed", fault)
+}
+
+func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {
+	d := newFork(t)
 	d.recover(true, "Version 2 was published twice", "--mirror http://"+d.mirror)
 	d.wantServed("4", "1000000001/index")
 	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" { // with a state folder that has no receipt

@@ -69,8 +69,8 @@ func TestARevertThatNamesAVersionFromAfterARecoveryMayHaveAnID(t *testing.T) {
 func TestARehearsalRefusesARootKeyOnAReadOnlyMedium(t *testing.T) {
 	d := newDisaster(t)
 	d.loseDisk()
-	// Not even root can make a file in /dev/fd.
+	// Not even root can make a file in /dev/fd, and a here-document is no link to a file elsewhere.
 	for _, flag := range []string{"--dry-run", ""} {
-		d.recover(false, "/dev/fd/3.lists must be written", flag+" --root-key /dev/fd/3 3<"+d.origin.RootKey)
+		d.recover(false, "/dev/fd/3.lists must be written", flag+" --root-key /dev/fd/3 3<<END\n$(cat "+d.origin.RootKey+")\nEND")
 	}
 }

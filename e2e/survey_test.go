@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -229,20 +230,25 @@ func TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes(t *testing.T) {
 	testbug.Known(t, "046-id-lands-twice-after-recover", fault)
 }
 
-func TestUpToGivesUpNoVersionBelowItUnasked(t *testing.T) {
-	d := newDisaster(t)
-	d.publishUpTo(3)
-	d.loseDisk()
+// skipping returns the URL of a proxy that says that the mirror skipped some versions.
+func (d *disaster) skipping(versions ...string) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
-	skipping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/roots/2" {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.Contains(versions, strings.TrimPrefix(r.URL.Path, "/roots/")) {
 			http.Error(w, "not held", http.StatusConflict)
 			return
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	defer skipping.Close()
-	flags := "--state unused --up-to 2 --mirror " + skipping.URL
+	d.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestUpToGivesUpNoVersionBelowItUnasked(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(3)
+	d.loseDisk()
+	flags := "--state unused --up-to 2 --mirror " + d.skipping("2")
 	d.recover(false, "add --without acknowledged-versions", flags)
 	d.recover(true, "content of version 2", flags+" --mirror http://"+d.mirror)
 }

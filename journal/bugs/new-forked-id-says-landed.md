@@ -1,6 +1,6 @@
 # After `recover` drops the log's own history, its ids still count as landed
 
-State: fixed
+State: partly fixed (a fork whose first versions no server has)
 
 **Found by** a model's independent test in the last round.
 
@@ -12,6 +12,10 @@ State: fixed
 
 **Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix. The tester's scripts pass.
 
-**Cost** One more request to each such server. A fork whose first versions every server has skipped or let expire is found late, or not at all, and ids from before that point still count.
+**Cost** One more request to each such server.
+
+**What remains** A fork whose first versions every server has skipped or let expire is found late, or not at all, and ids from before that point still count.
+A root names only its parent, so across a gap nothing tells a fork from a node that was merely behind. To forget every id that isn't shown to lead to the head would let old jobs land twice
+after most recoveries from a backup. `TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain` shows it.
 
 **For the changelog** A job whose version `recover` dropped with a second history can be run again with its `--id`.
