@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -187,6 +188,9 @@ func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, newFil
 	if removals.Empty() {
 		return nil
 	}
+	if may, err := p.mayBeFolders(ctx, in, removals); !may || err != nil {
+		return err
+	}
 	err = p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
 		filter := newFilter()
 		guard := p.guard(ctx, newFilter(), head, scope.Root)
@@ -206,6 +210,29 @@ func (p *Publisher) refuseRemovingExcluded(ctx context.Context, in input, newFil
 		}
 	}
 	return err
+}
+
+// mayBeFolders reports false if the head has a filled folder at none of some paths. It asks the origin what symlinks there
+// would delete, so that the usual publish waits for no mirror or public port.
+func (p *Publisher) mayBeFolders(ctx context.Context, in input, paths *workcopy.Edits) (bool, error) {
+	ticket, err := in.ticket()
+	if err != nil {
+		return false, err
+	}
+	request := control.Request{Scope: p.Request.Scope, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true}
+	outcome, err := p.ask(ctx, request, func(yield func(manifest.Change, error) bool) {
+		for c, err := range paths.Changes(string(p.Request.Scope)) {
+			c.New = manifest.Entry{Kind: manifest.Symlink, Target: "."}
+			if !yield(c, err) {
+				return
+			}
+		}
+	})
+	if errors.Is(err, fail.ErrUnavailable) {
+		return false, err
+	}
+	answered := err == nil && outcome.Version >= ticket.Version // the request itself will meet any refusal that matters
+	return !answered || outcome.Deleted > 0, nil
 }
 
 // outermost returns the paths of the changes that remove something, but for those beneath another and those that the user has named for deletion.

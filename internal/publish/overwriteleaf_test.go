@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"github.com/harborline/slipway/internal/session"
 )
 
 func TestOverwritingAFileThatHasBecomeAFolderDeletesNothingExcluded(t *testing.T) {
@@ -86,4 +88,18 @@ func TestATreeWithNoRecordOverwritesNoFolderWithExcludedPaths(t *testing.T) {
 	u.write("extra", "mine")
 	_, err := u.publish(nil, ignoring, overwriting)
 	u.wantConflict(err)
+}
+
+func TestATarOverABaseThatReplacesNoFolderReadsFromNoPublicServer(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	base := u.mustTar("dir/a=1")
+	reader, err := session.Open(session.Options{Repo: u.repo, StateDir: u.state, Mirrors: []string{"http://127.0.0.1:1"}})
+	check(t, err)
+	defer reader.Close()
+	_, err = u.tar(makeTar(t, ".slipwayignore=*.log", "dir/a=2", "new/b="), ignoring, func(p *Publisher) {
+		p.Request.Base = base
+		p.Reader = reader
+	})
+	check(t, err)
 }

@@ -13,7 +13,7 @@ A trial then showed the same of a file in a tar, or in a folder with `--base`.
 
 **Test** `TestOverwritingAFileThatHasBecomeAFolderDeletesNothingExcluded` and `TestAFileFromNoWorkingCopyReplacesNoFolderWithExcludedPaths`, each seen to fail without the fix. The tester's script passes.
 
-**Cost** A tar or a folder that may overwrite has each of its files looked up in the head. So does `--overwrite` in a working
+**Cost** A tar or a folder that may overwrite has its files [looked for in the head](new-replaced-folder-loses-excluded.md). So does `--overwrite` in a working
 copy, after a conflict.
 
 **For the changelog** `publish` with `--overwrite` or `--base` now exits 3 if a file of yours would replace a folder that has excluded paths.

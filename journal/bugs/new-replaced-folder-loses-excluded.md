@@ -13,7 +13,9 @@ The other was a tar or `--base`, where only a published ignore file named those 
 
 **Test** `TestATreeWithNoRecordOverwritesNoFolderWithExcludedPaths` and `TestNoSourceReplacesAFolderWithPathsThatAnIgnoreFileExcludes`, each seen to fail without the fix. The tester's scripts pass.
 
-**Cost** A publish with `--base` or `--overwrite` and no `--sync` now always looks its files up in the head: a round trip for each level of folders,
-and their listings. A tar of 10 files over a tree of 50,000 went from 57 to 72 ms on loopback, as medians of nine on a loaded machine.
+**Cost** A publish with `--base` or `--overwrite` and no `--sync` first makes a dry run of its paths, which takes two more exchanges with the origin. A tar of 10 files over a tree of 50,000
+went from 33 to 36 ms on loopback, as medians of nine. It reads the head only if that run shows a folder in the way.
+
+**What failed** The first fix read the head every time. With four mirrors frozen, each such publish then took 3 s longer. `TestATarOverABaseThatReplacesNoFolderReadsFromNoPublicServer` fails with it.
 
 **For the changelog** `publish` with `--overwrite` or `--base` now exits 3 if a file of yours would replace a folder that has excluded paths.
