@@ -28,6 +28,8 @@ const (
 	// The listing of the versions that are given up asks each server for maxGivenUp numbers, within givenUpListing.
 	maxGivenUp     = 10_000
 	givenUpListing = time.Minute
+	// forkSearch bounds the search of one server, which may be slow and have skipped thousands of versions.
+	forkSearch = 30 * time.Second
 )
 
 // newest returns the highest version whose root has been seen.
@@ -108,6 +110,8 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 // findFork takes a server's roots from the log's last committed version down to one that they share.
 // That is the first, unless a backup was started without a recovery. A failure only ends the search.
 func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Survivor, oldest uint64) {
+	ctx, cancel := context.WithTimeout(ctx, forkSearch)
+	defer cancel()
 	keys := s.chain.Latest()
 	for version := keys.Before(log.Committed + 1); version >= max(1, oldest); version = keys.Before(version) {
 		own, retained := log.Root(version)

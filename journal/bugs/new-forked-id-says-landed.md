@@ -12,7 +12,7 @@ State: partly fixed (a fork whose first versions no server has)
 
 **Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix. The tester's scripts pass.
 
-**Cost** One more request to each such server.
+**Cost** One more request to each such server, or up to 30 s if it has skipped many versions.
 
 **What remains** A fork whose first versions every server has skipped or let expire is found late, or not at all, and ids from before that point still count.
 A root names only its parent, so across a gap nothing tells a fork from a node that was merely behind. To forget every id that isn't shown to lead to the head would let old jobs land twice
