@@ -78,6 +78,27 @@ func TestASilentPeerDoesNotHoldUpTheCallForAnotherUpload(t *testing.T) {
 	})
 }
 
+func TestANewLeaderWaitsForNoUnreachableMemberButTheLastLeader(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		old := c.Leader()
+		dark := follower(c)
+		c.Isolate(dark)
+		time.Sleep(5 * time.Second)
+		c.Isolate(old)
+		time.Sleep(10 * time.Second)
+		client := c.Client(c.AdminKey)
+		id := begin(t, client)
+		_, changes, err := change{Files: files{"g": "never uploaded"}}.Build()
+		check(t, err)
+		began := time.Now()
+		_, err = client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes))
+		if wantError(t, err, control.ErrIncomplete); time.Since(began) > 800*time.Millisecond {
+			t.Errorf("the answer took %v", time.Since(began))
+		}
+	})
+}
+
 func TestFalseLeafHintsDoNoHarm(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)

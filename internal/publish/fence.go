@@ -5,11 +5,16 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 )
+
+// askAgainAfter covers a change of leader. A publish that begins again sooner has just had its
+// answers, and a silent member would hold it up a second time.
+const askAgainAfter = 10 * time.Second
 
 // Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, one of
 // keyLists or a server that this machine reaches, knows of the recovery, each publish carries the signed
@@ -32,16 +37,33 @@ type fenced struct {
 	mu     sync.Mutex
 	newest trust.KeyList
 	proof  []byte // its note; nil while it is the first
+	// askedAt is when the servers were last given their full time to show a list after askedSeq.
+	askedAt  time.Time
+	askedSeq uint64
 }
 
 func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
 	ticket, err := f.Origin.Begin(ctx)
-	if err != nil || ticket.Doubt == nil {
+	if err != nil || ticket.Doubt == nil || f.hasJustAsked(*ticket.Doubt) {
 		return ticket, err
 	}
 	// This runs beside the upload, and may outlast it and its context.
 	f.asking.Go(func() { f.learn(ticket.Doubt.Ask(context.WithoutCancel(ctx), f.chain)) })
 	return ticket, nil
+}
+
+// hasJustAsked reports whether a doubt needs no asking. If it does, that is noted as done.
+func (f *fenced) hasJustAsked(doubt control.Doubt) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if doubt.KeySeq == f.askedSeq && time.Since(f.askedAt) < askAgainAfter {
+		return true
+	}
+	if !doubt.Recent {
+		f.askedAt = time.Now()
+		f.askedSeq = doubt.KeySeq
+	}
+	return false
 }
 
 func (f *fenced) learn(note []byte) {

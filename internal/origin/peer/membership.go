@@ -16,10 +16,11 @@ type Log interface {
 // Membership is what a node knows of its cluster. It is safe for concurrent use.
 type Membership struct {
 	// Self is this node's ID.
-	Self    uint64
-	log     Log
-	clients *Clients
-	status  atomic.Pointer[consensus.Status]
+	Self     uint64
+	log      Log
+	clients  *Clients
+	status   atomic.Pointer[consensus.Status]
+	followed atomic.Uint64
 }
 
 // NewMembership returns a view of the log's members, which keeps clients up to date.
@@ -33,6 +34,9 @@ func NewMembership(log Log, clients *Clients) *Membership {
 func (m *Membership) Refresh() consensus.Status {
 	status := m.log.Status()
 	m.status.Store(&status)
+	if id := status.Leader.ID; id != 0 && id != m.Self {
+		m.followed.Store(id)
+	}
 	m.clients.Update(status)
 	return status
 }
@@ -55,6 +59,9 @@ func (m *Membership) RemoteLeader() (consensus.Member, bool) {
 	leader := m.Status().Leader
 	return leader, leader.ID != 0 && leader.ID != m.Self
 }
+
+// LastFollowed returns the ID of the last leader other than this node, or 0 if it has known none since it started.
+func (m *Membership) LastFollowed() uint64 { return m.followed.Load() }
 
 // Majority returns how many voters make one.
 func (m *Membership) Majority() int {

@@ -112,12 +112,14 @@ func (f *Fetcher) updateTakedowns(ctx context.Context, serial uint64) bool {
 // received of an upload of the given size under the last one. That spares the
 // publisher sending it again, which one that reads from a pipe can't do.
 func (f *Fetcher) InterruptedUpload(ctx context.Context, members *peer.Membership, tree object.ID, bytes uint64) error {
-	// Unreachable members are asked too, but last: the last leader may have lost its place to a clogged link.
+	// The last leader is asked even if it is unreachable, but last: it may have lost its place to
+	// a clogged link. Each other silent member would only add to the publisher's wait.
 	var reachable, unreachable []fetch.Source
+	last := members.LastFollowed()
 	for _, m := range members.Status().Members {
-		if !m.Reachable {
+		if !m.Reachable && (m.ID == last || last == 0) {
 			unreachable = append(unreachable, f.Clients.Reader(m.Member))
-		} else if m.ID != members.Self {
+		} else if m.Reachable && m.ID != members.Self {
 			reachable = append(reachable, f.Clients.Reader(m.Member))
 		}
 	}
