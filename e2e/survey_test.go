@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // A disaster is a one-node origin with a backup of version 1, and a mirror that the backup doesn't know.
@@ -251,4 +252,21 @@ func TestUpToGivesUpNoVersionBelowItUnasked(t *testing.T) {
 	flags := "--state unused --up-to 2 --mirror " + d.skipping("2")
 	d.recover(false, "add --without acknowledged-versions", flags)
 	d.recover(true, "content of version 2", flags+" --mirror http://"+d.mirror)
+}
+
+func TestTheUpToThatARecoveryAdvisesIsAccepted(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(3)
+	d.loseDisk()
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(d.skipping("2"))))
+	rootsOnly := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, wire.PathObjects) {
+			http.NotFound(w, r)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer rootsOnly.Close()
+	d.recover(false, "give it up with --up-to 1", "--mirror "+rootsOnly.URL)
+	d.recover(true, "content of version 1", "--up-to 1 --mirror "+rootsOnly.URL)
 }

@@ -255,7 +255,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	if err := kept.begin(ctx, found.Sources, orders, r.gaveUp(DamagedFiles)); err != nil {
 		return nil, err
 	}
-	if err := r.obtainContent(ctx, kept, done.Plan.Content.Root); err != nil {
+	if err := r.obtainContent(ctx, kept, done.Plan.Content.Root, versionBefore(done.Plan, log)); err != nil {
 		return nil, err
 	}
 	incomplete, recordLost, err := r.obtainPast(ctx, kept, earlier, log.Record.Tree)
@@ -331,8 +331,18 @@ func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *st
 	return err
 }
 
-// obtainContent makes the version whole that the fresh range begins with.
-func (r Recovery) obtainContent(ctx context.Context, kept *salvage, content trust.Root) error {
+// versionBefore returns the newest version below a plan's content whose root is at hand, or 0. Mirrors skip versions.
+func versionBefore(plan state.Plan, log *state.State) (before uint64) {
+	for _, root := range slices.Concat(log.Roots(), plan.Adopted) {
+		if root.Version < plan.Content.Version {
+			before = max(before, root.Version)
+		}
+	}
+	return before
+}
+
+// obtainContent makes the version whole that the fresh range begins with. The version before is the one to fall back on.
+func (r Recovery) obtainContent(ctx context.Context, kept *salvage, content trust.Root, before uint64) error {
 	err := kept.obtain(ctx, content.Tree)
 	if !errors.Is(err, errNotWhole) {
 		return err
@@ -341,8 +351,8 @@ func (r Recovery) obtainContent(ctx context.Context, kept *salvage, content trus
 	if len(r.DropOrders) > 0 {
 		ways += ", or, since servers erase the files of true takedowns, give --keep-takedown for one that you dropped"
 	}
-	if content.Version > 1 {
-		ways += fmt.Sprintf(", or give it up with --up-to %d", content.Version-1)
+	if before > 0 {
+		ways += fmt.Sprintf(", or give it up with --up-to %d, the last before it that was found", before)
 	}
 	if kept.sealed(content.Tree) {
 		ways += ", or keep it as it is, and then publish the files again that slipway verify finds, with --without " + DamagedFiles

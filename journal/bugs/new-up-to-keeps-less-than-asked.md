@@ -14,4 +14,7 @@ State: fixed
 
 **Cost** One more refusal to answer.
 
+**What failed, and wrong guesses** At first `recover` still advised `--up-to N-1` for a version N that nobody had whole, and then refused that if the mirrors had skipped N-1. The lab's backup drill showed it.
+It now advises the last version that it has found. `TestTheUpToThatARecoveryAdvisesIsAccepted` was seen to fail without that.
+
 **For the changelog** `recover --up-to N` refuses if it can't find version N.
