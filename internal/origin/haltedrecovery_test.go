@@ -89,3 +89,32 @@ func TestARehearsalIsNotRefusedForAPublishMadeMeanwhile(t *testing.T) {
 		check(t, err)
 	})
 }
+
+func TestARecoveryKeepsTheOrderThatStoppedTheOrigin(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := startOnBackupWithoutAnOrder(t, c)
+		check(t, os.Remove(c.AdminKey+".takedowns"))
+		awaitProblem(t, node, "a mirror has a takedown order")
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		recovery.Without = []string{origin.SilentMirrors}
+		if done, err := recovery.Run(t.Context()); err != nil || len(done.Takedowns) != 1 {
+			t.Errorf("%+v, %v", done, err)
+		}
+	})
+}
+
+func TestARecoveryForgetsAnOrderThatARotationDismissed(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := startOnBackupWithoutAnOrder(t, c)
+		check(t, os.Remove(c.AdminKey+".takedowns"))
+		awaitProblem(t, node, "a mirror has a takedown order")
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		recovery.Without = []string{origin.SilentMirrors}
+		if done, err := recovery.Run(t.Context()); err != nil || len(done.Takedowns) != 0 {
+			t.Errorf("%+v, %v", done, err)
+		}
+	})
+}

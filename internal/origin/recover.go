@@ -221,7 +221,8 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 
 	trusted := slices.Clone(found.Noted)
 	var doubtful []trust.Takedowns
-	for _, note := range append(slices.Clip(found.Takedowns), board.State().Takedowns.Takedowns) {
+	onDisk := []trust.Takedowns{board.State().Takedowns.Takedowns, shownOrders(kept.store, keys, log.Chain().Seq())}
+	for _, note := range slices.Concat(found.Takedowns, onDisk) {
 		if r.UpTo == 0 && note.Serial>>32 == keys.Seq() {
 			trusted = append(trusted, note)
 		} else {
@@ -285,6 +286,17 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	command.Lists = state.Lists(chain)
 	command.Secret = secret
 	return command, nil
+}
+
+// shownOrders returns the note that a mirror showed the node, unless a key list up to seq has since dismissed it.
+func shownOrders(objects *store.Store, keys *trust.Chain, seq uint64) trust.Takedowns {
+	note, _ := objects.Meta(shownOrdersKey) // the store is open
+	claimed, err := trust.ParseTakedowns(note)
+	if err != nil || claimed.Serial>>32 < seq {
+		return trust.Takedowns{}
+	}
+	shown, _ := keys.Through(claimed.Serial >> 32).OpenTakedowns(note) // or none
+	return shown.Takedowns
 }
 
 // sharedLists returns how many key lists two chains have in common.
