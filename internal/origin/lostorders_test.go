@@ -13,12 +13,14 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-func wantUnavailableForAWhile(t *testing.T, url string) {
+func wantUnavailableForAWhile(t *testing.T, urls ...string) {
 	t.Helper()
 	for range 30 {
 		time.Sleep(time.Second)
-		if status, body := get(url); status != http.StatusServiceUnavailable {
-			t.Fatalf("got %d %q", status, body)
+		for _, url := range urls {
+			if status, body := get(url); status != http.StatusServiceUnavailable {
+				t.Fatalf("%s gave %d %q", url, status, body)
+			}
 		}
 	}
 }
@@ -144,9 +146,11 @@ func TestAClusterOnOldDisksHeedsOrdersThatAMirrorHas(t *testing.T) {
 			n.Start()
 		}
 		wantNoChange(t, c)
+		var urls []string
 		for _, n := range c.Nodes {
-			wantUnavailableForAWhile(t, n.URL+"/v/1/bad")
+			urls = append(urls, n.URL+"/v/1/bad")
 		}
+		wantUnavailableForAWhile(t, urls...)
 	})
 }
 
@@ -192,7 +196,6 @@ func TestALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		freeze() // now with the order
 		time.Sleep(time.Minute)
-		wantUnavailableForAWhile(t, node.URL+"/v/1/bad")
-		wantUnavailableForAWhile(t, node.URL+wire.PathObject+object.Sum([]byte("backdoor")).String())
+		wantUnavailableForAWhile(t, node.URL+"/v/1/bad", node.URL+wire.PathObject+object.Sum([]byte("backdoor")).String())
 	})
 }
