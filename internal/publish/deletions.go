@@ -121,7 +121,7 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 	})
 	if err != nil {
 		return err
-	} else if tree.deleted != nil {
+	} else if tree.deleted != nil && p.Request.Name == "" { // an id says for itself whether this is a retry
 		return addAll(in.edits, "", deletions.Without(tree.deleted))
 	}
 	return addAll(in.edits, "", deletions.Changes(""))

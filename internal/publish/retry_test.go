@@ -331,3 +331,18 @@ func TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds(t *testing.T)
 		t.Errorf("got %v, and the head holds %q", err, u.head())
 	}
 }
+
+func TestAListedDeletionWithAnotherIDIsNoRetry(t *testing.T) {
+	t.Parallel()
+	for id, want := range map[string]string{"first": file("2"), "second": ""} {
+		u := newRig(t).user(t)
+		u.mustTar("a=1", "b=", "c=")
+		check(t, errors.Join(u.checkout(steady()), os.Remove(u.at("a"))))
+		_, err := u.publish([]string{"a"}, named("first"), failing(loseReply))
+		wantUnknown(t, err)
+		u.mustTar("a=2")
+		if _, err := u.publish([]string{"a"}, named(id), overwriting); err != nil || u.head()["a"] != want {
+			t.Errorf("%s: got %v, and the head holds %q", id, err, u.head())
+		}
+	}
+}

@@ -10,7 +10,7 @@ if that folder had changed or 0.4.0 had made the first run.
 
 **Cause** The retry first entered the deletion in the record. The path was then neither on disk nor recorded, which in a list asks for a deletion. With `--base`, the receipt's digest covered what the head had in that folder.
 
-**Fix** The deletions of an interrupted publish that had landed are kept beside the record until a publish succeeds, and a list doesn't repeat them.
+**Fix** The deletions of an interrupted publish that had landed are kept beside the record until a publish succeeds, and a list with no `--id` doesn't repeat them.
 The digest has the listed path in place of what is deleted beneath it.
 
 **Test** `TestAListedDeletionAppliesOnceThoughUndoneSince`, `TestAListedDeletionsRetryGivesItsOwnVersion` and `TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds`, each seen to fail without the fix. The tester's script passes.
@@ -18,5 +18,6 @@ The digest has the listed path in place of what is deleted beneath it.
 **Cost** A file beside the record, which 0.4.0 ignores.
 
 **What failed, and wrong guesses** Passing over every listed path that a whole record lacks would drop the deletion of a file that another machine published, which is [bug 43](043-deletions-dropped.md).
+The first fix also dropped the deletion of a job with another `--id`, as a model's test found. `TestAListedDeletionWithAnotherIDIsNoRetry` was seen to fail then.
 
 **For the changelog** A retried `--paths-from --overwrite` could delete a file again after a revert.
