@@ -14,7 +14,8 @@ still at work. rsync now gets `ELOOP`, and exits 23.
 
 **Test** `TestACopierIsNotToldBetweenTwoMountsThatItsFilesHaveGone`. Seen to fail without the fix. The tester's case passes.
 
-**Cost** After a kill, or a stop during a copy, the mount point isn't empty until a later mount ends. A mount point on a read-only disk gets no
+**Cost** `readlink latest` in the bare folder then prints `latest`, where it used to fail. That tripped a recorded run's parser; as a path it gives `ELOOP`.
+After a kill, or a stop during a copy, the mount point isn't empty until a later mount ends. A mount point on a read-only disk gets no
 symlink.
 
 **Wrong guesses** Always leaving the symlink is simpler, but would break scripts that `rmdir` the folder afterwards.
