@@ -54,7 +54,12 @@ The third is of the same product as the first, with `--await-slow`.
 
 The third run counts by the lab's rule, and the others don't. No session mixed versions or went back.
 
-| What was seen | Whose | Why |
+**A later run missed the bound of eight.** At commit a9b7dda, the third command with `--mirror-nice 19` sent **10.3** copies of a change, and 25.4 of the first seeding.
+Every mirror finished, the last after 133 s. The p99 lag at 100 Mbit/s or more was 44 s, and none of 4,069 sessions failed. It ran once, beside a little other work.
+It differs from the third in two ways: the mirrors were more starved, and commit dbd9f15 had narrowed the ration. The cause isn't traced, and no fix has been tried.
+The likeliest is that mirrors whose peers give nothing for 20 s are never refused, since half of the lags were longer than that. The origin's copies by kind of claim would show it.
+
+| What was seen in the first three | Whose | Why |
 |---|---|---|
 | Unfinished mirrors | The lab's | It stopped when the fast mirrors had the last version. One change takes 80 s at 1 Mbit/s. |
 | "Sessions were already under way" | The lab's | One process plays every client. On a full machine it gets about a mirror's share of the CPU, and reaches its own limit of 448 sessions. |
