@@ -188,15 +188,21 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			}
 
 			// With no origin to mend them, the mirrors have only their own disks.
+			awaitAlone := a.awaitLatest
+			if filepath.Base(path) >= "0.5.0" { // it knows its folder for a copy, and so names no version as the latest
+				awaitAlone = func(addr string, version int) {
+					a.awaitOutput("200 503", `for path in v/%d/index latest; do curl -so /dev/null -w '%%{http_code} ' http://%s/$path || true; done`, version, addr)
+				}
+			}
 			a.startMirror()
-			a.awaitLatest(a.mirrorAddr, head)
+			awaitAlone(a.mirrorAddr, head)
 			a.wantVersions(a.mirrorAddr)
 			if hasPatch {
 				a.wantTakedownAndPatch(a.mirrorAddr)
 			}
 			stale := testport.Addr(t, "127.0.0.3")
 			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
-			a.awaitLatest(stale, 1)
+			awaitAlone(stale, 1)
 			a.want("exit 6", "slipway pin --mirror http://%s", stale) // the client's floor
 			stopStale()
 

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -60,6 +62,21 @@ func TestARecoveryContinuesTheKeyListThatHaltedTheOrigin(t *testing.T) {
 			t.Error("there is another key list 2")
 		}
 	})
+}
+
+func TestKnownARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		recovery := haltOnBackup(t, c, func() {
+			testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+			c.Publish(files{"f": "two"})
+			check(t, os.Remove(c.RootKey+".lists"))
+		})
+		if done, err := recovery.Run(t.Context()); err == nil {
+			fault = fmt.Errorf("it kept version %d, unasked", done.From)
+		}
+	})
+	testbug.Known(t, "new-recover-forgets-what-halted-the-origin", fault)
 }
 
 func TestARecoveryLooksForTheVersionAtWhichTheKeyWasRotated(t *testing.T) {

@@ -1,6 +1,6 @@
 # 81. Starved mirrors flood the origin
 
-State: partly fixed (not with fewer than eight working relays, nor until nine upgraded mirrors are starved at one node, nor at a fleet's very first start)
+State: partly fixed (not with fewer than eight working relays, nor until nine upgraded mirrors are starved at one node, nor at a fleet's very first start; and the latest run of 600 processes took ten copies)
 
 **Found by** the project's own measurements, and reproduced by a model on 0.4.0.
 

@@ -176,7 +176,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover --dry-run` refuses at random beside a working origin](new-dry-run-refuses-beside-working-origin.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
-| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | fixed |
+| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
 | [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
 | [A restart after failed syncs of the log leaves a node unproven](new-failed-log-syncs-void-the-mark.md) | fixed |
@@ -195,7 +195,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [A node with another history gives a taken-down file by its hash](new-fork-gives-taken-down-by-hash.md) | fixed |
 | [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
-| [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | fixed |
+| [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | partly fixed |
 | [A recovery that missed a rotation doesn't stop the old nodes](new-forked-recovery-stops-no-old-node.md) | fixed |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
@@ -234,6 +234,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
 | [`member add` and `recover` spoil a relative `access_log`](new-member-add-breaks-relative-access-log.md) | fixed |
 | [`member remove` replaces a symlinked `repo.toml`](new-member-remove-replaces-symlinked-repo.md) | fixed |
+| [Two wrong clocks of five leave every later time in the future](new-minority-clocks-stay-in-stamps.md) | fixed |
 | [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
 | [A mirror can redirect clients and other mirrors to their own loopback](new-mirror-redirects-clients-to-loopback.md) | fixed |
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
@@ -279,8 +280,10 @@ Some were in 0.4.0, and some came from a fix.
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
 | [A follower frees nothing while the record is archived often](new-record-job-pins-followers-disk.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
+| [`recover` lifts a takedown on the word of an uncommitted entry](new-recover-applies-uncommitted-lift.md) | fixed |
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
-| [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | fixed |
+| [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | fixed |
+| [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | partly fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
@@ -343,6 +346,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`status` offers a vouch that the node refuses](new-status-offers-refused-vouch.md) | fixed |
 | [Stopping a mount detaches the one that replaced it](new-stopped-mount-detaches-successor.md) | fixed |
 | [A stray start locks a one-node origin out of its own folder](new-stray-start-locks-out-right-disk.md) | fixed |
+| [A cluster on backups can't hear a mirror that is over 250 ms away](new-survey-misses-distant-mirror.md) | fixed |
 | [A sync's `--id` fails once its base has expired](new-sync-id-with-expired-base.md) | fixed |
 | [Folders that stay hide a mass delete](new-sync-skeleton-passes-mass-delete.md) | fixed |
 | [A takedown takes an origin with one rotten chunk list off the air](new-takedown-blacks-out-damaged-origin.md) | fixed |
@@ -354,6 +358,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An archive with a test's key in it can't be published](new-test-key-in-archive-blocks-publish.md) | fixed |
 | [A backup that was tried on another machine leads past the mark](new-tried-backup-leads-past-mark.md) | fixed |
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
+| [Beside a switched-off node, the loss of the leader makes a publish wait 6.7 s](new-two-dark-nodes-publish-waits-over-5s.md) | fixed |
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
 | [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | partly fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |

@@ -1,6 +1,6 @@
 # A peer on an empty disk keeps a starting node from asking its mirrors
 
-State: fixed
+State: partly fixed (not for a node that reaches nobody who has the order)
 
 **Found by** a model's independent test of the fix for [new-lone-node-serves-taken-down](new-lone-node-serves-taken-down.md). 0.4.0 gives the file too.
 

@@ -1,6 +1,6 @@
 # `recover` ignores what made the origin halt
 
-State: fixed
+State: partly fixed (versions after the key list that halted the node, if no server that answers has them)
 
 **Found by** a model's independent test in the last round.
 
@@ -15,5 +15,6 @@ The number is read from the message, so this also works on a folder that 0.4.0 h
 
 **Cost** More recoveries from old backups need `--mirror` or `--without acknowledged-versions`.
 A node can't verify a root under a key that it lacks, so one that halted for a key list knows of no version after that rotation. The tester's script shows that with `KEYS=1`: the mirror follows, and `recover` says that it doesn't know whether versions were lost.
+`TestKnownARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin` shows it, as an expected failure.
 
 **For the changelog** `recover` refuses if it can't find a version that the origin was shown, or at which its key was rotated.
