@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
@@ -198,4 +200,24 @@ func TestALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
 		time.Sleep(time.Minute)
 		wantUnavailableForAWhile(t, node.URL+"/v/1/bad", node.URL+wire.PathObject+object.Sum([]byte("backdoor")).String())
 	})
+}
+
+func TestKnownANodeThatReachesNobodyGivesNoTakenDownFile(t *testing.T) {
+	var fault error
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		node := c.Nodes[2]
+		node.AwaitVersion(c.Publish(files{"bad": "backdoor"}))
+		node.Stop()
+		takeDownBad(t, c)
+		for _, other := range otherNodes(c, node) {
+			node.Cut(other)
+			other.Cut(node)
+		}
+		node.Start()
+		time.Sleep(time.Minute)
+		if status, body := get(node.URL + "/v/1/bad"); status == http.StatusOK {
+			fault = fmt.Errorf("it gave %q", body)
+		}
+	})
+	testbug.Known(t, "new-empty-peer-hides-takedown", fault)
 }

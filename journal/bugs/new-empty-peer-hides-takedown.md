@@ -13,6 +13,7 @@ State: partly fixed (not for a node that reaches nobody who has the order)
 A node that reaches neither a member nor a mirror with the order serves what it has. Nothing tells it of the order, and a node that stopped whenever it was alone would break the promise that reads outlast a lost majority.
 
 **Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown` and `TestALoneNodeHeedsAnOrderThatAMirrorShowsLater`, both seen to fail without their fix. The tester's script passes.
+`TestKnownANodeThatReachesNobodyGivesNoTakenDownFile` shows what remains, as an expected failure.
 
 **Cost** A node with no majority, or a sole voter, makes up to 16 small requests every 30 s. Whoever has stolen the online key, and can feed a listed mirror, can stop such a node while it runs, until `rotate`.
 
