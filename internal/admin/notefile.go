@@ -21,3 +21,9 @@ func noteFile(keyFile, suffix string) string {
 	}
 	return besideKey
 }
+
+func isDangling(link string) bool {
+	_, notThere := os.Lstat(link)
+	_, unreachable := os.Stat(link)
+	return notThere == nil && unreachable != nil
+}

@@ -62,6 +62,9 @@ func notedOrders(rootKey string, keyFiles ...string) (noted []trust.Takedowns, _
 		var file ordersFile
 		name := noteFile(keyFile, ordersSuffix)
 		err := durable.ReadJSON(name, &file)
+		if errors.Is(err, fs.ErrNotExist) && isDangling(keyFile) {
+			return nil, fmt.Errorf("%s leads nowhere, and takedowns may be noted beside its target: bring that back, or remove the symlink", keyFile)
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

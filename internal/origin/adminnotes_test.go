@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,19 @@ func TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost(t *testing.T) {
 		node.Start()
 		for _, name := range []string{"first", "second"} {
 			awaitStatus(t, node.URL+"/v/1000000001/"+name, http.StatusUnavailableForLegalReasons)
+		}
+	})
+}
+
+func TestARecoveryRefusesAnAdminKeyThatLeadsNowhere(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		c.Nodes[0].Stop()
+		recovery := recoveryOf(c, c.Nodes[0])
+		recovery.AdminKeyFile = filepath.Join(t.TempDir(), "link.key")
+		check(t, os.Symlink("unplugged/admin.key", recovery.AdminKeyFile))
+		if _, err := recovery.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "leads nowhere") {
+			t.Errorf("it ended with %v", err)
 		}
 	})
 }

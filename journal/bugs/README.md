@@ -143,7 +143,7 @@ Some were in 0.4.0, and some came from a fix.
 |---|---|
 | [Two abandoned recoveries stop the node of the third](new-abandoned-fence-stops-recovered-node.md) | fixed |
 | [The node of an abandoned recovery is never stopped](new-abandoned-recovery-node-never-fenced.md) | fixed |
-| [A takedown on a restored origin erases the admin's copy of an earlier one](new-admins-copy-loses-order.md) | fixed |
+| [A takedown on a restored origin erases the admin's copy of an earlier one](new-admins-copy-loses-order.md) | partly fixed |
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
 | [A cluster that starts whole on old disks forgets a takedown](new-all-on-old-disks-forget-takedown.md) | fixed |
 | [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
@@ -282,11 +282,12 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
 | [`recover` lifts a takedown on the word of an uncommitted entry](new-recover-applies-uncommitted-lift.md) | fixed |
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
-| [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | fixed |
+| [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | partly fixed |
 | [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | partly fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
+| [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
@@ -322,6 +323,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
 | [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
+| [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | open |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | partly fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |

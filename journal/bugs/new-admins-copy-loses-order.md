@@ -1,6 +1,6 @@
 # A takedown on a restored origin erases the admin's copy of an earlier one
 
-State: fixed
+State: partly fixed (not if the origin has an earlier, lifted order against the same file)
 
 **Found by** a model's independent test in the last round.
 
@@ -11,6 +11,8 @@ State: fixed
 **Fix** It keeps the orders against files that the origin has none for, and the command warns of each.
 
 **Test** `TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost`, seen to fail without the fix.
+
+**What remains** Orders are matched by file alone, as a later tester found. Matching by stamp too hasn't been tried. `TestKnownTheAdminsCopyKeepsASecondOrderAgainstOneFile` is expected to fail.
 
 **Cost** None.
 

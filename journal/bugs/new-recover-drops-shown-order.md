@@ -1,6 +1,6 @@
 # `recover` drops the order that made the origin ask for it
 
-State: fixed
+State: partly fixed (not if only another survivor was shown the order)
 
 **Found by** a model that was testing the fix which saves that note.
 
@@ -11,6 +11,8 @@ State: fixed
 **Fix** It takes that note like a server's, unless a rotation has since dismissed it.
 
 **Test** `TestARecoveryKeepsTheOrderThatStoppedTheOrigin`, seen to fail without the fix, and `TestARecoveryForgetsAnOrderThatARotationDismissed`.
+
+**What remains** `recover` reads only its own disk's note, as a later tester found. Asking the survivors for theirs hasn't been tried. `TestKnownARecoveryKeepsAnOrderThatOnlyASurvivorWasShown` is expected to fail.
 
 **Cost** None.
 

@@ -1,0 +1,94 @@
+package origin_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// givesBad starts a recovered node, and returns a fault if it gives the file "bad".
+func givesBad(node *testcluster.Node, done admin.Recovered) error {
+	node.Start()
+	node.AwaitVersion(done.Version)
+	time.Sleep(time.Minute)
+	if status, body := get(fmt.Sprintf("%s/v/%d/bad", node.URL, done.Version)); status == http.StatusOK {
+		return fmt.Errorf("it gave %q", body)
+	}
+	return nil
+}
+
+func TestKnownARotationOnABackupHidesNoVersionFromARecovery(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		lost := testrepo.Must(change{Files: files{"g": "two"}}.Send(t.Context(), c.Client(c.AdminKey)))
+		restore()
+		node.Reboot()
+		node.Start()
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		recovery.ReadState = func(config.Repo) (admin.Saved, error) { return admin.Saved{Root: lost.Root}, nil }
+		if done, err := recovery.Run(t.Context()); err == nil && done.Seen < 2 {
+			fault = fmt.Errorf("it kept version %d, and named no loss", done.From)
+		}
+	})
+	testbug.Known(t, "new-rotate-on-backup-hides-lost-versions", fault)
+}
+
+func TestKnownTheAdminsCopyKeepsASecondOrderAgainstOneFile(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"bad": "backdoor", "other": "worm"})
+		testrepo.Must(control.LiftTakedown.Do(t.Context(), c.Client(c.AdminKey), takeDownBad(t, c)))
+		c.Publish(files{"bad": "sound"})
+		c.Publish(files{"bad": "backdoor"})
+		restore := backUp(t, node)
+		takeDownBad(t, c)
+		restore()
+		node.Reboot()
+		node.Start()
+		testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "other", Reason: "bad"}))
+		node.Stop()
+		fault = givesBad(node, testrepo.Must(recoveryOf(c, node).Run(t.Context())))
+	})
+	testbug.Known(t, "new-admins-copy-loses-order", fault)
+}
+
+func TestKnownARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
+	var fault error
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		freeze := listMirror(t, c, c.Publish(files{"bad": "backdoor"}), 0)
+		time.Sleep(time.Minute) // for the list to be saved
+		shown, other := c.Nodes[1], c.Nodes[2]
+		restoreShown, restoreOther := backUp(t, shown), backUp(t, other)
+		takeDownBad(t, c)
+		awaitStatus(t, c.Nodes[0].URL+"/v/1/bad", http.StatusUnavailableForLegalReasons)
+		freeze()
+		check(t, os.Remove(c.AdminKey+".takedowns"))
+		c.Nodes[0].Wipe()
+		restoreOther()
+		restoreShown()
+		shown.Reboot()
+		shown.Start()
+		awaitProblem(t, shown, "a mirror has a takedown order")
+		freeze() // with its source gone, the mirror now has nothing
+		recovery := recoveryOf(c, other)
+		recovery.Without = append(recovery.Without, origin.SilentMirrors)
+		fault = givesBad(other, testrepo.Must(recovery.Run(t.Context())))
+	})
+	testbug.Known(t, "new-recover-drops-shown-order", fault)
+}
