@@ -18,3 +18,6 @@ lower. A reader with the old `repo.toml` is [bug 22](022-left-behind-nodes.md).
 
 **Wrong guesses** The first fix only learnt the later key list. It passed the tester's case by the new order alone, and failed the unit test: a
 retired key's roots stay valid up to the version that was kept.
+
+**Later runs** Two of 39 recorded runs flagged a conflict of a folder's only writer. In each, a `pin --origin` that began before the recovered node was up got the old head
+from nodes that were left behind. It lacked no acknowledged publish, but the recovery had given the index a new time, so that base was refused. The next try landed.
