@@ -92,12 +92,15 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 		return nil
 	}
 	filter := workcopy.Filter(tree.dir, p.Exclude)
-	warned := tree.recorded // which has a warning of its own
-	deletions := workcopy.NewEdits(p.StateDir)
-	defer deletions.Close()
+	warned := tree.recorded                                                      // which has a warning of its own
+	held, absent := workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir) // deletions, by what the head has
+	defer held.Close()
+	defer absent.Close()
 	err := p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
 		return lookUpAll(ctx, scope, unknown.Changes(""), func(c manifest.Change) error {
+			deletions := held
 			if c.Old.Kind == manifest.Absent {
+				deletions = absent
 				if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
 					return err
 				}
@@ -121,10 +124,39 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 	})
 	if err != nil {
 		return err
-	} else if tree.deleted != nil && p.Request.Name == "" { // an id says for itself whether this is a retry
-		return addAll(in.edits, "", deletions.Without(tree.deleted))
+	} else if tree.deleted == nil || p.Request.Name != "" { // an id says for itself whether this is a retry
+		return errors.Join(addAll(in.edits, "", held.Changes("")), addAll(in.edits, "", absent.Changes("")))
 	}
-	return addAll(in.edits, "", deletions.Changes(""))
+	if err := addAll(in.edits, "", held.Without(tree.deleted)); err != nil {
+		return err
+	}
+	if err := refuseMixedRetry(in.edits, held, tree.deleted); err != nil {
+		return err
+	}
+	return addAll(in.edits, "", absent.Without(tree.deleted))
+}
+
+// refuseMixedRetry refuses a list that has new edits, and also repeats an interrupted run's deletion of
+// a path that has come back. That may be a retry or a new job, and the two want different results.
+func refuseMixedRetry(edits, held, deleted *workcopy.Edits) error {
+	others, err1 := countChanges(edits.Changes(""))
+	listed, err2 := countChanges(held.Changes(""))
+	fresh, err3 := countChanges(held.Without(deleted))
+	if err := errors.Join(err1, err2, err3); err != nil || others == 0 || fresh == listed {
+		return err
+	}
+	return fail.As(fail.ErrConflict, "nothing was published: the list has new changes, and also a path that an interrupted run deleted "+
+		"and that has been published again; give a new --id to delete it again, or leave it out of the list")
+}
+
+func countChanges(all changes) (n int, _ error) {
+	for _, err := range all {
+		if err != nil {
+			return n, err
+		}
+		n++
+	}
+	return n, nil
 }
 
 // refuseMisspelt is [pathlist.CheckSpelling] for a deletion, whose path only the repository still has.

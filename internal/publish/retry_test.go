@@ -332,6 +332,29 @@ func TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds(t *testing.T)
 	}
 }
 
+func TestAListWithNewChangesDropsNoRepeatedDeletion(t *testing.T) {
+	t.Parallel()
+	for _, cameBack := range []bool{false, true} {
+		u := newRig(t).user(t)
+		u.mustTar("a=1", "b=", "c=")
+		check(t, errors.Join(u.checkout(steady()), os.Remove(u.at("a"))))
+		_, err := u.publish([]string{"a"}, failing(loseReply))
+		wantUnknown(t, err)
+		u.write("new", "")
+		var options []option
+		if cameBack {
+			u.mustTar("a=2")
+			if _, err := u.publish([]string{"a", "new"}, overwriting); !errors.Is(err, fail.ErrConflict) {
+				t.Fatalf("got %v, and the head holds %q", err, u.head())
+			}
+			options = []option{overwriting, named("second")}
+		}
+		if _, err := u.publish([]string{"a", "new"}, options...); err != nil || u.head()["a"] != "" || u.head()["new"] == "" {
+			t.Errorf("got %v, and the head holds %q", err, u.head())
+		}
+	}
+}
+
 func TestAListedDeletionWithAnotherIDIsNoRetry(t *testing.T) {
 	t.Parallel()
 	for id, want := range map[string]string{"first": file("2"), "second": ""} {

@@ -19,5 +19,7 @@ The digest has the listed path in place of what is deleted beneath it.
 
 **What failed, and wrong guesses** Passing over every listed path that a whole record lacks would drop the deletion of a file that another machine published, which is [bug 43](043-deletions-dropped.md).
 The first fix also dropped the deletion of a job with another `--id`, as a model's test found. `TestAListedDeletionWithAnotherIDIsNoRetry` was seen to fail then.
+A later tester found the same for a list with no id and other changes. If the path has come back, that is now a conflict, since a grown retry looks the same.
+`TestAListWithNewChangesDropsNoRepeatedDeletion` was seen to fail without that.
 
 **For the changelog** A retried `--paths-from --overwrite` could delete a file again after a revert.
