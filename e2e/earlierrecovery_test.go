@@ -192,11 +192,8 @@ const runJob = "mkdir -p job; echo precious >job/x; tar -cf job.tar -C job x; sl
 func newFork(t *testing.T) *disaster {
 	d := newDisaster(t)
 	d.publishUpTo(4)
-	d.stopMirror()
-	d.loseDisk()
+	d.startOnBackup()
 	node := d.origin.Nodes[0]
-	node.Reboot()
-	node.Start()
 	d.sh(runJob + "; echo other >job/y; tar -cf other.tar -C job y; slipway publish --tar other.tar --state builder")
 	node.Stop()
 	d.startMirror()

@@ -19,10 +19,14 @@ func newRotateCommand() *cobra.Command {
 		Use:   "rotate [--root-key FILE]",
 		Short: "Replace the online signing key",
 		Long: `Replace the key that signs versions. The old key stays good for the versions up
-to the head, and for nothing after it. Clients and mirrors follow by themselves.`,
+to the head, and for nothing after it. Clients and mirrors follow by themselves.
+
+It refuses if the origin has halted, or lacks a version that the state folder has
+seen. Use "slipway recover" then, which replaces the key too.`,
 		Args: cobra.NoArgs,
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
 			key, _ := keyPath() // asAdmin has read it
+			a.ReadState = savedNotes
 			list, err := a.RotateAbandoning(cmd.Context(), rootKeyBeside(key, rootKey), abandon)
 			if err != nil {
 				return err

@@ -17,6 +17,9 @@ import (
 
 // An Admin acts on a running origin with admin.key.
 type Admin struct {
+	// ReadState, unless nil, returns what a publisher or client has saved of the repository.
+	ReadState func(config.Repo) (Saved, error)
+
 	repoFile string
 	keyFile  string
 	repo     config.Repo

@@ -32,7 +32,10 @@ type listsFile struct {
 	Unconfirmed []byte `json:"unconfirmed,omitempty"`
 }
 
-const listsFormat = 1
+const (
+	listsSuffix = ".lists"
+	listsFormat = 1
+)
 
 // recoveryRoom is the part of a key list, in bytes, that rotations may not use: about 70 keys.
 const recoveryRoom = 8 << 10
@@ -42,7 +45,24 @@ func loadRootKey(file string, repo config.Repo) (rootKey, error) {
 	if err == nil && signer.Public() != repo.RootKey {
 		err = fail.As(control.ErrDenied, "%s is not the root key of the repository %q", file, repo.Name)
 	}
-	return rootKey{signer, noteFile(file, ".lists")}, err
+	return rootKey{signer, longestLists(file)}, err
+}
+
+// longestLists returns the file that has remembered the most, or one that can't be read and so may have.
+func longestLists(keyFile string) string {
+	longest := noteFile(keyFile, listsSuffix)
+	most := 0
+	for _, name := range existingNotes(keyFile, listsSuffix) {
+		file, err := rootKey{listsFile: name}.readLists()
+		if err != nil {
+			return name
+		}
+		if len(file.Lists) > most {
+			longest = name
+			most = len(file.Lists)
+		}
+	}
+	return longest
 }
 
 // appendKeyList extends chain with a list, made by next, that names a new online key.
@@ -184,14 +204,24 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if err := a.fenceOldCluster(ctx); err != nil {
 		return trust.KeyList{}, err
 	}
+	var saved Saved
+	if a.ReadState != nil { // before the head is read, which it could otherwise overtake
+		if saved, err = a.ReadState(a.repo); err != nil {
+			return trust.KeyList{}, fmt.Errorf("the state folder may have seen a version that the origin lacks: %w; mend it, or name another with --state", err)
+		}
+	}
 	// The new secret goes to the leader, so a removed node must not pass for that.
 	release, err := a.origin.ConfirmLeader(ctx)
 	if err != nil {
 		return trust.KeyList{}, err
 	}
 	defer release()
+	// A halted origin has been shown a version that the rotation would put beyond recovery.
+	if _, err := control.Begin.Do(ctx, a.origin, control.None{}); err != nil {
+		return trust.KeyList{}, err
+	}
 	for {
-		chain, err := a.rotateOnce(ctx, root, abandon)
+		chain, err := a.rotateOnce(ctx, root, abandon, saved)
 		if errors.Is(err, control.ErrHeadMoved) {
 			continue
 		}
@@ -223,7 +253,7 @@ func (a *Admin) readChain(ctx context.Context) (_ *trust.Chain, head uint64, _ e
 	return chain, keys.Head, nil
 }
 
-func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*trust.Chain, error) {
+func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64, saved Saved) (*trust.Chain, error) {
 	chain, head, err := a.readChain(ctx)
 	if err != nil {
 		return nil, err
@@ -241,6 +271,9 @@ func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*
 	} else if next <= known.Seq() {
 		return nil, fmt.Errorf("the origin lacks key list %d, so it has lost data or been replaced: run slipway recover", known.Seq())
 	}
+	if err := refuseIfBehind(chain, head, saved); err != nil {
+		return nil, err
+	}
 	current := chain.Latest()
 	chain, secret, err := root.appendKeyList(chain, func(key string) trust.KeyList { return current.Rotate(key, head) })
 	if err == nil {
@@ -250,4 +283,17 @@ func (a *Admin) rotateOnce(ctx context.Context, root rootKey, abandon uint64) (*
 		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: head})
 	}
 	return chain, err
+}
+
+// refuseIfBehind fails if the state folder has seen more than the origin has. No
+// recovery can keep a version above the one at which a rotation has closed its key.
+func refuseIfBehind(chain *trust.Chain, head uint64, saved Saved) error {
+	if list, err := chain.OpenKeyList(saved.KeyList); err == nil && list.Seq > chain.Seq() {
+		return fmt.Errorf("the state folder has key list %d, which the origin lacks, so it has lost data or been replaced: run slipway recover", list.Seq)
+	}
+	if root, err := chain.OpenRoot(saved.Root); err == nil && root.Version > head {
+		return fmt.Errorf("the state folder has seen version %d, and the origin's head is %d, so it has lost data or its key is in other hands: "+
+			"run slipway recover, which replaces the key too, with --up-to %[2]d if a thief signed that version", root.Version, head)
+	}
+	return nil
 }

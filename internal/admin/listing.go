@@ -208,6 +208,9 @@ func (s *survey) found(chain *trust.Chain) origin.Found {
 		default:
 			found.Sources = append(found.Sources, server.Client)
 		}
+		if server.log != nil {
+			found.Shown = append(found.Shown, server.shown)
+		}
 		if server.clock != nil {
 			found.Clocks = append(found.Clocks, *server.clock)
 		}

@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"errors"
+	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/harborline/slipway/internal/config"
 )
 
-// noteFile returns where some notes on a key are kept. That is beside the key itself, so that every
+// noteFile returns where some notes on a key are written. That is beside the key itself, so that every
 // symlink to it finds them, unless they are already beside the link or the key's folder is read-only.
 func noteFile(keyFile, suffix string) string {
 	besideLink := keyFile + suffix
@@ -20,6 +23,26 @@ func noteFile(keyFile, suffix string) string {
 		return besideLink
 	}
 	return besideKey
+}
+
+// existingNotes returns the files to read. There are two if the key has been used both
+// through a symlink with notes of its own, and by another path.
+func existingNotes(keyFile, suffix string) []string {
+	names := slices.Compact([]string{keyFile + suffix, config.LinkTarget(keyFile) + suffix})
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, err := os.Stat(name)
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// readNotes returns the lines of all such files, as far as they can be read.
+func readNotes(keyFile, suffix string) (lines string, failure error) {
+	for _, name := range existingNotes(keyFile, suffix) {
+		text, err := os.ReadFile(name)
+		lines += string(text) + "\n"
+		failure = errors.Join(failure, err)
+	}
+	return lines, failure
 }
 
 func isDangling(link string) bool {

@@ -2,14 +2,13 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -31,7 +30,11 @@ type ordersFile struct {
 func (a *Admin) noteOrders(ctx context.Context) {
 	report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
 	if err == nil {
-		orders := append(report.Orders, a.ordersMissingFrom(report.Orders)...)
+		orders := report.Orders
+		noted, _ := notedOrders(a.repo.RootKey, a.keyFile) // a damaged copy is replaced
+		for _, note := range noted {
+			orders = append(orders, lostOrders(orders, note.Orders)...)
+		}
 		err = durable.WriteJSON(noteFile(a.keyFile, ordersSuffix), ordersFile{ordersFormat, a.repo.RootKey, orders})
 	}
 	if err != nil {
@@ -39,43 +42,52 @@ func (a *Admin) noteOrders(ctx context.Context) {
 	}
 }
 
-// ordersMissingFrom returns the noted orders against files that the origin has none for, as on a backup.
-func (a *Admin) ordersMissingFrom(origins []trust.Order) (missing []trust.Order) {
-	noted, _ := notedOrders(a.repo.RootKey, a.keyFile) // a damaged copy is replaced
-	for _, note := range noted {
-		for _, order := range note.Orders {
-			if slices.ContainsFunc(origins, func(o trust.Order) bool { return o.File == order.File }) {
-				continue
-			}
-			missing = append(missing, order)
-			if !order.Lifted {
-				slog.Warn("the origin has lost an earlier takedown: give it again, or run slipway recover", "sha256", order.File, "reason", order.Reason)
-			}
+// lostOrders returns the noted orders that the origin lacks, as on a backup. It leaves out those against
+// a file that the origin refuses anyway, or has had a new order against, since the last order decides.
+func lostOrders(held, noted []trust.Order) (lost []trust.Order) {
+	heldAgainst := map[object.ID][]trust.Order{}
+	for _, order := range held {
+		heldAgainst[order.File] = append(heldAgainst[order.File], order)
+	}
+	sameStamp := func(a, b trust.Order) bool { return a.Stamp == b.Stamp }
+	earlier := map[object.ID][]trust.Order{}
+	for _, order := range noted {
+		known := heldAgainst[order.File]
+		before := earlier[order.File]
+		earlier[order.File] = append(before, order)
+		if len(before) < len(known) || !slices.EqualFunc(known, before[:len(known)], sameStamp) {
+			continue
+		}
+		if len(known) > 0 && !known[len(known)-1].Lifted {
+			continue
+		}
+		lost = append(lost, order)
+		if !order.Lifted {
+			slog.Warn("the origin has lost an earlier takedown: give it again, or run slipway recover", "sha256", order.File, "reason", order.Reason)
 		}
 	}
-	return missing
+	return lost
 }
 
 // notedOrders returns the orders that are noted beside any of the key files.
 func notedOrders(rootKey string, keyFiles ...string) (noted []trust.Takedowns, _ error) {
 	for _, keyFile := range keyFiles {
-		var file ordersFile
-		name := noteFile(keyFile, ordersSuffix)
-		err := durable.ReadJSON(name, &file)
-		if errors.Is(err, fs.ErrNotExist) && isDangling(keyFile) {
+		names := existingNotes(keyFile, ordersSuffix)
+		if len(names) == 0 && isDangling(keyFile) {
 			return nil, fmt.Errorf("%s leads nowhere, and takedowns may be noted beside its target: bring that back, or remove the symlink", keyFile)
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err == nil && file.Format != ordersFormat {
-			err = fmt.Errorf("unknown format %d", file.Format)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		if file.RootKey == rootKey {
-			noted = append(noted, trust.Takedowns{Orders: file.Orders})
+		for _, name := range names {
+			var file ordersFile
+			err := durable.ReadJSON(name, &file)
+			if err == nil && file.Format != ordersFormat {
+				err = fmt.Errorf("unknown format %d", file.Format)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", name, err)
+			}
+			if file.RootKey == rootKey {
+				noted = append(noted, trust.Takedowns{Orders: file.Orders})
+			}
 		}
 	}
 	return noted, nil

@@ -84,8 +84,8 @@ type recoveryRun struct {
 	servers *survey
 	chain   *trust.Chain // the one to continue, and after rekey with the new list
 
-	fences   [][]byte // the key lists that have stopped this node and the others
-	lostKeys []byte   // see [origin.Disk]
+	fences [][]byte                // the key lists that have stopped this node and the others
+	shown  map[string]origin.Shown // by this node's folder, or another's address
 	// The new list must exceed these, to stop the nodes of earlier recoveries, abandoned or not.
 	usedEpoch, usedSeq uint64
 	firstNewList       uint64
@@ -209,7 +209,6 @@ func (r *recoveryRun) errRemoved(source string) error {
 // meet finds every server, and refuses unless each has answered or been given up.
 func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus.Survivors, err error) {
 	s := r.servers
-	r.lostKeys = disk.LostKeys
 	s.chain = disk.Chain
 	s.addListed(disk.Mirrors)
 	s.addMembers(disk.Log)
@@ -223,15 +222,20 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 		}
 		// A leader that had only just lost its majority went on adding to its log until now.
 		for _, node := range answered {
-			node.log = nil
+			if node.log != nil {
+				node.log = nil
+				node.logErr = nil
+			}
 		}
 		if err := s.discover(ctx); err != nil {
 			return old, err
 		}
 	}
 	r.fences = [][]byte{disk.Fence}
+	r.shown = map[string]origin.Shown{r.DataDir: disk.Shown}
 	for _, node := range s.originNodes() {
 		r.fences = append(r.fences, node.fence)
+		r.shown[node.address] = node.shown
 	}
 	old = s.survivors(disk)
 	old.Members = r.membersAtHand()
@@ -297,7 +301,8 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 			found.Roots = append(found.Roots, root)
 		}
 	}
-	return found, r.Refuse(append(missing, r.unfoundVersions(log, acknowledged)...))
+	missing = append(missing, r.unfoundVersions(log, acknowledged)...)
+	return found, r.Refuse(append(missing, r.retiredVersions(log, saved)...))
 }
 
 // rekey signs the key list that opens a fresh range.

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -18,8 +17,13 @@ import (
 // with the public key and the name. The disk may have missed a grant too, and a later recovery
 // may bring that back, so grants are noted likewise.
 
-func (a *Admin) revokedFile() string { return noteFile(a.keyFile, ".revoked") }
-func (a *Admin) grantedFile() string { return noteFile(a.keyFile, ".granted") }
+const (
+	revokedSuffix = ".revoked"
+	grantedSuffix = ".granted"
+)
+
+func (a *Admin) revokedFile() string { return noteFile(a.keyFile, revokedSuffix) }
+func (a *Admin) grantedFile() string { return noteFile(a.keyFile, grantedSuffix) }
 
 // noteRevoked notes the name's present key, if it has one, and those that it was granted from here.
 func (a *Admin) noteRevoked(ctx context.Context, name string) error {
@@ -37,13 +41,11 @@ func (a *Admin) noteRevoked(ctx context.Context, name string) error {
 
 // notedGrants returns the keys and names that were noted as granted, and not yet as revoked.
 func (a *Admin) notedGrants() (grants []control.Grant) {
-	notes, err := os.ReadFile(a.grantedFile())
-	if !errors.Is(err, fs.ErrNotExist) {
-		warnUnnoted(err)
-	}
-	revoked, _ := os.ReadFile(a.revokedFile()) // at worst a key is noted twice
-	for line := range strings.Lines(string(notes)) {
-		if key, name, _ := strings.Cut(strings.TrimSpace(line), " "); !strings.Contains(string(revoked), key) {
+	notes, err := readNotes(a.keyFile, grantedSuffix)
+	warnUnnoted(err)
+	revoked, _ := readNotes(a.keyFile, revokedSuffix) // at worst a key is noted twice
+	for line := range strings.Lines(notes) {
+		if key, name, _ := strings.Cut(strings.TrimSpace(line), " "); key != "" && !strings.Contains(revoked, key) {
 			grants = append(grants, control.Grant{Key: key, Name: name})
 		}
 	}
@@ -101,8 +103,8 @@ type Resumed struct {
 // Resume puts the named keys that a recovery suspended into force again, or with no
 // names all of them. Any that is noted as revoked is revoked again instead.
 func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ error) {
-	revoked, err := os.ReadFile(a.revokedFile())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	revoked, err := readNotes(a.keyFile, revokedSuffix)
+	if err != nil {
 		return done, err
 	}
 	if _, err := a.readCluster(ctx); err != nil { // this also tells repo.toml of the recovery
@@ -127,7 +129,7 @@ func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ err
 	}
 	for _, grant := range suspended {
 		switch {
-		case strings.Contains(string(revoked), grant.Key):
+		case strings.Contains(revoked, grant.Key):
 			_, err = control.Revoke.Do(ctx, a.origin, grant.Name)
 			done.Revoked = append(done.Revoked, grant.Name)
 		case len(names) == 0 || slices.Contains(names, grant.Name):

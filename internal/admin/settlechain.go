@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/credential"
@@ -19,15 +20,19 @@ func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
 		return fmt.Errorf("the log's key lists are not the servers': %w", err)
 	}
 	// These lists came from a running origin, so none of them can be abandoned.
-	for _, held := range []struct {
+	type heldList struct {
 		by   string
 		note []byte
-	}{
+	}
+	lists := []heldList{
 		{"repo.toml", credential.Recovery(r.repo.Authority)},
 		{r.ConfigFile, credential.Recovery(r.node.Repo.Authority)},
 		{"the state folder", saved.KeyList},
-		{r.DataDir, r.lostKeys},
-	} {
+	}
+	for _, node := range slices.Sorted(maps.Keys(r.shown)) {
+		lists = append(lists, heldList{node, r.shown[node].KeyList})
+	}
+	for _, held := range lists {
 		if used, err = r.root.extendTo(used, held.note); err != nil {
 			return fail.As(fail.ErrUsage, "%s: %w; recover on that recovery's node, or use a copy from before it", held.by, err)
 		}
@@ -44,7 +49,7 @@ func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
 		return err
 	}
 	savedRoot, _ := used.OpenRoot(saved.Root) // or none
-	roots := slices.Concat(r.servers.allRoots(), log.Stored, []trust.SignedRoot{savedRoot})
+	roots := slices.Concat(r.servers.allRoots(), log.Stored, r.shownRoots(), []trust.SignedRoot{savedRoot})
 	newestUnder := func(chain *trust.Chain) uint64 {
 		if chain.Seq() < log.Chain.Seq() { // a later key may have signed the log's head
 			return newestOf(roots, chain)
@@ -56,7 +61,7 @@ func (r *recoveryRun) settleChain(log origin.Survivor, saved Saved) error {
 	}
 	versions := []uint64{r.servers.newest(), log.Head, newestOf(log.Stored, used)}
 	if !slices.Contains(r.Without, origin.AcknowledgedVersions) {
-		versions = append(versions, savedRoot.Version, log.HaltedBy)
+		versions = append(versions, savedRoot.Version, log.HaltedBy, newestOf(r.shownRoots(), used))
 	}
 	return r.refuseIfCutOff(used, versions)
 }

@@ -44,8 +44,9 @@ type survey struct {
 	mu      sync.Mutex
 	chain   *trust.Chain // as far as any server has announced it
 	servers map[string]*server
-	roots   map[uint64][]trust.SignedRoot // by version; several only after a fork
-	orders  map[object.ID]trust.Takedowns // by the hash of their note
+	roots   map[uint64][]trust.SignedRoot  // by version; several only after a fork
+	retired map[object.ID]trust.SignedRoot // by ID; those that lie beyond their keys' ranges
+	orders  map[object.ID]trust.Takedowns  // by the hash of their note
 }
 
 // A server is an origin node or a mirror, and what it has said.
@@ -61,6 +62,7 @@ type server struct {
 	fence    []byte // the key list of a recovery that left it behind, not yet verified
 	err      error  // why it wasn't heard in full
 	log      *consensus.Log
+	shown    origin.Shown
 	logErr   error
 	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
 	listErr  error
@@ -72,6 +74,7 @@ func newSurvey(self string, origins []string, nodes *nodeClient, chain *trust.Ch
 	return &survey{
 		self: self, origins: origins, nodes: nodes, chain: chain,
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
+		retired: map[object.ID]trust.SignedRoot{},
 	}
 }
 
@@ -142,7 +145,7 @@ func (s *survey) discover(ctx context.Context) error {
 			var copying sync.WaitGroup
 			defer copying.Wait()
 			if lacksLog(server) {
-				copying.Go(func() { server.log, server.logErr = s.nodes.copyLog(ctx, server.address) })
+				copying.Go(func() { s.takeLog(ctx, server) })
 			}
 			if !server.asked {
 				server.asked = true
@@ -155,6 +158,13 @@ func (s *survey) discover(ctx context.Context) error {
 				s.addMembers(*server.log)
 			}
 		}
+	}
+}
+
+// takeLog reads an origin node's log, and the notes that it keeps outside that.
+func (s *survey) takeLog(ctx context.Context, server *server) {
+	if server.log, server.logErr = s.nodes.copyLog(ctx, server.address); server.logErr == nil {
+		server.shown, server.logErr = s.nodes.shown(ctx, server.address)
 	}
 }
 
@@ -274,17 +284,19 @@ func (s *survey) takeOrders(ctx context.Context, server *server, chain *trust.Ch
 	return nil
 }
 
-// addRoot passes over a root that its key was no longer allowed to sign.
+// addRoot sets aside a root that its key was no longer allowed to sign.
 func (s *survey) addRoot(chain *trust.Chain, note []byte) error {
 	root, err := chain.OpenRoot(note)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if errors.Is(err, trust.ErrAbandoned) || errors.Is(err, trust.ErrRetiredKey) {
-		return nil
+		root, err = trust.ParseRoot(note)
+		s.retired[root.ID()] = root
+		return err
 	}
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if !slices.ContainsFunc(s.roots[root.Version], func(known trust.SignedRoot) bool { return known.Root == root.Root }) {
 		s.roots[root.Version] = append(s.roots[root.Version], root)
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -68,6 +69,17 @@ func (c *nodeClient) storedRoot(ctx context.Context, address string, version uin
 		err = wire.ErrNotHeld
 	}
 	return note, err
+}
+
+// shown returns what has told a node that the origin has lost data.
+func (c *nodeClient) shown(ctx context.Context, address string) (origin.Shown, error) {
+	client := control.NewPeer(address, c.transport, surveyTimeout)
+	defer client.Close()
+	shown, err := origin.ShownCall.Do(ctx, client, control.None{})
+	if errors.Is(err, control.ErrNoSuchCall) {
+		return shown, nil // the releases without it keep no such notes
+	}
+	return shown, err
 }
 
 // originNodes includes the recovered node's own address, since a node restored

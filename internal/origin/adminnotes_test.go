@@ -35,6 +35,45 @@ func TestARevocationThroughASymlinkOutlastsARecovery(t *testing.T) {
 	})
 }
 
+func TestNotesBesideASymlinkHideNoneBesideTheKey(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		c.Grant(credential.Publisher, "leaked")
+		c.Publish(files{"bad": "backdoor"})
+		restore := backUp(t, node)
+		dir := t.TempDir()
+		adminLink, rootLink := filepath.Join(dir, "admin.key"), filepath.Join(dir, "root.key")
+		check(t, os.Symlink(c.AdminKey, adminLink))
+		check(t, os.Symlink(c.RootKey, rootLink))
+		for _, name := range []string{adminLink + ".takedowns", rootLink + ".lists"} {
+			check(t, os.WriteFile(name, []byte(`{"format": 1}`), 0o644))
+		}
+		check(t, os.WriteFile(adminLink+".revoked", nil, 0o644))
+		check(t, c.Admin.Revoke(ctx, "leaked"))
+		takeDownBad(t, c)
+		testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
+		restore()
+
+		check(t, os.Rename(node.ConfigFile, filepath.Join(dir, "node.toml"))) // so that only the links lead to the notes
+		recovery := recoveryOf(c, node)
+		recovery.ConfigFile = filepath.Join(dir, "node.toml")
+		recovery.RootKeyFile = rootLink
+		if done := testrepo.Must(recovery.Run(ctx)); len(done.Takedowns) != 1 {
+			t.Errorf("the order was missed: %+v", done)
+		}
+		check(t, os.Rename(recovery.ConfigFile, node.ConfigFile))
+		node.Start()
+		linked := testrepo.Must(admin.Open(c.RepoFile, adminLink, time.Minute))
+		defer linked.Close()
+		if done, err := linked.Resume(ctx, nil); err != nil || !slices.Equal(done.Revoked, []string{"leaked"}) {
+			t.Errorf("%+v, %v", done, err)
+		}
+		if _, err := node.Reader().KeyList(ctx, 3); err != nil {
+			t.Errorf("the rotation was missed: %v", err)
+		}
+	})
+}
+
 func TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, node := t.Context(), c.Nodes[0]

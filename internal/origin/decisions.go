@@ -30,6 +30,7 @@ const (
 	PermanentRecord      = "record"
 	KnownAddress         = "known-address"
 	AcknowledgedVersions = "acknowledged-versions"
+	RetiredVersions      = "retired-versions"
 	EarlierRecovery      = "earlier-recovery"
 )
 

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
@@ -64,19 +63,51 @@ func TestARecoveryContinuesTheKeyListThatHaltedTheOrigin(t *testing.T) {
 	})
 }
 
-func TestKnownARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin(t *testing.T) {
-	var fault error
+func TestARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		recovery := haltOnBackup(t, c, func() {
 			testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
 			c.Publish(files{"f": "two"})
 			check(t, os.Remove(c.RootKey+".lists"))
 		})
-		if done, err := recovery.Run(t.Context()); err == nil {
-			fault = fmt.Errorf("it kept version %d, unasked", done.From)
-		}
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "was shown version 2")
 	})
-	testbug.Known(t, "new-recover-forgets-what-halted-the-origin", fault)
+}
+
+func TestARecoveryLooksForTheNewestVersionThatPublishersShowedASurvivor(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx := t.Context()
+		c.Publish(files{"f": "one"})
+		var restores []func()
+		for _, node := range c.Nodes {
+			restores = append(restores, backUp(t, node))
+		}
+		var requests []request
+		for _, seq := range []uint64{2, 3} {
+			testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
+			lost := testrepo.Must(change{Files: files{fmt.Sprint(seq): "lost"}}.Send(ctx, c.Client(c.AdminKey)))
+			requests = append(requests, request{Seen: lost.Root, KeyList: testrepo.Must(c.Leader().Reader().KeyList(ctx, seq))})
+		}
+		check(t, os.Remove(c.RootKey+".lists"))
+		for _, restore := range restores {
+			restore()
+		}
+		for _, node := range c.Nodes {
+			node.Reboot()
+			node.Start()
+		}
+		forged := request{Seen: bytes.Replace(requests[1].Seen, []byte("version 3"), []byte("version 9"), 1), KeyList: requests[1].KeyList}
+		for _, shown := range []request{requests[0], requests[1], requests[0], forged} {
+			_, err := change{Request: shown, Files: files{"g": "new"}}.Send(ctx, c.Client(c.AdminKey))
+			wantRefusal(t, err, "publishing has stopped")
+		}
+		followers := othersThan(c, c.Leader())
+		followers[0].Stop()
+		followers[1].Stop()
+		_, err := recoveryOf(c, followers[0]).Run(ctx)
+		wantRefusal(t, err, "was shown version 3")
+	})
 }
 
 func TestARecoveryLooksForTheVersionAtWhichTheKeyWasRotated(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -22,6 +23,8 @@ const (
 	// lostKeysKey holds such a key list in the store's metadata. The log has no
 	// entry for one, so each node that leads has to be shown it.
 	lostKeysKey = "lost-key-list"
+	// lostRootKey holds the newest root that came with one, for a recovery to look for.
+	lostRootKey = "lost-root"
 	// A leader that may be on an old disk asks mirrorsSurveyed mirrors what they have, every surveyEvery.
 	mirrorsSurveyed = 16
 	surveyEvery     = time.Minute
@@ -52,20 +55,40 @@ func (r *replica) checkKeysNotLost() error {
 }
 
 // haltIfKeysUnknown halts publishing if note is a signed key list that the origin
-// lacks. One of a later epoch is the [fence]'s concern.
-func (g *gateway) haltIfKeysUnknown(ctx context.Context, note []byte) error {
+// lacks. One of a later epoch is the [fence]'s concern. The root came with it, and may be nil.
+func (g *gateway) haltIfKeysUnknown(ctx context.Context, note, root []byte) error {
 	r := g.replica
 	list, err := r.first.OpenKeyList(note)
 	lacks := func() bool { return list.Epoch() == r.keys().Latest().Epoch() && list.Seq > r.keys().Seq() }
-	if err != nil || !lacks() || r.checkKeysNotLost() != nil {
+	if err != nil || !lacks() {
 		return nil //nolint:nilerr // a caller need not have any
 	}
-	if err := g.confirm(ctx); err != nil || !lacks() { // this node may merely have been behind
-		return err
+	if r.checkKeysNotLost() == nil {
+		if err := g.confirm(ctx); err != nil || !lacks() { // this node may merely have been behind
+			return err
+		}
 	}
-	r.lostKeys.Store(&list)
-	r.log.Error(r.haltReason())
-	return r.store.SetMeta(lostKeysKey, note)
+	return r.saveLostKeys(list, note, root)
+}
+
+// saveLostKeys keeps the latest key list that the origin lacks, and the newest root under that.
+func (r *replica) saveLostKeys(list trust.KeyList, note, root []byte) error {
+	r.savingShown.Lock()
+	defer r.savingShown.Unlock()
+	if r.checkKeysNotLost() == nil || list.Seq > r.lostKeys.Load().Seq {
+		r.lostKeys.Store(&list)
+		r.log.Error(r.haltReason())
+		if err := r.store.SetMeta(lostKeysKey, note); err != nil {
+			return err
+		}
+	}
+	latest := *r.lostKeys.Load()
+	saved, _ := r.first.OpenRootUnder(latest, readShown(r.store).Root) // or none
+	shown, _ := r.first.OpenRootUnder(latest, root)
+	if shown.Version <= saved.Version {
+		return nil
+	}
+	return r.store.SetMeta(lostRootKey, shown.Note)
 }
 
 // surveyMirrors looks for lost data if no other node could tell this one that its disk is old: it is the
@@ -102,7 +125,7 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 				keyList = mirror.LastKeyList(asked, chain, chain.Seq())
 			}
 			l.gateway.fence.observe(keyList)
-			errs[i] = errors.Join(l.gateway.haltIfUnknown(head.Root), l.gateway.haltIfKeysUnknown(ctx, keyList))
+			errs[i] = errors.Join(l.gateway.haltIfUnknown(head.Root), l.gateway.haltIfKeysUnknown(ctx, keyList, head.Root))
 		})
 	}
 	asking.Wait()

@@ -54,8 +54,7 @@ type Disk struct {
 	Mirrors trust.MirrorList
 	Log     consensus.Log
 	Fence   []byte // the key list of a recovery that left the node behind, or nil
-	// LostKeys is a key list that the node was shown and lacks, or nil.
-	LostKeys []byte
+	Shown   Shown
 }
 
 // A Survivor is what the best log and the stopped node's store know.
@@ -70,12 +69,13 @@ type Survivor struct {
 	Root func(version uint64) (trust.SignedRoot, bool)
 }
 
-// Found is what other servers have. All but their clocks has been verified.
+// Found is what other servers have. All but their clocks and Shown has been verified.
 type Found struct {
 	Chain     *trust.Chain // nil for the log's; it may leave out lists that weren't committed
 	Roots     []trust.SignedRoot
 	Saved     trust.SignedRoot // the state folder's newest, which is only for its stamp if no server has it
 	Takedowns []trust.Takedowns
+	Shown     []Shown           // to the other survivors
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
 	Sources   []fetch.Source    // best first
 	Clocks    []time.Duration   // how far each server's is ahead of this machine's
@@ -161,8 +161,7 @@ func (r Recovery) meet(objects *store.Store, board *bulletin.Board) (old consens
 			return old, err
 		}
 		fence, _ := objects.Meta(fenceKey) // the store is open
-		lostKeys, _ := objects.Meta(lostKeysKey)
-		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own, Fence: fence, LostKeys: lostKeys}); err != nil {
+		if old, err = r.Meet(Disk{Chain: board.Chain(), Mirrors: board.State().Mirrors, Log: own, Fence: fence, Shown: readShown(objects)}); err != nil {
 			return old, err
 		}
 	}
@@ -221,7 +220,10 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 
 	trusted := slices.Clone(found.Noted)
 	var doubtful []trust.Takedowns
-	onDisk := []trust.Takedowns{board.State().Takedowns.Takedowns, shownOrders(kept.store, keys, log.Chain().Seq())}
+	onDisk := []trust.Takedowns{board.State().Takedowns.Takedowns}
+	for _, shown := range append(slices.Clip(found.Shown), readShown(kept.store)) {
+		onDisk = append(onDisk, shownOrders(shown.Takedowns, keys, log.Chain().Seq()))
+	}
 	for _, note := range slices.Concat(found.Takedowns, onDisk) {
 		if r.UpTo == 0 && note.Serial>>32 == keys.Seq() {
 			trusted = append(trusted, note)
@@ -288,9 +290,8 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	return command, nil
 }
 
-// shownOrders returns the note that a mirror showed the node, unless a key list up to seq has since dismissed it.
-func shownOrders(objects *store.Store, keys *trust.Chain, seq uint64) trust.Takedowns {
-	note, _ := objects.Meta(shownOrdersKey) // the store is open
+// shownOrders opens a note that a mirror showed a node, unless a key list up to seq has since dismissed it.
+func shownOrders(note []byte, keys *trust.Chain, seq uint64) trust.Takedowns {
 	claimed, err := trust.ParseTakedowns(note)
 	if err != nil || claimed.Serial>>32 < seq {
 		return trust.Takedowns{}

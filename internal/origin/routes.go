@@ -58,6 +58,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	calls.Handle(control.ProxiedPrefix+"/", control.HandleProxied(callers))
 	calls.HandleFunc("GET "+logPath, n.serveLog)
 	StoredRootCall.Handle(calls, n.serveStoredRoot)
+	ShownCall.Handle(calls, n.serveShown)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedCall.Handle(calls, n.registrar.serveReported)

@@ -43,6 +43,27 @@ func (n *node) serveStoredRoot(_ context.Context, _ control.Caller, version uint
 	return root.Note, nil
 }
 
+// Shown holds the signed notes that told a node that the origin has lost data. No log has them. Any may be empty.
+type Shown struct {
+	KeyList   []byte `json:"key_list,omitempty"`
+	Root      []byte `json:"root,omitempty"` // came with a key list
+	Takedowns []byte `json:"takedowns,omitempty"`
+}
+
+// ShownCall gives a member what this node has been shown.
+const ShownCall control.Call[control.None, Shown] = "/v1/peer/shown"
+
+func (n *node) serveShown(context.Context, control.Caller, control.None) (Shown, error) {
+	return readShown(n.replica.store), nil
+}
+
+func readShown(objects *store.Store) (shown Shown) {
+	shown.KeyList, _ = objects.Meta(lostKeysKey) // the store is open
+	shown.Root, _ = objects.Meta(lostRootKey)
+	shown.Takedowns, _ = objects.Meta(shownOrdersKey)
+	return shown
+}
+
 func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
 	if err := n.raft.CopyLog(w); err != nil {
 		panic(http.ErrAbortHandler) // so that a part isn't taken for the whole

@@ -33,6 +33,19 @@ func (c *Chain) OpenKeyList(signed []byte) (KeyList, error) {
 	return list, err
 }
 
+// OpenRootUnder verifies a root by a list from [Chain.OpenKeyList], which the chain need not reach.
+func (c *Chain) OpenRootUnder(list KeyList, signed []byte) (SignedRoot, error) {
+	alone := Chain{repository: c.repository, latest: list}
+	for _, key := range list.Keys {
+		verifier, err := note.NewVerifier(key.Key)
+		if err != nil {
+			return SignedRoot{}, err
+		}
+		alone.online = append(alone.online, verifier)
+	}
+	return alone.OpenRoot(signed)
+}
+
 func (c *Chain) openKeyList(signed []byte) (KeyList, *note.Note, error) {
 	var list KeyList
 	opened, err := c.open(signed, &list, &list.Repository, c.root)

@@ -1,6 +1,6 @@
 # A takedown on a restored origin erases the admin's copy of an earlier one
 
-State: partly fixed (not if the origin has an earlier, lifted order against the same file)
+State: fixed
 
 **Found by** a model's independent test in the last round.
 
@@ -8,11 +8,12 @@ State: partly fixed (not if the origin has an earlier, lifted order against the 
 
 **Cause** The file was replaced by the origin's orders.
 
-**Fix** It keeps the orders against files that the origin has none for, and the command warns of each.
+**Fix** It keeps the orders that the origin lacks, and the command warns of each. At first those were matched by file alone, which lost a second order against a lifted file, as a later tester found.
+Now each file's orders are compared in sequence, by stamp.
 
-**Test** `TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost`, seen to fail without the fix.
+**Test** `TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost` and `TestTheAdminsCopyKeepsASecondOrderAgainstOneFile`, seen to fail without the fix, and `TestALostOrderIsKeptOnlyIfItIsTheLastWordOnItsFile`.
 
-**What remains** Orders are matched by file alone, as a later tester found. Matching by stamp too hasn't been tried. `TestKnownTheAdminsCopyKeepsASecondOrderAgainstOneFile` is expected to fail.
+**What failed, and wrong guesses** To keep every order whose file and stamp the origin lacks would be wrong. The last order against a file decides, so a lost one that had been lifted would undo one that was given since.
 
 **Cost** None.
 

@@ -1,6 +1,6 @@
 # `recover` drops the order that made the origin ask for it
 
-State: partly fixed (not if only another survivor was shown the order)
+State: fixed
 
 **Found by** a model that was testing the fix which saves that note.
 
@@ -8,12 +8,10 @@ State: partly fixed (not if only another survivor was shown the order)
 
 **Cause** The node saves the mirror's note, but `recover` didn't read it.
 
-**Fix** It takes that note like a server's, unless a rotation has since dismissed it.
+**Fix** It takes that note like a server's, unless a rotation has since dismissed it. At first it read only its own disk's, as a later tester found. It now asks each survivor too.
 
-**Test** `TestARecoveryKeepsTheOrderThatStoppedTheOrigin`, seen to fail without the fix, and `TestARecoveryForgetsAnOrderThatARotationDismissed`.
+**Test** `TestARecoveryKeepsTheOrderThatStoppedTheOrigin` and `TestARecoveryKeepsAnOrderThatOnlyASurvivorWasShown`, seen to fail without the fix, and `TestARecoveryForgetsAnOrderThatARotationDismissed`.
 
-**What remains** `recover` reads only its own disk's note, as a later tester found. Asking the survivors for theirs hasn't been tried. `TestKnownARecoveryKeepsAnOrderThatOnlyASurvivorWasShown` is expected to fail.
-
-**Cost** None.
+**Cost** One more call between origin nodes, `/v1/peer/shown`. A survivor on 0.4.0 lacks it, and has no such note.
 
 **For the changelog** Nothing: no release saved such a note.

@@ -1,6 +1,6 @@
 # `recover` ignores what made the origin halt
 
-State: partly fixed (versions after the key list that halted the node, if no server that answers has them)
+State: fixed
 
 **Found by** a model's independent test in the last round.
 
@@ -10,11 +10,13 @@ State: partly fixed (versions after the key list that halted the node, if no ser
 
 **Fix** `recover` continues that key list. It refuses if nobody has the version in the message, or the one at which a rotation closed a key. If the number is one that the log has too, it reports the fork.
 The number is read from the message, so this also works on a folder that 0.4.0 halted.
+At first a node that halted for a key list knew of no version after it, as its chain can't verify their roots. But the list alone names the key and its range. So the node now verifies the root that came with it,
+and saves the newest. `recover` reads that from its own disk and from each survivor.
 
 **Test** `TestARecoveryLooksForTheVersionThatHaltedTheOrigin`, `TestARecoveryContinuesTheKeyListThatHaltedTheOrigin` and `TestARecoveryLooksForTheVersionAtWhichTheKeyWasRotated`, seen to fail without the fix. The tester's script passes.
+So were `TestARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin` and `TestARecoveryLooksForTheNewestVersionThatPublishersShowedASurvivor`.
 
 **Cost** More recoveries from old backups need `--mirror` or `--without acknowledged-versions`.
-A node can't verify a root under a key that it lacks, so one that halted for a key list knows of no version after that rotation. The tester's script shows that with `KEYS=1`: the mirror follows, and `recover` says that it doesn't know whether versions were lost.
-`TestKnownARecoveryLooksForVersionsAfterTheKeyListThatHaltedTheOrigin` shows it, as an expected failure.
+The store's metadata gains a key, which 0.4.0 ignores.
 
 **For the changelog** `recover` refuses if it can't find a version that the origin was shown, or at which its key was rotated.

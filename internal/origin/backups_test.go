@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -27,8 +26,7 @@ func givesBad(node *testcluster.Node, done admin.Recovered) error {
 	return nil
 }
 
-func TestKnownARotationOnABackupHidesNoVersionFromARecovery(t *testing.T) {
-	var fault error
+func TestARotationOnABackupHidesNoVersionFromARecovery(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := c.Nodes[0]
 		c.Publish(files{"f": "one"})
@@ -41,15 +39,28 @@ func TestKnownARotationOnABackupHidesNoVersionFromARecovery(t *testing.T) {
 		node.Stop()
 		recovery := recoveryOf(c, node)
 		recovery.ReadState = func(config.Repo) (admin.Saved, error) { return admin.Saved{Root: lost.Root}, nil }
-		if done, err := recovery.Run(t.Context()); err == nil && done.Seen < 2 {
-			fault = fmt.Errorf("it kept version %d, and named no loss", done.From)
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "version 2, whose key was retired at version 1")
+		recovery.Without = []string{origin.RetiredVersions}
+		if done, err := recovery.Run(t.Context()); err != nil || done.From != 1 || done.Seen != 2 {
+			t.Errorf("%+v, %v", done, err)
 		}
 	})
-	testbug.Known(t, "new-rotate-on-backup-hides-lost-versions", fault)
 }
 
-func TestKnownTheAdminsCopyKeepsASecondOrderAgainstOneFile(t *testing.T) {
-	var fault error
+func TestAHaltedOriginIsNotRotated(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		haltOnBackup(t, c, func() { c.Publish(files{"f": "two"}) })
+		c.Nodes[0].Start()
+		_, err := c.Admin.Rotate(t.Context(), c.RootKey)
+		wantRefusal(t, err, "shown a signed version 2")
+		if _, err := os.Stat(c.RootKey + ".lists"); err == nil {
+			t.Error("a key list was signed")
+		}
+	})
+}
+
+func TestTheAdminsCopyKeepsASecondOrderAgainstOneFile(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := c.Nodes[0]
 		c.Publish(files{"bad": "backdoor", "other": "worm"})
@@ -63,13 +74,11 @@ func TestKnownTheAdminsCopyKeepsASecondOrderAgainstOneFile(t *testing.T) {
 		node.Start()
 		testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "other", Reason: "bad"}))
 		node.Stop()
-		fault = givesBad(node, testrepo.Must(recoveryOf(c, node).Run(t.Context())))
+		check(t, givesBad(node, testrepo.Must(recoveryOf(c, node).Run(t.Context()))))
 	})
-	testbug.Known(t, "new-admins-copy-loses-order", fault)
 }
 
-func TestKnownARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
-	var fault error
+func TestARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		freeze := listMirror(t, c, c.Publish(files{"bad": "backdoor"}), 0)
 		time.Sleep(time.Minute) // for the list to be saved
@@ -88,7 +97,6 @@ func TestKnownARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
 		freeze() // with its source gone, the mirror now has nothing
 		recovery := recoveryOf(c, other)
 		recovery.Without = append(recovery.Without, origin.SilentMirrors)
-		fault = givesBad(other, testrepo.Must(recovery.Run(t.Context())))
+		check(t, givesBad(other, testrepo.Must(recovery.Run(t.Context()))))
 	})
-	testbug.Known(t, "new-recover-drops-shown-order", fault)
 }
