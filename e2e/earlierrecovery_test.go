@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,10 +207,36 @@ func TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain(t *testing.T) {
 	d.recover(true, "was published twice", "--mirror "+d.skipping("2", "3"))
 	d.wantServed("4", "1000000001/index")
 	var fault error
-	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" {
+	if got, _ := d.try(runJob + "2 2>/dev/null"); strings.TrimSpace(got) != "1000000002" {
 		fault = fmt.Errorf("the job printed %q", got)
 	}
 	testbug.Known(t, "new-forked-id-says-landed", fault)
+}
+
+func TestKnownANumberOfAForkHasOneContentAfterARecovery(t *testing.T) {
+	d := newFork(t)
+	d.recover(true, "Version 2 was published twice", "--mirror http://"+d.mirror)
+	d.wantServed("4", "1000000001/index")
+	d.awaitLatest(d.mirror, 1000000001)
+	var fault error
+	if got := d.sh("echo $(curl -fs %s/v/2/index http://%s/v/2/index)", d.origin.Nodes[0].URL, d.mirror); got != "2" && got != "2 2" {
+		fault = fmt.Errorf("the origin and the mirror gave %q", got)
+	}
+	testbug.Known(t, "limit-forked-number-has-two-contents", fault)
+}
+
+func TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded(t *testing.T) {
+	d := newFork(t)
+	d.recover(true, "parted as early as version 2", "--mirror "+d.skipping("2", "3"))
+	d.wantServed("4", "1000000001/index")
+	for _, state := range []string{"2", "3"} {
+		if out, err := d.try(runJob+"%s", state); err == nil || !strings.Contains(out, "with a new id") {
+			t.Fatalf("the job gave %v: %s", err, out)
+		}
+	}
+	if got := d.sh("slipway publish --tar job.tar --id again --state builder2 2>/dev/null"); got != "1000000002" {
+		t.Errorf("the job printed %q", got)
+	}
 }
 
 func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {

@@ -114,6 +114,9 @@ func recoveryReport(done admin.Recovered) string {
 		line("Version %d was published twice, with different contents, and only one of the two histories is in the new head: "+
 			"publish the other's changes again.", done.Forked)
 	}
+	if done.Parted > 0 {
+		line("The two may have parted as early as version %d: check that the head has this node's changes from there on.", done.Parted)
+	}
 	switch {
 	case done.Seen > done.From:
 		line("The versions up to %d were given up: publish the changes since %d again, if they are wanted.", done.Seen, done.From)

@@ -103,29 +103,33 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 		}
 		server.unlisted = append(server.unlisted, version)
 	}
-	s.findFork(ctx, ask, log, status.Oldest)
+	server.shared = s.findFork(ctx, ask, log, status.Oldest)
 	return nil
 }
 
-// findFork takes a server's roots from the log's last committed version down to one that they share.
+// findFork takes a server's roots from the log's last committed version down to one that they share, which it returns.
 // That is the first, unless a backup was started without a recovery. A failure only ends the search.
-func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Survivor, oldest uint64) {
+func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Survivor, oldest uint64) (shared uint64) {
 	ctx, cancel := context.WithTimeout(ctx, forkSearch)
 	defer cancel()
 	keys := s.chain.Latest()
 	for version := keys.Before(log.Committed + 1); version >= max(1, oldest); version = keys.Before(version) {
 		own, retained := log.Root(version)
 		if !retained {
-			return
+			return 0
 		}
 		note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
 		if errors.Is(err, wire.ErrNotHeld) {
 			continue
 		}
-		if err != nil || bytes.Equal(note, own.Note) || s.addRoot(s.chain, note) != nil {
-			return
+		if err == nil && bytes.Equal(note, own.Note) {
+			return version
+		}
+		if err != nil || s.addRoot(s.chain, note) != nil {
+			return 0
 		}
 	}
+	return 0
 }
 
 // listGivenUp takes the roots above upTo, which show the files that need a new time. A thief
@@ -211,6 +215,7 @@ func (s *survey) found(chain *trust.Chain) origin.Found {
 		if server.log != nil {
 			found.Shown = append(found.Shown, server.shown)
 		}
+		found.Shared = append(found.Shared, server.shared)
 		if server.clock != nil {
 			found.Clocks = append(found.Clocks, *server.clock)
 		}

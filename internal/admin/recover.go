@@ -64,6 +64,8 @@ type Recovered struct {
 	Renumbered uint64 `json:"renumbered,omitempty"`
 	// Forked, unless 0, is the first number known to have two different contents.
 	Forked uint64 `json:"forked,omitempty"`
+	// Parted, unless 0, is an earlier one at which the two histories may have parted.
+	Parted uint64 `json:"parted,omitempty"`
 	// Compared and Unheard are the other origin nodes, by whether they gave a log.
 	Compared []string `json:"compared,omitempty"`
 	Unheard  []string `json:"unheard,omitempty"`
@@ -350,7 +352,7 @@ func (r *recoveryRun) saveConfigs(done origin.Recovered) error {
 func (r *recoveryRun) describe(done origin.Recovered) Recovered {
 	report := Recovered{
 		Version: done.Head, From: done.Plan.Content.Version, Seen: max(done.Seen, r.servers.newest(), r.known),
-		Unreadable: done.Lost, Forked: done.Plan.Forked, Takedowns: done.Orders, Suspended: len(done.Suspended),
+		Unreadable: done.Lost, Forked: done.Plan.Forked, Parted: done.Plan.Parted, Takedowns: done.Orders, Suspended: len(done.Suspended),
 	}
 	if len(done.Plan.Adopted) == 0 && done.Plan.Certain < report.From {
 		report.Renumbered = done.Plan.Certain + 1

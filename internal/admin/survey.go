@@ -66,6 +66,7 @@ type server struct {
 	logErr   error
 	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
 	listErr  error
+	shared   uint64         // see findFork
 	untold   bool           // it didn't confirm the fence
 	clock    *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }

@@ -74,6 +74,7 @@ type Found struct {
 	Chain     *trust.Chain // nil for the log's; it may leave out lists that weren't committed
 	Roots     []trust.SignedRoot
 	Saved     trust.SignedRoot // the state folder's newest, which is only for its stamp if no server has it
+	Shared    []uint64         // see [state.Evidence]
 	Takedowns []trust.Takedowns
 	Shown     []Shown           // to the other survivors
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
@@ -209,7 +210,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 			done.ClockAhead = min(done.ClockAhead, age)
 		}
 	}
-	done.Plan = log.PlanRecovery(state.Evidence{Committed: known.Committed, Elected: done.Choice.Elected, Signed: signed, UpTo: r.UpTo})
+	done.Plan = log.PlanRecovery(state.Evidence{Committed: known.Committed, Elected: done.Choice.Elected, Signed: signed, Shared: found.Shared, UpTo: r.UpTo})
 	switch {
 	case done.Plan.Content.Version > 0:
 	case done.Seen > 0:

@@ -15,5 +15,6 @@ A stuck follower [frees versions ahead of its log](075-full-follower-never-frees
 `TestASoleNodeGoesOnWithoutALostVersionThatIsBeyondRepair` guards the rest. The tester's script passes.
 
 **Cost** One more write of the catalog when a follower frees versions ahead of its log. A one-node origin gets such a version back only if its objects have not been freed. Otherwise it logs the loss.
+A failed write of the catalog at that very step ends the same way, as an injected error showed. A full disk didn't bring that about: the node refused to start, and got the version back at its next start.
 
 **For the changelog** An origin node with a damaged catalog could answer 410 for versions that were still retained. It fetches them at its next start.

@@ -1,6 +1,6 @@
 # After `recover` drops the log's own history, its ids still count as landed
 
-State: partly fixed (a fork whose first versions no server has)
+State: partly fixed (a fork that no root shows; and where its start is unknown, ids are refused, and don't land again)
 
 **Found by** a model's independent test in the last round.
 
@@ -9,13 +9,14 @@ State: partly fixed (a fork whose first versions no server has)
 **Cause** Every request up to the log's last committed version was kept, whether or not the new head came from that version.
 
 **Fix** Requests are forgotten from the fork on, unless the later versions are shown to continue the log's. So are those whose numbers a key list has cut off. To find where the fork begins, each server that is ahead is asked for its roots down to one that the log shares.
+If servers have skipped the versions between that one and the first that differs, the fork may have begun in any of them. `recover` says so, and their ids are refused, with advice to check the head and use a new id.
 
-**Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix. The tester's scripts pass.
+**Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix, as was `TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded`. `TestARecoverySaysHowEarlyAForkMayHaveBegun` checks the bounds. The tester's scripts pass.
 
-**Cost** One more request to each such server, or up to 30 s if it has skipped many versions.
+**Cost** One more request to each such server, or up to 30 s if it has skipped many versions. After a fork, a rerun of a job that both histories have may exit 1.
 
-**What remains** A fork whose first versions every server has skipped or let expire is found late, or not at all, and ids from before that point still count.
-A root names only its parent, so across a gap nothing tells a fork from a node that was merely behind. To forget every id that isn't shown to lead to the head would let old jobs land twice
-after most recoveries from a backup. `TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain` shows it.
+**What remains** A root names only its parent, so the roots at hand are the same whether the histories parted early in a gap or late. A doubtful id must land in one case and not in the other, so it can only be refused
+(`TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain`). After 20,000 decisions the permanent record answers for it, and says that it landed.
+If the gap reaches past the log's end, nothing tells a fork from a node that was merely behind, and its ids still count (`TestKnownAForkIsFoundAcrossAGap`). To doubt them all would fail old jobs after most recoveries from a backup.
 
 **For the changelog** A job whose version `recover` dropped with a second history can be run again with its `--id`.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -46,6 +47,51 @@ func TestARecoveryAdoptsOneHistory(t *testing.T) {
 			t.Errorf("of %v it adopted %v, with a fork at %d", test.shown, adopted, plan.Forked)
 		}
 	}
+}
+
+// newFork returns two histories that share versions 1 and 2. The log's ends at 5, and the other at 8.
+func newFork(t *testing.T) (log, other *fixture) {
+	log = newFixture(t)
+	log.must(log.change(admin, ""))
+	log.must(log.change(admin, ""))
+	other = log.restored()
+	for range 3 {
+		log.must(log.change(admin, ""))
+		other.must(other.change(builder, ""))
+		other.must(other.change(builder, ""))
+	}
+	return log, other
+}
+
+func TestARecoverySaysHowEarlyAForkMayHaveBegun(t *testing.T) {
+	log, other := newFork(t)
+	for _, test := range []struct {
+		shown, shared  []uint64
+		forked, parted uint64
+	}{
+		{[]uint64{3, 8}, nil, 3, 0},
+		{[]uint64{4, 8}, []uint64{2}, 3, 0},
+		{[]uint64{5, 8}, []uint64{0, 2, 5}, 4, 3},
+		{[]uint64{6}, nil, 5, 1},
+	} {
+		evidence := Evidence{Committed: 5, Signed: log.Roots(), Shared: test.shared}
+		for _, version := range test.shown {
+			root, _ := other.Root(version)
+			evidence.Signed = append(slices.Clip(evidence.Signed), root)
+		}
+		if plan := log.PlanRecovery(evidence); plan.Forked != test.forked || plan.Parted != test.parted {
+			t.Errorf("%+v: a fork at %d, or as early as %d", test, plan.Forked, plan.Parted)
+		}
+	}
+}
+
+func TestKnownAForkIsFoundAcrossAGap(t *testing.T) {
+	log, other := newFork(t)
+	var fault error
+	if plan := log.PlanRecovery(Evidence{Committed: 5, Signed: []trust.SignedRoot{other.Head()}}); plan.Forked == 0 {
+		fault = errors.New("the log passes for one that is merely behind")
+	}
+	testbug.Known(t, "new-forked-id-says-landed", fault)
 }
 
 func TestALongChainOfKeysComesInRepliesThatFit(t *testing.T) {

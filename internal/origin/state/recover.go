@@ -44,6 +44,8 @@ type Evidence struct {
 	// Signed are the verified roots that servers showed. Only a committed root
 	// is ever signed, so each is part of the history.
 	Signed []trust.SignedRoot
+	// Shared has, for servers that are ahead of the log, the last of its versions that each has too.
+	Shared []uint64
 	// UpTo, unless 0, is the last version that the operator wants.
 	UpTo uint64
 }
@@ -65,6 +67,8 @@ type Plan struct {
 	Forked uint64 `json:"forked"`
 	// Foreign says that Content may be of the other history, and so lack the log's changes from Forked on.
 	Foreign bool `json:"foreign,omitempty"`
+	// Parted, unless 0, says that the fork may have begun as early as this, below Forked, in versions that no server has.
+	Parted uint64 `json:"parted,omitempty"`
 }
 
 // PlanRecovery weighs the evidence against the state, to which every entry of
@@ -99,6 +103,9 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 		plan.Content = adopted[len(adopted)-1]
 		own, _ := s.Root(plan.Certain)
 		plan.Foreign = plan.Forked > 0 && adopted[0].Parent != own.ID()
+		if first := s.lastShared(e, plan.Forked) + 1; plan.Foreign && first < plan.Forked {
+			plan.Parted = first
+		}
 		return plan
 	}
 
@@ -111,6 +118,23 @@ func (s *State) PlanRecovery(e Evidence) Plan {
 		plan.Certain = plan.Content.Version
 	}
 	return plan
+}
+
+// lastShared returns the last version below a fork that the other history is known to have too, or 0.
+func (s *State) lastShared(e Evidence, forked uint64) (last uint64) {
+	own, _ := s.Root(forked)
+	parent, _ := s.Root(forked - 1)
+	for _, root := range e.Signed {
+		if root.Version == forked && root.Root != own.Root && root.Parent == parent.ID() {
+			return parent.Version
+		}
+	}
+	for _, version := range e.Shared {
+		if version < forked {
+			last = max(last, version)
+		}
+	}
+	return last
 }
 
 // oneHistory returns those of the roots, which are in order, that may have led to the
@@ -208,7 +232,8 @@ func (s *State) recover(r Recover) error {
 }
 
 // redirectRequests corrects the records of requests whose versions have lost
-// their numbers. One whose changes may not be in the head can be made again.
+// their numbers. One whose changes may not be in the head can be made again, unless
+// they may be there too: then to call it landed and to land it could both be wrong.
 func (s *State) redirectRequests(plan Plan) {
 	keys := s.chain.Latest()
 	leftOut := func(version uint64) bool {
@@ -217,6 +242,10 @@ func (s *State) redirectRequests(plan Plan) {
 	}
 	for _, request := range s.Requests.Records {
 		switch {
+		case plan.Parted > 0 && plan.Parted <= request.Version && request.Version <= plan.Certain && !leftOut(request.Version):
+			why := fmt.Sprintf("the request landed as version %d, which may be of a history that a recovery dropped: "+
+				"if the head lacks its changes, publish them again with a new id", request.Version)
+			*request = record{ID: request.ID, Name: request.Name, Refusal: &control.Failure{Message: why}}
 		case request.Version <= plan.Certain && !leftOut(request.Version):
 		case len(plan.Adopted) == 0 && request.Version <= plan.Content.Version:
 			request.Version = s.Head().Version
