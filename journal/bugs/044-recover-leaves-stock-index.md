@@ -23,4 +23,7 @@ version, and each `wget -N` copy the whole tree. That was judged the greater har
 **Cost** `recover` walks the tree once more, and spends up to five minutes on the listings of versions that it gives up. The new version's tree is no longer the old one's, so mirrors fetch a few manifests, and a `--base` from before
 conflicts on those files.
 
+**What failed, and wrong guesses** A new stamp on every file was tried, and taken out again. The expected failure then passes, but every unchanged file answers 200 where it gave 304, which two other tests forbid.
+No backup can show that it lost nothing, so every recovery from one would pay that. A tool that goes by time alone keeps the lost version's file until that path is published again.
+
 **For the changelog** `recover` gives a new time to indexes, and to the files that `--up-to` takes back, so that stock tools fetch them again. If versions were lost, sign and publish apt's `Release` again.
