@@ -35,6 +35,9 @@ func newPublishCommand() *cobra.Command {
 and prints the version's number once that is saved. A path that someone else has
 changed meanwhile is a conflict, and then nothing is published.
 
+With nothing to change it makes no version, and prints the head's number, which
+may be someone else's change. With --json, "made" is then false.
+
 A tar, or TREE with --base, is a change with no working copy. It may overwrite
 and delete only paths unchanged since version --base, and otherwise only adds.
 With --sync it also deletes whatever the source lacks.
