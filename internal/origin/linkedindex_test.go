@@ -1,14 +1,12 @@
 package origin_test
 
 import (
-	"errors"
 	"fmt"
 	"path"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
@@ -82,6 +80,8 @@ func TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed(t *testing.T) {
 		"further down":       {"d/idx", "d/InRelease", "idx", "", "stable/d/InRelease"},
 		"outside the folder": {"idx", "pub/Release", "../idx", "pub", "stable/Release"},
 		"down and outside":   {"idx", "pub/d/Release", "../../idx", "pub", "stable/d/Release"},
+		"to a folder":        {"dists/d/Release", "pub/dists", "../dists", "pub", "stable/dists/d/Release"},
+		"to the parent":      {"Release", "pub/up", "..", "pub", "stable/up/Release"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) {
@@ -91,8 +91,7 @@ func TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed(t *testing.T) {
 	}
 }
 
-func TestKnownASymlinkThatLeadsOutFromAWideFolderIsFollowed(t *testing.T) {
-	var fault error
+func TestASymlinkThatLeadsOutFromAWideFolderIsFollowed(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		crowd := files{}
 		for i := range 1000 {
@@ -100,11 +99,6 @@ func TestKnownASymlinkThatLeadsOutFromAWideFolderIsFollowed(t *testing.T) {
 			crowd[fmt.Sprint("2/pub/", i)] = ""
 		}
 		c.Publish(crowd)
-		if err := relinkToOlder(t, c, "idx", "pub/d/Release", "../../idx", "pub"); err != nil {
-			wantRefusal(t, err, "stable/d/Release")
-		} else {
-			fault = errors.New("the date of stable/d/Release went back")
-		}
+		wantRefusal(t, relinkToOlder(t, c, "idx", "pub/d/Release", "../../idx", "pub"), "stable/d/Release")
 	})
-	testbug.Known(t, "new-relinked-folder-hides-older-release", fault)
 }

@@ -43,6 +43,9 @@ type publication struct {
 	// up other publishes, so it reads only the files that have changed since.
 	datesReadAt int64
 
+	// exitless are the folders in which [relinked.followExits] has found nothing. A refresh doesn't read them again.
+	exitless map[object.ID]bool
+
 	histories folderHistories // nil until neverFilled needs them
 
 	mu      sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -13,7 +14,7 @@ import (
 // maxRelinked bounds the paths that one publish's symlinks are followed through.
 const maxRelinked = 16 << 20
 
-// Nothing lists the symlinks that lead to a file, and a publish may not read the whole tree. But apt's indexes lie
+// Nothing lists the symlinks that lead to a file, and editing one may not cost a read of the whole tree. But apt's indexes lie
 // near the top, in small folders. So a publish searches this many entries for them, and this many in one folder.
 const (
 	maxSearched         = 10_000
@@ -29,7 +30,12 @@ func relinks(c manifest.Change) bool {
 // checkRelinkedDates is [publication.checkIndexDate] for the files that readers reach
 // through a symlink, if the publish changes that or what it leads to.
 func (p *publication) checkRelinkedDates(ctx context.Context, before manifest.Tree, after object.ID) error {
-	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}, compared: map[[2]object.ID]bool{}}
+	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}}
+	r.compared = map[[2]object.ID]bool{}
+	r.followed = map[[2]string]bool{}
+	if p.exitless == nil {
+		p.exitless = map[object.ID]bool{}
+	}
 	if err := r.compare(ctx, "", before.Root, after); err != nil {
 		return err
 	}
@@ -43,6 +49,7 @@ type relinked struct {
 	*publication
 	before, after manifest.Tree
 	compared      map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
+	followed      map[[2]string]bool    // the same, by their real paths
 	paths         int
 	toSearch      []manifest.Item // folders, by the paths that readers use
 }
@@ -88,18 +95,67 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 }
 
 func (r *relinked) follow(ctx context.Context, link string) error {
-	c, err := r.resolve(ctx, link)
+	c, places, err := r.resolve(ctx, link)
 	if err != nil {
 		return err
 	}
 	if c.Old.Kind != manifest.Dir || c.New.Kind != manifest.Dir {
 		return r.checkIndexDate(ctx, c)
 	}
+	if r.followed[places] {
+		return nil
+	}
+	r.followed[places] = true
 	if err := r.checkReleasesIn(ctx, link); err != nil {
 		return err
 	}
-	r.toSearch = append(r.toSearch, manifest.Item{Path: link, Entry: c.New})
+	folder := manifest.Item{Path: link, Entry: c.New}
+	if sameParent(places[0], places[1]) {
+		r.toSearch = append(r.toSearch, folder) // what leads out of either comes to the same place
+	} else if err := r.followExits(ctx, folder); err != nil {
+		return err
+	}
 	return r.compare(ctx, link, c.Old.Tree, c.New.Tree)
+}
+
+func sameParent(a, b string) bool {
+	return a == b || (a != "" && b != "" && path.Dir(a) == path.Dir(b))
+}
+
+// followExits reads all that lies beneath a folder, for symlinks that may lead out of it.
+// The folder that it replaces may have the same ones, and from there they lead elsewhere.
+func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
+	if r.exitless[dir.Tree] {
+		return nil
+	}
+	exitless := true
+	for e, err := range r.after.List(ctx, dir.Entry, "") {
+		if err == nil {
+			err = r.count()
+		}
+		switch {
+		case err != nil:
+		case e.Kind == manifest.Dir:
+			err = r.followExits(ctx, manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e})
+			exitless = exitless && r.exitless[e.Tree]
+		case e.Kind == manifest.Symlink && (isRelease(e.Name) || strings.Contains(e.Target, "..")):
+			err = r.followIfDifferent(ctx, manifest.Join(dir.Path, e.Name))
+			exitless = false
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.exitless[dir.Tree] = exitless
+	return nil
+}
+
+func (r *relinked) followIfDifferent(ctx context.Context, link string) error {
+	c, _, err := r.resolve(ctx, link)
+	if err != nil || (c.New.Kind == manifest.File && c.Old.Same(c.New)) {
+		return err
+	}
+	return r.follow(ctx, link)
 }
 
 // search goes through folders breadth first, and checks what the symlinks with an index's name lead to.
@@ -132,7 +188,7 @@ func (r *relinked) search(ctx context.Context) error {
 // spelled alike are no difference between two folders, and yet may lead to different files.
 func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
 	for _, name := range releaseNames {
-		c, err := r.resolve(ctx, manifest.Join(folder, name))
+		c, _, err := r.resolve(ctx, manifest.Join(folder, name))
 		if err == nil {
 			err = r.checkIndexDate(ctx, c)
 		}
@@ -143,20 +199,21 @@ func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
 	return nil
 }
 
-// resolve returns what a path leads to before and after.
-func (r *relinked) resolve(ctx context.Context, path string) (manifest.Change, error) {
+// resolve returns what a path leads to before and after, and their real paths.
+func (r *relinked) resolve(ctx context.Context, path string) (_ manifest.Change, places [2]string, _ error) {
 	before, oldErr := resolveOwn(ctx, r.before, path)
 	after, newErr := resolveOwn(ctx, r.after, path)
-	return manifest.Change{Path: path, Old: before, New: after}, errors.Join(oldErr, newErr)
+	return manifest.Change{Path: path, Old: before.Entry, New: after.Entry}, [2]string{before.Path, after.Path}, errors.Join(oldErr, newErr)
 }
 
 // resolveOwn returns what a path leads to, with its own stamp, or else an absent entry.
-func resolveOwn(ctx context.Context, tree manifest.Tree, path string) (manifest.Entry, error) {
+func resolveOwn(ctx context.Context, tree manifest.Tree, path string) (manifest.Item, error) {
 	resolved, _, err := tree.Resolve(ctx, path)
 	if _, nowhere := errors.AsType[*manifest.NoPathError](err); nowhere {
-		return manifest.Entry{}, nil
+		return manifest.Item{}, nil
 	} else if err != nil {
-		return manifest.Entry{}, err
+		return manifest.Item{}, err
 	}
-	return tree.Find(ctx, resolved)
+	entry, err := tree.Find(ctx, resolved)
+	return manifest.Item{Path: resolved, Entry: entry}, err
 }
