@@ -110,13 +110,13 @@ func interruptedCopy(t *testing.T) *user {
 	return u
 }
 
-func TestKnownDeletingAFileThatACheckoutPlacedAsItWasKilledIsAConflict(t *testing.T) {
+// The cut has kept the files, and lost what was written to the log.
+func TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict(t *testing.T) {
 	t.Parallel()
 	u := interruptedCopy(t)
 	logs, err := filepath.Glob(filepath.Join(u.state, "copies/*/*/step-log"))
 	check(t, err)
-	entries, err := os.ReadFile(logs[0])
-	check(t, errors.Join(err, os.WriteFile(logs[0], bytes.Replace(entries, []byte("+added\x00"), nil, 1), 0o600), os.Remove(u.at("added"))))
+	check(t, errors.Join(os.Truncate(logs[0], 0), os.Remove(u.at("added"))))
 	var fault error
 	if _, err := u.publish(nil); err == nil && u.head()["added"] != "" {
 		fault = errors.New("the deletion is dropped")

@@ -24,8 +24,9 @@ type Hooks struct {
 	// Before is called, from any goroutine, just before a file or symlink takes
 	// its name in the open directory dirfd. An error ends the download.
 	Before func(item manifest.Item, dirfd int, name string) error
-	// After is called, from the same goroutine, as soon as it has that name.
-	After func(manifest.Item) error
+	// Rename is then called from the same goroutine, and must call rename to give it that
+	// name. Until then it has the name temp, in the same directory.
+	Rename func(item manifest.Item, temp string, rename func() error) error
 	// Done is called for each item once it is in place, in order and from one
 	// goroutine, with its status as of then.
 	Done func(manifest.Item, *unix.Stat_t) error

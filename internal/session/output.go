@@ -185,10 +185,7 @@ func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) err
 			return err
 		}
 	}
-	if err := d.finish(at, out, name); err != nil || d.hooks.After == nil {
-		return at.failure(out.Path, err)
-	}
-	return d.hooks.After(out.Item)
+	return d.finish(at, out, name)
 }
 
 func (d *download) start(at *cursor, out *output) (err error) {
@@ -210,10 +207,17 @@ func (d *download) start(at *cursor, out *output) (err error) {
 }
 
 func (d *download) finish(at *cursor, out *output, name string) error {
-	if err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp)); err != nil {
-		return err
+	err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp))
+	if err != nil {
+		return at.failure(out.Path, err)
 	}
-	if err := unix.Renameat(at.fd, out.temp, at.fd, name); err != nil {
+	rename := func() error { return at.failure(out.Path, unix.Renameat(at.fd, out.temp, at.fd, name)) }
+	if d.hooks.Rename != nil {
+		err = d.hooks.Rename(out.Item, out.temp, rename)
+	} else {
+		err = rename()
+	}
+	if err != nil {
 		return err
 	}
 	d.partials.Delete(out)
@@ -221,7 +225,7 @@ func (d *download) finish(at *cursor, out *output, name string) error {
 		return nil
 	}
 	out.status = new(unix.Stat_t)
-	return unix.Fstatat(at.fd, name, out.status, unix.AT_SYMLINK_NOFOLLOW)
+	return at.failure(out.Path, unix.Fstatat(at.fd, name, out.status, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 func (out *output) closeFile() error {

@@ -84,18 +84,16 @@ func (w writer) remove(ctx context.Context, dir *folder, name string, step Edit)
 	if err != nil {
 		return err
 	}
-	if step.Old.Kind != manifest.Dir {
-		if err = unix.Unlinkat(dir.fd, name, 0); err == nil {
-			return w.log.add(logRemoved, step.Path)
+	unlink := func(flags int) error {
+		err := unix.Unlinkat(dir.fd, name, flags)
+		stays := errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent // for the local files in it
+		if err != nil && !stays {
+			return dir.errorf(name, "cannot be removed: %v", err)
 		}
-	} else {
-		err = unix.Unlinkat(dir.fd, name, unix.AT_REMOVEDIR)
-		if errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent {
-			return nil // it stays for the local files in it
-		}
+		return nil
 	}
-	if err != nil {
-		return dir.errorf(name, "cannot be removed: %v", err)
+	if step.Old.Kind == manifest.Dir {
+		return unlink(unix.AT_REMOVEDIR)
 	}
-	return nil
+	return w.log.take(logEntry{logRemoved, dir.identity(name), step.Path}, func() error { return unlink(0) })
 }

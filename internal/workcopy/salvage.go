@@ -35,6 +35,13 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer root.release()
+	removed := c.NewEdits()
+	defer removed.Close()
+	placed := c.NewEdits()
+	defer placed.Close()
+	if err := c.readStepLog(root, removed, placed); err != nil { // while its witnesses are still there
+		return err
+	}
 	if err := removePartials(root, rec, steps); err != nil {
 		return err
 	}
@@ -43,7 +50,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer local.Close()
-	if err := c.findUndone(rec, steps, local, done); err != nil { // first, since a path's first edit counts
+	if err := findUndone(rec, steps, local, removed, placed, done); err != nil { // first, since a path's first edit counts
 		return err
 	}
 	noModes := c.keepsNoModes()
@@ -68,14 +75,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 }
 
 // findUndone marks as unknown each path at which a logged step has been undone, so that it is a conflict.
-func (c *Copy) findUndone(rec record, steps, local, into *Edits) (err error) {
-	removedSet := c.NewEdits()
-	defer removedSet.Close()
-	placedSet := c.NewEdits()
-	defer placedSet.Close()
-	if err := c.readStepLog(removedSet, placedSet); err != nil {
-		return err
-	}
+func findUndone(rec record, steps, local, removedSet, placedSet, into *Edits) (err error) {
 	removed := newQueue(removedSet)
 	defer removed.stop()
 	placed := newQueue(placedSet)

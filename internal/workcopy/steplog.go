@@ -3,40 +3,93 @@ package workcopy
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
 )
 
 // A path that is as it was before an interrupted checkout may not have been reached, or its user may
-// have undone the step. So a checkout logs each file or symlink that it has removed or placed.
+// have undone the step. So a checkout logs each file or symlink just before it removes or places it.
+// A kill may come between the two, so an entry names a witness, which the step itself takes away.
 // The log isn't synced, and may outlive a step after a power cut: all that it can prove is a conflict.
 
-// An entry of the log is one of these, a path and a NUL.
+// The kinds of entry.
 const (
-	logRemoved = '-'
-	logPlaced  = '+'
+	logRemoved = '-' // its witness is the [folder.identity] of what is removed
+	logPlaced  = '+' // its witness is the temporary name of what is placed
+	logVoid    = ' ' // the step wasn't taken
 )
 
-// A stepLog takes entries from any goroutine.
-type stepLog struct{ *os.File }
-
-func (c *Copy) createStepLog() (stepLog, error) {
-	file, err := os.OpenFile(c.file(stepLogName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600)
-	return stepLog{file}, err
+// A logEntry is written as its kind, its witness, a slash, its path and a NUL.
+type logEntry struct {
+	kind          byte
+	witness, path string
 }
 
-func (l stepLog) add(kind byte, path string) error {
-	_, err := l.WriteString(string(kind) + path + "\x00")
+// A stepLog takes entries from any goroutine.
+type stepLog struct {
+	*os.File
+	size atomic.Int64
+}
+
+func (c *Copy) createStepLog() (*stepLog, error) {
+	file, err := os.OpenFile(c.file(stepLogName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return &stepLog{File: file}, err
+}
+
+// take logs a step, and then does it.
+func (l *stepLog) take(e logEntry, step func() error) error {
+	text := fmt.Appendf(nil, "%c%s/%s\x00", e.kind, e.witness, e.path)
+	start := l.size.Add(int64(len(text))) - int64(len(text))
+	_, err := l.WriteAt(text, start)
+	if err == nil {
+		err = step()
+	}
+	if err != nil {
+		_ = voidEntry(l.File, start) // failing that, the path may be a conflict
+	}
 	return err
 }
 
-// readStepLog adds the logged paths to two sets. The folders above a placed path count as placed.
-func (c *Copy) readStepLog(removed, placed *Edits) error {
-	file, err := os.Open(c.file(stepLogName))
+func voidEntry(log *os.File, offset int64) error {
+	_, err := log.WriteAt([]byte{logVoid}, offset)
+	return err
+}
+
+// identity tells a file or symlink from any that later takes its name. It is empty if there is none.
+func (f *folder) identity(name string) string {
+	var st unix.Stat_t
+	if unix.Fstatat(f.fd, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil {
+		return ""
+	}
+	return fmt.Sprint(st.Ino, st.Ctim.Nano())
+}
+
+// untaken reports whether an entry's witness is still there.
+func (e logEntry) untaken(root *folder) (bool, error) {
+	dir, err := root.parentOf(e.path)
+	if err != nil {
+		return false, err
+	}
+	defer dir.release()
+	if e.kind == logPlaced {
+		return dir.identity(e.witness) != "", nil
+	}
+	return dir.identity(path.Base(e.path)) == e.witness, nil
+}
+
+// readStepLog adds the paths of the steps that were taken to two sets, and voids the other entries,
+// whose witnesses may then go. The folders above a placed path count as placed.
+func (c *Copy) readStepLog(root *folder, removed, placed *Edits) error {
+	file, err := os.OpenFile(c.file(stepLogName), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) { // release 0.4.0 kept none
 		return nil
 	} else if err != nil {
@@ -44,22 +97,33 @@ func (c *Copy) readStepLog(removed, placed *Edits) error {
 	}
 	defer file.Close()
 	last := ""
+	var end int64
 	for entries := bufio.NewReader(file); ; {
-		entry, err := entries.ReadString(0)
+		text, err := entries.ReadString(0)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		switch entry[0] {
-		case logRemoved:
-			err = removed.Add(manifest.Change{Path: entry[1 : len(entry)-1]})
-		case logPlaced:
-			name := entry[1 : len(entry)-1]
-			for p := name; err == nil && p != path.Dir(p) && !manifest.Within(last, p); p = path.Dir(p) {
+		start := end
+		end += int64(len(text))
+		e := logEntry{kind: text[0]}
+		e.witness, e.path, _ = strings.Cut(strings.TrimSuffix(text[1:], "\x00"), "/")
+		if e.kind == logVoid || e.path == "" { // an entry that was never written leaves NULs
+			continue
+		}
+		untaken, err := e.untaken(root)
+		switch {
+		case err != nil:
+		case untaken:
+			err = voidEntry(file, start)
+		case e.kind == logRemoved:
+			err = removed.Add(manifest.Change{Path: e.path})
+		case e.kind == logPlaced:
+			for p := e.path; err == nil && p != path.Dir(p) && !manifest.Within(last, p); p = path.Dir(p) {
 				err = placed.Add(manifest.Change{Path: p})
 			}
-			last = name
+			last = e.path
 		}
 		if err != nil {
 			return err

@@ -25,13 +25,13 @@ func (e Edit) downloads() bool { return e.New.Kind != manifest.Absent && !e.Old.
 
 // A writer changes the disk for one checkout.
 type writer struct {
-	log     stepLog
+	log     *stepLog
 	noModes bool // see [Copy.keepsNoModes]
 }
 
 // write carries out a checkout's steps, durably, and notes what to record. The respelled
 // paths are new ones that take the place of a name in another case.
-func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, log stepLog, tally *Tally) error {
+func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []string, results *Edits, log *stepLog, tally *Tally) error {
 	if steps.Empty() {
 		return nil
 	}
@@ -72,7 +72,9 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 			}
 			return w.checkUnedited(ctx, &folder{root: c.Tree, path: path.Dir(item.Path), fd: dirfd}, name, step)
 		},
-		After: func(item manifest.Item) error { return log.add(logPlaced, item.Path) },
+		Rename: func(item manifest.Item, temp string, rename func() error) error {
+			return log.take(logEntry{logPlaced, temp, item.Path}, rename)
+		},
 		Done: func(item manifest.Item, st *unix.Stat_t) error {
 			if item.Kind == manifest.File && item.Exec != (st.Mode&0o100 != 0) && !modesChecked {
 				modesChecked = true
