@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/progress"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
@@ -81,12 +82,11 @@ func checkout(cmd *cobra.Command, flags *readFlags, o workcopy.Options, discard 
 
 // settleInterrupted asks the origin whether an interrupted publish landed. It is the one case
 // in which a checkout needs a credential.
-func settleInterrupted(ctx context.Context, request, publisher string) (bool, error) {
+func settleInterrupted(ctx context.Context, request, publisher string) (control.Outcome, bool, error) {
 	p, closePublisher, err := openPublisher()
 	if err != nil {
-		return false, fmt.Errorf("an interrupted publish of this working copy must be settled first: %w", err)
+		return control.Outcome{}, false, fmt.Errorf("an interrupted publish of this working copy must be settled first: %w", err)
 	}
 	defer closePublisher()
-	_, applied, err := p.Settle(ctx, request, publisher)
-	return applied, err
+	return p.Settle(ctx, request, publisher)
 }

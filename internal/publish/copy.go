@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -193,7 +194,10 @@ func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, edits *wor
 			return nil, err
 		}
 	}
-	if edits.Changed() || box.named {
+	if edits.Changed() || box.named || box.earlier == nil {
+		return nil, nil
+	}
+	if trust.Epoch(box.earlier.Version) != trust.Epoch(ticket.Version) { // a recovery may have lost it
 		return nil, nil
 	}
 	return box.earlier, nil

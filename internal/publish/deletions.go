@@ -96,15 +96,17 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 	held, absent := workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir) // deletions, by what the head has
 	defer held.Close()
 	defer absent.Close()
+	lacking := workcopy.NewEdits(p.StateDir) // like absent, with the excluded ones
+	defer lacking.Close()
 	err := p.withScope(ctx, in, func(head *session.Session, scope manifest.Tree) error {
-		return lookUpAll(ctx, scope, unknown.Changes(""), func(c manifest.Change) error {
+		err := lookUpAll(ctx, scope, unknown.Changes(""), func(c manifest.Change) error {
 			deletions := held
 			if c.Old.Kind == manifest.Absent {
 				deletions = absent
 				if err := refuseSymlinkAbove(ctx, head.Tree(), manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
 					return err
 				}
-				if err := refuseMisspelt(ctx, scope, tree.name, c.Path); err != nil {
+				if err := lacking.Add(manifest.Change{Path: c.Path}); err != nil {
 					return err
 				}
 				if !warned {
@@ -121,51 +123,43 @@ func (p *Publisher) addUnknown(ctx context.Context, in input, tree treeSource, u
 			}
 			return deleteUnlessExcluded(ctx, head, c.Path, c.Old, filter, deletions)
 		})
+		if err != nil {
+			return err
+		}
+		return refuseMisspelt(ctx, scope, tree.name, lacking.Without(tree.deleted))
 	})
 	if err != nil {
 		return err
-	} else if tree.deleted == nil || p.Request.Name != "" { // an id says for itself whether this is a retry
+	} else if p.Request.Name != "" { // an id says for itself whether this is a retry
 		return errors.Join(addAll(in.edits, "", held.Changes("")), addAll(in.edits, "", absent.Changes("")))
 	}
 	if err := addAll(in.edits, "", held.Without(tree.deleted)); err != nil {
 		return err
 	}
-	if err := refuseMixedRetry(in.edits, held, tree.deleted); err != nil {
-		return err
+	// Unless this is plainly the retry of a deletion whose path has come back, it may also be a new job, which wants the opposite.
+	if !tree.retry || in.edits.Changed() {
+		err := workcopy.Refuse(held.Shared(tree.deleted), anyChange,
+			"nothing was published, because an interrupted run deleted these paths, and they have been published again; "+
+				"give a new --id to delete them again, or leave them out of the list")
+		if err != nil {
+			return err
+		}
 	}
 	return addAll(in.edits, "", absent.Without(tree.deleted))
 }
 
-// refuseMixedRetry refuses a list that has new edits, and also repeats an interrupted run's deletion of
-// a path that has come back. That may be a retry or a new job, and the two want different results.
-func refuseMixedRetry(edits, held, deleted *workcopy.Edits) error {
-	others, err1 := countChanges(edits.Changes(""))
-	listed, err2 := countChanges(held.Changes(""))
-	fresh, err3 := countChanges(held.Without(deleted))
-	if err := errors.Join(err1, err2, err3); err != nil || others == 0 || fresh == listed {
-		return err
-	}
-	return fail.As(fail.ErrConflict, "nothing was published: the list has new changes, and also a path that an interrupted run deleted "+
-		"and that has been published again; give a new --id to delete it again, or leave it out of the list")
-}
-
-func countChanges(all changes) (n int, _ error) {
-	for _, err := range all {
+// refuseMisspelt is [pathlist.CheckSpelling] for deletions, whose paths only the repository still has.
+func refuseMisspelt(ctx context.Context, published manifest.Tree, tree string, listed changes) error {
+	for c, err := range listed {
 		if err != nil {
-			return n, err
-		}
-		n++
-	}
-	return n, nil
-}
-
-// refuseMisspelt is [pathlist.CheckSpelling] for a deletion, whose path only the repository still has.
-func refuseMisspelt(ctx context.Context, published manifest.Tree, tree, listed string) error {
-	for _, meant := range pathlist.OtherSpellings(tree, listed) {
-		if e, err := published.Find(ctx, meant); err != nil {
 			return err
-		} else if e.Kind != manifest.Absent {
-			return fail.As(fail.ErrUsage, "the list has %q, which is neither in %q nor in the repository; did it mean %q?", listed, tree, meant)
+		}
+		for _, meant := range pathlist.OtherSpellings(tree, c.Path) {
+			if e, err := published.Find(ctx, meant); err != nil {
+				return err
+			} else if e.Kind != manifest.Absent {
+				return fail.As(fail.ErrUsage, "the list has %q, which is neither in %q nor in the repository; did it mean %q?", c.Path, tree, meant)
+			}
 		}
 	}
 	return nil

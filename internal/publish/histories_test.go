@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -310,9 +311,9 @@ func (h *history) settle(c *modelCopy) (landed bool) {
 			return err
 		}
 		defer wc.Close()
-		return wc.Resume(h.t.Context(), func(ctx context.Context, request, publisher string) (_ bool, err error) {
-			_, landed, err = p.Settle(ctx, request, publisher)
-			return landed, err
+		return wc.Resume(h.t.Context(), func(ctx context.Context, request, publisher string) (outcome control.Outcome, _ bool, err error) {
+			outcome, landed, err = p.Settle(ctx, request, publisher)
+			return outcome, landed, err
 		})
 	})
 	check(h.t, err)

@@ -41,7 +41,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		if err := wc.Follow(ctx); err != nil && !errors.Is(err, workcopy.ErrTwoRecords) { // its own will do
 			return err
 		}
-		if _, err := p.resume(ctx, wc); err != nil {
+		if err := errors.Join(wc.SetList(only), wc.Resume(ctx, p.Settle)); err != nil {
 			return err
 		}
 		if wc.Recorded() {
@@ -50,7 +50,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		place = wc.Place
 	}
 	p.Prefix = &place.Prefix
-	o.tree = treeSource{name: tree, dir: place.Tree, only: only}
+	o.tree = treeSource{name: tree, dir: place.Tree, only: only, deleted: workcopy.NewEdits(p.StateDir)}
+	defer o.tree.deleted.Close()
 	o.tree.scan = func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) }
 	defer o.dropRecordEdits()
 	return p.runSync(ctx, o.read, o)

@@ -111,7 +111,9 @@ func (u *user) checkout(v *flakyVersion, discard ...string) error {
 	wc, err := workcopy.Open(ctx, workcopy.Options{Repo: u.repo, StateDir: u.state, Tree: u.dir, Prefix: u.prefix})
 	check(u.t, err)
 	defer wc.Close()
-	check(u.t, wc.Resume(ctx, func(context.Context, string, string) (bool, error) { return false, errors.New("a publish is pending") }))
+	check(u.t, wc.Resume(ctx, func(context.Context, string, string) (control.Outcome, bool, error) {
+		return control.Outcome{}, false, errors.New("a publish is pending")
+	}))
 	v.Session, err = u.reader.PinOrigin(ctx)
 	check(u.t, err)
 	defer v.Close()

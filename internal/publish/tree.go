@@ -34,32 +34,23 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 
+	if err := errors.Join(wc.SetList(only), wc.Resume(ctx, p.Settle)); err != nil {
+		return err
+	}
 	box := &copyOutbox{Copy: wc, publisher: p, named: p.Request.Name != "", listed: only != nil}
-	if box.earlier, err = p.resume(ctx, wc); err != nil {
+	if box.earlier, err = wc.ResumedOutcome(); err != nil {
 		return err
 	}
-	deleted, err := wc.ResumedDeletions()
-	if err != nil {
+	source := treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true, deleted: wc.NewEdits(), retry: box.earlier != nil}
+	defer source.deleted.Close()
+	if err := wc.ResumedDeletions(source.deleted); err != nil {
 		return err
 	}
-	defer deleted.Close()
-	s := &copySource{Publisher: p, outbox: box, tree: treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true, deleted: deleted}}
+	s := &copySource{Publisher: p, outbox: box, tree: source}
 	if wc.Recorded() {
 		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
 	}
 	return p.run(ctx, s.readUnrecorded, box)
-}
-
-// resume finishes an interrupted run's work on a copy, and returns the outcome if that made a version.
-func (p *Publisher) resume(ctx context.Context, wc *workcopy.Copy) (earlier *control.Outcome, _ error) {
-	err := wc.Resume(ctx, func(ctx context.Context, request, publisher string) (bool, error) {
-		outcome, applied, err := p.Settle(ctx, request, publisher)
-		if applied && outcome.Made {
-			earlier = &outcome
-		}
-		return applied, err
-	})
-	return earlier, err
 }
 
 // Settle decides an earlier run's request, and reports whether its changes applied. The
@@ -97,8 +88,9 @@ type treeSource struct {
 	only     *workcopy.Edits // the listed paths, or nil
 	scan     func(context.Context, workcopy.Scan) error
 	recorded bool // scan compares it with a record
-	// deleted, unless nil, has what an interrupted run has deleted already. Listing that again repeats the run.
+	// deleted has what interrupted runs of a working copy have deleted already.
 	deleted *workcopy.Edits
+	retry   bool // the last change to the record was an interrupted run's, with the same list
 }
 
 func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
@@ -118,13 +110,18 @@ func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workc
 	var example atomic.Pointer[string]
 	scan.Unknown = func(path string) error {
 		example.CompareAndSwap(nil, &path)
-		if err := pathlist.CheckSpelling(tree.name, path); err != nil {
-			return fmt.Errorf("the list has %w", err)
-		}
 		return unknown.Add(manifest.Change{Path: path})
 	}
 	if err := tree.scan(ctx, scan); err != nil {
 		return err
+	}
+	for c, err := range unknown.Without(tree.deleted) {
+		if err != nil {
+			return err
+		}
+		if err := pathlist.CheckSpelling(tree.name, c.Path); err != nil {
+			return fmt.Errorf("the list has %w", err)
+		}
 	}
 	if p.Check != nil {
 		if err := p.checkTree(ctx, tree, in.edits); err != nil {

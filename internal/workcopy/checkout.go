@@ -72,6 +72,9 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := p.saveSpared(); err != nil {
 		return err
 	}
+	if err := c.forgetOutcome(); err != nil {
+		return err
+	}
 	log, err := c.createStepLog()
 	if err != nil {
 		return err

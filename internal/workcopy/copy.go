@@ -51,7 +51,8 @@ const (
 	pendingName   = "pending.json"
 	stepLogName   = "step-log"
 	noModesName   = "no-modes.json"
-	resumedName   = "resumed-deletions"
+	outcomeName   = "resumed.json"
+	deletedName   = "resumed-deletions" // followed by .REQUEST.LIST
 	sparedName    = "spared.json"
 )
 
@@ -76,6 +77,7 @@ type Copy struct {
 	draft   *draft // nil unless one is being written
 	// sentWhole says that the saved request is of the whole tree.
 	sentWhole bool
+	list      string // see [Copy.SetList]
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.
@@ -87,7 +89,7 @@ func Open(ctx context.Context, o Options) (_ *Copy, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Copy{options: o}
+	c := &Copy{options: o, list: noList}
 	defer func() {
 		if err != nil {
 			c.Close()

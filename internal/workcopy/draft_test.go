@@ -14,7 +14,9 @@ func TestADraftBecomesTheRecordOnlyIfItsRequestLands(t *testing.T) {
 			<-c.draft.done
 			check(t, c.draft.err)
 			c.draft = nil
-			return c.Resume(t.Context(), func(context.Context, string, string) (bool, error) { return landed, nil })
+			return c.Resume(t.Context(), func(context.Context, string, string) (control.Outcome, bool, error) {
+				return control.Outcome{}, landed, nil
+			})
 		}
 	}
 	for name, test := range map[string]struct {

@@ -32,11 +32,12 @@ type pending struct {
 	Request   string `json:"request,omitempty"`   // when publishing
 	Publisher string `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
 	Whole     bool   `json:"whole,omitempty"`     // the request is of a whole tree
+	List      string `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
 	Base      *base  `json:"base,omitempty"`      // when recording a finished checkout
 }
 
 // A Settler decides a request for good, and says whether it landed.
-type Settler func(ctx context.Context, request, publisher string) (landed bool, err error)
+type Settler func(ctx context.Context, request, publisher string) (_ control.Outcome, landed bool, _ error)
 
 // Resume finishes whatever an earlier run left pending.
 func (c *Copy) Resume(ctx context.Context, settle Settler) error {
@@ -76,13 +77,13 @@ func (c *Copy) resume(ctx context.Context, settle Settler) error {
 	case recording:
 		return c.finish(edits.all, p.Base)
 	}
-	switch landed, err := settle(ctx, p.Request, p.Publisher); {
+	switch outcome, landed, err := settle(ctx, p.Request, p.Publisher); {
 	case errors.Is(err, control.ErrForgotten):
 		return c.finish(markUnknown(edits), nil)
 	case err != nil:
 		return err
 	case landed:
-		if err := c.keepResumedDeletions(edits); err != nil {
+		if err := c.keepResumed(p, outcome, edits); err != nil {
 			return err
 		}
 		c.sentWhole = p.Whole
@@ -100,8 +101,13 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 	if err := c.noteSent(ticket.Version); err != nil {
 		return err
 	}
+	if edits.Changed() {
+		if err := c.forgetOutcome(); err != nil {
+			return err
+		}
+	}
 	c.sentWhole = !partial
-	if err := c.save(pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial}, edits); err != nil {
+	if err := c.save(pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list}, edits); err != nil {
 		return err
 	}
 	c.startDraft(edits.edits.Load())

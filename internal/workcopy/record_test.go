@@ -42,7 +42,9 @@ func TestAFullDiskFailsTheUpdateAndTheNextRunFinishesIt(t *testing.T) {
 				t.Fatalf("got %v, want a full disk", err)
 			}
 			recordFS = restarted{vfs.Default}
-			check(t, c.Resume(t.Context(), func(context.Context, string, string) (bool, error) { return true, nil }))
+			check(t, c.Resume(t.Context(), func(context.Context, string, string) (control.Outcome, bool, error) {
+				return control.Outcome{}, true, nil
+			}))
 			commit(t, c, nil)
 		})
 	}

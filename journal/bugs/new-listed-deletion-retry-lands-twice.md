@@ -10,7 +10,7 @@ if that folder had changed or 0.4.0 had made the first run.
 
 **Cause** The retry first entered the deletion in the record. The path was then neither on disk nor recorded, which in a list asks for a deletion. With `--base`, the receipt's digest covered what the head had in that folder.
 
-**Fix** The deletions of an interrupted publish that had landed are kept beside the record until a publish succeeds, and a list with no `--id` doesn't repeat them.
+**Fix** The deletions of an interrupted publish that had landed are kept beside the record until [that list succeeds](new-copy-forgets-which-run-was-interrupted.md), and a list with no `--id` doesn't repeat them.
 The digest has the listed path in place of what is deleted beneath it.
 
 **Test** `TestAListedDeletionAppliesOnceThoughUndoneSince`, `TestAListedDeletionsRetryGivesItsOwnVersion` and `TestAListedFolderWithExcludedPathsIsKnownAgainWhateverItHolds`, each seen to fail without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # Undoing what an interrupted checkout did is taken for no edit
 
-State: partly fixed (a step taken in the instant of a kill, or just before a power cut)
+State: partly fixed (a step taken just before a power cut, and empty folders)
 
 **Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
 
@@ -9,7 +9,8 @@ change, and the next checkout deleted the second file.
 
 **Cause** A path that held what it had before counted as a step not yet taken.
 
-**Fix** A checkout logs each file or symlink in the state folder as soon as it has placed or removed it. A logged path that is as before, or a placed one that is gone, is
+**Fix** A checkout logs each file or symlink in the state folder just before it places or removes it, with a witness that the step itself takes away: the temporary
+name, or the old file's inode and change time. An entry whose witness is still there is void. A logged path that is as before, or a placed one that is gone, is
 recorded as unknown, and so is a conflict for `publish` and `checkout` alike.
 
 | Option | Why not |
@@ -17,14 +18,20 @@ recorded as unknown, and so is a conflict for `publish` and `checkout` alike.
 | Refuse to publish until the checkout has finished | One that can't finish blocks the copy, and finishing still undoes the edits |
 | Compare fingerprints | An added file that has been deleted has none |
 | Record the finished steps on the way out | Misses a kill, and hashes all that was fetched before Ctrl-C takes effect |
-| Log a step before it is taken | Most kills would leave a conflict, and a checkout must resume |
+| Log a step after it is taken | The first fix. It missed the steps that a kill came just after |
+| Log it before, with no witness | Most kills would leave a conflict, and a checkout must resume |
 | Record a logged step as taken | After a power cut the log can outlive the file, whose deletion would then be published |
 
-**Test** `TestUndoingAnInterruptedCheckoutsStepIsAConflict`, all six parts seen to fail without the fix. The tester's script passes. Checkouts of 65,000 files that were killed resumed with no conflict.
+**Test** `TestUndoingAnInterruptedCheckoutsStepIsAConflict`, all six parts seen to fail without the fix. So was `TestUndoingTheStepThatACheckoutWasKilledInIsAConflict`, which
+kills the program in the system call. `TestACheckoutThatIsKilledJustBeforeAStepResumes` and `TestACheckoutWhoseStepFailsResumes` guard the other side. The tester's script passes. Checkouts of 65,000 files that were killed resumed with no conflict.
 
 **Cost** A write for each file: about 5% of a checkout's CPU for 65,000 tiny files on tmpfs. After a power cut, a file that the log kept and the tree lost needs `--discard`.
+So does one that was about to be placed at a kill, if its temporary file is deleted by hand.
 
-**What remains** The log and the tree can't change in one step. A step that a kill or a power cut keeps out of the log, and that its user then undoes, is taken again, as
-`TestKnownDeletingAFileThatACheckoutPlacedAsItWasKilledIsAConflict` shows. So is the making or removal of an empty folder.
+**What failed** Syncing the log before each step made a checkout of 65,000 files take 14.6 s for 2.8, on a fast disk. It also only moves the doubt: the log would then keep every
+step that a power cut takes from the tree, each of which looks undone, so no checkout would resume after one. That takes a sync of the tree at each step as well.
+
+**What remains** A step that a power cut keeps out of the log, and that its user then undoes, is taken again, as `TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict`
+shows. So is the making or removal of an empty folder.
 
 **For the changelog** After an interrupted `checkout`, deleting a file that it had fetched, or restoring one that it had removed, was passed over. It is now a conflict.
