@@ -67,13 +67,13 @@ func TestKnownAMirrorOn030StopsGivingATakenDownFile(t *testing.T) {
 	testbug.Known(t, "limit-old-mirror-serves", unless(s.sh("curl -so /dev/null -w '%%{http_code}' http://%s/v/1/bad", addr), "451"))
 }
 
-func TestKnownAnUpdateOfAnotherSourceLeavesAptsPin(t *testing.T) {
+func TestKnownAnUpdateIntoAnotherListsFolderLeavesAptsPin(t *testing.T) {
 	m := managers["apt"]
 	s := m.site(t, time.Hour)
 	m.publish(s, 1)
 	s.sh("%s", m.update)
 	m.publish(s, 2)
-	s.sh("touch other.list; %s -o Dir::Etc::sourcelist=$W/other.list -o APT::Get::List-Cleanup=0", m.update)
+	s.sh("mkdir lists; %s -o Dir::State::lists=$W/lists", m.update)
 	out, err := s.try("%s", m.install)
 	if err != nil && !strings.Contains(out, "404") {
 		t.Fatalf("the install failed for another reason:\n%s", out)

@@ -43,7 +43,8 @@ var managers = map[string]manager{
 			s.write("root/etc/apt/sources.list", "deb [trusted=yes] mirror+file:$W/apt.list stable main\n")
 			s.installScript("apt/mirror+file", "method")
 			s.write("apt.conf", `
-				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.list"; };
+				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.next"; };
+				APT::Update::Post-Invoke { "rm -f $W/apt.next"; };
 				Dir::Bin::Methods::mirror+file "$W/method";
 				Acquire::Retries "0";
 				Dir "$W/root";

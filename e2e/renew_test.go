@@ -27,6 +27,29 @@ func TestAptDownloadRenewsThePin(t *testing.T) {
 	s.sh("apt-get download demo; cmp demo_1_all.deb tree/repo/pool/demo_1_all.deb")
 }
 
+func TestAnUpdateOfAnotherSourceLeavesAptsPin(t *testing.T) {
+	m := managers["apt"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	s.sh("touch other.list; %s -o Dir::Etc::sourcelist=$W/other.list -o APT::Get::List-Cleanup=0", m.update)
+	m.wantInstall(s, 1)
+	s.sh("%s", m.update)
+	m.wantInstall(s, 2)
+}
+
+func TestAptFollowsAHookThatWritesTheListItself(t *testing.T) {
+	m := managers["apt"]
+	s := m.site(t, time.Hour)
+	s.sh("sed -i '/Post-Invoke/d; s/apt.next/apt.list/' apt.conf")
+	for _, release := range []int{1, 2} {
+		m.publish(s, release)
+		s.sh("%s", m.update)
+		m.wantInstall(s, release)
+	}
+}
+
 func TestThePinIsRenewedWithTheOriginDown(t *testing.T) {
 	m := managers["apt"]
 	s := expiredSite(t, m)
