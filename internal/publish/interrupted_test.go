@@ -110,6 +110,39 @@ func interruptedCopy(t *testing.T) *user {
 	return u
 }
 
+func TestRemovingAnEmptyFolderThatAnInterruptedCheckoutMadeIsAConflict(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	check(t, os.Mkdir(live.at("empty"), 0o777))
+	live.write("unreached", "")
+	live.mustPublish()
+	if err := idle.checkout(&flakyVersion{stopAfter: 1}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	check(t, os.Remove(idle.at("empty")))
+	_, err := idle.publish(nil)
+	idle.wantConflict(err)
+}
+
+func TestKnownRestoringAnEmptyFolderThatAnInterruptedCheckoutRemovedIsAConflict(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	check(t, os.Mkdir(live.at("empty"), 0o777))
+	live.mustPublish()
+	check(t, errors.Join(idle.checkout(steady()), os.Remove(live.at("empty"))))
+	live.write("unreached", "")
+	live.mustPublish()
+	if err := idle.checkout(&flakyVersion{stopAfter: 0}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	check(t, os.Mkdir(idle.at("empty"), 0o777))
+	var fault error
+	if _, err := idle.publish(nil); err == nil && idle.head()["empty"] == "" {
+		fault = errors.New("the folder is passed over")
+	}
+	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
+}
+
 // The cut has kept the files, and lost what was written to the log.
 func TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict(t *testing.T) {
 	t.Parallel()

@@ -24,7 +24,7 @@ import (
 // The kinds of entry.
 const (
 	logRemoved = '-' // its witness is the [folder.identity] of what is removed
-	logPlaced  = '+' // its witness is the temporary name of what is placed
+	logPlaced  = '+' // its witness is the temporary name of what is placed; a folder has none, and is logged once it is made
 	logVoid    = ' ' // the step wasn't taken
 )
 

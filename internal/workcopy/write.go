@@ -82,6 +82,11 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 					return err
 				}
 			}
+			if item.Kind == manifest.Dir {
+				if err := log.take(logEntry{kind: logPlaced, path: item.Path}, func() error { return nil }); err != nil {
+					return err
+				}
+			}
 			result := Edit{Change: manifest.Change{Path: item.Path, New: item.Entry}}
 			// Another time or size is somebody's write, just after the rename.
 			if item.Kind == manifest.File && st.Mtim.Nano() == item.Stamp*1e9 && uint64(st.Size) == item.Size {
