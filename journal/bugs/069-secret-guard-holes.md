@@ -10,7 +10,7 @@ State: partly fixed (a key in another encoding, such as base64 or 7z, isn't foun
 
 **Fix** The whole file is searched, and so is what it decodes to under gzip, bzip2, xz or zstd. Bytes are uploaded only once searched. In such a stream, and in
 an archive or a package, further streams are found by their magic numbers, three deep. That needs no parser for each format. A private key counts if a
-Slipway certificate near it has its public key. No search can find every encoding, and a private key alone looks like any other.
+Slipway certificate near it has its public key. No search can find every encoding, and a private key alone looks like any other. Any one more encoding, such as base64, could be added, and none was tried.
 
 **Test** `TestASecretIsRefusedBeforeItIsSent` and `TestASecretInACompressedMemberIsRefused`, each seen to fail without its fix, and
 `TestTheSearchOfAnArchiveThatExpandsWithoutBoundEnds`. `TestKnownASecretInAnotherEncodingIsRefused` shows what remains. The case secret-guard-holes passes, and so did

@@ -13,7 +13,8 @@ of older names.
 **Fix** A read-only file system counts as a full one, and the store takes its lock on it without writing. The permanent record now has each version's `--id`,
 and the leader looks there for one that the state has forgotten.
 
-A request that changed nothing leaves no act, and 0.4.0 kept no names. Those are refused as before, which publishes nothing twice.
+A request that changed nothing leaves no act, and 0.4.0 kept no names. Those are refused as before, which publishes nothing twice. The names that 0.4.0 dropped
+are nowhere, so no fix is possible for those. Recording the requests that change nothing wasn't tried: a timer's would grow the permanent record without end.
 
 **Test** `TestANodeStartsAndServesOnAStoreThatHasTurnedReadOnly` and `TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt`, seen to fail without the fix. The
 cases read-only-disk-stops-serving and id-refused-after-20000 pass; only the first of them has a real read-only lock and log.

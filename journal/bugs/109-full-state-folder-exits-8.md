@@ -10,7 +10,7 @@ State: partly fixed (if another writer takes the reserve's room first)
 
 **Fix** The state folder keeps a reserve of 64 KiB, which is given up for that file. If another writer takes the room first the exit is still 8, since reporting a
 version above the floor would let this client read an older one. Writing the root into the reserve in place would close that window, but not on a copy-on-write file
-system, nor against a second publish that uses the reserve first. A folder that is too full for a reserve to begin with has none; refusing there would stop an urgent revert that can still land. Exit 8 asks for the command to be run again, which then reports the version.
+system, nor against a second publish that uses the reserve first, so it wasn't built. A folder that is too full for a reserve to begin with has none; refusing there would stop an urgent revert that can still land. Exit 8 asks for the command to be run again, which then reports the version.
 
 **Test** `TestAStateFolderThatFillsAfterTheSaveFailsNoPublish`. Seen to fail without the fix.
 `TestKnownAPublishSucceedsThoughAnotherWriterTakesItsReserve` shows what remains.
