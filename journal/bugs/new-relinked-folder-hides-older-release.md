@@ -17,7 +17,7 @@ with one parent it comes to the same place. Otherwise the origin reads all the n
 **Test** `TestSymlinksSpelledAlikeInARelinkedFolderAreFollowed` and `TestASymlinkThatLeadsOutFromAWideFolderIsFollowed`, each seen to fail without the fix. The tester's script passes.
 
 **Cost** Four lookups for each of those folders. Repointing between two snapshots of 600,000 files took 1.2 s with the search, and 0.85 s without, on a busy machine. Where the two share
-their manifests the comparison is free and the search isn't, so that work follows the folder's size. A publish that another overtakes doesn't read again the folders that have no such symlink.
+their manifests the comparison is free and the search isn't, so that work follows the folder's size. Following 50,000 symlinks took 0.5 s, and is redone for an overtaken publish, while others wait. That doesn't read again the folders that have no such symlink.
 
 **What failed** The first fix searched only 10,000 entries, and 500 of any one folder, and only for symlinks named as an index. It missed `dists -> ../dists`.
 
