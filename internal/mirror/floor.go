@@ -58,10 +58,10 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	return f
 }
 
-// raise lifts the floor to version, unless it is higher, and returns it.
-func (f *floor) raise(version uint64) uint64 {
-	if known := f.version.Load(); known >= version {
-		return known
+// raise lifts the floor to version, unless it is higher.
+func (f *floor) raise(version uint64) {
+	if f.version.Load() >= version {
+		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -73,22 +73,23 @@ func (f *floor) raise(version uint64) uint64 {
 		}
 	}
 	f.version.Store(version)
-	return version
 }
 
-// admit returns an error if the newest version on the disk must not be offered as the current one.
-func (f *floor) admit(version uint64) error {
-	floor := f.raise(version)
+// admit returns the newest version on the disk, or an error if that must not be offered as the current one.
+func (f *floor) admit(newest func() uint64) (uint64, error) {
+	floor := f.version.Load() // first, since after a switch another caller may raise it above what this one read
+	version := newest()
+	f.raise(version)
 	switch {
 	case version == 0:
-		return nil
+		return 0, nil
 	case version < floor:
-		return fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", version, floor)
+		return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", version, floor)
 	case f.inDoubt(version):
-		return fail.As(fail.ErrUnavailable, "this mirror's folder is a copy, which may be older than what the mirror has offered; "+
+		return 0, fail.As(fail.ErrUnavailable, "this mirror's folder is a copy, which may be older than what the mirror has offered; "+
 			"it offers no current version until it has caught up with the origin, or is started without the file %s/%s in that folder", store.DirName, identityFile)
 	}
-	return nil
+	return version, nil
 }
 
 // inDoubt reports whether the folder is a copy that may have offered more than that version.

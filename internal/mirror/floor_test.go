@@ -56,3 +56,17 @@ func TestAMirrorSaysWhyItIsUnlisted(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderThatIsOvertakenByASwitchIsNotRefused(t *testing.T) {
+	f := openFloor("key", t.TempDir(), logTo(t))
+	version, err := f.admit(func() uint64 {
+		must(f.admit(func() uint64 { return 2 }))
+		return 1
+	})
+	if version != 1 || err != nil {
+		t.Errorf("it was given %d, %v", version, err)
+	}
+	if _, err := f.admit(func() uint64 { return 1 }); err == nil {
+		t.Error("a later reader was given the older version")
+	}
+}

@@ -201,11 +201,10 @@ func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 // offer returns the version that readers are given as the current one.
 func (m *Mirror) offer() (uint64, error) {
 	// The switch is the commit, so the store's word counts and not the board's.
-	root, _ := m.store.Newest()
-	if err := m.floor.admit(root.Version); err != nil {
-		return 0, err
-	}
-	return root.Version, nil
+	return m.floor.admit(func() uint64 {
+		root, _ := m.store.Newest()
+		return root.Version
+	})
 }
 
 func (n node) Status() wire.Status {
