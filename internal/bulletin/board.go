@@ -134,8 +134,9 @@ func (b *Board) update(edit func(*State) bool) {
 	close(previous)
 }
 
-// PostKeyList adds the next key list to the chain, durably. One that the chain
-// already has is ignored.
+// PostKeyList adds the next key list to the chain, durably. One that the chain already has is
+// ignored. One that can't be saved takes effect despite the error, or a read-only disk would keep
+// out the new key's takedowns. [Board.Save] tries again.
 func (b *Board) PostKeyList(note []byte) (err error) {
 	b.update(func(s *State) bool {
 		for seq := s.Chain.Seq(); seq > 0; seq-- {
@@ -147,9 +148,7 @@ func (b *Board) PostKeyList(note []byte) (err error) {
 		if chain, err = s.Chain.Extend(note); err != nil {
 			return false
 		}
-		if err = b.store.SetMeta(keyListKey(chain.Seq()), note); err != nil {
-			return false
-		}
+		err = b.store.SetMeta(keyListKey(chain.Seq()), note)
 		s.Chain = chain
 		// What a retired key signed would only be refused by those we gave it to.
 		if _, err := chain.OpenHeartbeat(s.HeartbeatNote); err != nil {

@@ -94,10 +94,14 @@ func (b *Board) loadMirrors(note []byte) error {
 	return err
 }
 
-// Save makes the newest root, heartbeat and mirror list durable.
+// Save makes the key lists and the newest root, heartbeat and mirror list durable.
 func (b *Board) Save() error {
 	s := b.State()
-	for key, note := range map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote} {
+	notes := map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote}
+	for seq := uint64(2); seq <= s.Chain.Seq(); seq++ { // the first is in repo.toml
+		notes[keyListKey(seq)] = s.Chain.Note(seq)
+	}
+	for key, note := range notes {
 		if old, _ := b.store.Meta(key); note == nil || bytes.Equal(old, note) {
 			continue
 		}

@@ -2,7 +2,9 @@ package bulletin
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,4 +31,25 @@ func TestAMirrorListIsSavedAtOnceAndOutlastsItsKey(t *testing.T) {
 			t.Errorf("after a crash the origins are %q, and the note to pass on is %q", crashed.Mirrors.Origins, crashed.MirrorsNote)
 		}
 	})
+}
+
+// readOnlyStore refuses to save anything.
+type readOnlyStore struct{ emptyStore }
+
+func (readOnlyStore) SetMeta(string, []byte) error { return syscall.EROFS }
+
+func TestAKeyListThatCannotBeSavedTakesEffectAndIsSavedLater(t *testing.T) {
+	b, o := newBoard()
+	b.store = readOnlyStore{o.store}
+	if err := b.PostKeyList(o.rotate(0)); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("the error is %v", err)
+	}
+	if _, err := b.Chain().OpenRoot(o.root(1).Note); err != nil {
+		t.Errorf("what the new key signed: %v", err)
+	}
+	b.store = o.store
+	check(b.Save())
+	if seq := must(Open(o.store, o.first)).Chain().Seq(); seq != 2 {
+		t.Errorf("after a restart the last key list is %d", seq)
+	}
 }
