@@ -89,10 +89,13 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		}
 	default:
 		waited := r.noteStarved(claim, now)
+		starved := r.fleetStarved(now)
 		if claim.Leaf {
 			ration = 1 // the rest is for mirrors that will pass it on
+		} else if starved {
+			ration = max(rationCopies/nodes, 1) // rounded down: the replies to hundreds of waiting mirrors are worth copies too
 		}
-		if !within(ration) && (waited < othersAskWithin || r.fleetStarved(now)) {
+		if !within(ration) && (waited < othersAskWithin || starved) {
 			return false
 		}
 	}

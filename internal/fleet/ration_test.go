@@ -88,3 +88,17 @@ func TestARationsMemoryIsBounded(t *testing.T) {
 		t.Errorf("it remembers %d objects", kept)
 	}
 }
+
+func TestAFleetThatIsAlreadyStarvedGetsAtMostFiveCopiesBesideItsSeeds(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for nodes := 1; nodes <= rationCopies; nodes++ {
+		var r Ration
+		for n := range uint64(fewStarved + 1) {
+			r.Admit(Claim{Mirror: n + 1}, []object.ID{{2}}, 1, nodes, now)
+		}
+		each := copiesGiven(&r, 600, func(n uint64) Claim { return Claim{Mirror: n} }, nodes, now, time.Minute)
+		if each == 0 || each*nodes > rationCopies {
+			t.Errorf("each of %d nodes sent %d copies", nodes, each)
+		}
+	}
+}

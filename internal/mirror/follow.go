@@ -287,12 +287,17 @@ func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) error {
 }
 
 func holdAt(ctx context.Context, origins []*wire.Client, version uint64) error {
-	_, err := rootAt(ctx, origins, version)
+	_, err := askAll(ctx, origins, func(ctx context.Context, origin *wire.Client) ([]byte, error) { return nil, origin.Hold(ctx, version) })
 	return err
 }
 
 // rootAt asks all the origins for a version's root, and returns the first that comes, unverified.
-func rootAt(ctx context.Context, origins []*wire.Client, version uint64) (_ []byte, err error) {
+func rootAt(ctx context.Context, origins []*wire.Client, version uint64) ([]byte, error) {
+	return askAll(ctx, origins, func(ctx context.Context, origin *wire.Client) ([]byte, error) { return origin.Root(ctx, version) })
+}
+
+// askAll returns the first good answer about a version. Failing that, it prefers to say that the version has expired.
+func askAll(ctx context.Context, origins []*wire.Client, ask func(context.Context, *wire.Client) ([]byte, error)) (_ []byte, err error) {
 	type answer struct {
 		note []byte
 		err  error
@@ -302,7 +307,7 @@ func rootAt(ctx context.Context, origins []*wire.Client, version uint64) (_ []by
 		go func() {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
-			note, err := origin.Root(asking, version)
+			note, err := ask(asking, origin)
 			answers <- answer{note, err}
 		}()
 	}

@@ -318,3 +318,25 @@ func TestRefusesSettingsThatWouldDoHarm(t *testing.T) {
 		}
 	})
 }
+
+// Hundreds of mirrors that are behind renew their holds together, twice a second if the retention is short.
+func TestAHoldFetchesNoRoot(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		m := must(Open(u.config(), logTo(t)))
+		defer m.Close()
+		version := u.publish(files{"a": {1}})
+		u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodHead {
+				t.Errorf("it sent %s %s", r.Method, r.URL)
+			}
+			return false
+		}))
+		check(t, m.holdAtOrigin(t.Context(), version))
+		if _, held := u.holds.Load(version); !held {
+			t.Error("the version wasn't held")
+		}
+		if err := m.holdAtOrigin(t.Context(), version+1); !errors.Is(err, wire.ErrNotHeld) {
+			t.Errorf("a version to come: %v", err)
+		}
+	})
+}

@@ -70,6 +70,7 @@ type request struct {
 	path      string
 	query     url.Values
 	body      []byte        // makes it a POST
+	head      bool          // makes it a HEAD
 	silence   time.Duration // how long the server was asked to wait
 	atOnce    bool          // the server has all of the reply when it begins
 	versioned bool          // the reply must name our Protocol
@@ -136,6 +137,8 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	method := http.MethodGet
 	if req.body != nil {
 		method = http.MethodPost
+	} else if req.head {
+		method = http.MethodHead
 	}
 	r, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(req.body))
 	if err != nil {
