@@ -29,8 +29,8 @@ var commands []func() *cobra.Command
 
 func register(command func() *cobra.Command) { commands = append(commands, command) }
 
-// servers are the commands that outlive a closed terminal, and the SIGHUP that
-// log rotation sends out of habit.
+// servers are the commands that outlive a closed terminal, the reader of their log, and
+// the SIGHUP that log rotation sends out of habit.
 var servers = []string{"origin", "mirror", "mount"}
 
 func main() { os.Exit(run(os.Args[1:])) }
@@ -51,7 +51,7 @@ func run(args []string) int {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			argsValid = err == nil
 			if slices.Contains(servers, cmd.Name()) {
-				signal.Ignore(syscall.SIGHUP)
+				signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			}
 			return err
 		},
