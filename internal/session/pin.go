@@ -319,14 +319,11 @@ func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (
 
 // savedRoot follows a findRoot that failed with cause. It returns this client's
 // own copy of the root, and the servers that are up but lack the version. If
-// there is no such copy or server, or any server says that the version has
+// there is no such copy or server, or findRoot judged that the version has
 // expired, it returns cause.
 func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, live []server, err error) {
 	said, _ := errors.AsType[refusals](cause)
 	for _, reply := range said {
-		if errors.Is(reply.err, fail.ErrExpired) {
-			return root, nil, cause
-		}
 		if errors.Is(reply.err, wire.ErrNotHeld) {
 			live = append(live, reply.from)
 		}
