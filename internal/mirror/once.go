@@ -40,7 +40,8 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		err = m.syncTo(ctx, head.Version, timeout)
 	}
 	if err != nil {
-		return Synced{}, errors.Join(err, m.board.Save())
+		// Only an expiry may make room, so a run that fails counts too.
+		return Synced{}, errors.Join(m.explainFull(err), m.expirer.advance(time.Since(started)), m.board.Save())
 	}
 	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
 	cleanUpBegan := time.Now()
@@ -49,6 +50,15 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
 	}
 	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, m.board.Save())
+}
+
+// explainFull adds the way on to a full disk's error, if versions that were once served take room.
+func (m *Mirror) explainFull(err error) error {
+	held := m.store.VersionNumbers()
+	if !errors.Is(err, store.ErrFull) || len(held) < 2 || held[0] >= m.expirer.UnservedFrom {
+		return err
+	}
+	return fmt.Errorf("%w; version %d was served, and stays until the mirror has run for its retention: run it without --once for that long, or start on an empty folder", err, held[0])
 }
 
 var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged objects, which the next run fetches again")
