@@ -36,6 +36,7 @@ type site struct {
 	board  *bulletin.Board
 	client *wire.Client
 	signer trust.Signer
+	root   trust.Signer // signs key lists
 	head   trust.SignedRoot
 	stop   func()
 
@@ -69,6 +70,7 @@ func newSite(t testing.TB, configure ...func(*Config)) *site {
 	t.Cleanup(func() { check(s.store.Close()) })
 	check(s.store.Lease("test"))
 	rootKey := newSigner()
+	s.root = rootKey
 	keys := must(rootKey.SignKeyList(trust.FirstKeyList("harborline", s.signer.Public())))
 	s.board = must(bulletin.Open(s.store, must(must(trust.NewChain("harborline", rootKey.Public())).Extend(keys))))
 	s.status.Store(&wire.Status{Role: "mirror"})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -75,6 +76,20 @@ func visitKey(w *reply, r *http.Request) object.ID {
 	return object.Sum([]byte(w.client.String() + " " + connection))
 }
 
+// checkOneMeaning refuses a URL that names one path if it still has the public prefix, and
+// another that exists if a proxy has taken that off. The server can't tell which.
+func (s *Server) checkOneMeaning(r *http.Request, version uint64, path string) error {
+	other, ok := s.findAlias(r.URL.Path)
+	if !ok || other == path {
+		return nil
+	}
+	if held, err := s.hasPath(r.Context(), version, other); err != nil || !held {
+		return err
+	}
+	return refusal{http.StatusConflict, fmt.Sprintf("this may mean %q or %q, since a folder is named like this server's public prefix; "+
+		"use /v/VERSION/, or have the operator give --unpinned another URL path, as in /files=/", path, other)}
+}
+
 // readUnpinned answers from the visit's version, or else from the newest
 // retained one that has a file at the path.
 func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
@@ -86,6 +101,10 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 		return err
 	}
 	defer release()
+
+	if err := s.checkOneMeaning(r, newest.Version, path); err != nil {
+		return err
+	}
 
 	key := visitKey(w, r)
 	pathSum := object.Sum([]byte(path))
@@ -122,7 +141,7 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 // entryIn returns what a path leads to in a version, which is absent if the
 // server no longer has the version.
 func (s *Server) entryIn(ctx context.Context, version uint64, path string) (manifest.Entry, error) {
-	root, release, err := s.acquire(version)
+	root, release, err := s.acquireHeld(version)
 	if _, gone := errors.AsType[refusal](err); gone {
 		return manifest.Entry{}, nil
 	} else if err != nil {
@@ -138,7 +157,7 @@ func (s *Server) entryIn(ctx context.Context, version uint64, path string) (mani
 
 func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool, error) {
 	entry, err := s.entryIn(ctx, version, path)
-	return entry.Kind != manifest.Absent, err
+	return entry.Kind != manifest.Absent && !s.givenUp(version), err
 }
 
 // isEntryPoint reports whether a package manager asks for a file without having read
@@ -179,7 +198,8 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 	}
 	defer release()
 	for _, version := range slices.Backward(s.Store.VersionNumbers()) {
-		if version > newest {
+		// A version that was given up supplies no file, but a download may have begun in it.
+		if version > newest || (sum.IsZero() && s.givenUp(version)) {
 			continue
 		}
 		if version <= searched {

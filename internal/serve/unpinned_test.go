@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 )
 
@@ -170,4 +171,26 @@ func TestAnAliasOpensOnlyItsFolder(t *testing.T) {
 	s.want(s.fresh("/debian/link/../f"), 404)
 	s.wantBody(s.fresh("/debian/pool/../pool/f"), 200, "in")
 	s.wantBody(s.fresh("/debian/link/f"), 200, "linked")
+}
+
+func TestAnUnpinnedURLWithTwoMeaningsIsRefused(t *testing.T) {
+	s := newSite(t, withAliases("/=/", "/files=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
+	s.publish(files{"README": "outer", "pub/README": "inner", "other": "other"})
+	s.want(s.fresh("/pub/README"), 409)
+	s.wantBody(s.fresh("/README"), 200, "outer")
+	s.wantBody(s.fresh("/pub/other"), 200, "other")
+	s.wantBody(s.fresh("/pub/pub/README"), 200, "inner")
+	s.wantBody(s.fresh("/files/pub/README"), 200, "inner")
+	s.wantBody(s.fresh("/pub/files/pub/README"), 200, "inner")
+}
+
+// The request comes from a proxy that has taken the prefix off. One that leaves it on sends the same for the other file.
+func TestKnownAFolderNamedLikeThePrefixIsServedUnpinned(t *testing.T) {
+	s := newSite(t, withAliases("/=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
+	s.publish(files{"README": "outer", "pub/README": "inner"})
+	var fault error
+	if got := s.fresh("/pub/README"); got.code != http.StatusOK {
+		fault = errors.New("it is refused")
+	}
+	testbug.Known(t, "new-unpinned-prefix-taken-off-twice", fault)
 }

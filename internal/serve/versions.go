@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,6 +37,14 @@ func parseNumber(text string) (uint64, error) {
 
 // acquire opens a version for reading, and keeps it until release.
 func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(), err error) {
+	if s.givenUp(version) {
+		return root, nil, refusal{http.StatusGone, fmt.Sprintf("the origin has been recovered without version %d. Pin a newer one.", version)}
+	}
+	return s.acquireHeld(version)
+}
+
+// acquireHeld is acquire for a version whose files won't be sent, and which may have been given up.
+func (s *Server) acquireHeld(version uint64) (root trust.SignedRoot, release func(), err error) {
 	if err := s.Node.Ready(); err != nil {
 		return root, nil, unavailable{err}
 	}
@@ -49,6 +58,16 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 		err = unavailable{fmt.Errorf("version %d: %w", version, err)}
 	}
 	return root, release, err
+}
+
+// givenUp reports whether a recovery that this server has followed went on without a version.
+// It may be a thief's, and no takedown can name it.
+func (s *Server) givenUp(version uint64) bool {
+	state := s.Board.State()
+	if trust.Epoch(version) >= trust.Epoch(state.Whole) {
+		return false
+	}
+	return !slices.ContainsFunc(state.Chain.Latest().Keys, func(k trust.OnlineKey) bool { return k.First <= version && version <= k.Last })
 }
 
 // acquireNamed is acquire for a version that a client named, which extends its
