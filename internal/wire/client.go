@@ -78,7 +78,7 @@ func (c *Client) Root(ctx context.Context, version uint64) ([]byte, error) {
 	return c.document(ctx, PathRoot+strconv.FormatUint(version, 10))
 }
 
-// Hold is [Client.Root] without the root, which is half of the reply.
+// Hold is [Client.Root] without the root, which is most of the reply.
 func (c *Client) Hold(ctx context.Context, version uint64) error {
 	return c.do(ctx, request{path: PathRoot + strconv.FormatUint(version, 10), head: true}, func(io.Reader) error { return nil })
 }

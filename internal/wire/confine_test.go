@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testnet"
+
+	"github.com/harborline/slipway/internal/testbug"
 )
 
 // The origin is never contacted: its address only sets the rule.
@@ -148,4 +150,22 @@ func TestAFailedLookupOfTheOriginIsMadeAgain(t *testing.T) {
 		time.Sleep(lookUpAgainAfter)
 		want(public, 2)
 	})
+}
+
+// A name is judged when it is dialled, and the clients of all named mirrors share their connections.
+func TestKnownANamedMirrorCannotRedirectToAnothersOpenConnection(t *testing.T) {
+	local, asked := counting(t)
+	local = strings.Replace(local, "127.0.0.1", "localhost", 1)
+	shared := NewHTTPClient()
+	if err := askForList(t, local, Confine(shared, publicOrigin, nil, local)); err != nil {
+		t.Fatal(err)
+	}
+	redirector := httptest.NewServer(http.RedirectHandler(local+PathMirrors, http.StatusFound))
+	defer redirector.Close()
+	_ = askForList(t, redirector.URL, Confine(shared, publicOrigin, []string{redirector.URL}))
+	var fault error
+	if asked.Load() > 1 {
+		fault = errors.New("the redirect reached loopback")
+	}
+	testbug.Known(t, "new-redirect-reuses-named-connection", fault)
 }

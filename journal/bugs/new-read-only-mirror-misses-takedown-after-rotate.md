@@ -1,0 +1,17 @@
+# A mirror on a read-only disk misses every takedown after a rotation
+
+State: fixed
+
+**Found by** a model's independent test in this round. 0.4.0 has it too.
+
+**How it showed** A mirror's disk turned read-only. The admin rotated the key and took a file down, and the mirror went on giving it.
+
+**Cause** A key list that couldn't be saved wasn't used, so the new key's orders couldn't be verified.
+
+**Fix** It takes effect in memory, as orders do, and the board's next save tries again.
+
+**Test** `TestAKeyListThatCannotBeSavedTakesEffectAndIsSavedLater`. The tester's script passes.
+
+**Cost** A server that stops before the list is saved must hear it again, as it had to before.
+
+**For the changelog** A mirror whose disk had turned read-only went on serving files that were taken down after a `rotate`.
