@@ -97,17 +97,34 @@ func (b *Board) loadMirrors(note []byte) error {
 // Save makes the key lists and the newest root, heartbeat and mirror list durable.
 func (b *Board) Save() error {
 	s := b.State()
-	notes := map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote}
-	for seq := uint64(2); seq <= s.Chain.Seq(); seq++ { // the first is in repo.toml
-		notes[keyListKey(seq)] = s.Chain.Note(seq)
+	if err := b.SaveKeyLists(); err != nil {
+		return err
 	}
-	for key, note := range notes {
-		if old, _ := b.store.Meta(key); note == nil || bytes.Equal(old, note) {
-			continue
+	for key, note := range map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote} {
+		if err := b.saveIfChanged(key, note); err != nil {
+			return err
 		}
-		if err := b.store.SetMeta(key, note); err != nil {
-			return fmt.Errorf("save %s: %w", key, err)
+	}
+	return nil
+}
+
+// SaveKeyLists saves those that [Board.PostKeyList] could not.
+func (b *Board) SaveKeyLists() error {
+	chain := b.Chain()
+	for seq := uint64(2); seq <= chain.Seq(); seq++ { // the first is in repo.toml
+		if err := b.saveIfChanged(keyListKey(seq), chain.Note(seq)); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (b *Board) saveIfChanged(key string, note []byte) error {
+	if old, _ := b.store.Meta(key); note == nil || bytes.Equal(old, note) {
+		return nil
+	}
+	if err := b.store.SetMeta(key, note); err != nil {
+		return fmt.Errorf("save %s: %w", key, err)
 	}
 	return nil
 }

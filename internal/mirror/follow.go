@@ -108,6 +108,9 @@ func (f *follower) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := f.board.SaveKeyLists(); err != nil { // readers need them to verify the version
+		return err
+	}
 	if err := f.store.Commit(job.target); err != nil {
 		return fmt.Errorf("commit version %d: %w", job.target.Version, err)
 	}

@@ -70,3 +70,18 @@ func TestACopyThatHasHeardTheOriginCanStillBeAccepted(t *testing.T) {
 		start(t, moved).expect("/latest", http.StatusOK, []byte("1\n"))
 	})
 }
+
+func TestAVersionIsNotCommittedBeforeItsKeyListIsSaved(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		m := start(t, u.config())
+		m.await(u.publish(files{"a": {1}}))
+		u.rotate()
+		eventually(t, "the key list", func() bool { return m.board.Chain().Seq() == 2 })
+		const key = "bulletin/keys/2"
+		check(t, m.store.SetMeta(key, nil)) // as if the write had failed
+		m.await(u.publish(files{"a": {2}}))
+		if len(must(m.store.Meta(key))) == 0 {
+			t.Error("after a crash nobody could verify the version")
+		}
+	})
+}

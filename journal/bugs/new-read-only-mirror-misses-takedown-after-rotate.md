@@ -14,4 +14,7 @@ State: fixed
 
 **Cost** A server that stops before the list is saved must hear it again, as it had to before.
 
+**What failed, and wrong guesses** The first fix let a mirror commit the new key's version with the list still unsaved, so that after a crash no new client could verify it. A model's test found that.
+A mirror now saves the lists before each commit: `TestAVersionIsNotCommittedBeforeItsKeyListIsSaved`, seen to fail without it.
+
 **For the changelog** A mirror whose disk had turned read-only went on serving files that were taken down after a `rotate`.
