@@ -134,10 +134,11 @@ func (b *Board) update(edit func(*State) bool) {
 	close(previous)
 }
 
-// PostKeyList adds the next key list to the chain, durably. One that the chain already has is
-// ignored. One that can't be saved takes effect despite the error, or a read-only disk would keep
-// out the new key's takedowns. [Board.Save] tries again.
-func (b *Board) PostKeyList(note []byte) (err error) {
+// PostKeyList adds the next key list to the chain, durably. One that the chain
+// already has is ignored.
+func (b *Board) PostKeyList(note []byte) error { return b.addKeyList(note, false) }
+
+func (b *Board) addKeyList(note []byte, evenUnsaved bool) (err error) {
 	b.update(func(s *State) bool {
 		for seq := s.Chain.Seq(); seq > 0; seq-- {
 			if string(s.Chain.Note(seq)) == string(note) {
@@ -149,6 +150,9 @@ func (b *Board) PostKeyList(note []byte) (err error) {
 			return false
 		}
 		err = b.store.SetMeta(keyListKey(chain.Seq()), note)
+		if err != nil && !evenUnsaved {
+			return false
+		}
 		s.Chain = chain
 		// What a retired key signed would only be refused by those we gave it to.
 		if _, err := chain.OpenHeartbeat(s.HeartbeatNote); err != nil {
@@ -164,12 +168,13 @@ func (b *Board) PostKeyList(note []byte) (err error) {
 }
 
 // FetchKeyLists extends the chain as far as list seq. fetch is typically a
-// wire.Client's KeyList.
+// wire.Client's KeyList. A list that can't be saved takes effect despite the error, or a
+// read-only disk would keep out the new key's takedowns. [Board.SaveKeyLists] tries again.
 func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(context.Context, uint64) ([]byte, error)) error {
 	for next := b.Chain().Seq() + 1; next <= seq; next++ {
 		note, err := fetch(ctx, next)
 		if err == nil {
-			err = b.PostKeyList(note)
+			err = b.addKeyList(note, true)
 		}
 		if err != nil {
 			return fmt.Errorf("key list %d: %w", next, err)

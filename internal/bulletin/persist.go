@@ -108,7 +108,7 @@ func (b *Board) Save() error {
 	return nil
 }
 
-// SaveKeyLists saves those that [Board.PostKeyList] could not.
+// SaveKeyLists saves those that [Board.FetchKeyLists] could not.
 func (b *Board) SaveKeyLists() error {
 	chain := b.Chain()
 	for seq := uint64(2); seq <= chain.Seq(); seq++ { // the first is in repo.toml

@@ -41,7 +41,8 @@ func (readOnlyStore) SetMeta(string, []byte) error { return syscall.EROFS }
 func TestAKeyListThatCannotBeSavedTakesEffectAndIsSavedLater(t *testing.T) {
 	b, o := newBoard()
 	b.store = readOnlyStore{o.store}
-	if err := b.PostKeyList(o.rotate(0)); !errors.Is(err, syscall.EROFS) {
+	fetch := func(context.Context, uint64) ([]byte, error) { return o.rotate(0), nil }
+	if err := b.FetchKeyLists(t.Context(), 2, fetch); !errors.Is(err, syscall.EROFS) {
 		t.Errorf("the error is %v", err)
 	}
 	if _, err := b.Chain().OpenRoot(o.root(1).Note); err != nil {

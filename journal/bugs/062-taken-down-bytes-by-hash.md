@@ -14,8 +14,9 @@ counts it: that file's readers and mirrors need it. Origin nodes still give each
 [bug 2](002-takedown-erases-needed-objects.md)'s.
 
 **What remains** The chunks of a large file that is uploaded again can be had by their own hashes until they are erased: within 5 s of a whole upload, or when
-the lease of a broken one ends. An order doesn't list them, and a mended file may rightly publish them at any time. Two fixes were weighed, and neither was built. Refusing every object
-that no sealed node counts would fail reads during a recount, and stop relays passing a version on. Saving each file's chunk IDs would put megabytes in the catalog for good. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
+the lease of a broken one ends. An order doesn't list them, and a mended file may rightly publish them at any time. Refusing every object
+that no sealed node counts was tried, on origin nodes only, since relays must pass such objects on. The expected failure then passes. But once it is in force, a node whose packs are behind its log never catches up
+(`TestAStoreThatIsBehindACurrentLogIsRefilledBeforeTheNodeCounts`), and two tests that fetch an uncounted object by hash fail. It was taken out. Saving each file's chunk IDs would put megabytes in the catalog for good, and was not built. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
 
 **Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
 

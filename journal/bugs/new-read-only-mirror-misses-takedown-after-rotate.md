@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** A key list that couldn't be saved wasn't used, so the new key's orders couldn't be verified.
 
-**Fix** It takes effect in memory, as orders do, and the board's next save tries again.
+**Fix** On a mirror it takes effect in memory, as orders do, and the board's next save tries again.
 
 **Test** `TestAKeyListThatCannotBeSavedTakesEffectAndIsSavedLater`. The tester's script passes.
 
@@ -16,5 +16,6 @@ State: fixed
 
 **What failed, and wrong guesses** The first fix let a mirror commit the new key's version with the list still unsaved, so that after a crash no new client could verify it. A model's test found that.
 A mirror now saves the lists before each commit: `TestAVersionIsNotCommittedBeforeItsKeyListIsSaved`, seen to fail without it.
+That fix also changed origin nodes, which failed `TestARotationThatCommittedSucceedsThoughItCannotBeAnnounced`. They again save a list before they announce it.
 
 **For the changelog** A mirror whose disk had turned read-only went on serving files that were taken down after a `rotate`.
