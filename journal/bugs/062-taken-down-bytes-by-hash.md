@@ -15,8 +15,8 @@ counts it: that file's readers and mirrors need it. Origin nodes still give each
 
 **What remains** The chunks of a large file that is uploaded again can be had by their own hashes until they are erased: within 5 s of a whole upload, or when
 the lease of a broken one ends. An order doesn't list them, and a mended file may rightly publish them at any time. Refusing every object
-that no sealed node counts was tried, on origin nodes only, since relays must pass such objects on. The expected failure then passes. But once it is in force, a node whose packs are behind its log never catches up
-(`TestAStoreThatIsBehindACurrentLogIsRefilledBeforeTheNodeCounts`), and two tests that fetch an uncounted object by hash fail. It was taken out. Saving each file's chunk IDs would put megabytes in the catalog for good, and was not built. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
+that no sealed node counts was tried, on origin nodes only, since relays must pass such objects on. The expected failure then passes. But two tests that fetch an uploaded object by hash fail
+(`TestAnUploadReachesTheFollowersAndOutlivesItsLeader` and `TestPowerCutAtEveryWriteOfPublishAndExpiry`), and by the code every read by hash could fail during a recount. It was taken out. Saving each file's chunk IDs would put megabytes in the catalog for good, and was not built. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
 
 **Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
 
