@@ -92,7 +92,7 @@ func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), each func(ob
 	group.SetLimit(jobsAtOnce)
 	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
 		group.Go(func() error {
-			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait}, queued, deliver)
+			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait, Urgent: b.Urgent}, queued, deliver)
 			mu.Lock()
 			defer mu.Unlock()
 			if stopped != nil || left == nil {

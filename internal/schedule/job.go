@@ -38,6 +38,8 @@ type Batch struct {
 	Version uint64
 	// Wait lets a source hold back its answer that long for an object that it lacks.
 	Wait time.Duration
+	// Urgent puts it in line with the manifest nodes, ahead of other content.
+	Urgent bool
 }
 
 // Job is a Batch that is being fetched.
@@ -46,7 +48,7 @@ type Job struct {
 	Wait    time.Duration
 
 	added   time.Time
-	leads   bool // its objects' sizes are unknown, as those of manifest nodes are
+	leads   bool // it is urgent, or its objects' sizes are unknown, as those of manifest nodes are
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive
@@ -170,7 +172,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		job.open = slices.Concat(job.open[turn:], job.open[:turn])
 	}
 	job.missing = len(job.wants)
-	job.leads = b.Items[0].Size == 0
+	job.leads = b.Urgent || b.Items[0].Size == 0
 	s.enqueue(job)
 	return job
 }

@@ -38,7 +38,7 @@ const maxListed = 16384
 type damage struct {
 	flagged  int                    // entries marked Damaged
 	listed   map[object.ID]struct{} // some of those
-	wanted   map[object.ID]struct{} // needed by a held tree, with no entry at all
+	wanted   map[object.ID]int      // needed by a held tree, with no entry at all; their sizes, or 0
 	changed  chan struct{}          // closed when either set gains an ID
 	supplied chan<- struct{}        // gets a value when the last wanted object is put
 	scrubbed uint32                 // the last pack of the scrub's current pass
@@ -77,7 +77,7 @@ func (d *damage) list(id object.ID) {
 }
 
 // want replaces the wanted set, and reports whether that changed it.
-func (d *damage) want(ids map[object.ID]struct{}) bool {
+func (d *damage) want(ids map[object.ID]int) bool {
 	if maps.Equal(d.wanted, ids) {
 		return false
 	}
@@ -100,6 +100,16 @@ func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
 	ids = slices.AppendSeq(slices.Collect(maps.Keys(s.damage.listed)), maps.Keys(s.damage.wanted))
 	slices.SortFunc(ids, compareIDs)
 	return slices.Compact(ids), s.damage.changed
+}
+
+// DamagedSize is the size of an object that [Store.Damaged] lists, or 0 if that is unknown.
+func (s *Store) DamagedSize(id object.ID) int {
+	if found, err := s.index.Get(id); err == nil && found.Exists() {
+		return int(found.Size)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damage.wanted[id]
 }
 
 // Bad sectors are slow to fail. So [Store.Reread] stops once its failed reads have taken rereadBudget,

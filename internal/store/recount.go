@@ -32,7 +32,7 @@ func (s *Store) Recheck(ctx context.Context) error {
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, the newest version's first.
 func (s *Store) countHeld(ctx context.Context) error {
-	wanted := map[object.ID]struct{}{}
+	wanted := map[object.ID]int{}
 	for _, tree := range s.uncounted() {
 		w := &sealer{store: s, held: true, limit: max(maxListed-len(wanted), leastWanted)}
 		err := w.sealTree(ctx, tree)
@@ -42,7 +42,7 @@ func (s *Store) countHeld(ctx context.Context) error {
 		if missing, ok := errors.AsType[*MissingError](err); ok {
 			s.noteLacking(tree)
 			for _, id := range missing.IDs {
-				wanted[id] = struct{}{}
+				wanted[id] = w.sizes[id]
 			}
 		} else if err != nil {
 			return err

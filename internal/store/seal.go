@@ -131,6 +131,7 @@ type sealer struct {
 	unsaved atomic.Bool // a checkpoint has failed
 	mu      sync.Mutex
 	missing []object.ID
+	sizes   map[object.ID]int // of the missing objects that aren't nodes
 	enough  atomic.Bool
 }
 
@@ -234,7 +235,7 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	for _, c := range children {
 		switch {
 		case !c.Exists(), c.Damaged && (c.ref.Node || !w.held):
-			err = w.miss(c.ID)
+			err = w.missRef(c.ref)
 		case c.ref.Node && !c.Sealed:
 			err = w.missUnlessExplained(c.ID)
 		case !c.ref.Node && uint64(c.Size) != c.ref.Size:
@@ -255,13 +256,21 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	return nil
 }
 
-func (w *sealer) miss(id object.ID) error {
+func (w *sealer) miss(node object.ID) error { return w.missRef(manifest.Ref{ID: node, Node: true}) }
+
+func (w *sealer) missRef(ref manifest.Ref) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.missing) < w.limit {
-		w.missing = append(w.missing, id)
-	} else {
+	if len(w.missing) >= w.limit {
 		w.enough.Store(true)
+		return errIncomplete
+	}
+	w.missing = append(w.missing, ref.ID)
+	if !ref.Node {
+		if w.sizes == nil {
+			w.sizes = map[object.ID]int{}
+		}
+		w.sizes[ref.ID] = int(ref.Size)
 	}
 	return errIncomplete
 }

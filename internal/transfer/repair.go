@@ -166,7 +166,12 @@ func RepairOnce(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object
 }
 
 func repair(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) (repaired int, err error) {
-	err = p.Fetch(ctx, ids, func(o object.Object) error {
+	// Without its size a large object looks late at once, and a slow link carries it many times.
+	items := make([]fetch.Item, len(ids))
+	for i, id := range ids {
+		items[i] = fetch.Item{ID: id, Size: s.DamagedSize(id)}
+	}
+	err = p.Stream(ctx, fetch.Batch{Items: items, Urgent: true}, func(o object.Object) error {
 		if err := s.Put(o); err != nil {
 			return err
 		}
