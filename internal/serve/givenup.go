@@ -20,20 +20,20 @@ func (s *Server) givenUp(version uint64) bool {
 	// A recovery doesn't narrow the range of a key that a rotation had already retired.
 	found := s.bypassed.Load()
 	if found == nil || found.whole != state.Whole {
-		found = &bypassed{state.Whole, findBypassed(s.Store.Versions())}
+		found = &bypassed{state.Whole, FindBypassed(s.Store.Versions())}
 		s.bypassed.Store(found)
 	}
 	return found.versions[version]
 }
 
-// bypassed is the result of findBypassed while one version is the newest.
+// bypassed is the result of FindBypassed while one version is the newest.
 type bypassed struct {
 	whole    uint64
 	versions map[uint64]bool
 }
 
-// findBypassed returns the versions that lie between a recovered root and its parent. The roots are in order.
-func findBypassed(roots []trust.SignedRoot) map[uint64]bool {
+// FindBypassed returns the versions that lie between a recovered root and its parent. The roots are in order.
+func FindBypassed(roots []trust.SignedRoot) map[uint64]bool {
 	versions := map[uint64]bool{}
 	for i, recovered := range roots {
 		if i == 0 || trust.Epoch(recovered.Version) == trust.Epoch(roots[i-1].Version) || recovered.Parent.IsZero() {

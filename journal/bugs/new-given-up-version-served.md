@@ -12,6 +12,7 @@ State: partly fixed (not after a rotation, on a mirror that lacks the roots whic
 Its objects stay on the disk until it expires, and can be had by their hashes.
 
 A model's test then rotated before the recovery, which leaves the retired key's range as it was. So a server also refuses the versions between a recovered root and its parent.
+A third test showed them served again once the versions at the cut had expired. A mirror now deletes them first (`TestAVersionThatWasGivenUpDoesNotComeBackWhenEarlierOnesExpire`, seen to fail without that).
 
 **What remains** After such a rotation, a mirror can't tell if it skipped the recovered version, or holds neither the last good version nor the one after it. Verifying clients accept those roots too.
 To narrow a retired key's range would change the rules for key lists, which 0.4.0 checks, and was not tried. Take the file down before `recover`, or give `--up-to` without a `rotate` first.
