@@ -53,3 +53,36 @@ func TestARecoveryNamesAMirrorsVersionThatARotationCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestUpToGivesUpTheVersionsOfEarlierKeys(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.sh(runJob)
+	d.awaitLatest(d.mirror, 2)
+	d.sh("slipway rotate")
+	node.Stop()
+	d.sh("rm -r backup; cp -a %s backup", node.Dir)
+	d.recover(true, "content of version 1", "--up-to 1")
+	d.wantServed("1", "1000000001/index")
+	d.awaitLatest(d.mirror, 1000000001)
+	d.sh("slipway grant resume --all")
+
+	d.loseDisk()
+	d.recover(false, "give them up with --up-to 1", "--state unused")
+	d.recover(true, "content of version 1000000001", "--mirror http://"+d.mirror)
+	node.Start()
+	node.AwaitVersion(2000000001)
+	if _, err := d.try("curl -fs %s/v/2/x", node.URL); err == nil {
+		t.Error("the version that was given up is back")
+	}
+	if got := d.sh(runJob + "2 2>/dev/null"); got != "2000000002" {
+		t.Errorf("the job printed %q", got)
+	}
+}
+
+func TestARecoveryRefusesAnAdminKeyThatIsNotThere(t *testing.T) {
+	d := newDisaster(t)
+	d.loseDisk()
+	d.recover(false, "takedowns may be noted", "--key unmounted/admin.key")
+	d.recover(true, "content of version 1", "")
+}

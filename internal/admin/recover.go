@@ -290,6 +290,9 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
 		return found, err
 	}
+	if _, err := os.Stat(r.AdminKeyFile); err != nil && r.AdminKeyFile != "" && len(existingNotes(r.AdminKeyFile, ordersSuffix)) == 0 {
+		return found, fail.As(fail.ErrUsage, "takedowns may be noted beside the admin's key: %w; bring it back, or leave out --key and SLIPWAY_KEY", err)
+	}
 	missing := s.unheard()
 	if unreadable != nil {
 		why := fmt.Sprintf("this machine's state folder can't be read, and may have seen a later version: %v", unreadable)
@@ -315,7 +318,12 @@ func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, s
 	r.firstNewList = r.chain.Seq() + 1
 	for {
 		current := r.chain.Latest()
-		r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList { return current.Recover(key, last) })
+		r.chain, secret, err = r.root.appendKeyList(r.chain, func(key string) trust.KeyList {
+			if r.UpTo > 0 { // an earlier key may have signed some of what is given up
+				return current.Recover(key, last).UpTo(r.UpTo)
+			}
+			return current.Recover(key, last)
+		})
 		if err != nil || (r.chain.Latest().Epoch() > r.usedEpoch && r.chain.Seq() > r.usedSeq) {
 			return r.chain, secret, err
 		}

@@ -100,17 +100,19 @@ func (r *recoveryRun) refuseIfCutOff(used *trust.Chain, versions []uint64) error
 		if !isRecovery(keys, seq) {
 			continue
 		}
-		closed := keys[seq-2]
+		before := r.chain.Through(seq - 1).Latest()
+		after := r.chain.Through(seq).Latest()
 		wayOn := fmt.Sprintf("so if its node was never started, add --abandon-list %d", seq)
 		if seq <= used.Seq() {
-			wayOn = "but this disk, repo.toml or the state folder shows that its node ran: name one of its mirrors with --mirror or, " +
-				"if that was a trial on copies, use a repo.toml and a --state that it never touched"
+			wayOn = fmt.Sprintf("but this disk, repo.toml or the state folder shows that its node ran, unless it was interrupted on this disk: "+
+				"if so, recover on the node that has that version, with --abandon-list %d; if it ran, name one of its mirrors with --mirror or, "+
+				"if that was a trial on copies, use a repo.toml and a --state that it never touched", seq)
 		}
 		for _, version := range versions {
 			wanted := min(version, cmp.Or(r.UpTo, version))
-			if wanted > closed.Last && trust.Epoch(wanted) == trust.Epoch(closed.First) {
+			if kept := after.Before(wanted + 1); kept < wanted && before.Before(wanted+1) == wanted {
 				return fail.As(fail.ErrUsage, "nothing has changed, because there is a version %d, and an earlier recovery (key list %d) went on without all above %d; "+
-					"no server knows of that recovery, %s; otherwise give them up with --up-to %[3]d", version, seq, closed.Last, wayOn)
+					"no server knows of that recovery, %s; otherwise give them up with --up-to %[3]d", version, seq, kept, wayOn)
 			}
 		}
 	}

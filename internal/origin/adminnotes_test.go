@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +13,10 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestARevocationThroughASymlinkOutlastsARecovery(t *testing.T) {
@@ -104,4 +108,26 @@ func TestARecoveryRefusesAnAdminKeyThatLeadsNowhere(t *testing.T) {
 			t.Errorf("it ended with %v", err)
 		}
 	})
+}
+
+func TestKnownARecoveryListsNoRevokedMirror(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		listMirror(t, c, c.Publish(files{"f": "one"}), 0)
+		time.Sleep(time.Minute) // for the list to be saved
+		restore := backUp(t, node)
+		check(t, c.Admin.Revoke(ctx, "slow"))
+		restore()
+		recovery := recoveryOf(c, node)
+		recovery.Without = []string{origin.SilentMirrors}
+		done := testrepo.Must(recovery.Run(ctx))
+		node.Start()
+		node.AwaitVersion(done.Version)
+		time.Sleep(time.Minute)
+		if list := testrepo.Must(trust.ParseMirrors(testrepo.Must(node.Reader().Mirrors(ctx)))); len(list.Mirrors) > 0 {
+			fault = fmt.Errorf("it lists %s", list.Mirrors[0].URL)
+		}
+	})
+	testbug.Known(t, "new-recover-relists-revoked-mirror", fault)
 }

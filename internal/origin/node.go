@@ -232,7 +232,7 @@ func startLog(c Config, host Host, r *replica) (*consensus.Node, error) {
 	cfg.Identify = nodeID
 	raft, err := consensus.Start(cfg, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {
-		return nil, fmt.Errorf("%s: %w; after a recovery, every node but the survivor starts with an empty folder", host.Dir, err)
+		return nil, fmt.Errorf("%s: %w; if a recovery on this folder was interrupted, run it again; after one, every other node starts with an empty folder", host.Dir, err)
 	}
 	return raft, err
 }

@@ -53,6 +53,15 @@ func (l KeyList) Recover(key string, head uint64) KeyList {
 	return l.succeed(head, OnlineKey{key, end + 1, end + EpochSize})
 }
 
+// UpTo returns the list with no retired key reaching above version last.
+func (l KeyList) UpTo(last uint64) KeyList {
+	l.Keys = slices.Clone(l.Keys)
+	for i, key := range l.Keys[:len(l.Keys)-1] {
+		l.Keys[i].Last = min(key.Last, max(last, key.First-1))
+	}
+	return l
+}
+
 func (l KeyList) succeed(head uint64, key OnlineKey) KeyList {
 	keys := slices.Clone(l.Keys)
 	retired := &keys[len(keys)-1]

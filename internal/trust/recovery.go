@@ -16,14 +16,16 @@ var ErrAbandoned = fail.As(fail.ErrUnavailable, "the origin has been recovered w
 func (l KeyList) Epoch() uint64 { return Epoch(l.Current().First) }
 
 // Toward returns the list that came after l on the way to a later one, which names more keys.
-// That is all there in the later list, since each adds one key and closes the one before.
+// That is all there in the later list, since each adds one key and closes the one before, unless
+// a later recovery has given up versions from before this one. The next list's hash then shows the error.
 func (l KeyList) Toward(later KeyList) KeyList {
-	closed := later.Keys[len(l.Keys)-1]
 	added := later.Keys[len(l.Keys)]
-	if Epoch(added.First) > l.Epoch() {
-		return l.Recover(added.Key, closed.Last)
+	if Epoch(added.First) <= l.Epoch() {
+		return l.Rotate(added.Key, added.First-1)
 	}
-	return l.Rotate(added.Key, closed.Last)
+	next := l.Recover(added.Key, 0)
+	copy(next.Keys, later.Keys[:len(l.Keys)])
+	return next
 }
 
 // OpenKeyList verifies that the root key signed a list, wherever in the chain
@@ -64,7 +66,7 @@ func (c *Chain) abandoned(signed []byte, version uint64) bool {
 	keys := c.latest.Keys
 	for i, key := range keys[:len(keys)-1] {
 		cutOff := version > key.Last && Epoch(version) == Epoch(key.First)
-		if !cutOff || Epoch(keys[i+1].First) == Epoch(key.First) {
+		if !cutOff || version >= keys[i+1].First { // a rotation passed that number on
 			continue
 		}
 		if _, err := note.Open(signed, note.VerifierList(c.online[i])); err == nil {

@@ -30,3 +30,16 @@ func TestEveryEarlierKeyListFollowsFromTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryThatGivesUpAnEarlierKeysVersionsFollowsFromALaterList(t *testing.T) {
+	first := trust.FirstKeyList("repo", "a")
+	rotated := first.Rotate("b", 5)
+	recovered := rotated.Recover("c", 3).UpTo(3)
+	last := recovered.Rotate("d", trust.EpochSize+4)
+	if first.Toward(last).ID() != rotated.ID() || rotated.Toward(last).ID() != recovered.ID() {
+		t.Errorf("got %+v and %+v", first.Toward(last), rotated.Toward(last))
+	}
+	if kept := last.Before(trust.EpochSize); kept != 3 {
+		t.Errorf("version %d is still valid", kept)
+	}
+}
