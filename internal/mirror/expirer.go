@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/retention"
-	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -117,9 +116,6 @@ func (k *expirer) advance(elapsed time.Duration) error {
 	k.Ledger.Advance(elapsed)
 	due := k.Ledger.Due()
 	k.mu.Unlock()
-	if err := k.dropBypassed(due); err != nil {
-		return err
-	}
 	for _, version := range due {
 		if err := k.store.Expire(version); err != nil {
 			return err
@@ -127,33 +123,6 @@ func (k *expirer) advance(elapsed time.Duration) error {
 		k.forget(version)
 	}
 	return k.save()
-}
-
-// dropBypassed deletes the versions that a recovery gave up, if only the due ones show that.
-// They would be served again.
-func (k *expirer) dropBypassed(due []uint64) error {
-	if len(due) == 0 {
-		return nil
-	}
-	roots := k.store.Versions()
-	before := serve.FindBypassed(roots)
-	after := serve.FindBypassed(slices.DeleteFunc(roots, func(root trust.SignedRoot) bool { return slices.Contains(due, root.Version) }))
-	var dropped []uint64
-	for version := range before {
-		if !after[version] && !slices.Contains(due, version) {
-			dropped = append(dropped, version)
-		}
-	}
-	if len(dropped) == 0 {
-		return nil
-	}
-	if err := k.store.Drop(dropped...); err != nil {
-		return err
-	}
-	for _, version := range dropped {
-		k.forget(version)
-	}
-	return nil
 }
 
 // forget follows the removal of a version from the store.

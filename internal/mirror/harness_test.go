@@ -122,7 +122,7 @@ func (u *upstream) publish(changed files) uint64 {
 			}
 		}
 	}
-	root := trust.Root{Repository: "test", Version: max(u.head.Version+1, u.board.Chain().Latest().Current().First), Stamp: max(u.head.Stamp+1, 1e9), Retention: u.retention, Publisher: "test"}
+	root := trust.Root{Repository: "test", Version: u.head.Version + 1, Stamp: max(u.head.Stamp+1, 1e9), Retention: u.retention, Publisher: "test"}
 	if root.Version > 1 {
 		root.Parent = u.head.ID()
 	}

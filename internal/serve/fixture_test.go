@@ -133,7 +133,7 @@ func (s *site) put(o object.Object) error { return s.store.Put(o.Compress()) }
 
 // publish makes the next version, stamped 100 s after the last.
 func (s *site) publish(changed files, message ...string) trust.SignedRoot {
-	version := max(s.head.Version+1, s.board.Chain().Latest().Current().First)
+	version := s.head.Version + 1
 	stamp := firstStamp + 100*int64(version)
 	changes := func(yield func(manifest.Change, error) bool) {
 		for _, path := range slices.SortedFunc(maps.Keys(changed), manifest.ComparePaths) {

@@ -103,16 +103,15 @@ type Config struct {
 // Server is the HTTP reader. Run adds the limits on connections and time.
 type Server struct {
 	Config
-	prefix   string // PublicURL's path
-	cache    *cache
-	limits   *limits
-	uplink   *uplink
-	metrics  *metrics
-	fleet    fleetCache
-	ration   fleet.Ration
-	visits   *lru.Cache[object.ID, visit]
-	bans     atomic.Pointer[bans]
-	bypassed atomic.Pointer[bypassed]
+	prefix  string // PublicURL's path
+	cache   *cache
+	limits  *limits
+	uplink  *uplink
+	metrics *metrics
+	fleet   fleetCache
+	ration  fleet.Ration
+	visits  *lru.Cache[object.ID, visit]
+	bans    atomic.Pointer[bans]
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
 	accessLog *os.File // or nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,6 +58,16 @@ func (s *Server) acquireHeld(version uint64) (root trust.SignedRoot, release fun
 		err = unavailable{fmt.Errorf("version %d: %w", version, err)}
 	}
 	return root, release, err
+}
+
+// givenUp reports whether a recovery that this server has followed went on without a version.
+// It may be a thief's, and no takedown can name it.
+func (s *Server) givenUp(version uint64) bool {
+	state := s.Board.State()
+	if trust.Epoch(version) >= trust.Epoch(state.Whole) {
+		return false
+	}
+	return !slices.ContainsFunc(state.Chain.Latest().Keys, func(k trust.OnlineKey) bool { return k.First <= version && version <= k.Last })
 }
 
 // acquireNamed is acquire for a version that a client named, which extends its

@@ -1,6 +1,6 @@
 # Mirrors serve a version that `recover` gave up, and it can't be taken down
 
-State: partly fixed (not after a rotation, on a mirror that lacks the roots which show the cut)
+State: fixed
 
 **Found by** a model's independent test in this round. 0.4.0 has it too.
 
@@ -11,17 +11,14 @@ State: partly fixed (not after a rotation, on a mirror that lacks the roots whic
 **Fix** Once a server has switched to a recovered version, it answers 410 for each earlier number that no key may sign, as the origin does. Unpinned URLs don't look back into such a version.
 Its objects stay on the disk until it expires, and can be had by their hashes.
 
-A model's test then rotated before the recovery, which leaves the retired key's range as it was. So a server also refuses the versions between a recovered root and its parent.
-A third test showed them served again once the versions at the cut had expired. A mirror now deletes them first (`TestAVersionThatWasGivenUpDoesNotComeBackWhenEarlierOnesExpire`, seen to fail without that).
+This needs `--up-to` to [narrow the ranges of retired keys too](new-up-to-below-rotation-stays-valid.md). A recovery that 0.4.0 made after a rotation didn't, and its versions are served until they expire.
 
-**What remains** After such a rotation, a mirror can't tell if it skipped the recovered version, or holds neither the last good version nor the one after it. Verifying clients accept those roots too.
-To narrow a retired key's range would change the rules for key lists, which 0.4.0 checks, and was not tried. Take the file down before `recover`, or give `--up-to` without a `rotate` first.
-
-**Test** `TestAVersionThatARecoveryGaveUpIsNotServed`, and `TestAVersionThatWasGivenUpAfterARotationIsNotServed`, seen to fail without their fixes. Both of the testers' scripts pass.
-`TestKnownAMirrorThatLacksTheRecoveredVersionServesNoneGivenUpAfterARotation` shows what remains.
+**Test** `TestAVersionThatARecoveryGaveUpIsNotServed`, seen to fail without the fix. The testers' three scripts pass.
 
 **Cost** A key list doesn't tell a lost version from a thief's. So a stock tool that is pinned to a lost one must pin again, and its files can't be fetched by path from a mirror that `recover` missed. Verifying clients refused it already.
 
 **What failed, and wrong guesses** Hiding the version from every search would have let a download that began in it be resumed with the good file's bytes. That check still sees it.
+The first fix missed a rotation before the recovery. Mirrors then worked the cut out from the recovered root's parent, which failed if they had skipped that root, and needed versions deleted early.
+It was taken out once the key list said it all.
 
 **For the changelog** After `recover`, mirrors answer 410 for the versions that it went on without.
