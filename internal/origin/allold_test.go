@@ -11,14 +11,14 @@ import (
 
 // To the nodes this is a power cut that all have come back from.
 func TestAClusterOnOldDisksAsksItsMirrorsBeforeItSigns(t *testing.T) {
-	wantHaltOnOldDisks(t, 0, 3*time.Minute) // so that the leader may have been up for long
+	wantHaltOnOldDisks(t, 0)
 }
 
 func TestAClusterOnOldDisksWaitsForADistantMirror(t *testing.T) {
-	wantHaltOnOldDisks(t, 1500*time.Millisecond, 0)
+	wantHaltOnOldDisks(t, 1500*time.Millisecond)
 }
 
-func wantHaltOnOldDisks(t *testing.T, mirrorTakes, betweenStarts time.Duration) {
+func wantHaltOnOldDisks(t *testing.T, mirrorTakes time.Duration) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		freeze := listMirror(t, c, c.Publish(files{"f": "one"}), mirrorTakes)
 		time.Sleep(time.Minute) // for the list to be saved
@@ -33,7 +33,7 @@ func wantHaltOnOldDisks(t *testing.T, mirrorTakes, betweenStarts time.Duration) 
 			n.Reboot()
 		}
 		for _, n := range c.Nodes {
-			time.Sleep(betweenStarts)
+			time.Sleep(3 * time.Minute) // so that the leader may have been up for long
 			n.Start()
 		}
 		wantNoPublish(t, c)
