@@ -187,22 +187,21 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 				a.wantPatchApplies("mirror")
 			}
 
-			// With no origin to mend them, the mirrors have only their own disks.
-			awaitAlone := a.awaitLatest
-			if filepath.Base(path) >= "0.5.0" { // it knows its folder for a copy, and so names no version as the latest
-				awaitAlone = func(addr string, version int) {
-					a.awaitOutput("200 503", `for path in v/%d/index latest; do curl -so /dev/null -w '%%{http_code} ' http://%s/$path || true; done`, version, addr)
-				}
+			if filepath.Base(path) >= "0.5.0" {
+				a.wantCopyNoticed("mirror", head)
+				a.wantCopyNoticed("stale", 1)
 			}
+
+			// With no origin to mend them, the mirrors have only their own disks.
 			a.startMirror()
-			awaitAlone(a.mirrorAddr, head)
+			a.awaitLatest(a.mirrorAddr, head)
 			a.wantVersions(a.mirrorAddr)
 			if hasPatch {
 				a.wantTakedownAndPatch(a.mirrorAddr)
 			}
 			stale := testport.Addr(t, "127.0.0.3")
 			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
-			awaitAlone(stale, 1)
+			a.awaitLatest(stale, 1)
 			a.want("exit 6", "slipway pin --mirror http://%s", stale) // the client's floor
 			stopStale()
 
@@ -222,6 +221,17 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference tree last", a.mirrorAddr)
 		})
 	}
+}
+
+// wantCopyNoticed checks that an unpacked mirror knows its folder for a copy.
+// It then makes the folder pass for the original, as in an upgrade.
+func (a archive) wantCopyNoticed(data string, head int) {
+	a.t.Helper()
+	addr := testport.Addr(a.t, "127.0.0.4")
+	stop := a.serve("slipway mirror --data %s --listen %s", data, addr)
+	a.awaitOutput("200 503", `for path in v/%d/index latest; do curl -so /dev/null -w '%%{http_code} ' http://%s/$path || true; done`, head, addr)
+	stop()
+	a.sh("rm %s/store/original", data)
 }
 
 // moveRecord follows the working copy to its new path, which names its record.
