@@ -143,11 +143,11 @@ Some were in 0.4.0, and some came from a fix.
 |---|---|
 | [Two abandoned recoveries stop the node of the third](new-abandoned-fence-stops-recovered-node.md) | fixed |
 | [The node of an abandoned recovery is never stopped](new-abandoned-recovery-node-never-fenced.md) | fixed |
-| [A takedown on a restored origin erases the admin's copy of an earlier one](new-admins-copy-loses-order.md) | partly fixed |
+| [A takedown on a restored origin erases the admin's copy of an earlier one](new-admins-copy-loses-order.md) | fixed |
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
 | [A cluster that starts whole on old disks forgets a takedown](new-all-on-old-disks-forget-takedown.md) | fixed |
 | [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
-| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | open |
+| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | partly fixed |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
@@ -161,6 +161,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A closed store stays locked while a child process starts](new-closed-store-stays-locked.md) | fixed |
 | [A contained file's takedown strands mirrors on 0.4.0](new-contained-takedown-strands-old-mirror.md) | fixed |
+| [A working copy forgets which run was interrupted](new-copy-forgets-which-run-was-interrupted.md) | fixed |
 | [The curl recipe hangs on a frozen mirror](new-curl-recipe-hangs-on-frozen-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
@@ -177,6 +178,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
 | [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
+| [A publish with nothing to change prints someone else's number](new-empty-publish-prints-head.md) | fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
 | [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
 | [A restart after failed syncs of the log leaves a node unproven](new-failed-log-syncs-void-the-mark.md) | fixed |
@@ -184,6 +186,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A failed sync stops a server that has no peer from publishing](new-failed-sync-wedges-store.md) | fixed |
 | [A failed volume is reported as "file exists"](new-failed-volume-says-file-exists.md) | fixed |
 | [Part of a file that filled the disk outlasts its takedown](new-failed-write-survives-takedown.md) | fixed |
+| [One mirror's false 410 keeps a client from a mirror that skipped its version](new-false-expiry-defeats-saved-root.md) | fixed |
 | [One heartbeat from a fast clock leaves mirror lists without an order](new-fast-heartbeat-dates-lists-ahead.md) | fixed |
 | [A stamp from a fast clock makes a session skip its holds](new-fast-stamp-skips-hold.md) | fixed |
 | [A survivor that `recover` has stopped still votes](new-fenced-survivor-still-votes.md) | fixed |
@@ -203,6 +206,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A file of a version that was given up stays newer than the recovered one](new-given-up-file-keeps-later-time.md) | fixed |
 | [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
 | [`recover --up-to` gives new times only for a server's newest version](new-given-up-version-on-mirror-not-restamped.md) | fixed |
+| [Mirrors serve a version that `recover` gave up, and it can't be taken down](new-given-up-version-served.md) | partly fixed |
 | [The origin doesn't ask a mirror at an address in its own config](new-guard-hides-configured-mirror.md) | fixed |
 | [Nodes that were left behind don't hear of a recovery on a private address](new-guard-hides-recovery-from-members.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
@@ -218,6 +222,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A keyless mirror misses a takedown while its relays are cut off](new-keyless-mirror-misses-takedown.md) | fixed |
 | [An adoption that is killed early loses its guard](new-killed-adoption-restores-deleted.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
+| [A healthy mirror says that its disk has gone back, at a switch](new-latest-503-at-a-switch.md) | fixed |
 | [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
 | [A revoked mirror stays in clients' lists by claiming a later mirror list](new-liar-freezes-clients-mirror-list.md) | fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
@@ -252,12 +257,14 @@ Some were in 0.4.0, and some came from a fix.
 | [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | partly fixed |
 | [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
 | [An origin that has lost a takedown takes changes, and its next takedown ends the guard](new-next-takedown-hides-missed-order.md) | fixed |
+| [Notes beside a symlink hide those beside the key](new-notes-beside-link-hide-others.md) | fixed |
 | [An order that 0.4.0 gave for a contained file is never completed](new-old-contained-order-never-erased.md) | fixed |
 | [A leader on 0.4.0 strands a node that returns from a spare machine](new-old-leader-strands-returned-node.md) | fixed |
 | [A member on 0.4.0 drops the notes of lost ids](new-old-member-drops-notes-of-lost-ids.md) | fixed |
 | [An origin on 0.4.0 ignores `expect`](new-old-origin-ignores-expect.md) | fixed |
 | [A file with an earlier `Date:` made the origin read the whole tree](new-older-date-scans-whole-tree.md) | fixed |
 | [A mirror's older patches survive a takedown](new-older-patches-survive-takedown.md) | fixed |
+| [A standby that was once served stays full for good under `--once`](new-once-after-serving-stays-full.md) | fixed |
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
 | [One failed lookup of the origin loosens the rule on addresses for good](new-origin-scope-kept-after-failed-lookup.md) | fixed |
 | [A command that asks for more is taken for a retry](new-other-command-taken-for-retry.md) | fixed |
@@ -277,13 +284,14 @@ Some were in 0.4.0, and some came from a fix.
 | [`pin --origin` believes nodes that `recover` left behind](new-pin-origin-believes-left-behind-nodes.md) | fixed |
 | [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
 | [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
+| [A mirror on a read-only disk misses every takedown after a rotation](new-read-only-mirror-misses-takedown-after-rotate.md) | fixed |
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
 | [A follower frees nothing while the record is archived often](new-record-job-pins-followers-disk.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
 | [`recover` lifts a takedown on the word of an uncommitted entry](new-recover-applies-uncommitted-lift.md) | fixed |
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
-| [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | partly fixed |
-| [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | partly fixed |
+| [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | fixed |
+| [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
@@ -297,16 +305,18 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` believes a rotation that was never committed](new-recover-trusts-uncommitted-rotation.md) | fixed |
 | [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
 | [A takedown that `recover` finds is not in the record](new-recovered-takedown-not-in-record.md) | fixed |
+| [A named mirror's redirect can reach another named mirror on loopback](new-redirect-reuses-named-connection.md) | open |
 | [A refill repeats the reverted deletion of the copy's own file](new-refill-repeats-reverted-deletion.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
 | [A relay's zstd encoding reaches stock clients](new-relay-poisons-zstd-for-stock-clients.md) | fixed |
-| [Repointing a folder hid an older `Release` behind a second symlink](new-relinked-folder-hides-older-release.md) | partly fixed |
+| [Repointing a folder hid an older `Release` behind a second symlink](new-relinked-folder-hides-older-release.md) | fixed |
 | [`member remove` counts an idle follower whose disk is full](new-remove-counts-idle-full-follower.md) | fixed |
 | [`pin --renew` drops a site's own mirror from its list](new-renew-drops-own-lan-mirror.md) | fixed |
 | [`pin --renew` keeps an expired list whose mirrors are silent](new-renew-fails-beside-silent-mirrors.md) | fixed |
 | [`pin --renew` keeps a list whose servers are all down](new-renew-keeps-dead-list.md) | fixed |
 | [`pin --renew` overruns its timeout](new-renew-overruns-timeout.md) | fixed |
+| [A repair on a slow link fetches each object many times](new-repair-fetches-many-copies.md) | fixed |
 | [A repeated `--id` leaves no record](new-repeated-id-leaves-no-record.md) | fixed |
 | [Two more ways for a file to replace a folder with excluded paths](new-replaced-folder-loses-excluded.md) | fixed |
 | [A second recovery revives a key that a `grant` replaced](new-replaced-key-revived.md) | fixed |
@@ -323,11 +333,12 @@ Some were in 0.4.0, and some came from a fix.
 | [An amended revert keeps files that its command never saw](new-revert-run-overwrite-keeps-unseen-files.md) | fixed |
 | [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
-| [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | open |
+| [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | partly fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A second recovery resumes a key whose name was revoked](new-second-recovery-resumes-revoked-name.md) | fixed |
+| [A server dies when the reader of its log ends](new-server-dies-of-sigpipe.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
@@ -364,6 +375,7 @@ Some were in 0.4.0, and some came from a fix.
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
 | [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | partly fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
+| [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | partly fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
@@ -382,6 +394,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | open |
 | [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | open |
 | [An excluded path stays published](limit-excluded-path-stays.md) | open |
+| [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | open |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
 | [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | open |
 | [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | open |
