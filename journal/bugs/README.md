@@ -206,7 +206,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A file of a version that was given up stays newer than the recovered one](new-given-up-file-keeps-later-time.md) | fixed |
 | [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
 | [`recover --up-to` gives new times only for a server's newest version](new-given-up-version-on-mirror-not-restamped.md) | fixed |
-| [Mirrors serve a version that `recover` gave up, and it can't be taken down](new-given-up-version-served.md) | partly fixed |
+| [Mirrors serve a version that `recover` gave up, and it can't be taken down](new-given-up-version-served.md) | fixed |
 | [The origin doesn't ask a mirror at an address in its own config](new-guard-hides-configured-mirror.md) | fixed |
 | [Nodes that were left behind don't hear of a recovery on a private address](new-guard-hides-recovery-from-members.md) | fixed |
 | [After the shutdown of a half-upgraded cluster, a majority can't start](new-half-upgraded-shutdown-stalls.md) | fixed |
@@ -214,6 +214,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A mount with everything cached hears of no order](new-idle-mount-misses-orders.md) | fixed |
 | [An ignored folder hides the deletion of what it replaced](new-ignored-folder-hides-deletion.md) | fixed |
 | [`init` accepts two origin nodes](new-init-accepts-two-origins.md) | fixed |
+| [The rerun of an interrupted `recover` names only a way that loses versions](new-interrupted-recover-says-its-node-ran.md) | fixed |
 | [An interrupted `up` leaves a mirror that is never granted](new-interrupted-up-never-grants-mirror.md) | fixed |
 | [A published ignore file guards only if the publish deletes it](new-kept-ignore-file-guards-nothing.md) | fixed |
 | [`recover --keep-takedown` keeps an order as lifted](new-kept-takedown-stays-lifted.md) | fixed |
@@ -292,12 +293,14 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
 | [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | fixed |
 | [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | fixed |
+| [`recover` passes over a `--key` that isn't there](new-recover-ignores-missing-admin-key.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
 | [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
 | [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
+| [After `recover` from a backup, a revoked mirror is listed until `grant resume`](new-recover-relists-revoked-mirror.md) | open |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
 | [`recover` doesn't say which nodes it failed to stop](new-recover-silent-on-untold-nodes.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
@@ -379,6 +382,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
+| [`recover --up-to` leaves the versions of an earlier key valid](new-up-to-below-rotation-stays-valid.md) | fixed |
 | [`recover --up-to N` gives up versions below N unasked](new-up-to-keeps-less-than-asked.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
 | [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
