@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testbug"
 )
 
 // startOnBackup starts the origin without a recovery, while its mirror is away.
@@ -78,6 +81,32 @@ func TestUpToGivesUpTheVersionsOfEarlierKeys(t *testing.T) {
 	if got := d.sh(runJob + "2 2>/dev/null"); got != "2000000002" {
 		t.Errorf("the job printed %q", got)
 	}
+}
+
+func TestKnownAnOlderBackupIsRecoveredAfterAnUpToBelowARecovery(t *testing.T) {
+	const alone = " --without silent-mirrors --without acknowledged-versions"
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.sh(runJob)
+	d.stopMirror()
+	node.Stop()
+	d.sh("rm -r backup; cp -a %s backup", node.Dir)
+	for i, flags := range []string{"", "--up-to 1"} {
+		d.recover(true, "content of version", flags+alone)
+		node.Start()
+		node.AwaitVersion(uint64(i+1)*1000000000 + 1)
+		d.sh("slipway grant resume --all")
+		node.Stop()
+	}
+	d.loseDisk()
+	var fault error
+	out, err := d.try("slipway recover --data %s --config %s --up-to 1"+alone, node.Dir, node.ConfigFile)
+	if strings.Contains(out, "doesn't continue those of the servers") {
+		fault = errors.New(out)
+	} else if err != nil {
+		t.Fatal(out)
+	}
+	testbug.Known(t, "new-up-to-below-recovery-ignores-lists", fault)
 }
 
 func TestARecoveryRefusesAnAdminKeyThatIsNotThere(t *testing.T) {

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -98,6 +99,34 @@ func TestHistoryCrossesAGapOfAnyLength(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestHistoryTakesNoWordOfAnOriginNodeThatIsBehind(t *testing.T) {
+	for reached, wantWhole := range map[string]bool{"1": false, "4": true} {
+		t.Run(reached, func(t *testing.T) {
+			simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+				for version := range 4 {
+					repo.Publish(files{"a": strconv.Itoa(version)})
+				}
+				s := pin(t, open(t, repo), 4)
+				repo.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+					switch r.URL.Path {
+					case "/roots/2", "/roots/3":
+						w.WriteHeader(http.StatusConflict)
+					case "/status":
+						honest.ServeHTTP(testrepo.Tap(w, func(body []byte) []byte {
+							return regexp.MustCompile(`"version": ?4`).ReplaceAll(body, []byte(`"version":`+reached))
+						}), r)
+					default:
+						honest.ServeHTTP(w, r)
+					}
+				})
+				if got, err := history(t, s); (err == nil) != wantWhole {
+					t.Errorf("with the node at version %s: %v, %v", reached, got, err)
+				}
+			})
+		})
+	}
 }
 
 func TestHistoryIsWholeBehindARateLimit(t *testing.T) {

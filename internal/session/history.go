@@ -83,7 +83,9 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 	}
 	root, _, err := first(ctx, set.waves(), s.reader.askRoot(version))
 	said, _ := errors.AsType[refusals](err)
-	lacking := slices.ContainsFunc(said, func(r reply[struct{}]) bool { return lacksVersion(r.err) && (set.named() || set.isOrigin(r.from)) })
+	lacking := slices.ContainsFunc(said, func(r reply[struct{}]) bool {
+		return lacksVersion(r.err) && (set.named() || (set.isOrigin(r.from) && s.isGone(ctx, r, version)))
+	})
 	if lacking && (!set.named() || !anyBusy(said)) {
 		return trust.SignedRoot{}, nil
 	}
@@ -91,6 +93,23 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 		return root, fmt.Errorf("version %d: %w", version, err)
 	}
 	return root, nil
+}
+
+// isGone reports whether an origin node that lacked a version is past it. One that is behind says the same of all later versions.
+func (s *Session) isGone(ctx context.Context, said reply[struct{}], version uint64) bool {
+	if !errors.Is(said.err, wire.ErrNotHeld) {
+		return true
+	}
+	ask := func(ctx context.Context, c server) (bool, error) {
+		status, err := c.Status(ctx)
+		if err != nil || status.Version < version {
+			return false, err
+		}
+		_, err = c.Root(ctx, version) // it may have caught up meanwhile
+		return lacksVersion(err), nil
+	}
+	gone, _, err := first(ctx, [][]server{{said.from}}, ask)
+	return err == nil && gone
 }
 
 // oldestRetained returns the lowest version on the named servers, or else on the origin.

@@ -85,3 +85,6 @@ failed, and none of 2,056 once `--mirror-nice 19` let the clients and the origin
 
 The wait for a skipped target is bounded, so it stays. To insist at once would add copies, and to skip at once could cost a slow mirror a day's target for one object.
 Nor does the bound rest on targets expiring: with 10 minutes of retention, 75 mirrors on four cores all finished, on 6.5 copies, and none of 4,960 sessions failed.
+
+**The run of 600 processes, after that fix.** At commit 2091bcd the same command sent **6.4** copies of a change, and 13.2 of the first seeding. Every mirror finished, the last after 133 s.
+The p99 lag at 100 Mbit/s or more was 47 s, and none of 4,146 sessions failed. It ran once.

@@ -232,6 +232,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
 | [The retry of a listed deletion isn't taken for one](new-listed-deletion-retry-lands-twice.md) | fixed |
 | [Two local IPv6 ranges pass as public](new-local-ipv6-passes-as-public.md) | fixed |
+| [`log` leaves out versions that a lagging origin node lacks](new-log-omits-what-a-lagging-node-lacks.md) | fixed |
 | [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
 | [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | partly fixed |
 | [A server that loses its index during an erasure complies too soon](new-lost-index-cuts-erasure-short.md) | open |
@@ -382,6 +383,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
+| [After `--up-to` below an earlier recovery, an older backup can't be recovered without a mirror](new-up-to-below-recovery-ignores-lists.md) | open |
 | [`recover --up-to` leaves the versions of an earlier key valid](new-up-to-below-rotation-stays-valid.md) | fixed |
 | [`recover --up-to N` gives up versions below N unasked](new-up-to-keeps-less-than-asked.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |

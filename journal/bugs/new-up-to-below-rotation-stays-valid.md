@@ -13,6 +13,6 @@ State: fixed
 **Test** `TestUpToGivesUpTheVersionsOfEarlierKeys`, seen to fail without the fix, and `TestARecoveryThatGivesUpAnEarlierKeysVersionsFollowsFromALaterList`. The tester's script passes.
 
 **Cost** A client on 0.4.0 calls such a root corrupt, and not unavailable. If `--up-to` reaches below an earlier recovery, that one's key list can no longer be worked out from a later one.
-A recovery from before both then needs `root.key.lists` or a server, and refuses without.
+A recovery from before both then [needs a server](new-up-to-below-recovery-ignores-lists.md), and refuses without.
 
 **For the changelog** `recover --up-to N` also gives up the versions above N that were signed before a `rotate` or an earlier recovery.
