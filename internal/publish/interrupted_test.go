@@ -124,23 +124,31 @@ func TestRemovingAnEmptyFolderThatAnInterruptedCheckoutMadeIsAConflict(t *testin
 	idle.wantConflict(err)
 }
 
-func TestKnownRestoringAnEmptyFolderThatAnInterruptedCheckoutRemovedIsAConflict(t *testing.T) {
+func TestRestoringAFolderThatAnInterruptedCheckoutRemovedIsAConflict(t *testing.T) {
 	t.Parallel()
-	idle, live := twoCopies(t)
-	check(t, os.Mkdir(live.at("empty"), 0o777))
-	live.mustPublish()
-	check(t, errors.Join(idle.checkout(steady()), os.Remove(live.at("empty"))))
-	live.write("unreached", "")
-	live.mustPublish()
-	if err := idle.checkout(&flakyVersion{stopAfter: 0}); !errors.Is(err, errInterrupted) {
-		t.Fatal(err)
+	for _, remade := range []string{"empty", "full", "full/inner", "replaced"} {
+		idle, live := twoCopies(t)
+		check(t, errors.Join(os.Mkdir(live.at("empty"), 0o777), os.Mkdir(live.at("replaced"), 0o777)))
+		live.write("full/inner/f", "")
+		live.mustPublish()
+		check(t, idle.checkout(steady()))
+		check(t, errors.Join(os.Remove(live.at("empty")), os.Remove(live.at("replaced")), os.RemoveAll(live.at("full"))))
+		live.write("replaced", "")
+		live.write("unreached", "")
+		live.mustPublish()
+		if err := idle.checkout(&flakyVersion{stopAfter: 1}); !errors.Is(err, errInterrupted) {
+			t.Fatal(err)
+		}
+		check(t, errors.Join(os.RemoveAll(idle.at(remade)), os.MkdirAll(idle.at(remade), 0o777)))
+		_, err := idle.publish(nil)
+		idle.wantConflict(err)
+		idle.wantConflict(idle.checkout(steady()))
+
+		check(t, idle.checkout(steady(), ""))
+		if got := readTree(t, idle.dir); !maps.Equal(got, idle.head()) {
+			t.Errorf("with %s made again, the copy differs at %q", remade, differences(got, idle.head()))
+		}
 	}
-	check(t, os.Mkdir(idle.at("empty"), 0o777))
-	var fault error
-	if _, err := idle.publish(nil); err == nil && idle.head()["empty"] == "" {
-		fault = errors.New("the folder is passed over")
-	}
-	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
 }
 
 // The cut has kept the files, and lost what was written to the log.

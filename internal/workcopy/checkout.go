@@ -114,8 +114,7 @@ func (c *Copy) empty() (bool, error) {
 		return false, err
 	}
 	defer root.release()
-	names, err := root.names(make([]byte, 4<<10))
-	return len(names) == 0, err
+	return root.empty()
 }
 
 // forget drops the record, so that it begins again with a version.

@@ -84,16 +84,14 @@ func (w writer) remove(ctx context.Context, dir *folder, name string, step Edit)
 	if err != nil {
 		return err
 	}
-	unlink := func(flags int) error {
-		err := unix.Unlinkat(dir.fd, name, flags)
-		stays := errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent // for the local files in it
-		if err != nil && !stays {
-			return dir.errorf(name, "cannot be removed: %v", err)
-		}
-		return nil
-	}
+	flags := 0
 	if step.Old.Kind == manifest.Dir {
-		return unlink(unix.AT_REMOVEDIR)
+		flags = unix.AT_REMOVEDIR
 	}
-	return w.log.take(logEntry{logRemoved, dir.identity(name), step.Path}, func() error { return unlink(0) })
+	err = w.log.take(logEntry{logRemoved, dir.identity(name), step.Path}, func() error { return unix.Unlinkat(dir.fd, name, flags) })
+	stays := errors.Is(err, unix.ENOTEMPTY) && step.New.Kind == manifest.Absent // for the local files in it
+	if err != nil && !stays {
+		return dir.errorf(name, "cannot be removed: %v", err)
+	}
+	return nil
 }

@@ -204,3 +204,9 @@ func (k fileState) provesUnchanged(file fileState) bool {
 	wholeSeconds := k.seen[0]%uint64(time.Second) == 0
 	return k.Kind == manifest.File && k.seen == file.seen && k.Exec == file.Exec && !wholeSeconds && !file.untracked
 }
+
+// empty reports whether a folder that has not been read yet holds nothing.
+func (f *folder) empty() (bool, error) {
+	names, err := f.names(make([]byte, 4<<10))
+	return len(names) == 0, err
+}

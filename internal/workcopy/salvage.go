@@ -50,7 +50,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer local.Close()
-	if err := findUndone(rec, steps, local, removed, placed, done); err != nil { // first, since a path's first edit counts
+	if err := findUndone(root, rec, steps, local, removed, placed, done); err != nil { // first, since a path's first edit counts
 		return err
 	}
 	noModes := c.keepsNoModes()
@@ -75,7 +75,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 }
 
 // findUndone marks as unknown each path at which a logged step has been undone, so that it is a conflict.
-func findUndone(rec record, steps, local, removedSet, placedSet, into *Edits) (err error) {
+func findUndone(root *folder, rec record, steps, local, removedSet, placedSet, into *Edits) (err error) {
 	removed := newQueue(removedSet)
 	defer removed.stop()
 	placed := newQueue(placedSet)
@@ -97,8 +97,15 @@ func findUndone(rec record, steps, local, removedSet, placedSet, into *Edits) (e
 		if pair.right != nil {
 			onDisk = pair.right.New
 		}
-		// Undoing a discard makes a plain edit.
-		if onDisk.Kind == manifest.Dir || recorded.Same(step.New) {
+		if recorded.Same(step.New) { // undoing a discard makes a plain edit
+			continue
+		}
+		if onDisk.Kind == manifest.Dir {
+			if step.Old.Kind == manifest.Dir && removed.seek(step.Path) {
+				if err := markIfEmpty(root, step.Path, into); err != nil {
+					return err
+				}
+			}
 			continue
 		}
 		if step.New.Kind == manifest.Dir {
@@ -114,6 +121,20 @@ func findUndone(rec record, steps, local, removedSet, placedSet, into *Edits) (e
 		}
 	}
 	return nil
+}
+
+// markIfEmpty marks a folder that has been made again. One that holds something shows through that,
+// and has to stay a folder in the record.
+func markIfEmpty(root *folder, name string, into *Edits) error {
+	dir, err := root.parentOf(name + "/.")
+	if err != nil {
+		return err
+	}
+	defer dir.release()
+	if empty, err := dir.empty(); err != nil || !empty {
+		return err
+	}
+	return into.Add(manifest.Change{Path: name, New: unknownFile})
 }
 
 // explains reports whether a difference between record and disk is the step's work.

@@ -17,7 +17,7 @@ import (
 )
 
 // A path that is as it was before an interrupted checkout may not have been reached, or its user may
-// have undone the step. So a checkout logs each file or symlink just before it removes or places it.
+// have undone the step. So a checkout logs each path just before it removes or places it.
 // A kill may come between the two, so an entry names a witness, which the step itself takes away.
 // The log isn't synced, and may outlive a step after a power cut: all that it can prove is a conflict.
 
@@ -64,7 +64,7 @@ func voidEntry(log *os.File, offset int64) error {
 	return err
 }
 
-// identity tells a file or symlink from any that later takes its name. It is empty if there is none.
+// identity tells a path from any that later takes its name. It is empty if there is none.
 func (f *folder) identity(name string) string {
 	var st unix.Stat_t
 	if unix.Fstatat(f.fd, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil {

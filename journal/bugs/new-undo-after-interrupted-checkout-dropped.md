@@ -1,6 +1,6 @@
 # Undoing what an interrupted checkout did is taken for no edit
 
-State: partly fixed (a step taken just before a power cut, and a removed folder that is made again empty)
+State: partly fixed (a step taken just before a power cut)
 
 **Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
 
@@ -9,7 +9,7 @@ change, and the next checkout deleted the second file.
 
 **Cause** A path that held what it had before counted as a step not yet taken.
 
-**Fix** A checkout logs each file or symlink in the state folder just before it places or removes it, with a witness that the step itself takes away: the temporary
+**Fix** A checkout logs each path in the state folder just before it places or removes it, with a witness that the step itself takes away: the temporary
 name, or the old file's inode and change time. An entry whose witness is still there is void. A new folder is logged once it is made. A logged path that is as before, or a placed one that is gone, is
 recorded as unknown, and so is a conflict for `publish` and `checkout` alike.
 
@@ -24,7 +24,8 @@ recorded as unknown, and so is a conflict for `publish` and `checkout` alike.
 
 **Test** `TestUndoingAnInterruptedCheckoutsStepIsAConflict`, all six parts seen to fail without the fix. So was `TestUndoingTheStepThatACheckoutWasKilledInIsAConflict`, which
 kills the program in the system call. `TestACheckoutThatIsKilledJustBeforeAStepResumes` and `TestACheckoutWhoseStepFailsResumes` guard the other side.
-`TestRemovingAnEmptyFolderThatAnInterruptedCheckoutMadeIsAConflict` failed until folders were logged, which another tester found. The tester's script passes. Checkouts of 65,000 files that were killed resumed with no conflict.
+`TestRemovingAnEmptyFolderThatAnInterruptedCheckoutMadeIsAConflict` failed until folders were logged, which another tester found.
+So did `TestRestoringAFolderThatAnInterruptedCheckoutRemovedIsAConflict`, until their removal was. I had guessed that a record couldn't mark a folder as unknown, but an empty one has no entries to orphan. The tester's script passes. Checkouts of 65,000 files that were killed resumed with no conflict.
 
 **Cost** A write for each file: about 5% of a checkout's CPU for 65,000 tiny files on tmpfs. After a power cut, a file that the log kept and the tree lost needs `--discard`.
 So does one that was about to be placed at a kill, if its temporary file is deleted by hand.
@@ -33,7 +34,6 @@ So does one that was about to be placed at a kill, if its temporary file is dele
 step that a power cut takes from the tree, each of which looks undone, so no checkout would resume after one. That takes a sync of the tree at each step as well.
 
 **What remains** A step that a power cut keeps out of the log, and that its user then undoes, is taken again, as `TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict`
-shows. So is the making of an empty folder just before a kill. A removed folder that is made again, empty, is removed again
-(`TestKnownRestoringAnEmptyFolderThatAnInterruptedCheckoutRemovedIsAConflict`): a record marks a doubtful path as a file, which a folder with entries can't be. No fix for that was tried.
+shows. So is the making of an empty folder just before a kill.
 
 **For the changelog** After an interrupted `checkout`, deleting a file that it had fetched, or restoring one that it had removed, was passed over. It is now a conflict.
