@@ -1,11 +1,8 @@
 package e2e
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // startOnBackup starts the origin without a recovery, while its mirror is away.
@@ -83,7 +80,7 @@ func TestUpToGivesUpTheVersionsOfEarlierKeys(t *testing.T) {
 	}
 }
 
-func TestKnownAnOlderBackupIsRecoveredAfterAnUpToBelowARecovery(t *testing.T) {
+func TestAnOlderBackupIsRecoveredAfterAnUpToBelowARecovery(t *testing.T) {
 	const alone = " --without silent-mirrors --without acknowledged-versions"
 	d := newDisaster(t)
 	node := d.origin.Nodes[0]
@@ -99,14 +96,7 @@ func TestKnownAnOlderBackupIsRecoveredAfterAnUpToBelowARecovery(t *testing.T) {
 		node.Stop()
 	}
 	d.loseDisk()
-	var fault error
-	out, err := d.try("slipway recover --data %s --config %s --up-to 1"+alone, node.Dir, node.ConfigFile)
-	if strings.Contains(out, "doesn't continue those of the servers") {
-		fault = errors.New(out)
-	} else if err != nil {
-		t.Fatal(out)
-	}
-	testbug.Known(t, "new-up-to-below-recovery-ignores-lists", fault)
+	d.recover(true, "Version 3000000001 holds the content of version 1", "--up-to 1"+alone)
 }
 
 func TestARecoveryRefusesAnAdminKeyThatIsNotThere(t *testing.T) {

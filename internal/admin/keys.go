@@ -116,8 +116,7 @@ func (k rootKey) withUnconfirmed(chain *trust.Chain, inLog [][]byte, newestUnder
 	return chain, err
 }
 
-// extendTo extends chain to a key list that was found by itself, if there is one. The lists between
-// are signed again: that gives the same bytes, which the hashes up to the last one confirm.
+// extendTo extends chain to a key list that was found by itself, if there is one.
 // A list of another chain matters only if this chain's next recovery would use its numbers.
 func (k rootKey) extendTo(chain *trust.Chain, note []byte) (*trust.Chain, error) {
 	if len(note) == 0 {
@@ -127,23 +126,37 @@ func (k rootKey) extendTo(chain *trust.Chain, note []byte) (*trust.Chain, error)
 	if err != nil {
 		return nil, err
 	}
-	longer := chain
-	for err == nil && len(longer.Latest().Keys)+1 < len(last.Keys) {
-		var between []byte
-		if between, err = k.SignKeyList(longer.Latest().Toward(last)); err == nil {
-			longer, err = longer.Extend(between)
+	// After --up-to, a list no longer determines all those before it. But the remembered ones may be of another chain.
+	starts := []*trust.Chain{chain}
+	if remembered, err := k.loadLists(chain, 0); err == nil {
+		if seq := min(remembered.Seq(), last.Seq-1); seq > chain.Seq() {
+			starts = []*trust.Chain{remembered.Through(seq), chain}
 		}
 	}
-	if err == nil {
-		longer, err = longer.Extend(note)
+	for _, start := range starts {
+		if longer, err := k.signUpTo(start, last, note); err == nil {
+			return longer, nil
+		}
 	}
-	switch {
-	case err == nil:
-		return longer, nil
-	case last.Epoch() <= chain.Latest().Epoch():
+	if last.Epoch() <= chain.Latest().Epoch() {
 		return chain, nil
 	}
 	return nil, fmt.Errorf("its key list %d is a recovery's, and doesn't continue those of the servers and this disk", last.Seq)
+}
+
+// signUpTo extends chain to the list last, which was read from note. The lists between are
+// signed again: that gives the same bytes, which the hashes up to the last one confirm.
+func (k rootKey) signUpTo(chain *trust.Chain, last trust.KeyList, note []byte) (*trust.Chain, error) {
+	for len(chain.Latest().Keys)+1 < len(last.Keys) {
+		between, err := k.SignKeyList(chain.Latest().Toward(last))
+		if err != nil {
+			return nil, err
+		}
+		if chain, err = chain.Extend(between); err != nil {
+			return nil, err
+		}
+	}
+	return chain.Extend(note)
 }
 
 // loadLists extends chain with the lists that were remembered, short of list
