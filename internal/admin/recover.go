@@ -29,7 +29,7 @@ type Recovery struct {
 	// RepoFile is the newest repo.toml at hand. If it is empty, one beside the config or
 	// the root key is read. Only one beside the config is rewritten.
 	RepoFile string
-	// AdminKeyFile is only a place to look for the admin's copy of the takedowns, as
+	// AdminKeyFile is only a place to look for the admin's notes of takedowns and revocations, as
 	// are the config's folder and the root key's.
 	AdminKeyFile string
 	// Mirrors are asked for their versions, besides those in any list that is found.
@@ -287,7 +287,11 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		}
 	}
 	beside := func(file string) string { return filepath.Join(filepath.Dir(file), AdminKeyFile) }
-	if found.Noted, err = notedOrders(r.repo.RootKey, r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)); err != nil {
+	adminKeys := []string{r.AdminKeyFile, beside(r.ConfigFile), beside(r.RootKeyFile)}
+	if found.Noted, err = notedOrders(r.repo.RootKey, adminKeys...); err != nil {
+		return found, err
+	}
+	if found.Revoked, err = notedRevocations(adminKeys...); err != nil {
 		return found, err
 	}
 	if _, err := os.Stat(r.AdminKeyFile); err != nil && r.AdminKeyFile != "" && len(existingNotes(r.AdminKeyFile, ordersSuffix)) == 0 {

@@ -52,6 +52,22 @@ func (a *Admin) notedGrants() (grants []control.Grant) {
 	return grants
 }
 
+// notedRevocations returns the keys that are noted as revoked beside any of the key files.
+func notedRevocations(keyFiles ...string) (keys []string, _ error) {
+	for _, keyFile := range keyFiles {
+		notes, err := readNotes(keyFile, revokedSuffix)
+		if err != nil {
+			return nil, err
+		}
+		for line := range strings.Lines(notes) {
+			if key, _, _ := strings.Cut(strings.TrimSpace(line), " "); key != "" {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys, nil
+}
+
 // noteReplaced adds the suspended key, if there is one, that a grant would revoke.
 func (a *Admin) noteReplaced(ctx context.Context, by control.Grant) error {
 	suspended, err := a.Suspended(ctx)

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -110,8 +108,7 @@ func TestARecoveryRefusesAnAdminKeyThatLeadsNowhere(t *testing.T) {
 	})
 }
 
-func TestKnownARecoveryListsNoRevokedMirror(t *testing.T) {
-	var fault error
+func TestARecoveryListsNoRevokedMirror(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, node := t.Context(), c.Nodes[0]
 		listMirror(t, c, c.Publish(files{"f": "one"}), 0)
@@ -126,8 +123,17 @@ func TestKnownARecoveryListsNoRevokedMirror(t *testing.T) {
 		node.AwaitVersion(done.Version)
 		time.Sleep(time.Minute)
 		if list := testrepo.Must(trust.ParseMirrors(testrepo.Must(node.Reader().Mirrors(ctx)))); len(list.Mirrors) > 0 {
-			fault = fmt.Errorf("it lists %s", list.Mirrors[0].URL)
+			t.Errorf("it lists %s", list.Mirrors[0].URL)
+		}
+		var revoked []string
+		for act, err := range c.Admin.Record(ctx, control.RecordQuery{}) {
+			check(t, err)
+			if act.Action == control.Revoked {
+				revoked = append(revoked, act.Subject)
+			}
+		}
+		if !slices.Equal(revoked, []string{"slow"}) {
+			t.Errorf("the record has the revocations %q", revoked)
 		}
 	})
-	testbug.Known(t, "new-recover-relists-revoked-mirror", fault)
 }

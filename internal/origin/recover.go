@@ -78,6 +78,7 @@ type Found struct {
 	Takedowns []trust.Takedowns
 	Shown     []Shown           // to the other survivors
 	Noted     []trust.Takedowns // the admin's own copies, which no thief can have signed
+	Revoked   []string          // the keys that the admin has noted as revoked
 	Sources   []fetch.Source    // best first
 	Clocks    []time.Duration   // how far each server's is ahead of this machine's
 }
@@ -267,7 +268,10 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 		return nil, err
 	}
 	done.Lost = append(done.Lost, incomplete...)
-	command := &state.Recover{Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Retention: time.Duration(r.Config.Retention), RecordLost: recordLost}
+	command := &state.Recover{
+		Plan: done.Plan, Lost: done.Lost, Takedowns: orders, Revoked: found.Revoked,
+		Retention: time.Duration(r.Config.Retention), RecordLost: recordLost,
+	}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
 	if err := r.allowForLosses(ctx, kept, command, earlier, versionsGivenUp(dated, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
 		return nil, err

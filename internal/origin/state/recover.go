@@ -27,6 +27,8 @@ type Recover struct {
 	Tree object.ID `json:"tree,omitzero"`
 	// Nameless are the digests for [State.MadeNamelessly].
 	Nameless []uint64 `json:"nameless,omitempty"`
+	// Revoked are the keys that the admin has noted as revoked.
+	Revoked []string `json:"revoked,omitempty"`
 	// RecordLost says that no server has the permanent record's tree.
 	RecordLost bool `json:"record_lost,omitempty"`
 	// Lost are the versions, of the log's or the plan's, that no server has whole.
@@ -176,7 +178,7 @@ func (s *State) Kept(plan Plan) []trust.SignedRoot {
 	return append(own, plan.Adopted...)
 }
 
-func (s *State) recover(r Recover) error {
+func (s *State) recover(r Recover, now time.Time) error {
 	chain, err := Extend(s.chain, r.Lists)
 	if err != nil {
 		return err
@@ -213,6 +215,7 @@ func (s *State) recover(r Recover) error {
 	s.drop(r.Lost)
 	s.Halt = ""
 	s.suspendGrants()
+	s.revokeMirrors(r.Revoked, now)
 	s.Nameless = s.Nameless.with(r.Nameless)
 	if r.RecordLost {
 		s.Record = Record{Pending: s.Record.Pending}

@@ -175,7 +175,7 @@ func (s *State) Apply(c Command) Result {
 	case c.Rotate != nil:
 		err = s.rotate(c.By, *c.Rotate)
 	case c.Recover != nil:
-		err = s.recover(*c.Recover)
+		err = s.recover(*c.Recover, c.Time)
 	case c.Takedown != nil:
 		err = s.takeDown(c.By, *c.Takedown)
 	case c.Lift != 0:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -22,6 +23,18 @@ func (s *State) suspendGrants() {
 		s.Suspended = append(s.Suspended, g)
 	}
 	slices.SortFunc(s.Suspended, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// revokeMirrors revokes the suspended mirrors that hold one of the keys. Unlike a publisher,
+// which can wait for the admin, a suspended mirror stays on the signed list.
+func (s *State) revokeMirrors(keys []string, now time.Time) {
+	for _, g := range s.SuspendedGrants() {
+		if g.Role == credential.Mirror && slices.Contains(keys, g.Key) {
+			s.endSuspension(g.Name)
+			act := control.Act{Time: now, By: recoverer, Action: control.Revoked, Subject: g.Name}
+			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+		}
+	}
 }
 
 // SuspendedGrants returns the grants that await the admin's word after a recovery, by name.
