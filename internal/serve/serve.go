@@ -215,18 +215,13 @@ func findRoute(path string) (*route, string) {
 // route returns what answers a URL's path. The API's paths come before aliases.
 func (s *Server) route(path string) (*route, string) {
 	// A proxy in front may or may not have taken the public prefix off.
-	spellings := [...]string{path, strings.TrimPrefix(path, s.prefix)}
-	for _, path := range spellings {
+	unprefixed := strings.TrimPrefix(path, s.prefix)
+	for _, path := range [...]string{path, unprefixed} {
 		if rt, rest := findRoute(path); rt != &noRoute {
 			return rt, rest
 		}
 	}
-	for _, path := range slices.Backward(spellings[:]) {
-		if treePath, ok := s.findAlias(path); ok {
-			return &aliasRoute, treePath
-		}
-	}
-	return &noRoute, ""
+	return s.routeAlias(path, unprefixed)
 }
 
 // classFor says how urgent a request is. Clients and mirrors both ask for

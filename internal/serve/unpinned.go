@@ -22,30 +22,59 @@ import (
 // aliasRoute serves [Settings.Unpinned]. Its handler gets a path in the tree.
 var aliasRoute = route{name: "unpinned", method: http.MethodGet, handle: (*Server).readUnpinned}
 
-// findAlias returns the path in the tree for which a URL's path stands.
-func (s *Server) findAlias(urlPath string) (treePath string, ok bool) {
-	var best Alias
+// twoMeaningsRoute refuses the paths for which [Server.routeAlias] can't choose.
+var twoMeaningsRoute = route{name: "unpinned", method: http.MethodGet, handle: (*Server).refuseTwoMeanings}
+
+// routeAlias routes a URL's path, which is also given without the public prefix. If both spellings
+// have an alias, the right one depends on whether a proxy has taken the prefix off already.
+// Nothing in a request tells that, so only an alias that spells the prefix out settles it.
+func (s *Server) routeAlias(urlPath, unprefixed string) (*route, string) {
+	alias, found := s.findAlias(urlPath)
+	if other, ok := s.findAlias(unprefixed); ok && unprefixed != urlPath {
+		if !found {
+			return other.route(unprefixed)
+		}
+		if !strings.HasPrefix(alias.urlPath, s.prefix+"/") {
+			return &twoMeaningsRoute, ""
+		}
+	}
+	if !found {
+		return &noRoute, ""
+	}
+	return alias.route(urlPath)
+}
+
+func (s *Server) refuseTwoMeanings(*reply, *http.Request, string) error {
+	return refusal{http.StatusConflict, fmt.Sprintf("%[1]s may be this server's public prefix or a folder. Use /v/VERSION/, or have the operator "+
+		"add --unpinned %[1]s=TREEPATH: %[1]s=/ for the whole tree if requests arrive with the prefix, or %[1]s=%[2]s if a proxy takes it off",
+		s.prefix, s.prefix[1:])}
+}
+
+// findAlias returns the longest alias that a URL's path begins with.
+func (s *Server) findAlias(urlPath string) (best Alias, ok bool) {
 	for _, a := range s.Unpinned {
 		if strings.HasPrefix(urlPath+"/", a.urlPath) && len(a.urlPath) > len(best.urlPath) {
 			best = a
 		}
 	}
-	if best.urlPath == "" {
-		return "", false
-	}
+	return best, best.urlPath != ""
+}
+
+// route returns aliasRoute and the path in the tree, for a URL's path that begins with the alias.
+func (a Alias) route(urlPath string) (*route, string) {
 	// Dots are taken as in a URL, so that they can't lead out of the alias's folder.
-	rest := urlPath[len(best.urlPath)-1:]
+	rest := urlPath[len(a.urlPath)-1:]
 	if strings.Contains(rest+"/", "/../") {
 		inside := path.Clean("." + rest)
 		if strings.HasPrefix(inside+"/", "../") {
-			return "", false
+			return &noRoute, ""
 		}
 		if strings.HasSuffix(rest, "/") {
 			inside += "/"
 		}
 		rest = "/" + inside
 	}
-	return strings.TrimPrefix(best.treePath+rest, "/"), true
+	return &aliasRoute, strings.TrimPrefix(a.treePath+rest, "/")
 }
 
 // A visit is a run of requests on one client's connection. It reads one version,
@@ -76,20 +105,6 @@ func visitKey(w *reply, r *http.Request) object.ID {
 	return object.Sum([]byte(w.client.String() + " " + connection))
 }
 
-// checkOneMeaning refuses a URL that names one path if it still has the public prefix, and
-// another that exists if a proxy has taken that off. The server can't tell which.
-func (s *Server) checkOneMeaning(r *http.Request, version uint64, path string) error {
-	other, ok := s.findAlias(r.URL.Path)
-	if !ok || other == path {
-		return nil
-	}
-	if held, err := s.hasPath(r.Context(), version, other); err != nil || !held {
-		return err
-	}
-	return refusal{http.StatusConflict, fmt.Sprintf("this may mean %q or %q, since a folder is named like this server's public prefix; "+
-		"use /v/VERSION/, or have the operator give --unpinned another URL path, as in /files=/", path, other)}
-}
-
 // readUnpinned answers from the visit's version, or else from the newest
 // retained one that has a file at the path.
 func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
@@ -101,10 +116,6 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 		return err
 	}
 	defer release()
-
-	if err := s.checkOneMeaning(r, newest.Version, path); err != nil {
-		return err
-	}
 
 	key := visitKey(w, r)
 	pathSum := object.Sum([]byte(path))

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 )
 
@@ -47,7 +46,7 @@ func TestAnAliasServesTheNewestVersionThatHasTheFile(t *testing.T) {
 	s.wantBody(s.fresh("/debian/Release"), 200, "3", "Cache-Control: no-cache", "Slipway-Version: 3")
 	s.wantBody(s.fresh("/debian/old"), 200, "second", "Slipway-Version: 2")
 	s.wantBody(s.fresh("/debian/later"), 200, "later")
-	s.wantBody(s.fresh("/pub/debian/.//Release"), 200, "3")
+	s.wantBody(s.fresh("/debian/.//Release"), 200, "3")
 	s.wantBody(s.fresh("/debian/extra/x"), 200, "x")
 	s.wantBody(s.fresh("/other/x"), 200, "x")
 	s.wantBody(s.fresh("/latest"), 200, "3\n")
@@ -173,24 +172,44 @@ func TestAnAliasOpensOnlyItsFolder(t *testing.T) {
 	s.wantBody(s.fresh("/debian/link/f"), 200, "linked")
 }
 
-func TestAnUnpinnedURLWithTwoMeaningsIsRefused(t *testing.T) {
-	s := newSite(t, withAliases("/=/", "/files=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
-	s.publish(files{"README": "outer", "pub/README": "inner", "other": "other"})
-	s.want(s.fresh("/pub/README"), 409)
-	s.wantBody(s.fresh("/README"), 200, "outer")
-	s.wantBody(s.fresh("/pub/other"), 200, "other")
-	s.wantBody(s.fresh("/pub/pub/README"), 200, "inner")
-	s.wantBody(s.fresh("/files/pub/README"), 200, "inner")
-	s.wantBody(s.fresh("/pub/files/pub/README"), 200, "inner")
+// prefixedSite has the public prefix /pub, and a folder of that name.
+func prefixedSite(t *testing.T, aliases ...string) *site {
+	s := newSite(t, withAliases(aliases...), func(c *Config) { c.PublicURL = "http://example.org/pub" })
+	s.publish(files{"README": "outer", "pub/README": "inner", "other": "other", "public": "public"})
+	return s
 }
 
-// The request comes from a proxy that has taken the prefix off. One that leaves it on sends the same for the other file.
-func TestKnownAFolderNamedLikeThePrefixIsServedUnpinned(t *testing.T) {
-	s := newSite(t, withAliases("/=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
-	s.publish(files{"README": "outer", "pub/README": "inner"})
-	var fault error
-	if got := s.fresh("/pub/README"); got.code != http.StatusOK {
-		fault = errors.New("it is refused")
+func TestAnUnpinnedURLWithTwoMeaningsIsRefused(t *testing.T) {
+	s := prefixedSite(t, "/=/", "/files=/")
+	s.want(s.fresh("/pub/README"), 409)
+	s.want(s.fresh("/pub/other"), 409) // which the folder lacks
+	s.want(s.fresh("/pub/files/README"), 409)
+	s.wantBody(s.fresh("/README"), 200, "outer")
+	s.wantBody(s.fresh("/public"), 200, "public")
+	s.wantBody(s.fresh("/files/pub/README"), 200, "inner")
+	s.wantBody(s.fresh("/pub/v/1/README"), 200, "outer")
+
+	s.publish(files{"pub": deleted})
+	s.want(s.fresh("/pub/README"), 409)
+}
+
+func TestAnAliasThatSpellsThePrefixOutSaysWhatItMeans(t *testing.T) {
+	takenOff := prefixedSite(t, "/=/", "/pub=pub")
+	takenOff.wantBody(takenOff.fresh("/README"), 200, "outer")
+	takenOff.wantBody(takenOff.fresh("/pub/README"), 200, "inner")
+	takenOff.want(takenOff.fresh("/pub/other"), 404)
+
+	for _, leftOn := range []*site{prefixedSite(t, "/pub=/"), prefixedSite(t, "/=/", "/pub=/")} {
+		leftOn.wantBody(leftOn.fresh("/pub/README"), 200, "outer")
+		leftOn.wantBody(leftOn.fresh("/pub/pub/README"), 200, "inner")
+		leftOn.want(leftOn.fresh("/pub/pub/other"), 404)
 	}
-	testbug.Known(t, "new-unpinned-prefix-taken-off-twice", fault)
+}
+
+func TestAnyOtherAliasWorksWithOrWithoutThePrefix(t *testing.T) {
+	s := prefixedSite(t, "/files=/")
+	s.wantBody(s.fresh("/files/pub/README"), 200, "inner")
+	s.wantBody(s.fresh("/pub/files/pub/README"), 200, "inner")
+	s.wantBody(s.fresh("/pub/files/.//README"), 200, "outer")
+	s.want(s.fresh("/pub/files/../README"), 404)
 }
