@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -89,17 +91,36 @@ type confinedTransport struct {
 	narrowest func() scope // that is allowed
 }
 
-// confinement is what the dialler needs to know of a confined request.
+// confinement is what the transport needs to know of a confined request.
 type confinement struct {
 	request   *http.Request
 	narrowest func() scope
+	// direct is set once a transport of [NewHTTPClient] has chosen no proxy for the request.
+	direct atomic.Bool
 }
 
-func (c confinement) check(address netip.Addr) error {
+func (c *confinement) check(address netip.Addr) error {
 	if err := checkScope(address, c.narrowest); err != nil {
 		return fmt.Errorf("%w; a reader can name a mirror there with --mirror", err)
 	}
 	return nil
+}
+
+// checkConn judges a connection by the address that it leads to.
+func (c *confinement) checkConn(conn net.Conn) error {
+	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // the zero address is refused
+	if remote.Addr() == ownName && c.narrowest() <= private {
+		return nil
+	}
+	return c.check(remote.Addr())
+}
+
+// checkReused closes a connection that was dialled for a request with wider rights. Nothing has been
+// sent yet. The transport then fails the request, or tries it on another connection, which is judged too.
+func (c *confinement) checkReused(got httptrace.GotConnInfo) {
+	if got.Reused && c.direct.Load() && c.checkConn(got.Conn) != nil {
+		got.Conn.Close()
+	}
 }
 
 type confinementKey struct{}
@@ -108,16 +129,30 @@ func (t *confinedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if slices.Contains(t.trusted, r.URL.Host) {
 		return t.base.RoundTrip(r)
 	}
-	c := confinement{r, t.narrowest}
-	if address, err := netip.ParseAddr(r.URL.Hostname()); err == nil {
-		if err := c.check(address); err != nil {
-			if r.Body != nil {
-				r.Body.Close()
-			}
-			return nil, err
+	c := &confinement{request: r, narrowest: t.narrowest}
+	ctx := context.WithValue(r.Context(), confinementKey{}, c)
+	if address, err := netip.ParseAddr(r.URL.Hostname()); err != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: c.checkReused})
+	} else if err := c.check(address); err != nil {
+		if r.Body != nil {
+			r.Body.Close()
 		}
+		return nil, err
 	}
-	return t.base.RoundTrip(r.WithContext(context.WithValue(r.Context(), confinementKey{}, c)))
+	return t.base.RoundTrip(r.WithContext(ctx))
+}
+
+type proxyFunc = func(*http.Request) (*url.URL, error)
+
+// notingDirect makes a transport's choice of proxy known to the request's confinement.
+func notingDirect(choose proxyFunc) proxyFunc {
+	return func(r *http.Request) (*url.URL, error) {
+		proxy, err := choose(r)
+		if c, confined := r.Context().Value(confinementKey{}).(*confinement); confined {
+			c.direct.Store(proxy == nil)
+		}
+		return proxy, err
+	}
 }
 
 // confining makes a transport's dialler refuse the addresses that [Confine] rules out.
@@ -125,18 +160,14 @@ func confining(t *http.Transport) dialFunc {
 	dial := t.DialContext
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
-		c, confined := ctx.Value(confinementKey{}).(confinement)
+		c, confined := ctx.Value(confinementKey{}).(*confinement)
 		if err != nil || !confined {
 			return conn, err
 		}
 		if proxy, _ := t.Proxy(c.request); proxy != nil { // the transport has met any error
 			return conn, nil
 		}
-		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // the zero address is refused
-		if remote.Addr() == ownName && c.narrowest() <= private {
-			return conn, nil
-		}
-		if err := c.check(remote.Addr()); err != nil {
+		if err := c.checkConn(conn); err != nil {
 			conn.Close()
 			return nil, err
 		}

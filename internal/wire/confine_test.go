@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testnet"
-
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // The origin is never contacted: its address only sets the rule.
@@ -152,20 +150,43 @@ func TestAFailedLookupOfTheOriginIsMadeAgain(t *testing.T) {
 	})
 }
 
-// A name is judged when it is dialled, and the clients of all named mirrors share their connections.
-func TestKnownANamedMirrorCannotRedirectToAnothersOpenConnection(t *testing.T) {
+// The clients of all mirrors share their idle connections.
+func TestAMirrorCannotRedirectToAnothersOpenConnection(t *testing.T) {
 	local, asked := counting(t)
 	local = strings.Replace(local, "127.0.0.1", "localhost", 1)
-	shared := NewHTTPClient()
-	if err := askForList(t, local, Confine(shared, publicOrigin, nil, local)); err != nil {
-		t.Fatal(err)
-	}
 	redirector := httptest.NewServer(http.RedirectHandler(local+PathMirrors, http.StatusFound))
 	defer redirector.Close()
-	_ = askForList(t, redirector.URL, Confine(shared, publicOrigin, []string{redirector.URL}))
-	var fault error
-	if asked.Load() > 1 {
-		fault = errors.New("the redirect reached loopback")
+	shared := NewHTTPClient()
+	for _, url := range []string{redirector.URL, local} {
+		if err := askForList(t, local, Confine(shared, publicOrigin, nil, local)); err != nil {
+			t.Fatal(err)
+		}
+		asked.Store(0)
+		if err := askForList(t, url, Confine(shared, publicOrigin, []string{redirector.URL})); err == nil || asked.Load() != 0 {
+			t.Errorf("%s: %v, after %d requests", url, err, asked.Load())
+		}
 	}
-	testbug.Known(t, "new-redirect-reuses-named-connection", fault)
+}
+
+func TestAConfinedClientReusesTheConnectionsThatItMayDial(t *testing.T) {
+	var opened atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			opened.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	proxied := NewHTTPClient()
+	proxied.Transport.(*http.Transport).Proxy = notingDirect(func(*http.Request) (*url.URL, error) { return url.Parse(server.URL) })
+	for url, hc := range map[string]*http.Client{
+		strings.Replace(server.URL, "127.0.0.1", "localhost", 1): Confine(NewHTTPClient(), []string{"127.0.0.1:7000"}, nil),
+		"http://mirror.test": Confine(proxied, publicOrigin, nil),
+	} {
+		opened.Store(0)
+		if err := errors.Join(askForList(t, url, hc), askForList(t, url, hc)); err != nil || opened.Load() != 1 {
+			t.Errorf("%s: %v, over %d connections", url, err, opened.Load())
+		}
+	}
 }

@@ -46,6 +46,7 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart
 	t.DialContext = coalescing(quietly(t.DialContext), uint64(window))
 	t.DialContext = confining(t)
+	t.Proxy = notingDirect(t.Proxy)
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2

@@ -1,15 +1,19 @@
-# A named mirror's redirect can reach another named mirror on loopback
+# A mirror's redirect can reach a named mirror on loopback
 
-State: open (judged harmless, and no fix was tried)
+State: fixed
 
 **Found by** a model's reading of the code, and reproduced in a test with mock servers.
 
-**How it showed** A client had a connection to `localhost:PORT`, for a mirror that its user had named. A second named mirror redirected there, and the request was sent, against the rule on addresses.
+**How it showed** A client had a connection to `localhost:PORT`, for a mirror that its user had named. A second mirror redirected there, and the request was sent, against the rule on addresses.
 
-**Cause** A host's name is judged when it is dialled, and the clients of all named mirrors share their idle connections.
+**Cause** A host's name was judged only when it was dialled, and the clients of all mirrors share their idle connections.
 
-**Fix** None. It reaches only a host and port that the same user named as a mirror, with a request of Slipway's own, and the answer is verified. A pool for each mirror would close it.
+**Fix** A connection that is used again is judged by the same rule, before anything is sent, and closed if it fails. `wire.Guard` needs no such check, since it keeps trusted hosts in a pool of their own.
 
-**Test** `TestKnownANamedMirrorCannotRedirectToAnothersOpenConnection`, an expected failure.
+**Test** `TestAMirrorCannotRedirectToAnothersOpenConnection`, seen to fail without the fix. `TestAConfinedClientReusesTheConnectionsThatItMayDial` guards the rest, a proxy on loopback included.
 
-**Cost** None.
+**Cost** Such a redirect closes the named mirror's idle connections, which are dialled again.
+
+**What failed, and wrong guesses** A pool for each mirror looked simplest, but the transport is already wrapped for metering and takedowns by the time that it is confined.
+
+**For the changelog** Nothing: no release confined redirects.
