@@ -18,6 +18,7 @@ import (
 type expirer struct {
 	store *store.Store
 	wake  chan struct{}
+	clock func() uptime
 	// expiries counts the versions expired since the process began.
 	expiries atomic.Uint64
 
@@ -30,10 +31,13 @@ type retentionState struct {
 	// UnservedFrom, unless 0, says that no version this high has been served,
 	// because only runs with --once have added any since.
 	UnservedFrom uint64 `json:"unserved_from,omitempty"`
+	// CountedTo is when a run with --once last advanced the ledger, or zero if the mirror
+	// has served since. The time between such runs is no outage, so the next one counts it.
+	CountedTo uptime `json:"counted_to,omitzero"`
 }
 
 func openExpirer(s *store.Store) (*expirer, error) {
-	k := &expirer{store: s, wake: make(chan struct{}, 1)}
+	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime}
 	if err := loadMeta(s, retentionKey, &k.retentionState); err != nil {
 		return nil, err
 	}
@@ -139,11 +143,16 @@ func (k *expirer) beginServing() error {
 		return nil
 	}
 	k.UnservedFrom = 0
+	k.CountedTo = uptime{}
 	return k.save()
 }
 
-// beginUnserved notes that the versions to come will be served by nobody.
+// beginUnserved notes that the versions to come will be served by nobody, and counts the
+// time since the last run that served nothing.
 func (k *expirer) beginUnserved() error {
+	now := k.clock()
+	k.Ledger.Advance(now.since(k.CountedTo))
+	k.CountedTo = now
 	if k.UnservedFrom != 0 {
 		return nil
 	}
@@ -152,9 +161,13 @@ func (k *expirer) beginUnserved() error {
 	return k.save()
 }
 
+// advanceUnserved is advance for a run with --once.
+func (k *expirer) advanceUnserved(elapsed time.Duration) error {
+	k.CountedTo = k.clock()
+	return k.advance(elapsed)
+}
+
 // dropUnserved deletes the superseded versions that no reader can have seen.
-// Otherwise a mirror that runs for a minute an hour would take months to count
-// their retention.
 func (k *expirer) dropUnserved() error {
 	newest, _ := k.store.Newest()
 	for _, version := range k.Ledger.Versions() {

@@ -41,7 +41,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	}
 	if err != nil {
 		// Only an expiry may make room, so a run that fails counts too.
-		return Synced{}, errors.Join(m.explainFull(err), m.expirer.advance(time.Since(started)), m.board.Save())
+		return Synced{}, errors.Join(m.explainFull(err), m.expirer.advanceUnserved(time.Since(started)), m.board.Save())
 	}
 	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
 	cleanUpBegan := time.Now()
@@ -58,7 +58,7 @@ func (m *Mirror) explainFull(err error) error {
 	if !errors.Is(err, store.ErrFull) || len(held) < 2 || held[0] >= m.expirer.UnservedFrom {
 		return err
 	}
-	return fmt.Errorf("%w; version %d was served, and stays until the mirror has run for its retention: run it without --once for that long, or start on an empty folder", err, held[0])
+	return fmt.Errorf("%w; version %d was served, and stays until its retention has passed: keep running the mirror, or start on an empty folder", err, held[0])
 }
 
 var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged objects, which the next run fetches again")
@@ -66,7 +66,7 @@ var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged object
 // cleanUpOnce counts the time that a run took towards retention, and frees the versions that no
 // reader can need.
 func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
-	if err := errors.Join(m.expirer.advance(elapsed), m.expirer.dropUnserved()); err != nil {
+	if err := errors.Join(m.expirer.advanceUnserved(elapsed), m.expirer.dropUnserved()); err != nil {
 		return err
 	}
 	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))

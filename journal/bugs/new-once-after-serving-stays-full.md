@@ -6,12 +6,18 @@ State: fixed
 
 **How it showed** A served version filled the disk. Every later run with `--once` exited 1, through twelve retentions of running time.
 
-**Cause** A run that failed counted no time towards retention, so the version never expired.
+**Cause** A run that failed counted no time towards retention, and nor did the hour between runs.
 
-**Fix** A failed sync counts its time. Short runs still take months to add up to 48 hours, since a mirror trusts no clock while it is stopped. So the error names the version and the way on: serve for a retention, or start on an empty folder.
+**Fix** A failed sync counts its time. Each run with `--once` also saves the machine's boot id and monotonic clock beside the ledger, and the next counts the time since, if the boot is the same
+and the mirror hasn't served in between. That clock can't be set, so a version still lasts a whole retention from the run that replaced it.
 
-**Test** `TestRunsThatFailCountTowardsAServedVersionsRetention`, seen to fail without the fix. The tester's script passes.
+**Test** `TestRunsThatFailCountTowardsAServedVersionsRetention` and `TestAFullStandbyResumesAfterARetentionOfShortRuns`, each seen to fail without its fix.
+`TestAStandbyCountsNoPauseAcrossARebootOrAServingRun` guards the rest. The tester's script passes, also with pauses between the runs.
 
-**Cost** None.
+**Cost** A standby that is served again after two days of cron no longer has the versions that it had served before. The ledger has one more field, which 0.4.0 ignores.
+Without a boot id, as on macOS, or with a reboot before every run, only the runs count.
 
-**For the changelog** `mirror --once` counts failed runs towards retention, and says when a version that was served holds the room.
+**What failed, and wrong guesses** Counting failed runs passed the script, which ran them back to back, but hourly runs took months to add up to 48 hours.
+Two other rules lost. The wall clock can jump ahead. And to drop what the origin has expired would cut short a version that this mirror had served until just now.
+
+**For the changelog** Under `mirror --once`, a version that was served expires after its retention, and no longer keeps the disk full.
