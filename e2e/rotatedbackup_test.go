@@ -5,10 +5,11 @@ import (
 	"testing"
 )
 
-// startOnBackup starts the origin without a recovery, while its mirror is away.
+// startOnBackup starts the origin on a snapshot without a recovery, while its mirror is away.
 func (d *disaster) startOnBackup() {
 	d.stopMirror()
 	d.loseDisk()
+	d.origin.Nodes[0].PassAsSnapshot()
 	d.origin.Nodes[0].Reboot()
 	d.origin.Nodes[0].Start()
 }

@@ -43,9 +43,17 @@ down meanwhile are bit for bit what they were.
 
 ## A node that is alone
 
-A sole voter on a backup, after a reboot, has the same disk and memory as one whose power was cut at the moment of the backup. An empty founder with its first config is the same as on its first day.
+A sole voter on a volume's snapshot, after a reboot, has the same disk and memory as one whose power was cut at the moment of the backup. An empty founder with its first config is the same as on its first day.
 Both must work, so only an outsider can tell them apart: a peer, a mirror or a publisher. Each of those is now asked or heard before a publish. Waiting for all mirrors would let one
 volunteer's dead server stop the origin, so they get 3 s. If no outsider who knows is heard, a number is used again. The origin halts when one is heard later.
+
+A backup that was copied file by file does differ from the original, though not from a folder that was moved. So a sole voter asks the admin which it is.
+
+| Evidence of a copy | Verdict |
+|---|---|
+| Device and inode | They change at a remount on some file systems, and a folder that is deleted and restored often gets its inode back. |
+| Change time | `chown -R`, which container runtimes do at each start, and `cp -al` move it on the original. |
+| **Time of creation, of a file that is often replaced and of its folder** | Chosen. Mirrors already use it. Where it isn't kept there is no check. |
 
 ## Finding a fork
 

@@ -3,14 +3,18 @@ package consensus
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
-// copyFolder returns a copy of what a node's folder holds now.
+// copyFolder returns a copy of what a node's folder holds now. Like a volume's snapshot, it can't be told to be one.
 func (c *cluster) copyFolder(m *machine) string {
 	dir := c.TempDir()
 	c.must(os.CopyFS(dir, os.DirFS(m.dir)))
+	c.must(disk.WriteIdentity(filepath.Join(dir, IdentityFile)))
 	return dir
 }
 

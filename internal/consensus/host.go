@@ -44,6 +44,7 @@ func (h host) save(w replica.Write) error {
 	if err := h.node.log.write(w); err != nil {
 		return err
 	}
+	h.node.log.claimFolder()
 	return h.node.mark.set(w.MarkAfter())
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -114,6 +115,7 @@ type logFile struct {
 	lock    *flock.Flock
 	file    *disk.Log
 	reserve *disk.Reserve // for file systems that copy on write
+	claimed time.Time     // when the identity file was last replaced
 }
 
 // openLog locks cfg.Dir and reads its log, whoever that belongs to.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
 const (
@@ -92,6 +93,9 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	evidence.Altered = evidence.Altered || contents.damaged
 	if evidence.Altered {
 		n.logger.Warn("the disk is not as this node left it; catching up before voting or answering", "dir", cfg.Dir)
+	}
+	if evidence.Copied, err = disk.IsCopy(n.log.identityPath()); err != nil {
+		n.logger.Warn("this node's folder is taken for a copy", "cause", err)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

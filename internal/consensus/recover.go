@@ -125,7 +125,11 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", log.path, err)
 	}
-	return log.replace(image)
+	if err := log.replace(image); err != nil {
+		return err
+	}
+	log.claimFolder()
+	return nil
 }
 
 // choose picks among the logs of one cluster as an election would: by the last

@@ -30,8 +30,7 @@ func (c *cluster) expectNoQuorum() {
 // move starts a stopped node on a copy of its folder, and returns the old one.
 func (c *cluster) move(m *machine) (old string) {
 	old = m.dir
-	m.dir = c.TempDir()
-	c.must(os.CopyFS(m.dir, os.DirFS(old)))
+	m.dir = c.copyFolder(m)
 	c.start(m)
 	c.awaitProven(m)
 	return old
@@ -94,8 +93,7 @@ func TestASoleVoterWontLeadFromABackupAtAnotherPath(t *testing.T) {
 	onCluster(t, 1, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		c.stop(m)
-		backup := c.TempDir()
-		c.must(os.CopyFS(backup, os.DirFS(m.dir)))
+		backup := c.copyFolder(m)
 		c.start(m)
 		c.commit("b")
 		c.stop(m)

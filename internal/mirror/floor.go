@@ -13,7 +13,11 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/disk"
 )
+
+// identityFile, in the store's folder, is replaced at each switch: see [disk.IsCopy].
+const identityFile = "original"
 
 // floor is the highest version that a mirror is known to have offered. A disk
 // that holds less has been restored from a backup, and can't say so itself. So
@@ -36,7 +40,7 @@ type floor struct {
 // openFloor reads the mark of the copy of that repository in that folder.
 func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f := &floor{log: log, identity: filepath.Join(data, store.DirName, identityFile)}
-	copied, err := isCopy(f.identity)
+	copied, err := disk.IsCopy(f.identity)
 	if err != nil {
 		log.Warn("this mirror's folder is taken for a copy", "cause", err)
 	}
@@ -112,7 +116,7 @@ func (f *floor) markOriginal(version uint64) {
 	if f.inDoubt(version) || version < f.version.Load() {
 		return
 	}
-	if err := writeIdentity(f.identity); err != nil {
+	if err := disk.WriteIdentity(f.identity); err != nil {
 		f.log.Debug("the folder can't be marked as the original", "cause", err) // the next switch tries again
 	}
 }

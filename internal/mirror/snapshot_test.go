@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/testbug"
 )
 
@@ -20,7 +21,7 @@ func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 		// A snapshot passes for the original, and under another path it has no mark, as after a reboot.
 		snapshot := u.config()
 		check(t, os.CopyFS(snapshot.Data, os.DirFS(c.Data)))
-		check(t, writeIdentity(filepath.Join(snapshot.Data, store.DirName, identityFile)))
+		check(t, disk.WriteIdentity(filepath.Join(snapshot.Data, store.DirName, identityFile)))
 		m = start(t, c)
 		m.await(u.publish(files{"file": noise(2, 1<<20)}))
 		m.expect("/latest", http.StatusOK, []byte("2\n"))

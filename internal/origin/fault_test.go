@@ -33,7 +33,7 @@ func follower(c *testcluster.Cluster) *testcluster.Node {
 	return c.Nodes[0]
 }
 
-// backUp copies a node's disk, and returns a function that puts the copy back.
+// backUp takes a snapshot of a node's disk, and returns a function that puts it back.
 func backUp(t *testing.T, n *testcluster.Node) (restore func()) {
 	saved := t.TempDir()
 	n.Stop()
@@ -42,6 +42,7 @@ func backUp(t *testing.T, n *testcluster.Node) (restore func()) {
 	return func() {
 		n.Wipe()
 		check(t, os.CopyFS(n.Dir, os.DirFS(saved)))
+		n.PassAsSnapshot()
 	}
 }
 

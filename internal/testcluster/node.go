@@ -18,8 +18,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/wire"
@@ -105,6 +107,11 @@ func (n *Node) Reboot() {
 func (n *Node) Wipe() {
 	n.Stop()
 	n.cluster.must(os.RemoveAll(n.Dir))
+}
+
+// PassAsSnapshot makes a stopped node's copied folder look like a snapshot of its volume, which it can't tell from the original.
+func (n *Node) PassAsSnapshot() {
+	n.cluster.must(disk.WriteIdentity(filepath.Join(n.Dir, filepath.Dir(origin.LogPath), consensus.IdentityFile)))
 }
 
 // Reader returns a client for the node's public port.

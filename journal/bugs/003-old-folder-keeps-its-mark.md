@@ -15,6 +15,8 @@ A node that finds its own lineage left behind saves that as a doubt, so a reboot
 What remains needs a machine that was left and never rebooted. If the node was vouched for on the next machine, or two nodes of five return to
 such machines at once, the nodes that are up hold no trace of it. The third is [a sole voter's](new-left-founder-ignores-its-config.md). A node that returns also answers reads from its old disk until it [hears a peer that knows](new-returned-node-offers-old-head.md). See [the design entry](../old-evidence.md).
 
+[The check for copies](025-one-node-backup-reuses-numbers.md) doesn't help: the folder that was left is the original, and nothing on its machine has changed.
+
 The nodes can't tell, but a mirror can. In each of these histories a member is absent, so a new leader that misses one now asks its mirrors first, as [a sole voter does](025-one-node-backup-reuses-numbers.md).
 If one has a version that the leader lacks, publishing stops before a number is used again, and `recover` can take that version back. The same catches a wrong vouch. The loss remains if no such mirror answers within half a second.
 

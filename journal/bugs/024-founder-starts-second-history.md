@@ -1,6 +1,6 @@
 # 24. A founder on an empty or old disk starts a second history
 
-State: partly fixed (a founder that hears nobody, with a config and a publisher that both know only of it, still does)
+State: partly fixed (a founder on an empty disk or a volume's snapshot that hears nobody, with a config and a publisher that both know only of it, still does)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -8,13 +8,13 @@ State: partly fixed (a founder that hears nobody, with a config and a publisher 
 
 **Cause** One silent newcomer was not waited for, even by a sole voter, and an empty node with its first config may found a cluster at any start.
 
-**Fix** A sole voter waits for every node that its list or log names. It asks its mirrors (25). A publisher whose `repo.toml` lists several nodes refuses one that has
+**Fix** A sole voter waits for every node that its list or log names. It asks its mirrors, and doesn't lead from a copy of its folder (25). An empty disk has nothing that could show a copy. A publisher whose `repo.toml` lists several nodes refuses one that has
 never had a peer. When the founder does meet the others, it stops (23). What remains is, to every party, the same as the cluster's first day: see [the design entry](../old-evidence.md).
 The admin's commands make the same check of `repo.toml`. At first they didn't, so such a founder could take a revocation that was then lost.
 
 **Test** `TestASoleVoterOnABackupWaitsForASilentNewcomer` and `TestAPublisherThatKnowsOfPeersRefusesALoneFounder` fail on 0.4.0. The cases founder-ignores-silent-newcomer and
 founder-starts-second-history pass. `TestAMemberThatNeverStartedBlocksNobody` no longer runs on one node, where `TestAVouchEndsASoleVotersWaitForAMemberThatNeverStarted` takes its place.
-`TestAFounderThatHearsNobodyDoesNotFoundAgain` shows what remains, as an expected failure.
+`TestAFounderThatHearsNobodyDoesNotLeadFromACopiedBackup` fails without the check for copies. `TestAFounderThatHearsNobodyDoesNotFoundAgain` shows what remains, as an expected failure.
 
 **Cost** A one-node origin that reboots between `member add` and the new node's first start needs a vouch. A `repo.toml` can't list two addresses for an origin that has only ever had one node. The reply to `begin` has a new field, `alone`.
 

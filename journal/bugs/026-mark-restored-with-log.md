@@ -11,6 +11,7 @@ State: partly fixed (not for restored memory, nor for a mark on a disk that the 
 **Fix** Each write of the mark makes an empty file, records that file's change time, and removes the one before. No copy keeps a change time. For the remainder see [the design entry](../old-evidence.md).
 A leader that misses a member [asks its mirrors](003-old-folder-keeps-its-mark.md) when it is elected, and every minute. That doesn't cover a restored node that still leads, or that remembers having just heard every member, until the next minute's survey.
 No fix is possible among the nodes: a machine that is paused and resumed has the same memory and disk, sees the same jump in the clock, and must go on.
+[The check for copies](025-one-node-backup-reuses-numbers.md) doesn't help, since both remaining cases restore blocks, which keep their files' times of creation.
 
 **Test** `TestACopyOfAMarkProvesNothing`. The case mark-restored-with-log fails on 0.4.0, and passes.
 `TestAMarkInRestoredMemoryProvesNothing` shows what remains, as an expected failure.

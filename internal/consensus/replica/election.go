@@ -118,9 +118,9 @@ func (r *Replica) listening() bool {
 	return r.now < listenTicks && len(r.otherVoters()) == 0
 }
 
-// awaitsChoice reports whether this node has two histories, and no peer to tell it which is the cluster's.
+// awaitsChoice reports whether this node may have two histories, and has no peer to tell it which is the cluster's.
 func (r *Replica) awaitsChoice() bool {
-	return (r.proof.rival || r.proof.doubt.Branched) && len(r.otherVoters()) == 0
+	return (r.proof.rival || r.proof.copied || r.proof.doubt.Branched) && len(r.otherVoters()) == 0
 }
 
 // campaignAlone spares a sole voter the wait for its timer.

@@ -63,7 +63,7 @@ func TestAFounderThatHearsNobodyDoesNotLeadOnTheMachineThatItLeft(t *testing.T) 
 	}))
 }
 
-func TestASoleVoterDoesNotLeadFromABackupAfterAReboot(t *testing.T) {
+func TestASoleVoterDoesNotLeadFromASnapshotOfItsVolumeAfterAReboot(t *testing.T) {
 	testbug.Known(t, "025-one-node-backup-reuses-numbers", lossIn(t, 1, func(w *world) {
 		n := w.found()[0]
 		n.backUp()

@@ -34,6 +34,9 @@ type Evidence struct {
 	// Rival says that the node last ran alone on another history, with a later term or more entries.
 	// That is nothing against this log, but only the admin knows which of the two is wanted.
 	Rival bool
+	// Copied says that the folder is a copy of the node's, and so may be a backup. The host
+	// says so at every start, until a [Write] that is Marked.
+	Copied bool
 	Doubt
 }
 

@@ -27,13 +27,14 @@ var ErrLost = errors.New("no member has its objects")
 //     every retained version. Nothing is taken on trust here, since a store can be
 //     lost apart from its log. The check costs little if nothing is missing.
 //
-// All of the booleans but superseded and rival only ever go from false to true.
+// All of the booleans but superseded, rival and copied only ever go from false to true.
 type proof struct {
 	doubt   Doubt // none once the log is current, unless it has forked
 	lineage Lineage
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
 	rival      bool // see [Evidence]
+	copied     bool // likewise, unless a mark has shown how old the copy is
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
 
@@ -58,6 +59,7 @@ func newProof(disk Image, evidence Evidence, boot uint64) proof {
 	p := proof{lineage: lineageOf(boot), rival: evidence.Rival, logCurrent: evidence.Marked, marked: evidence.Marked}
 	if !evidence.Marked || disk.Doubt.Forked {
 		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
+		p.copied = evidence.Copied && p.doubt.Former == LogEnd{}
 	}
 	for _, e := range disk.Entries {
 		if _, isCommand := payload(e); isCommand && e.GetIndex() > disk.Commit {
@@ -80,6 +82,7 @@ func (r *Replica) trustLog() {
 	r.proof.logCurrent = true
 	r.proof.doubt = Doubt{}
 	r.proof.rival = false
+	r.proof.copied = false
 	r.disk.dirty = true
 }
 

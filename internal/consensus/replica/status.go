@@ -93,8 +93,7 @@ func (r *Replica) waiting(s Status) string {
 		return fmt.Sprintf("this node can't %v", err)
 	}
 	if r.awaitsChoice() {
-		return "this node last ran on another folder, with a history of its own: " +
-			"start it on that one or, if this is the right one, vouch for it"
+		return r.choice()
 	}
 	if r.leader == 0 && r.election.regressed {
 		return "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
@@ -122,6 +121,19 @@ func (r *Replica) waiting(s Status) string {
 		return "catching up with the log, to be proven"
 	}
 	return r.heldPromotion(s.Members)
+}
+
+// choice says what the admin must decide, for a node that [Replica.awaitsChoice].
+func (r *Replica) choice() string {
+	switch {
+	case r.proof.rival || r.proof.doubt.Branched:
+		return "this node last ran on another folder, with a history of its own: " +
+			"start it on that one or, if this is the right one, vouch for it"
+	case r.unvouchable():
+		return "this node's folder is a copy, and its log may lack acknowledged publishes: start it on the original, or run slipway recover"
+	}
+	return "this node's folder is a copy: a backup may lack acknowledged publishes, and needs slipway recover, " +
+		"but a folder that was only moved counts as the node's own disk"
 }
 
 // heldPromotion says which missing voter keeps a guarded learner from its vote, if any does.

@@ -1,4 +1,4 @@
-package mirror
+package disk
 
 import (
 	"bytes"
@@ -11,15 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// identityFile, in the store's folder, holds its own time of creation and the folder's,
-// which no copy shares. It is replaced at each switch, so that a backup which is restored over
-// the folder brings back another.
-const identityFile = "original"
+// An identity file holds its own time of creation and its folder's, which no copy shares. Its owner replaces
+// it as the folder changes, so that a backup which is restored over the folder brings back another.
 
-// isCopy reports whether the identity file at path was written by anything but writeIdentity.
-func isCopy(path string) (bool, error) {
+// IsCopy reports whether the identity file at path was written by anything but [WriteIdentity].
+func IsCopy(path string) (bool, error) {
 	recorded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(recorded) == 0) { // it is empty after a power cut
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(TrimPadding(recorded)) == 0) { // a power cut may leave it blank
 		return false, nil
 	}
 	if err != nil {
@@ -29,7 +27,8 @@ func isCopy(path string) (bool, error) {
 	return !bytes.Equal(recorded, actual), err
 }
 
-func writeIdentity(path string) error {
+// WriteIdentity makes a new identity file at path.
+func WriteIdentity(path string) error {
 	temp := path + ".new"
 	_ = os.Remove(temp) // a crash may have left it
 	if err := os.WriteFile(temp, nil, 0o644); err != nil {
@@ -62,4 +61,19 @@ func creation(path string) ([]byte, error) {
 		return fmt.Appendf(nil, "inode %d\n", stat.Ino), nil
 	}
 	return fmt.Appendf(nil, "created %d.%09d\n", stat.Btime.Sec, stat.Btime.Nsec), nil
+}
+
+// KeepsCreation reports whether dir's file system is sure to give the same identities after a remount.
+// Inodes may be numbered anew, FAT rounds its times on the way to the disk, and FUSE may do either.
+func KeepsCreation(dir string) bool {
+	var stat unix.Statx_t
+	var system unix.Statfs_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || unix.Statfs(dir, &system) != nil {
+		return false
+	}
+	switch uint32(system.Type) {
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		return false
+	}
+	return stat.Mask&unix.STATX_BTIME != 0
 }

@@ -1,0 +1,45 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestEveryKindOfBackupIsSeenToBeACopy(t *testing.T) {
+	const tick = 20 * time.Millisecond // file systems date files by a coarse clock
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	isCopy := func(path string) bool {
+		copied, err := IsCopy(path)
+		check(err)
+		return copied
+	}
+	live := filepath.Join(t.TempDir(), "original")
+	check(WriteIdentity(live))
+	backup, err := os.ReadFile(live)
+	check(err)
+	time.Sleep(tick)
+
+	linked := filepath.Join(t.TempDir(), "original")
+	check(os.Link(live, linked))
+	if !isCopy(linked) || isCopy(live) {
+		t.Error("a backup of hard links isn't told from the original")
+	}
+
+	check(WriteIdentity(live))
+	check(os.WriteFile(live, backup, 0o644))
+	if !isCopy(live) {
+		t.Error("a backup that was restored over the folder is taken for the original")
+	}
+
+	check(os.WriteFile(live, make([]byte, len(backup)), 0o644))
+	if isCopy(live) {
+		t.Error("a file that a power cut left blank is taken for a copy")
+	}
+}
