@@ -40,30 +40,41 @@ type fenced struct {
 	// askedAt is when the servers were last given their full time to show a list after askedSeq.
 	askedAt  time.Time
 	askedSeq uint64
+	answered chan struct{} // closed once they have, or that time is up
 }
 
 func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
 	ticket, err := f.Origin.Begin(ctx)
-	if err != nil || ticket.Doubt == nil || f.hasJustAsked(*ticket.Doubt) {
-		return ticket, err
+	if err == nil && ticket.Doubt != nil {
+		// This runs beside the upload, and may outlast it and its context.
+		f.ask(context.WithoutCancel(ctx), *ticket.Doubt)
 	}
-	// This runs beside the upload, and may outlast it and its context.
-	f.asking.Go(func() { f.learn(ticket.Doubt.Ask(context.WithoutCancel(ctx), f.chain)) })
-	return ticket, nil
+	return ticket, err
 }
 
-// hasJustAsked reports whether a doubt needs no asking. If it does, that is noted as done.
-func (f *fenced) hasJustAsked(doubt control.Doubt) bool {
+// ask gives the servers their full time once, however often a publish begins, so that its waits don't add up.
+// A recent doubt has the next request wait only briefly, and a later one for the rest of that time.
+func (f *fenced) ask(ctx context.Context, doubt control.Doubt) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if doubt.KeySeq == f.askedSeq && time.Since(f.askedAt) < askAgainAfter {
-		return true
-	}
-	if !doubt.Recent {
+	if doubt.KeySeq != f.askedSeq || time.Since(f.askedAt) >= askAgainAfter {
 		f.askedAt = time.Now()
 		f.askedSeq = doubt.KeySeq
+		answered := make(chan struct{})
+		f.answered = answered
+		full := doubt
+		full.Recent = false
+		go func() {
+			defer close(answered)
+			f.learn(full.Ask(ctx, f.chain))
+		}()
+		if doubt.Recent {
+			f.asking.Go(func() { f.learn(doubt.Ask(ctx, f.chain)) })
+		}
 	}
-	return false
+	if answered := f.answered; !doubt.Recent {
+		f.asking.Go(func() { <-answered })
+	}
 }
 
 func (f *fenced) learn(note []byte) {
