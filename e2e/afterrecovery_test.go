@@ -27,7 +27,7 @@ func TestAnIDThatARecoveryLostDoesNotUndoALaterRevert(t *testing.T) {
 	d.sh("mkdir out; echo broken >out/pkg; " + job)
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
 	d.wantServed("broken", "1000000001/pkg")
 	d.sh(job + "-again") // which changes nothing, and so is no danger
 	d.sh("slipway revert 2")

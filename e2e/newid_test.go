@@ -19,7 +19,7 @@ func TestANewIDMayChangeTheModeOfAFileThatARecoveryTook(t *testing.T) {
 	d.sh("mkdir out; echo text >out/tool; " + namedJob + "add out")
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
 	d.wantServed("text", "1000000001/tool")
 	if out := d.sh("chmod +x out/tool; " + namedJob + "new out || echo $?"); !strings.HasSuffix(out, "1000000002") {
 		t.Fatalf("the new job said %q", out)
@@ -34,7 +34,7 @@ func TestANewIDThatNamesTheRecoveryRepeatsItsChangeOnce(t *testing.T) {
 	d.sh(namedJob + "old --delete file")
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
 	d.wantServed("404", "1000000001/file")
 	const putBack = "mkdir -p out; echo other >out/file; " + namedJob
 	d.sh(putBack + "add out")
@@ -75,7 +75,7 @@ func TestAnIDThatARecoveryLostHoldsUpOnlyItsOwnPublisher(t *testing.T) {
 			}
 			d.awaitLatest(d.mirror, 3)
 			d.loseDisk()
-			d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
+			d.recover(true, "content of version 3", "--mirror "+d.droppingIDs())
 			d.wantServed("404", "1000000001/file")
 			d.sh("rm *.key; slipway grant publisher alice -o alice.key; slipway grant publisher bob -o bob.key")
 			d.sh("mkdir out; echo other >out/file; " + namedJob + "add out")
@@ -96,7 +96,7 @@ func TestKnownAnIDThatOnlySkippedVersionsShowDoesNotLandAgain(t *testing.T) {
 	d.startMirror()
 	d.awaitLatest(d.mirror, 3)
 	d.loseDisk()
-	d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 3", "--mirror "+d.droppingIDs())
 	d.wantServed("404", "1000000001/pkg")
 	var fault error
 	if out, err := d.try(namedJob + "job out"); err == nil && strings.HasSuffix(out, "1000000002") {
@@ -110,7 +110,7 @@ func TestKnownANewIDMayDeleteAPathThatARecoverySawDeleted(t *testing.T) {
 	d.sh(namedJob + "old --delete file")
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
 	d.wantServed("404", "1000000001/file")
 	d.sh("mkdir out; echo other >out/file; " + namedJob + "add out")
 	var fault error
@@ -130,8 +130,8 @@ func TestARecoveryThatKeepsDamagedFilesStillGuardsLostIDs(t *testing.T) {
 	d.awaitLatest(d.mirror, 2)
 	d.sh("sed -i s/sound/rotte/ backup/store/packs/*.pack")
 	d.loseDisk()
-	d.recover(false, "--without incomplete-versions", "--mirror http://"+d.mirror)
-	d.recover(true, "content of version 2", "--without damaged-files --mirror http://"+d.mirror)
+	d.recover(false, "--without incomplete-versions", "--mirror "+d.droppingIDs())
+	d.recover(true, "content of version 2", "--without damaged-files --mirror "+d.droppingIDs())
 	d.wantServed("broken", "1000000001/pkg")
 	d.sh(namedJob + "undo --delete pkg")
 	if out := d.sh(namedJob + "job out || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {

@@ -189,7 +189,7 @@ func TestAnIDThatARecoveryLostDoesNotUndoItsRevert(t *testing.T) {
 	d.sh("slipway revert 2")
 	d.awaitLatest(d.mirror, 3)
 	d.loseDisk()
-	d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 3", "--mirror "+d.droppingIDs())
 	d.wantServed("broken 404", "2/pkg", "1000000001/pkg")
 	if out := d.sh(job + "build-7 || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
 		t.Errorf("the same job again said %q", out)
@@ -222,7 +222,7 @@ func TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes(t *testing.T) {
 	d.sh("mkdir out; echo first >out/pkg; " + job)
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
 	d.wantServed("first", "1000000001/pkg")
 	var fault error
 	if out, _ := d.try("echo second >out/pkg; " + job); strings.HasSuffix(out, "1000000002") {

@@ -103,18 +103,19 @@ operator's to decide: keeping a false one erases a file, and dropping a true one
 
 ## Ids that a recovery loses
 
-An `--id` is stored only on origin nodes. Take two histories that end in a recovery from mirrors: in one a version was made with id A, in the other with id B. Every surviving byte is the same in both.
-Now a job sends id A. It must publish nothing in the first, and land in the second. So no rule is right in both, and the choice is which way to err, and how seldom.
+If an `--id` is stored only on origin nodes, take two histories that end in a recovery from mirrors: in one a version was made with id A, in the other with id B. Every surviving byte is the same in both.
+Now a job sends id A. It must publish nothing in the first, and land in the second. So no rule is right in both. The ids must reach the mirrors, and where they haven't, the choice is which way to err, and how seldom.
 
 | Option | Why not, or why |
 |---|---|
 | A field for the id in the root | Released readers refuse it. |
 | The id's digest at the end of the root's message | Released readers would show it in every message. It misses the versions that mirrors skipped or let expire, and those that 0.4.0 made, so the rule below would have to stay beside it. |
 | A signed list of ids, which mirrors hold | Released mirrors would not carry it, and 600 would fetch it after each publish. |
+| **The last eight ids in a second signature line of each root** | The text, and so the root's identity, stays as it is. Released readers drop the line, as the format tells them to. It travels with the root, so a mirror that has a version has its id, and those of the few that it skipped. |
 | Refuse every unknown id until it names the recovery | Nothing would land twice. But every job with an id would fail, for good, until its script was changed, and an old job that is run with the changed script gets through. |
 | Let a `--base` from after the recovery through | The manual's loop pins a fresh base on each run, so an old job has one too. |
 | Let the digests age, or match a deletion only on the same bytes | A used id lands again. |
-| **Refuse an unknown id only where it repeats a change that its publisher may have made, unless the request names the recovery** | It stops the rerun that undoes a revert, and few new jobs meet it. A rerun that makes other bytes gets through. |
+| **Where no such line reaches, refuse an unknown id only where it repeats a change that its publisher may have made, unless the request names the recovery** | It stops the rerun that undoes a revert, and few new jobs meet it. A rerun that makes other bytes gets through. |
 
 An id that is older than 20,000 decisions and made no version is another matter: [it is refused](bugs/099-read-only-disk-and-old-id.md), as the manual says, and publishes nothing twice.
 To answer it, the permanent record would need an entry for each publish that changed nothing.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -122,7 +121,7 @@ func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Surviv
 		if errors.Is(err, wire.ErrNotHeld) {
 			continue
 		}
-		if err == nil && bytes.Equal(note, own.Note) {
+		if theirs, _ := trust.ParseRoot(note); err == nil && theirs.Root == own.Root {
 			return version
 		}
 		if err != nil || s.addRoot(s.chain, note) != nil {

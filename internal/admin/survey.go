@@ -298,8 +298,12 @@ func (s *survey) addRoot(chain *trust.Chain, note []byte) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(s.roots[root.Version], func(known trust.SignedRoot) bool { return known.Root == root.Root }) {
-		s.roots[root.Version] = append(s.roots[root.Version], root)
+	known := s.roots[root.Version]
+	switch i := slices.IndexFunc(known, func(other trust.SignedRoot) bool { return other.Root == root.Root }); {
+	case i < 0:
+		s.roots[root.Version] = append(known, root)
+	case len(root.Note) > len(known[i].Note): // the other server dropped its names
+		known[i] = root
 	}
 	return nil
 }

@@ -273,7 +273,7 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 		Retention: time.Duration(r.Config.Retention), RecordLost: recordLost,
 	}
 	earlier = slices.DeleteFunc(earlier, func(root trust.SignedRoot) bool { return slices.Contains(incomplete, root.Version) })
-	if err := r.allowForLosses(ctx, kept, command, earlier, versionsGivenUp(dated, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
+	if err := r.allowForLosses(ctx, kept, keys, command, earlier, versionsGivenUp(dated, log, done.Plan), time.Now().Add(-done.ClockAhead)); err != nil {
 		return nil, err
 	}
 
@@ -328,7 +328,7 @@ func (r Recovery) clockAhead(servers []time.Duration) time.Duration {
 
 // allowForLosses fills in the parts of the command that guard against what nobody could
 // supply: the files' later times, and the requests' names. The versions are those that are kept.
-func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *state.Recover, versions, givenUp []trust.SignedRoot, now time.Time) (err error) {
+func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, keys *trust.Chain, command *state.Recover, versions, givenUp []trust.SignedRoot, now time.Time) (err error) {
 	content := command.Plan.Content
 	command.Stamp = stampAfter(givenUp, state.NextStamp(content.Root, now.Unix()+1)) // a lost version may be of this very second
 	for _, order := range command.Takedowns {                                        // or what is published next would count as erased
@@ -340,7 +340,11 @@ func (r Recovery) allowForLosses(ctx context.Context, kept *salvage, command *st
 		from = adopted[0]
 		adopted = adopted[1:]
 	}
-	command.Nameless, err = kept.adoptedChanges(ctx, from, adopted)
+	names := r.adoptedNames(command.Plan, keys)
+	for _, ofRoot := range names {
+		command.Named = append(command.Named, ofRoot.Landed...)
+	}
+	command.Nameless, err = kept.namelessChanges(ctx, from, adopted, names)
 	if err != nil || kept.damaged { // with damage, no new tree can be sealed
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -13,18 +14,43 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// A root doesn't say which --id made it, so a recovery can't learn the names of the versions
-// that it takes from mirrors. A job that runs again does no harm while the head still shows its
+// A recovery can't learn the --id of every version that it takes from mirrors: release 0.4.0
+// neither signs nor keeps [trust.Names], and a mirror may skip many versions. A job that runs again does no harm while the head still shows its
 // changes. But any later version may undo them. So they are noted, and a named publish may not
 // repeat one of its publisher's, unless the request itself shows that it came after the recovery.
 
 // errMaybeUsed is not a conflict, since no later base would mend it.
 var errMaybeUsed = errors.New("the id may have been used")
 
-// adoptedChanges returns the digests of the changes that were made on the way from one
-// version through the adopted ones.
-func (s *salvage) adoptedChanges(ctx context.Context, from trust.SignedRoot, adopted []trust.SignedRoot) (digests []uint64, _ error) {
+// adoptedNames returns the names that a plan's roots give, oldest root first. A false one would pass for
+// a publish that has landed. So none is believed that a thief may have signed, or that may be of a dropped history.
+func (r Recovery) adoptedNames(plan state.Plan, keys *trust.Chain) (all []trust.Names) {
+	if r.UpTo > 0 || plan.Forked > 0 {
+		return nil
+	}
+	for _, root := range plan.Adopted {
+		if names, found := root.Names(); found && root.Version >= keys.Latest().Current().First {
+			all = append(all, names)
+		}
+	}
+	return all
+}
+
+// areNamed reports whether the names are known of all the versions from first to last.
+func areNamed(all []trust.Names, first, last uint64) bool {
+	// A later root's names reach no further back.
+	i := sort.Search(len(all), func(i int) bool { return all[i].To >= last })
+	return i < len(all) && all[i].From <= first
+}
+
+// namelessChanges returns the digests of the changes that were made on the way from one
+// version through the adopted ones, except where the names are known.
+func (s *salvage) namelessChanges(ctx context.Context, from trust.SignedRoot, adopted []trust.SignedRoot, names []trust.Names) (digests []uint64, _ error) {
 	for _, root := range adopted {
+		if areNamed(names, from.Version+1, root.Version) {
+			from = root
+			continue
+		}
 		publisher := state.AnyPublisher
 		if root.Parent == from.ID() {
 			publisher = root.Publisher

@@ -140,7 +140,11 @@ func (c *Chain) openOnline(signed []byte, d document, repository *string, allowe
 	for i, verifier := range c.online {
 		signedIt := func(s note.Signature) bool { return s.Hash == verifier.KeyHash() }
 		if allowed(c.latest.Keys[i]) && slices.ContainsFunc(opened.Sigs, signedIt) {
-			return withoutUnverified(opened)
+			kept, err := withoutUnverified(opened)
+			if _, isRoot := d.(*Root); isRoot && err == nil {
+				kept = keepNames(kept, opened, verifier)
+			}
+			return kept, err
 		}
 	}
 	if opened.Sigs[0].Hash == c.online[len(c.online)-1].KeyHash() {

@@ -1,6 +1,6 @@
 # After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors
 
-State: partly fixed (a new job of the same publisher is still refused until its id names the recovery)
+State: partly fixed (where no root gives the ids, a new job of the same publisher is still refused until its id names the recovery)
 
 **Found by** a model's independent test of this round's fixes. It came with [the fix for ids that a recovery loses](046-id-lands-twice-after-recover.md); 0.4.0 publishes it.
 
@@ -9,17 +9,20 @@ whoever published it and whatever its `--base`. So did one that put back a file 
 
 **Cause** The ids of those versions are lost, so the origin can't tell a new job from an old one that runs again. It refused both, as a conflict.
 
-**Fix** Three changes, none of which lets a used id through:
+**Fix** Each root now carries [the last eight ids](../../docs/formats/signed-notes.md#a-roots-ids), and `recover` restores them. It notes no change of a version whose id is known, or that is known to have had none.
+For the other versions, three changes, none of which lets a used id through:
 
 - Ids are each publisher's own, and a root names its publisher. So a change is held only against that one, or against all where the version before it is missing.
 - An id that ends in `@` and the recovery's version lands, and lands once. It can't be from before the recovery.
 - The refusal is exit 1, and gives that ending.
 
-**What remains** The same publisher's new job with a plain id. It differs from the old job only in a name that nobody has any more. See [the options](../recovery.md#ids-that-a-recovery-loses).
+**What remains** No root gives the ids if 0.4.0 signed or relayed it, if the mirrors skipped more than eight ids in a row, or if none of the last 1,000 requests had one. Nor are they believed with `--up-to`, after a fork, or under a retired key,
+since a false one would pass for a publish that has landed. Then the same publisher's new job with a plain id is refused. It differs from the old job only in a name that nobody has any more. See [the options](../recovery.md#ids-that-a-recovery-loses).
 
-**Test** `TestAnIDThatARecoveryLostHoldsUpOnlyItsOwnPublisher` and `TestANewIDThatNamesTheRecoveryRepeatsItsChangeOnce`, each seen to fail without its part of the fix. Four older tests
-now expect exit 1 where they expected 3. `TestKnownANewIDMayDeleteAPathThatARecoverySawDeleted` is an expected failure.
+**Test** `TestARecoveryFromAMirrorTellsNewIDsFromUsedOnes` and the others in `e2e/keptid_test.go`, and those in `trust/names_test.go` and `state/names_test.go`.
+The older tests recover through a proxy that drops the ids, as 0.4.0 does: `TestAnIDThatARecoveryLostHoldsUpOnlyItsOwnPublisher` and `TestANewIDThatNamesTheRecoveryRepeatsItsChangeOnce`, each seen to fail without its part of the fix. Four older tests
+now expect exit 1 where they expected 3. `TestKnownANewIDMayDeleteAPathThatARecoverySawDeleted` is an expected failure, through that proxy too.
 
-**Cost** Such a job fails once, and must be given another id.
+**Cost** Where ids are used, each root is up to about 300 bytes longer, takes a second signature to make and to check, and shows the ids' digests to anyone. A job that is still refused must be given another id.
 
-**For the changelog** After a recovery from mirrors, a publish with `--id` exits 1 if it repeats an undone change of its publisher's in the versions taken from them. If the job is new, end its id as the error says.
+**For the changelog** Roots carry the last eight ids, so that a recovery from upgraded mirrors keeps them. Where it can't, a publish with `--id` exits 1 if it repeats an undone change of its publisher's in the versions taken from them. If the job is new, end its id as the error says.

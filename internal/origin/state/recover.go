@@ -25,6 +25,8 @@ type Recover struct {
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Tree, unless zero, is the plan's content with later stamps on some entries.
 	Tree object.ID `json:"tree,omitzero"`
+	// Named are the requests whose names the adopted roots gave.
+	Named []trust.Named `json:"named,omitempty"`
 	// Nameless are the digests for [State.MadeNamelessly].
 	Nameless []uint64 `json:"nameless,omitempty"`
 	// Revoked are the keys that the admin has noted as revoked.
@@ -227,10 +229,11 @@ func (s *State) recover(r Recover, now time.Time) error {
 		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
 		Message: fmt.Sprintf("recovered from version %d", content.Version),
 	}
-	if err := s.addVersion(recoverer, draft); err != nil {
+	if err := s.addVersion(recoverer, "", draft); err != nil {
 		return err
 	}
 	s.redirectRequests(r.Plan)
+	s.Requests.restoreNames(r.Named)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -79,7 +80,7 @@ func CheckRequestID(id string) error {
 // digest stands for an id or a name, in one publisher's own space.
 func digest(publisher, kind, text string) string {
 	sum := sha256.Sum256([]byte(publisher + "\x00" + kind + "\x00" + text))
-	return base64.RawStdEncoding.EncodeToString(sum[:15])
+	return base64.RawStdEncoding.EncodeToString(sum[:trust.NameSize])
 }
 
 // find returns the record of the request or, failing that, of its name.
