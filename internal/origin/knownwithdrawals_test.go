@@ -61,27 +61,6 @@ func TestKnownATakedownThatNothingRecordsOutlastsARecovery(t *testing.T) {
 	})
 }
 
-func TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		content, client := files{"bad": noise(7, 900_000)}, c.Client(c.AdminKey)
-		c.Publish(content)
-		takeDownBad(t, c)
-		testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
-		records, _, err := change{Files: content}.Build()
-		check(t, err)
-		chunk := fmt.Sprintf("%s/objects/%s", c.Nodes[0].URL, records[0].ID)
-		if status, _ := get(chunk); status == http.StatusOK {
-			t.Fatal("the chunk was not erased")
-		}
-		check(t, client.Upload(t.Context(), begin(t, client), records))
-		var fault error
-		if status, _ := get(chunk); status == http.StatusOK {
-			fault = errors.New("its first chunk is given by hash")
-		}
-		testbug.Known(t, "062-taken-down-bytes-by-hash", fault)
-	})
-}
-
 func TestKnownAContainedFileIsErasedWhenItsContainerExpires(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
 		outer := noise(7, 900_000)

@@ -13,6 +13,8 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
+var errNoSuchObject = refusal{http.StatusNotFound, "this server has no such object"}
+
 // object answers GET /objects/HEX with an object's plain, verified bytes.
 func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	id, err := object.ParseID(hex)
@@ -21,6 +23,9 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	}
 	if order, banned := s.orderAgainst(id); banned {
 		return order.Err()
+	}
+	if s.withholds(id) {
+		return errNoSuchObject
 	}
 	h := w.Header()
 	h["Content-Type"] = octetStream
@@ -31,7 +36,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
 			o, err := readInto(r.Context(), s.Store, id, buf)
 			if errors.Is(err, fail.ErrNotFound) {
-				return nil, refusal{http.StatusNotFound, "this server has no such object"}
+				return nil, errNoSuchObject
 			}
 			h.Set("Content-Length", strconv.Itoa(o.Size))
 			return o.Plain, err

@@ -58,6 +58,7 @@ type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
 	Needed(id object.ID) bool
+	MayBeWithdrawn(id object.ID) bool
 	Sealed(node object.ID) bool
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader

@@ -70,10 +70,16 @@ func (s *Server) orderAgainst(id object.ID) (trust.Order, bool) {
 	return order, named && !order.Lifted
 }
 
+// withholds reports whether an object is as if absent though no order names it, as an order names no chunks.
+func (s *Server) withholds(id object.ID) bool { return s.public == nil && s.Store.MayBeWithdrawn(id) }
+
 // record is the store's, for whoever asks by hash. An object that an order names is
 // as if absent, unless another file needs it. Origin nodes give each other everything.
 func (s *Server) record(id object.ID, buf []byte) (object.Record, error) {
 	order, banned := s.orderAgainst(id)
+	if !banned && s.withholds(id) {
+		return object.Record{}, errNoSuchObject
+	}
 	if !banned || s.public != nil {
 		return s.Store.Record(id, buf)
 	}

@@ -30,6 +30,7 @@ type checkpointState struct {
 	Carriers    []object.ID `json:",omitempty"`
 	Overcounted []object.ID `json:",omitempty"`
 	Uncensused  []object.ID `json:",omitempty"`
+	CutShort    bool        `json:",omitempty"`
 	// MarksScraps is false for release 0.4.0, any of whose dead frames may be scraps.
 	MarksScraps bool
 	// OldWithdrawals are only read. Release 0.4.0 may have miscounted those objects.
@@ -102,6 +103,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		MarksScraps: true,
 		Carriers:    slices.Collect(maps.Keys(s.carriers)),
 		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
+		CutShort:    s.erasure.cutShort,
 	}
 	for _, p := range s.packs.all() {
 		state.Packs = append(state.Packs, p.packState)

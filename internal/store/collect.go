@@ -240,7 +240,7 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 		return true, nil
 	}
 	switch p := s.packs.get(found.Pack); {
-	case scrap && s.options.TakesUploads && s.withdrawals().inForce():
+	case s.contained[id], scrap && s.options.TakesUploads && s.withdrawals().inForce():
 		p.markToErase()
 	case scrap || p.Suspect:
 		p.markScrap()

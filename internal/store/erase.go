@@ -30,6 +30,8 @@ type erasure struct {
 	parts map[object.ID]struct{}
 	// partsUnknown says that a chunk list could not be read, so any dead frame may be a part.
 	partsUnknown bool
+	// cutShort says that the index was lost before an erasure had ended: see cutshort.go.
+	cutShort bool
 }
 
 func (e *erasure) begin(file object.ID) {
@@ -49,6 +51,7 @@ func (e *erasure) endSearch() {
 // Erase returns once no pack holds withdrawn bytes. It first frees any withdrawn
 // file that has arrived again, as in a publish that was refused.
 func (s *Store) Erase(ctx context.Context) error {
+	withdrawn := s.withdrawals()
 	if err := errors.Join(s.asCollector(func() error { return s.applyWithdrawals(ctx) }), s.recount(ctx)); err != nil {
 		return err
 	}
@@ -59,20 +62,32 @@ func (s *Store) Erase(ctx context.Context) error {
 		if err := s.shredLoosePatches(ctx); err != nil {
 			return err
 		}
-		if err := s.searchDeadSpace(ctx); err != nil || len(s.packsToErase()) == 0 {
+		if err := s.searchDeadSpace(ctx); err != nil {
 			return err
 		}
-		if err := s.compact(ctx); err != nil {
+		if err := errors.Join(s.shredRevived(ctx), s.rewriteMarked(ctx)); err != nil {
 			return err
 		}
-		if err := s.abandonRotten(s.packsToErase()); err != nil {
-			return err
-		}
-		if len(s.packsToErase()) > 0 {
-			return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced")
-		}
+		s.noteErased(withdrawn)
 		return nil
 	})
+}
+
+// rewriteMarked retires the packs that may hold withdrawn bytes. The collector must be kept out.
+func (s *Store) rewriteMarked(ctx context.Context) error {
+	if len(s.packsToErase()) == 0 {
+		return nil
+	}
+	if err := s.compact(ctx); err != nil {
+		return err
+	}
+	if err := s.abandonRotten(s.packsToErase()); err != nil {
+		return err
+	}
+	if len(s.packsToErase()) > 0 {
+		return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced")
+	}
+	return nil
 }
 
 // markToErase has compaction retire a pack that holds withdrawn bytes. The caller holds mu.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -251,7 +250,7 @@ func TestAWriteThatTheStoreGaveUpIsErased(t *testing.T) {
 }
 
 // A disk that is too full for a checkpoint gives up the old one, and a crash then costs the index.
-func TestKnownAnErasureThatLostItsIndexHalfwayIsCompleted(t *testing.T) {
+func TestAnErasureThatLostItsIndexHalfwayIsCompleted(t *testing.T) {
 	t.Parallel()
 	fs, options, large := plainFS(), onePack(), noise(7, 300_000)
 	options.FS = testfs.Wrap(fs)
@@ -269,18 +268,54 @@ func TestKnownAnErasureThatLostItsIndexHalfwayIsCompleted(t *testing.T) {
 	fs.setHook(nil)
 	check(t, options.FS.Remove("/data/store/index/checkpoint"))
 
+	check(t, open(t, options).Close()) // the next start has an index again
 	s = open(t, options)
 	defer kill(s)
 	check(t, s.Erase(ctx))
-	var fault error
 	if packsHold(t, s, large[:64]) {
-		fault = errors.New("the erasure is said to be complete, and a pack holds the file's chunks")
+		t.Error("the erasure is said to be complete, and a pack holds the file's chunks")
 	}
-	check(t, s.Collect(ctx))
-	if packsHold(t, s, large[:64]) {
-		t.Error("they outlast a collection")
+	wantSound(t, s)
+}
+
+func TestALostIndexCostsAnUploadNothingOnceTheErasureHasEnded(t *testing.T) {
+	t.Parallel()
+	options, large := onePack(), noise(7, 300_000)
+	s, upload := open(t, options), build(t, files{"next": noise(3, 300_000)})
+	publish(t, s, 1, build(t, files{"large": large}))
+	check(t, s.Lease("upload"))
+	for _, o := range upload.objects {
+		check(t, s.Put(o))
 	}
-	testbug.Known(t, "new-lost-index-cuts-erasure-short", fault)
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, large)}), s.Erase(ctx)))
+	check(t, errors.Join(s.Close(), options.FS.Remove("/data/store/index/checkpoint")))
+
+	s = open(t, options)
+	defer kill(s)
+	check(t, s.Erase(ctx))
+	if slices.ContainsFunc(upload.objects, func(o object.Object) bool { return !s.Holds(o.ID) }) {
+		t.Error("the upload has lost an object")
+	}
+}
+
+func TestAnErasureThatLostItsIndexSparesWhatLiesBeneathALostNode(t *testing.T) {
+	t.Parallel()
+	options, large, kept := onePack(), noise(7, 300_000), noise(2, 3000)
+	tr := build(t, files{"large": large, "kept": kept})
+	s := openWithNodesApart(t, options, tr)
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, large)}), s.Close()))
+	check(t, errors.Join(options.FS.Remove("/data/store/index/checkpoint"), options.FS.Remove("/data/store/packs/"+pack.Name(2))))
+
+	s = open(t, options)
+	defer kill(s)
+	if err := s.Erase(ctx); err == nil || !s.Holds(object.Sum(kept)) {
+		t.Fatalf("erasing gave %v; the other file is held: %v", err, s.Holds(object.Sum(kept)))
+	}
+	heal(t, s, tr)
+	check(t, s.Erase(ctx))
+	if packsHold(t, s, large[:64]) || !s.Holds(object.Sum(kept)) {
+		t.Error("after the repair, the wrong file is left")
+	}
 }
 
 // openWithNodesApart returns a store with a tree as version 1, whose blobs are in pack 1 and whose nodes are in pack 2.

@@ -94,6 +94,11 @@ func (s *Store) uncountedLocked() []object.ID {
 	return s.maybeUncounted
 }
 
+// isFullyCounted reports whether a count of zero proves that no held tree needs an object. The caller holds mu.
+func (s *Store) isFullyCounted() bool {
+	return !s.rebuilding.Load() && !s.miscounted && len(s.uncensused) == 0 && len(s.uncountedLocked()) == 0
+}
+
 // Incomplete returns the retained versions that have lost objects, oldest first.
 // Damaged lists what they lack, and Maintain, Recheck or a new Commit notices when
 // it has all been put. No garbage is collected until then, or until they expire.

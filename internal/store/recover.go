@@ -99,7 +99,8 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	s.uncensused = setOf(state.Uncensused)
 	s.unreadableNode = nil
 	s.carriers = setOf(state.Carriers)
-	s.erasure = erasure{}
+	indexLost := len(state.Packs) == 0 && len(names) > 0
+	s.erasure = erasure{cutShort: (state.CutShort || indexLost) && !s.wasErased(withdrawn)}
 	for _, file := range state.Erasing {
 		s.erasure.begin(file)
 	}

@@ -114,6 +114,7 @@ func (l lessWithdrawn) Load(ctx context.Context, id object.ID) (*manifest.Node, 
 // The orders replace those given before. If one has gone, writers wait for a recount, and the
 // versions that list its file are [Store.Incomplete] until that has been put again.
 func (s *Store) Withdraw(orders []trust.Order) error {
+	s.noteContained(orders)
 	next := withdrawalsOf(orders)
 	if maps.EqualFunc(s.withdrawals(), next, withdrawal.equal) {
 		return nil
@@ -145,6 +146,17 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 		return s.recountIfNeeded(context.Background())
 	}
 	return nil
+}
+
+// noteContained lists the files whose orders name no object. The collector erases one once nothing needs it.
+func (s *Store) noteContained(orders []trust.Order) {
+	contained := map[object.ID]bool{}
+	for _, order := range orders {
+		contained[order.File] = len(order.Objects) == 0 && !order.Lifted
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.contained = contained
 }
 
 // restores reports whether any entry that was withdrawn before needs its content again.

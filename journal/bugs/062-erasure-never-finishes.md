@@ -1,6 +1,6 @@
 # 62. Some taken-down bytes are never erased
 
-State: partly fixed (a file whose container expires stays until the next `takedown`)
+State: partly fixed (a file that is still listed when its container expires stays until the next `takedown`)
 
 **Found by** a model's independent test of 0.4.0, and the project's own journal.
 
@@ -12,11 +12,16 @@ routes by hash](062-taken-down-bytes-by-hash.md) are the other half.
 **Fix** After each takedown the leader looks again at the orders in force that name no object. One whose file is no longer contained is lifted and given again,
 with its objects, in one log entry. With incomplete trees, erasure walks their unsealed part and spares what it finds there.
 
-**What remains** If the container is deleted and expires, the bytes stay until an admin runs `takedown` again, for that file or any other. The report lists the order as "not erased"
-meanwhile. `TestKnownAContainedFileIsErasedWhenItsContainerExpires` shows it.
+If the file and its container are both deleted, each server erases the file as it frees it, when their last version expires. No mirror of any release needs it by then.
 
-**Test** `TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown`, `TestAContainedFileIsErasedOnceItsContainerHasGone` and
-`TestErasureDoesNotWaitForLostObjects`, and `TestAnOrderWhoseContainerExpiredIsReplacedOnlyByATakedown`, seen to fail without the fix. Both cases pass.
+**What remains** If only the container is deleted, the bytes stay until an admin runs `takedown` again, for that file or any other. So do those of a contained file of several chunks, whose list the order doesn't name.
+The report lists the order as "not erased" in every case. `TestKnownAContainedFileIsErasedWhenItsContainerExpires` shows it.
+
+No fix is safe while mirrors may run 0.4.0. The file and the container's chunk are one object, and that release knows two kinds of order. One that names the object makes a mirror erase it from a container that it still serves.
+One that doesn't leaves the mirror needing it for every version that lists the file, so the origin must keep it. Both were built, as below.
+
+**Test** `TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown`, `TestAContainedFileIsErasedOnceItsContainerHasGone`,
+`TestErasureDoesNotWaitForLostObjects`, `TestAContainedFileIsErasedOnceNoVersionHasItOrItsContainer` and `TestAnOrderWhoseContainerExpiredIsReplacedOnlyByATakedown`, seen to fail without the fix. Both cases pass.
 
 **Cost** That entry has a third log format, which 0.4.0 refuses, so it is proposed only when every member answers on this release. The order gets a new ID. Each takedown reads all manifests twice for each such order. A
 shared chunk beneath a lost node may be erased, and is fetched again.

@@ -1,6 +1,6 @@
 # 62. Servers give taken-down bytes by hash
 
-State: partly fixed (the chunks of a large file that is uploaded again, until they are erased)
+State: partly fixed (the chunks of a large file that a publish was adding just as the order came, until that publish is refused)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -13,13 +13,17 @@ bytes that were never erased.
 counts it: that file's readers and mirrors need it. Origin nodes still give each other everything, or a log entry could wait for ever. The erasure is
 [bug 2](002-takedown-erases-needed-objects.md)'s.
 
-**What remains** The chunks of a large file that is uploaded again can be had by their own hashes until they are erased: within 5 s of a whole upload, or when
-the lease of a broken one ends. An order doesn't list them, and a mended file may rightly publish them at any time. Refusing every object
-that no sealed node counts was tried, on origin nodes only, since relays must pass such objects on. The expected failure then passes. But two tests that fetch an uploaded object by hash fail
-(`TestAnUploadReachesTheFollowersAndOutlivesItsLeader` and `TestPowerCutAtEveryWriteOfPublishAndExpiry`), and by the code every read by hash could fail during a recount. It was taken out. Saving each file's chunk IDs would put megabytes in the catalog for good, and was not built. `TestKnownNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain` shows it.
+An order doesn't list a large file's chunks, and a publisher may upload them again. So while an order is in force, an origin node's public port treats every object that no tree needs as absent.
+It gives them all while its counts can't tell, as during a recount or beside a lost node.
 
-**Test** `internal/serve/takedowns_test.go`. Seen to fail without the fix. The four cases pass.
+**What remains** A publish that had built its tree before the order came pins the file's chunks, until a few seconds after it is refused. They then look like any other file's. Telling them apart needs
+each chunk's parents, which only a census of the whole store finds. `TestKnownTheChunksThatAnOvertakenPublishPinsAreWithheld` shows it.
 
-**Cost** None.
+**Test** `internal/serve/takedowns_test.go` and `TestNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain`, seen to fail without their fixes. `TestNothingIsWithheldWhileAVersionLacksANode` guards the other side. The four cases pass.
+
+**Cost** While an order is in force, one more lookup in the index for each object that an origin node gives by hash.
+
+**What failed, and wrong guesses** Refusing such objects at all times broke two tests that fetch an upload by hash, and would have failed every read during a recount.
+Saving each file's chunk IDs would put megabytes in the catalog for good, and was not built.
 
 **For the changelog** Servers could give a taken-down file by its hash.

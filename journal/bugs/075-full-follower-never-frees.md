@@ -17,6 +17,9 @@ The last version stays, even once it has expired. It is all that the node can se
 can't tell whether dropping it would help, or whether another program has filled the disk. If the two don't fit, `status` says so, and an empty folder is the
 way on.
 
+Freeing that version too was tried. The expected failure then passes, and `TestAFollowerThatIsStuckOnAnEntryFreesWhatHasExpired` fails, since the node serves nothing. It would also free the files that the head
+shares with it, and leave a survivor with no version for `recover` to start from. It was taken out.
+
 **Test** `TestAFollowerThatIsStuckOnAnEntryFreesWhatHasExpired`, seen to fail without the fix. The cases full-follower-never-frees and
 returning-node-needs-double-disk pass. `TestAFollowerNeedsNoRoomForItsExpiredVersionBesideTheHead` shows what remains.
 

@@ -16,6 +16,7 @@ If the only follower with room dies after its fetch and before the entry, the lo
 three nodes, one of them within that moment. The leader can't simply take the entry back, as the dead node may hold it.
 It does know that it never committed the entry, so it could step down and vote as if its log lacked it, and the full follower could then overwrite it. That would be a second exception to Raft's rule for votes,
 where a mistake loses publishes, to end a stall that needs two faults. It was not tried.
+Asking the followers again just before the entry would only move the moment: one can die after any answer. Letting the full follower store the entry without its objects would commit a publish that is on one disk.
 
 **Test** `TestAPublishThatNoMajorityCanStoreBlocksNothing`, seen to fail without the fix. The case unfetchable-entry-blocks-log passes.
 `TestAFollowerThatDiesAfterItsFetchLeavesTheLogOpen` shows what remains.

@@ -15,6 +15,8 @@ and the leader looks there for one that the state has forgotten.
 
 A request that changed nothing leaves no act, and 0.4.0 kept no names. Those are refused as before, which publishes nothing twice. The names that 0.4.0 dropped
 are nowhere, so no fix is possible for those. Recording the requests that change nothing wasn't tried: a timer's would grow the permanent record without end.
+Nor is it safe to take a name that the record lacks for such a request, and answer that nothing changed. The filter also holds 0.4.0's names, and mistakes some new ones for used, so a real change would be dropped with exit 0.
+Running it again is no better: it would undo whatever was published since.
 
 **Test** `TestANodeStartsAndServesOnAStoreThatHasTurnedReadOnly` and `TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt`, seen to fail without the fix. The
 cases read-only-disk-stops-serving and id-refused-after-20000 pass; only the first of them has a real read-only lock and log.

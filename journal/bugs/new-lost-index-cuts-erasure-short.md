@@ -1,6 +1,6 @@
 # A server that loses its index during an erasure complies too soon
 
-State: open
+State: fixed
 
 **Found by** a model's reading of the store, after another's test had once seen taken-down bytes kept on a full thin volume. It was shown in a test of the store, not on the real program.
 
@@ -10,10 +10,16 @@ The chunks stayed until the collector freed them: half a minute, or until the le
 **Cause** The marks on packs are saved with the index. A rebuild takes the chunks for loose objects, and nothing ties them to the order. A disk that is too full for a
 checkpoint gives up the old one first, so a crash is then enough.
 
-**Fix** None. Three were weighed, and none was built:
+**Fix** The catalog notes the last set of orders whose erasure ended. If the index is rebuilt while they differ from those in force, the erasure shreds every loose object, once (`store/cutshort.go`).
+That waits until every held tree is counted, so nothing that a version needs can go, even beneath a lost node.
 
-- Freeing all loose objects after a rebuild would cost each upload and first copy its progress, for as long as any order exists.
-- Holding the report back would make it wait for them, and fail runs with `--once`.
-- Saving the chunks' IDs needs room on a disk that has none, and would shred those of a mended file that is being uploaded.
+**Test** `TestAnErasureThatLostItsIndexHalfwayIsCompleted` and `TestAnErasureThatLostItsIndexSparesWhatLiesBeneathALostNode`, seen to fail without the fix.
+`TestALostIndexCostsAnUploadNothingOnceTheErasureHasEnded` guards the other side.
 
-**Test** `TestKnownAnErasureThatLostItsIndexHalfwayIsCompleted`, which is expected to fail. It also checks that the next collection erases the chunks.
+**Cost** A new key in the catalog, which 0.4.0 ignores, and one write for each order. Uploads and a first copy lose their progress if the index is lost in the middle of an erasure.
+If a version is damaged as well, the server reports `pending` until that is repaired or has expired.
+
+**What failed, and wrong guesses** The first attempt freed nothing, and held the report back until the collector had dealt with those objects. `TestFaultsAgainstModel` refused it: an erasure must not wait for a lease, which can last an hour.
+Deleting the packs in an order that keeps the chunk lists to the last can't work, since one pack may hold one file's list and another's chunks.
+
+**For the changelog** A server that lost its index during a takedown could say that it had complied with some of the file still on its disk.

@@ -1,0 +1,70 @@
+package origin_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// givesByHash reports whether a node's public port gives an object, alone or in a batch.
+func givesByHash(t *testing.T, n *testcluster.Node, id object.ID) (alone, batched bool) {
+	status, _ := get(fmt.Sprintf("%s/objects/%s", n.URL, id))
+	check(t, n.Reader().Objects(t.Context(), []object.ID{id}, 0, func(r object.Record) error {
+		batched = r.Codec != object.Missing
+		return nil
+	}))
+	return status == http.StatusOK, batched
+}
+
+func TestNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		bad, client := noise(7, 900_000), c.Client(c.AdminKey)
+		c.Publish(files{"bad": bad})
+		takeDownBad(t, c)
+		testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
+		records, _, err := change{Files: files{"bad": bad}}.Build()
+		check(t, err)
+		expect := func(given bool) {
+			t.Helper()
+			for _, n := range c.Nodes {
+				if alone, batched := givesByHash(t, n, records[0].ID); alone != given || batched != given {
+					t.Errorf("%s gives the first chunk: alone %v, in a batch %v", n.URL, alone, batched)
+				}
+			}
+		}
+		check(t, client.Upload(t.Context(), begin(t, client), records))
+		expect(false)
+		time.Sleep(time.Second) // for the followers to get it
+		expect(false)
+
+		mended := c.Publish(files{"mended": bad[:len(bad)-1]})
+		for _, n := range c.Nodes {
+			n.AwaitVersion(mended)
+		}
+		expect(true)
+	})
+}
+
+func TestAContainedFileIsErasedOnceNoVersionHasItOrItsContainer(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
+		outer := noise(7, 200_000)
+		records, _, err := change{Files: files{"outer": outer}}.Build()
+		check(t, err)
+		// The rest keeps their pack from being worth a compaction.
+		c.Publish(files{"bad": outer[:records[0].Size], "outer": outer, "rest": noise(8, 3_000_000)})
+		takeDownBad(t, c)
+		if len(testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute)).Orders[0].Objects) > 0 {
+			t.Fatal("the file is not contained")
+		}
+		c.Publish(nil, "bad", "outer")
+		time.Sleep(5 * time.Minute)
+		if packsHave(c.Nodes[0], outer[:64]) {
+			t.Error("the file is still in a pack")
+		}
+	})
+}

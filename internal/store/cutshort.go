@@ -1,0 +1,63 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+)
+
+// Only the index says which packs an erasure has yet to rewrite. If it is lost meanwhile, a rebuild
+// brings the shredded objects back as loose ones, perhaps without the nodes that led to them.
+// Nothing tells them from the other loose objects, so all are shredded.
+
+// erasedKey is the catalog's key for the digest of the last withdrawals that were wholly erased.
+const erasedKey = "erased-files"
+
+func (w withdrawals) digest() []byte {
+	encoded, _ := json.Marshal(w) // which can't fail, and sorts the keys
+	sum := object.Sum(encoded)
+	return sum[:]
+}
+
+// wasErased reports whether an erasure of just these withdrawals has ever ended.
+func (s *Store) wasErased(w withdrawals) bool {
+	return len(w) == 0 || bytes.Equal(s.catalog.Get(erasedKey), w.digest())
+}
+
+func (s *Store) noteErased(w withdrawals) {
+	if !s.wasErased(w) {
+		_ = s.writeCatalog(s.catalog.Set, erasedKey, w.digest()) // without it, a rebuild only shreds more than it must
+	}
+}
+
+// shredRevived shreds the loose objects, if an erasure was cut short. Like [Store.shred] it heeds no lease.
+// The collector must be kept out.
+func (s *Store) shredRevived(ctx context.Context) error {
+	s.mu.Lock()
+	s.erasure.cutShort = s.erasure.cutShort && len(s.withdrawals()) > 0
+	due := s.erasure.cutShort
+	counted := s.isFullyCounted()
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	if !counted {
+		return errors.New("the index was lost during the erasure, which can't end until the damaged versions are repaired or have expired")
+	}
+	err := s.index.Each(func(item index.Item) error {
+		if item.Refs > 0 || item.Sealed {
+			return ctx.Err()
+		}
+		err := s.freeNow(item.ID, false, nil, (*packFile).markToErase)
+		_ = s.checkpointIfDue() // with no room for one, go on in memory
+		return err
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.erasure.cutShort = err != nil
+	return err
+}
