@@ -108,7 +108,7 @@ func describeCompliance(servers []control.ServerCompliance) string {
 	explanations := map[control.ComplianceState]string{
 		control.Pending: "has not finished erasing",
 		control.Silent:  "is not in touch; it erases the bytes when it is back",
-		control.Misled:  "holds orders that the origin never gave, and ignores the real ones: the online key may be stolen, so run slipway rotate",
+		control.Misled:  "holds orders that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
 		control.TooOld:  "runs release 0.3.0 and can't comply; it is unlisted while an order is in force",
 	}
 	var complied int

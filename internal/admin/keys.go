@@ -233,6 +233,9 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if _, err := control.Begin.Do(ctx, a.origin, control.None{}); err != nil {
 		return trust.KeyList{}, err
 	}
+	if err := a.refuseIfOrdersLost(ctx); err != nil {
+		return trust.KeyList{}, err
+	}
 	for {
 		chain, err := a.rotateOnce(ctx, root, abandon, saved)
 		if errors.Is(err, control.ErrHeadMoved) {

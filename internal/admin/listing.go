@@ -44,12 +44,13 @@ func (s *survey) allRoots() []trust.SignedRoot {
 }
 
 // listVersions takes the roots of every server's versions above those that the log marks
-// as committed. Unless upTo is 0, those above it are being given up.
-func (s *survey) listVersions(ctx context.Context, log origin.Survivor, upTo uint64) error {
+// as committed.
+func (s *survey) listVersions(ctx context.Context, log origin.Survivor) error {
+	upTo := s.UpTo
 	last := s.newest() // no server can hold a version above the newest that verifies
 	last = min(last, cmp.Or(upTo, last))
 	eachOf(s.all(), func(server *server) {
-		if newest := min(server.news.Whole, last); newest > log.Committed {
+		if newest := min(server.news.Whole, last); newest > log.Committed && !s.mayBeThiefs(server.address) {
 			server.err = cmp.Or(server.err, s.list(ctx, server, log, newest))
 		}
 	})
@@ -166,7 +167,13 @@ type rootSource func(ctx context.Context, version uint64) ([]byte, error)
 // rootsOf returns the way to a server's roots. An origin node that isn't proven gives readers none.
 func (s *survey) rootsOf(server *server, status wire.Status, log origin.Survivor) rootSource {
 	if status.Version > 0 || server.log == nil {
-		return server.Root
+		return func(ctx context.Context, version uint64) ([]byte, error) {
+			note, err := server.Root(ctx, version)
+			if err == nil && s.mayBeForged(server, note) {
+				return nil, wire.ErrNotHeld
+			}
+			return note, err
+		}
 	}
 	return func(ctx context.Context, version uint64) ([]byte, error) {
 		note, err := s.nodes.storedRoot(ctx, server.address, version)

@@ -42,6 +42,31 @@ func (a *Admin) noteOrders(ctx context.Context) {
 	}
 }
 
+// refuseIfOrdersLost fails if the origin lacks a noted order. A rotation would
+// dismiss the mirrors' copies of it, as it does a thief's.
+func (a *Admin) refuseIfOrdersLost(ctx context.Context) error {
+	noted, err := notedOrders(a.repo.RootKey, a.keyFile)
+	if err != nil {
+		return fmt.Errorf("the origin may have lost a takedown that is noted in %w; mend that file, or move it away", err)
+	}
+	if len(noted) == 0 {
+		return nil
+	}
+	report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
+	if err != nil {
+		return err
+	}
+	for _, note := range noted {
+		for _, order := range lostOrders(report.Orders, note.Orders) {
+			if !order.Lifted {
+				return fmt.Errorf("the origin lacks the takedown of SHA-256 %s, which is noted beside the admin's key, so it has lost data: "+
+					"run slipway recover, which replaces the key too", order.File)
+			}
+		}
+	}
+	return nil
+}
+
 // lostOrders returns the noted orders that the origin lacks, as on a backup. It leaves out those against
 // a file that the origin refuses anyway, or has had a new order against, since the last order decides.
 func lostOrders(held, noted []trust.Order) (lost []trust.Order) {

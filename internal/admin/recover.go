@@ -126,7 +126,7 @@ func (r Recovery) Run(ctx context.Context) (Recovered, error) {
 		return Recovered{}, fmt.Errorf("%w; run the recovery again once that can be written", err)
 	}
 	run.servers.fence(ctx, run.chain.Note(run.chain.Seq()))
-	if moved, _ := run.servers.rereadLogs(ctx, run.Decisions); len(moved) > 0 {
+	if moved, _ := run.servers.rereadLogs(ctx); len(moved) > 0 {
 		return Recovered{}, fail.As(fail.ErrUnavailable, "the old origin went on at the last moment, and %s may have acknowledged changes that this node lacks: "+
 			"empty this node's folder, stop that node, and recover there with --abandon-list %d", moved[0], run.firstNewList)
 	}
@@ -162,8 +162,8 @@ func (r Recovery) load() (run *recoveryRun, err error) {
 	if err != nil {
 		return nil, err
 	}
-	origins := slices.Concat(addresses(run.node.Members), run.node.Repo.Origins, run.repo.Origins)
-	run.servers = newSurvey(run.node.Address(), config.Repo{Origins: origins}.OriginURLs(), nodes, first)
+	origins := run.origins()
+	run.servers = newSurvey(run.node.Address(), config.Repo{Origins: origins}.OriginURLs(), nodes, run.Decisions, first)
 	run.servers.addNodes(origins...)
 	for _, url := range r.Mirrors {
 		if err := trust.CheckURL(url); err != nil {
@@ -175,6 +175,11 @@ func (r Recovery) load() (run *recoveryRun, err error) {
 		run.servers.add(url, wire.Guard{Trusted: wire.Literal([]string{url}), Direct: true})
 	}
 	return run, nil
+}
+
+// origins returns the addresses that the config and repo.toml give.
+func (r *recoveryRun) origins() []string {
+	return slices.Concat(addresses(r.node.Members), r.node.Repo.Origins, r.repo.Origins)
 }
 
 // loadRepo returns the repo.toml at hand, or else the copy in the node's config.
@@ -219,7 +224,7 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 	}
 	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.news.KeySeq == 0 })
 	if !r.DryRun {
-		if err := refuseIfWorking(ctx, answered, r.Decisions); err != nil {
+		if err := s.refuseIfWorking(ctx, answered); err != nil {
 			return old, err
 		}
 		// A leader that had only just lost its majority went on adding to its log until now.
@@ -238,6 +243,9 @@ func (r *recoveryRun) meet(ctx context.Context, disk origin.Disk) (old consensus
 	for _, node := range s.originNodes() {
 		r.fences = append(r.fences, node.fence)
 		r.shown[node.address] = node.shown
+	}
+	if err := r.Refuse(s.strangers(r.origins(), disk.Log)); err != nil {
+		return old, err
 	}
 	old = s.survivors(disk)
 	old.Members = r.membersAtHand()
@@ -277,7 +285,7 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 		return found, err
 	}
 	s.chain = r.chain
-	if err := s.listVersions(ctx, log, r.UpTo); err != nil {
+	if err := s.listVersions(ctx, log); err != nil {
 		return found, err
 	}
 	found = s.found(r.chain)
@@ -316,7 +324,7 @@ func (r *recoveryRun) search(ctx context.Context, log origin.Survivor) (found or
 
 // rekey signs the key list that opens a fresh range.
 func (r *recoveryRun) rekey(ctx context.Context, last uint64) (_ *trust.Chain, secret string, err error) {
-	if err := r.servers.refuseIfMoved(ctx, r.Decisions); err != nil {
+	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return nil, "", err
 	}
 	r.firstNewList = r.chain.Seq() + 1

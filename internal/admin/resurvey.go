@@ -19,9 +19,9 @@ import (
 type progress struct{ keyList, version, takedowns uint64 }
 
 // progress leaves out what the operator has given up, since a thief could add to that for ever.
-func (s *survey) progress(decisions origin.Decisions) progress {
-	p := progress{keyList: s.chain.Seq(), version: min(s.newest(), cmp.Or(decisions.UpTo, s.newest()))}
-	if decisions.UpTo == 0 || !slices.Contains(decisions.DropOrders, origin.OtherOrders) {
+func (s *survey) progress() progress {
+	p := progress{keyList: s.chain.Seq(), version: min(s.newest(), cmp.Or(s.UpTo, s.newest()))}
+	if s.UpTo == 0 || !slices.Contains(s.DropOrders, origin.OtherOrders) {
 		for _, orders := range s.orders {
 			p.takedowns = max(p.takedowns, orders.Serial)
 		}
@@ -31,31 +31,31 @@ func (s *survey) progress(decisions origin.Decisions) progress {
 
 // refuseIfMoved fails if a server that answered has since got something new. The logs
 // come last, since any other server may be slow, and only repeats what they have.
-func (s *survey) refuseIfMoved(ctx context.Context, decisions origin.Decisions) error {
-	before := s.progress(decisions)
+func (s *survey) refuseIfMoved(ctx context.Context) error {
+	before := s.progress()
 	eachOf(s.all(), func(asked *server) {
 		if asked.news.KeySeq > 0 {
 			again := *asked
 			_ = s.query(ctx, &again)
 		}
 	})
-	if err := refuseIfWorking(ctx, s.originNodes(), decisions); err != nil {
+	if err := s.refuseIfWorking(ctx, s.originNodes()); err != nil {
 		return err
 	}
-	moved, unread := s.rereadLogs(ctx, decisions)
-	if len(moved) > 0 || s.progress(decisions) != before {
+	moved, unread := s.rereadLogs(ctx)
+	if len(moved) > 0 || s.progress() != before {
 		return fail.As(fail.ErrUnavailable, "nothing has changed, because the old origin has gone on since its servers were asked: "+
 			"keep the nodes that you gave up stopped, and run this again, which keeps what has been fetched")
 	}
-	return cmp.Or(ctx.Err(), decisions.Refuse(unread))
+	return cmp.Or(ctx.Err(), s.Refuse(unread))
 }
 
 // rereadLogs returns the survivors whose logs have changed since they were first read.
 // A log may have an acknowledged change before any server announces it.
-func (s *survey) rereadLogs(ctx context.Context, decisions origin.Decisions) (moved []string, unread []origin.Missing) {
+func (s *survey) rereadLogs(ctx context.Context) (moved []string, unread []origin.Missing) {
 	var mu sync.Mutex
 	eachOf(s.originNodes(), func(node *server) {
-		if node.log == nil || mayBeThiefs(node, decisions) {
+		if node.log == nil {
 			return
 		}
 		log, err := s.nodes.copyLog(ctx, node.address)

@@ -40,6 +40,7 @@ type survey struct {
 	self    string   // the recovered node's address
 	origins []string // the origin's URLs, for [wire.Guard]
 	nodes   *nodeClient
+	origin.Decisions
 
 	mu      sync.Mutex
 	chain   *trust.Chain // as far as any server has announced it
@@ -71,9 +72,9 @@ type server struct {
 	clock    *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }
 
-func newSurvey(self string, origins []string, nodes *nodeClient, chain *trust.Chain) *survey {
+func newSurvey(self string, origins []string, nodes *nodeClient, decisions origin.Decisions, chain *trust.Chain) *survey {
 	return &survey{
-		self: self, origins: origins, nodes: nodes, chain: chain,
+		self: self, origins: origins, nodes: nodes, Decisions: decisions, chain: chain,
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
 		retired: map[object.ID]trust.SignedRoot{},
 	}
@@ -136,7 +137,9 @@ func eachOf(servers []*server, ask func(*server)) {
 
 // discover asks the servers, and then any others that their lists and logs name.
 func (s *survey) discover(ctx context.Context) error {
-	lacksLog := func(server *server) bool { return server.address != "" && server.log == nil && server.logErr == nil }
+	lacksLog := func(server *server) bool {
+		return server.address != "" && server.log == nil && server.logErr == nil && !s.mayBeThiefs(server.address)
+	}
 	for {
 		round := slices.DeleteFunc(s.all(), func(server *server) bool { return server.asked && !lacksLog(server) })
 		if len(round) == 0 {
@@ -201,7 +204,7 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 	if server.address != "" {
 		failures = append(failures, server.takeFence(ctx))
 	}
-	if len(server.news.Root) > 0 {
+	if len(server.news.Root) > 0 && !s.mayBeForged(server, server.news.Root) {
 		failures = append(failures, s.addRoot(chain, server.news.Root))
 	}
 	if !server.news.MirrorsAt.IsZero() {
@@ -365,6 +368,7 @@ func (s *survey) unknownAddress() []origin.Missing {
 			known = append(known, server.list.Origins...)
 		}
 	}
+	known = slices.DeleteFunc(known, func(url string) bool { return s.mayBeThiefs(strings.TrimPrefix(url, "http://")) })
 	if len(known) == 0 || slices.Contains(known, "http://"+s.self) {
 		return nil
 	}

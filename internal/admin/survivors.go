@@ -88,16 +88,11 @@ func (s *survey) originNodes() []*server {
 	return slices.DeleteFunc(s.all(), func(server *server) bool { return server.address == "" })
 }
 
-// mayBeThiefs reports whether a node is given up along with the last versions.
-func mayBeThiefs(node *server, decisions origin.Decisions) bool {
-	return decisions.UpTo > 0 && slices.Contains(decisions.Without, node.address)
-}
-
 // refuseIfWorking fails if one of the nodes can still acknowledge publishes. A thief's origin doesn't count.
-func refuseIfWorking(ctx context.Context, nodes []*server, decisions origin.Decisions) error {
+func (s *survey) refuseIfWorking(ctx context.Context, nodes []*server) error {
 	var working atomic.Pointer[server]
 	eachOf(nodes, func(node *server) {
-		if mayBeThiefs(node, decisions) {
+		if s.mayBeThiefs(node.address) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)

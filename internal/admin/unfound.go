@@ -55,6 +55,10 @@ func (r *recoveryRun) retiredVersions(log origin.Survivor, saved Saved) []origin
 	savedRoot, _ := trust.ParseRoot(saved.Root) // or none
 	roots := slices.Concat(r.servers.allRoots(), log.Stored, r.shownRoots(), []trust.SignedRoot{savedRoot})
 	roots = slices.AppendSeq(roots, maps.Values(r.servers.retired))
+	for _, shown := range r.shown {
+		cutOff, _ := trust.ParseRoot(shown.CutOff) // or none
+		roots = append(roots, cutOff)
+	}
 	for _, root := range slices.SortedFunc(slices.Values(roots), newestFirst) {
 		if own, _ := log.Root(root.Version); own.Root == root.Root || root.Version > cmp.Or(r.UpTo, root.Version) {
 			continue

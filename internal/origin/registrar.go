@@ -71,6 +71,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	if err := r.gateway.haltIfUnknown(report.Root); err != nil {
 		return fleet.Advice{}, err
 	}
+	r.replica.noteIfCutOff(report.Root)
 	leader, grant, err := r.gateway.admit(ctx, from, credential.Mirror)
 	if err != nil {
 		return fleet.Advice{}, err

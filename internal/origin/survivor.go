@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // What a node that has lost its quorum does for a recovery on another node.
@@ -48,6 +49,7 @@ type Shown struct {
 	KeyList   []byte `json:"key_list,omitempty"`
 	Root      []byte `json:"root,omitempty"` // came with a key list
 	Takedowns []byte `json:"takedowns,omitempty"`
+	CutOff    []byte `json:"cut_off,omitempty"` // a root above the version at which a rotation closed its key
 }
 
 // ShownCall gives a member what this node has been shown.
@@ -61,7 +63,31 @@ func readShown(objects *store.Store) (shown Shown) {
 	shown.KeyList, _ = objects.Meta(lostKeysKey) // the store is open
 	shown.Root, _ = objects.Meta(lostRootKey)
 	shown.Takedowns, _ = objects.Meta(shownOrdersKey)
+	shown.CutOff, _ = objects.Meta(cutOffRootKey)
 	return shown
+}
+
+// cutOffRootKey holds [Shown.CutOff] in the store's metadata.
+const cutOffRootKey = "cut-off-root"
+
+// noteIfCutOff keeps the highest such root that a mirror has reported. That mirror
+// leaves the signed list, so a recovery wouldn't ask it. A thief may have signed the root, so nothing halts.
+func (r *replica) noteIfCutOff(note []byte) {
+	root, err := trust.ParseRoot(note)
+	if own, _ := r.root(root.Version); err != nil || own.Root == root.Root {
+		return
+	}
+	if _, err := r.keys().OpenRoot(note); !errors.Is(err, trust.ErrRetiredKey) {
+		return
+	}
+	r.savingShown.Lock()
+	defer r.savingShown.Unlock()
+	if saved, _ := trust.ParseRoot(readShown(r.store).CutOff); saved.Version >= root.Version {
+		return
+	}
+	if err := r.store.SetMeta(cutOffRootKey, note); err != nil {
+		r.log.Warn("can't record a mirror's version", "error", err)
+	}
 }
 
 func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {

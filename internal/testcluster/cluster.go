@@ -70,7 +70,7 @@ func start(t testing.TB, o Options, simulated bool) *Cluster {
 	}
 	var addresses []string
 	for range max(o.Nodes, 1) {
-		addresses = append(addresses, c.newNode().Address)
+		addresses = append(addresses, c.NewNode().Address)
 	}
 	c.must(admin.Init(dir, "test", addresses, cmp.Or(o.Retention, admin.DefaultRetention)))
 	var err error
@@ -133,7 +133,7 @@ func (c *Cluster) Leader() (leader *Node) {
 // AddMember admits a new node and starts it.
 func (c *Cluster) AddMember() *Node {
 	c.t.Helper()
-	n := c.newNode()
+	n := c.NewNode()
 	c.must(c.Admin.AddMember(c.t.Context(), n.Address, n.ConfigFile))
 	c.Repo.Origins = append(c.Repo.Origins, n.Address)
 	n.Start()

@@ -46,7 +46,8 @@ type Node struct {
 	shared  atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
 }
 
-func (c *Cluster) newNode() *Node {
+// NewNode gives a node an address and folders. It has no config yet.
+func (c *Cluster) NewNode() *Node {
 	c.t.Helper()
 	address := Network.NewAddress()
 	i := len(c.Nodes)

@@ -1,0 +1,114 @@
+package origin_test
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// startThief runs a copy of a one-node origin at an address that nothing names, and returns it with a client.
+func startThief(t *testing.T, c *cluster) (*testcluster.Node, *control.Client) {
+	node, thief := c.Nodes[0], c.NewNode()
+	node.Stop()
+	check(t, os.CopyFS(thief.Dir, os.DirFS(node.Dir)))
+	thief.PassAsSnapshot()
+	node.Start()
+	stolen := testrepo.Must(origin.LoadConfig(node.ConfigFile))
+	stolen.Members[0].Address = thief.Address
+	stolen.Repo.Origins = []string{thief.Address}
+	check(t, stolen.Save(thief.ConfigFile))
+	thief.Start()
+	client := testrepo.Must(control.Open(stolen.Repo, c.AdminKey, time.Minute))
+	t.Cleanup(client.Close)
+	return thief, client
+}
+
+func TestARecoveryTakesNeitherLogNorVersionsFromAThiefsOrigin(t *testing.T) {
+	for name, upTo := range map[string]uint64{"the disk has the last version": 2, "only the thief has that number": 3} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				ctx, node := t.Context(), c.Nodes[0]
+				c.Publish(files{"f": "one", "kept": "sound"})
+				thief, client := startThief(t, c)
+				for _, text := range []string{"false 2", "false 3", "false 4"} {
+					testrepo.Must(change{Request: request{Overwrite: true}, Files: files{"f": text}}.Send(ctx, client))
+				}
+				thief.Stop() // which raises its term
+				thief.Start()
+				thief.AwaitVersion(4)
+				c.Publish(files{"f": "real"})
+				node.Stop()
+
+				recovery := recoveryOf(c, node)
+				recovery.Mirrors = []string{thief.URL}
+				recovery.UpTo = upTo
+				recovery.DryRun = true
+				_, err := recovery.Run(ctx)
+				wantRefusal(t, err, "may be a thief's")
+
+				recovery.DryRun = false
+				recovery.Without = []string{thief.Address, origin.AcknowledgedVersions}
+				done := testrepo.Must(recovery.Run(ctx))
+				node.Start()
+				node.AwaitVersion(done.Version)
+				for _, path := range []string{"/v/2/f", "/v/1000000001/f"} {
+					if _, body := get(node.URL + path); body != "real" {
+						t.Errorf("%s is %q", path, body)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestARecoveryNamesACutOffVersionOfAnUnlistedMirror(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		mirror := c.Client(c.Grant(credential.Mirror, "ahead"))
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		cutOff := testrepo.Must(node.Reader().Root(ctx, c.Publish(files{"f": "two"})))
+		restore()
+		node.Reboot()
+		node.Start()
+		testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
+		testrepo.Must(mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: cutOff}))
+		node.Stop()
+
+		recovery := recoveryOf(c, node)
+		_, err := recovery.Run(ctx)
+		wantRefusal(t, err, "--without "+origin.RetiredVersions)
+		recovery.Without = slices.Concat(recovery.Without, []string{origin.RetiredVersions})
+		testrepo.Must(recovery.Run(ctx))
+		testrepo.Must(recoveryOf(c, node).Run(ctx)) // which doesn't ask again
+	})
+}
+
+func TestRotateRefusesAnOriginThatLacksANotedTakedown(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		c.Publish(files{"bad": "backdoor"})
+		restore := backUp(t, node)
+		takeDownBad(t, c)
+		restore()
+		node.Reboot()
+		node.Start()
+		_, err := c.Admin.Rotate(ctx, c.RootKey)
+		wantRefusal(t, err, "run slipway recover")
+
+		node.Stop()
+		testrepo.Must(recoveryOf(c, node).Run(ctx))
+		node.Start()
+		testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
+		awaitStatus(t, node.URL+"/v/1000000001/bad", http.StatusUnavailableForLegalReasons)
+	})
+}
