@@ -7,6 +7,7 @@ a burst of changes, a slow clock and a crash. The time is now a counter that usu
 |---|---|
 | The leader dates each list after the latest that it knows of. | No clock can then make a new list look old, and an old one can't be replayed. Mirrors and clients on 0.4.0 take any later list. |
 | It signs one in every term, and a mirror sends it any later list. | It may have missed the last leader's last list. The note is signed, so a mirror can't push the time ahead. |
+| A leader that a majority's clocks show to be slow goes by theirs, and signs again when its time jumps ahead. | Only clients may hold the last list. One fast clock still moves no date unless it leads. |
 | A list over a minute ahead gives way to an origin node's. | One that the origin has forgotten, shown only to a client or a keyless mirror, would otherwise hold until that time. |
 | A new key starts again from the clock. | So `rotate` clears a thief's list, and the effect of a clock that was fast. |
 
@@ -18,4 +19,4 @@ a burst of changes, a slow clock and a crash. The time is now a counter that usu
 | Refusing lists from the future | A client whose own clock is slow would have no list. |
 | Waking every watch for every list | Freshness changes it every 5 s. Only a change of origin nodes can't wait. |
 
-One case is left. A new leader with a slow clock may lack the last list, while only clients and keyless mirrors hold it. They keep it until the leader's clock has passed it.
+One case is left. A new leader with a slow clock may lack the last list, while only clients and keyless mirrors hold it. They keep it until a majority of the members are up with right clocks.

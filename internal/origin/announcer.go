@@ -35,6 +35,7 @@ type announcer struct {
 	lock          *semaphore.Weighted // a mutex that can be given up on, as it is held while a quorum is asked
 	lastHeartbeat time.Time
 	lastList      time.Time // zero until this term's first
+	lastDate      reading   // of listDate, when that list was signed
 
 	mu sync.Mutex
 	// forgotten is the time of the latest list that a mirror has shown, under key list forgottenSeq.
@@ -87,12 +88,24 @@ func (a *announcer) announce(ctx context.Context) error {
 	if !listDue {
 		return nil
 	}
+	a.lastDate = reading{list.Time, now}
 	// A list replaces only an earlier one, whatever the clocks say.
 	if latest := a.latestList(); !list.Time.Round(0).After(latest) {
 		list.Time = latest.Add(time.Millisecond)
 	}
 	a.lastList = now
 	return signAndPost(list, signer.SignMirrors, board.PostMirrors)
+}
+
+// listDate is this node's time, unless most members' clocks show that to be slow. A list that
+// is dated too early may lose to one of the last leader's.
+func (a *announcer) listDate() time.Time {
+	clock := a.gateway.clock
+	own := clock.own().Round(0)
+	if agreed := clock.now(reading{}); agreed.After(own) {
+		return agreed
+	}
+	return own
 }
 
 // noteList takes the list, if any, that a mirror has sent because an earlier leader
@@ -126,7 +139,7 @@ func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust
 	a.register.SetTakedownInForce(a.replica.takedowns().InForce())
 	granted := a.replica.grantedMirrors()
 	revoked := func(m trust.Mirror) bool { return !granted[m.Name] }
-	list = trust.MirrorList{Repository: a.repository, Time: now, Origins: a.originURLs()}
+	list = trust.MirrorList{Repository: a.repository, Time: a.listDate(), Origins: a.originURLs()}
 	list.Mirrors = slices.DeleteFunc(a.register.Mirrors(posted.Mirrors, now), revoked)
 
 	if posted.Time.IsZero() {
@@ -135,7 +148,8 @@ func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust
 	}
 	keyRetired := a.replica.board.State().MirrorsNote == nil
 	// Mirrors and clients may hold a later list of the last leader's. The register is no better until it has settled.
-	outranked := a.register.Settled(now) && (a.lastList.IsZero() || a.latestList().After(posted.Time))
+	clockWasSlow := list.Time.Sub(a.lastDate.now()) > clockTolerance
+	outranked := a.register.Settled(now) && (a.lastList.IsZero() || clockWasSlow || a.latestList().After(posted.Time))
 	switch {
 	case keyRetired, outranked, !slices.Equal(list.Origins, posted.Origins), !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameAddress):
 		return list, true

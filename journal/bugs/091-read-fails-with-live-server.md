@@ -14,7 +14,8 @@ mirror lacks the folder nodes of versions that it skipped.
 repeats failed requests one at a time. The cache leaves 64 MiB, and is emptied if the floor needs room. The last remains: with every holder of the
 version down, nobody has the signed nodes that would prove the file unchanged, and the client rightly exits 6. Mirrors would have to fetch the folder
 nodes of every version that they skip, which the slowest can't afford, and keep trees without their files, which a store can't. A client's cache wouldn't do:
-in the case the reader never saw that folder's node. Not tried.
+in the case the reader never saw that folder's node. Nor would stamps: a file in a later version that is dated before the pinned one looks unchanged, but
+an import with `--keep-times` has such dates too, so a session could be given a file that its version never had. Neither was tried.
 
 **Test** `fallback_test.go` and `TestTheCacheNeverCostsTheFloorItsRoom`. Seen to fail without the fix. Four cases pass.
 `TestKnownAMirrorThatSkippedTheVersionGivesAnUnchangedFile` shows the fifth.

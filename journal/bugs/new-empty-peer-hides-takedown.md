@@ -10,7 +10,16 @@ State: partly fixed (not for a node that reaches nobody who has the order)
 
 **Fix** Only proven voters count. A node that reaches no proven majority also asks the mirrors again every 30 s, and stops giving files, by path or by hash, once one shows an order that it lacks.
 
-A node that reaches neither a member nor a mirror with the order serves what it has. Nothing tells it of the order, and a node that stopped whenever it was alone would break the promise that reads outlast a lost majority.
+**What remains** A node that reaches neither a member nor a mirror with the order serves what it has. No fix is possible, because it sees the same in these two cases:
+
+| What happened while it was stopped | It must |
+|---|---|
+| The other nodes died, and nothing was taken down | Serve. Only the origin keeps every version, so its copy may be the last of one that is within its 48 hours. |
+| A file was taken down, and the node is now cut off | Refuse that file. |
+
+Its disk is the same in both, and no message arrives in either. It doesn't know which file to refuse, so it could only refuse all, in both cases. A lease that expires comes to the same.
+The other way out is for `takedown` to fail while any node is down, which would leave the file on every server. Instead the command names the node as not having complied.
+`TestANodeThatStartsAloneServesIfItHasMissedNoOrder` holds it to the first row.
 
 **Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown` and `TestALoneNodeHeedsAnOrderThatAMirrorShowsLater`, both seen to fail without their fix. The tester's script passes.
 `TestKnownANodeThatReachesNobodyGivesNoTakenDownFile` shows what remains, as an expected failure.
