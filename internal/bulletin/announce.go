@@ -134,6 +134,12 @@ func (ps *nodeSetCache) add(next *cachedNodeSet) {
 	}
 }
 
+func (ps *nodeSetCache) clear() {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.recent = nil
+}
+
 func (ps *nodeSetCache) forget(gone *cachedNodeSet) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

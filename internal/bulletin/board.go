@@ -2,7 +2,7 @@
 // chain, the newest known root, the heartbeat, the mirror list and the takedowns.
 //
 // Everything on a Board has been verified against its chain, and is replaced
-// only by something newer. Posting a root waits for no disk, so that it crosses
+// only by something newer, or when a key list voids it. Posting a root waits for no disk, so that it crosses
 // a relay at once; only key lists and takedowns are durable on return, and Run saves the rest.
 //
 // A root is announced with the manifest nodes that are new in it, as a patch
@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,9 +163,26 @@ func (b *Board) addKeyList(note []byte, evenUnsaved bool) (err error) {
 		if _, err := chain.OpenMirrors(s.MirrorsNote); err != nil {
 			s.MirrorsNote = nil
 		}
+		b.forgetVoidVersions(s)
 		return true
 	})
 	return err
+}
+
+// forgetVoidVersions drops the news of versions that the chain no longer allows. Their
+// numbers may be used again, and would hide every true version up to them.
+func (b *Board) forgetVoidVersions(s *State) {
+	s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool {
+		_, err := s.Chain.OpenPatch(p.Note)
+		return err != nil
+	})
+	if _, err := s.Chain.OpenRoot(s.Newest.Note); err == nil || s.Newest.Version == s.Whole {
+		return
+	}
+	s.Newest, _ = b.store.Newest()
+	s.BehindSince = time.Time{}
+	b.recent = nil
+	b.nodeSets.clear()
 }
 
 // FetchKeyLists extends the chain as far as list seq. fetch is typically a
@@ -188,12 +206,26 @@ func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(contex
 
 // PostRoot verifies a root and, if it is the newest so far, wakes the watchers.
 func (b *Board) PostRoot(note []byte) (trust.SignedRoot, error) {
-	root, err := b.Chain().OpenRoot(note)
+	chain := b.Chain()
+	root, err := chain.OpenRoot(note)
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}
-	b.update(func(s *State) bool { return b.advanceNewest(s, root) })
+	if err := b.postVerified(root, chain); err != nil {
+		return trust.SignedRoot{}, err
+	}
 	return root, nil
+}
+
+// postVerified posts a root that a chain has verified, unless a later key list has voided it since.
+func (b *Board) postVerified(root trust.SignedRoot, by *trust.Chain) (err error) {
+	b.update(func(s *State) bool {
+		if s.Chain != by {
+			_, err = s.Chain.OpenRoot(root.Note)
+		}
+		return err == nil && b.advanceNewest(s, root)
+	})
+	return err
 }
 
 // PostWhole says that the store now holds root whole, and posts it if new. The

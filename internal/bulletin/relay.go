@@ -17,7 +17,8 @@ import (
 // the nodes whole. Any other error is the source's fault, though a sound root is
 // still posted.
 func (b *Board) Relay(ctx context.Context, a wire.Announcement, since uint64) error {
-	root, err := b.Chain().OpenRoot(a.Root)
+	chain := b.Chain()
+	root, err := chain.OpenRoot(a.Root)
 	if err != nil {
 		return err
 	}
@@ -29,8 +30,7 @@ func (b *Board) Relay(ctx context.Context, a wire.Announcement, since uint64) er
 	if badNodes == nil && len(nodes) > 0 && root.Version >= b.State().Newest.Version {
 		b.nodeSets.put(span{since, root.Version}, newNodeSet(nodes, a.Patch))
 	}
-	b.update(func(s *State) bool { return b.advanceNewest(s, root) })
-	return errors.Join(err, badNodes)
+	return errors.Join(err, badNodes, b.postVerified(root, chain))
 }
 
 // unpack returns an announcement's records. Those from a patch stay

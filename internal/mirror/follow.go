@@ -97,12 +97,18 @@ func (m *Mirror) newFollower() *follower {
 // advance works on the current job until it ends in a switch, a change of plan or an error.
 func (f *follower) advance(ctx context.Context) error {
 	job := f.job
+	if f.targetVoid(job) {
+		f.job = nil
+		f.health.setProgress(nil)
+		f.health.report(cleanUp, f.lease.release())
+		return nil
+	}
 	f.health.setProgress(job.progress())
 	if err := f.lease.take(); err != nil {
 		return err
 	}
 	err := f.fetchTarget(ctx, job)
-	if errors.Is(err, errNewPlan) {
+	if errors.Is(err, errNewPlan) || f.targetVoid(job) {
 		return nil
 	}
 	if err != nil {
@@ -116,6 +122,18 @@ func (f *follower) advance(ctx context.Context) error {
 	}
 	f.switched(job)
 	return nil
+}
+
+// targetVoid reports whether a key list has voided a job's target, or the news that led to it.
+func (f *follower) targetVoid(job *syncJob) bool {
+	state := f.board.State()
+	if job.verifiedBy != state.Chain {
+		if _, err := state.Chain.OpenRoot(job.target.Note); err != nil {
+			return true
+		}
+		job.verifiedBy = state.Chain
+	}
+	return job.target.Version <= state.Whole
 }
 
 // fetchTarget fills the store from the seed and the sources. A takedown is a change of plan.

@@ -111,6 +111,14 @@ type files = map[string][]byte
 
 // publish makes the next version. Nil content deletes a file.
 func (u *upstream) publish(changed files) uint64 {
+	u.head = u.sign(u.head.Version+1, changed)
+	check(u.T, u.store.Commit(u.head))
+	u.board.PostWhole(u.head)
+	return u.head.Version
+}
+
+// sign stores a change to the head, and returns its root without announcing it.
+func (u *upstream) sign(version uint64, changed files) trust.SignedRoot {
 	changes := func(yield func(manifest.Change, error) bool) {
 		for _, path := range slices.SortedFunc(maps.Keys(changed), manifest.ComparePaths) {
 			change := manifest.Change{Path: path}
@@ -122,17 +130,14 @@ func (u *upstream) publish(changed files) uint64 {
 			}
 		}
 	}
-	root := trust.Root{Repository: "test", Version: u.head.Version + 1, Stamp: max(u.head.Stamp+1, 1e9), Retention: u.retention, Publisher: "test"}
+	root := trust.Root{Repository: "test", Version: version, Stamp: max(u.head.Stamp+1, 1e9), Retention: u.retention, Publisher: "test"}
 	if root.Version > 1 {
 		root.Parent = u.head.ID()
 	}
 	tree := manifest.Tree{Nodes: u.store.Nodes(), Root: u.head.Tree}
 	top := must(tree.Apply(u.Context(), changes, manifest.ApplyOptions{Stamp: root.Stamp, Overwrite: true, Put: u.store.Put})).Root
 	root.Tree, root.Size, root.Count = top.Tree, top.Size, top.Count
-	u.head = must(u.online.SignRoot(root))
-	check(u.T, u.store.Commit(u.head))
-	u.board.PostWhole(u.head)
-	return root.Version
+	return must(u.online.SignRoot(root))
 }
 
 func (u *upstream) rotate() {

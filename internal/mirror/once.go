@@ -121,7 +121,11 @@ func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Durati
 	madeRoom := false
 	for m.version() < version {
 		if f.job == nil {
-			f.setTarget(m.board.State().Newest)
+			newest := m.board.State().Newest
+			if newest.Version <= m.version() {
+				return fail.As(fail.ErrUnavailable, "version %d was signed by a key that has been retired", version)
+			}
+			f.setTarget(newest)
 		}
 		t := f.job
 		err := f.advance(ctx)

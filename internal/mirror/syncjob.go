@@ -33,7 +33,7 @@ const (
 var (
 	errNewPlan = errors.New("the plan changed")
 	// errTargetObsolete is a change of plan that has no use for the blobs under way.
-	errTargetObsolete = fmt.Errorf("%w: a newer version is far nearer", errNewPlan)
+	errTargetObsolete = fmt.Errorf("%w: the target is of no more use", errNewPlan)
 )
 
 // A syncJob is the state of the sync to one target. Fields that aren't atomic belong to the
@@ -44,6 +44,8 @@ type syncJob struct {
 	cutoffs []int64   // see [transfer.SyncOptions]; none for a single pass
 	savedAt time.Time // zero while the plan is unsaved
 	seeded  bool
+	// verifiedBy is the last chain under which the target was found valid.
+	verifiedBy *trust.Chain
 
 	fetched    atomic.Uint64
 	prefetched atomic.Bool // the target's nodes have arrived
@@ -182,6 +184,9 @@ func (f *follower) monitor(ctx context.Context, job *syncJob) error {
 	for {
 		if !delay.For(ctx, reviewEvery) {
 			return ctx.Err()
+		}
+		if f.targetVoid(job) {
+			return errTargetObsolete
 		}
 		now := time.Now()
 		fetched := job.fetched.Load() - fetchedBefore

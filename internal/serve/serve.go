@@ -113,6 +113,8 @@ type Server struct {
 	ration  fleet.Ration
 	visits  *lru.Cache[object.ID, visit]
 	bans    atomic.Pointer[bans]
+	// verdicts has the results of [Server.cutOff].
+	verdicts *lru.Cache[verdictKey, bool]
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
 	accessLog *os.File // or nil
@@ -138,6 +140,7 @@ func New(c Config) *Server {
 	}
 	s.uplink = newUplink(s.limits.conns, c.UploadLimit, received)
 	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
+	s.verdicts, _ = lru.New[verdictKey, bool](maxVerdicts)
 	if public, err := url.Parse(c.PublicURL); err == nil {
 		s.prefix = public.Path
 	}

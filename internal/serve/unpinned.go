@@ -168,7 +168,7 @@ func (s *Server) entryIn(ctx context.Context, version uint64, path string) (mani
 
 func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool, error) {
 	entry, err := s.entryIn(ctx, version, path)
-	return entry.Kind != manifest.Absent && !s.givenUp(version), err
+	return entry.Kind != manifest.Absent && s.offersFiles(version), err
 }
 
 // isEntryPoint reports whether a package manager asks for a file without having read
@@ -209,8 +209,8 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 	}
 	defer release()
 	for _, version := range slices.Backward(s.Store.VersionNumbers()) {
-		// A version that was given up supplies no file, but a download may have begun in it.
-		if version > newest || (sum.IsZero() && s.givenUp(version)) {
+		// A version that a key list has voided supplies no file, but a download may have begun in it.
+		if version > newest || (sum.IsZero() && !s.offersFiles(version)) {
 			continue
 		}
 		if version <= searched {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,7 +39,12 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 	if s.givenUp(version) {
 		return root, nil, refusal{http.StatusGone, fmt.Sprintf("the origin has been recovered without version %d. Pin a newer one.", version)}
 	}
-	return s.acquireHeld(version)
+	root, release, err = s.acquireHeld(version)
+	if err == nil && s.numberReused(root) {
+		release()
+		return trust.SignedRoot{}, nil, refusal{http.StatusConflict, fmt.Sprintf("this server's version %d was signed by a retired key; another may have the true one", version)}
+	}
+	return root, release, err
 }
 
 // acquireHeld is acquire for a version whose files won't be sent, and which may have been given up.
@@ -58,16 +62,6 @@ func (s *Server) acquireHeld(version uint64) (root trust.SignedRoot, release fun
 		err = unavailable{fmt.Errorf("version %d: %w", version, err)}
 	}
 	return root, release, err
-}
-
-// givenUp reports whether a recovery that this server has followed went on without a version.
-// It may be a thief's, and no takedown can name it.
-func (s *Server) givenUp(version uint64) bool {
-	state := s.Board.State()
-	if trust.Epoch(version) >= trust.Epoch(state.Whole) {
-		return false
-	}
-	return !slices.ContainsFunc(state.Chain.Latest().Keys, func(k trust.OnlineKey) bool { return k.First <= version && version <= k.Last })
 }
 
 // acquireNamed is acquire for a version that a client named, which extends its
@@ -98,6 +92,10 @@ func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.Sign
 	}
 	if root, release, err = s.Store.AcquireWhole(version); err != nil {
 		return root, nil, unavailable{fmt.Errorf("version %d: %w", version, err)}
+	}
+	if s.cutOff(root) {
+		release()
+		return trust.SignedRoot{}, nil, unavailable{fmt.Errorf("version %d was signed by a retired key, so no version is current here until the origin publishes a higher one or is recovered", version)}
 	}
 	return root, release, nil
 }
