@@ -58,6 +58,9 @@ type Job struct {
 	requests  int // made so far
 	strikes   map[*Source]strikes
 	abandoned sourceSet // sources that it has given up on
+	// forgiven are those that have had another chance, most lately at forgivenAt.
+	forgiven   sourceSet
+	forgivenAt time.Time
 }
 
 // Want is one object of a job. Bit i of a partSet stands for its part i.
@@ -153,7 +156,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		s.supply.heard = false
 		s.supply.flowing = false
 	}
-	job := &Job{Version: b.Version, Wait: b.Wait, added: now, strikes: map[*Source]strikes{}}
+	job := &Job{Version: b.Version, Wait: b.Wait, added: now, forgivenAt: now, strikes: map[*Source]strikes{}}
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {
 		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)

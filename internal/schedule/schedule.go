@@ -110,6 +110,7 @@ func (s *Scheduler) Next(now time.Time) Plan {
 		return plan
 	}
 
+	s.forgive(now)
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
 	if s.releaseOldest(now) || s.releaseOutclassed(choice) {

@@ -162,6 +162,7 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 func (s *Scheduler) drop(source *Source) {
 	for _, job := range s.jobs {
 		job.abandoned &^= source.bit
+		job.forgiven &^= source.bit
 		for _, want := range job.wants {
 			want.offered &^= source.bit
 			want.refused &^= source.bit
