@@ -11,7 +11,8 @@ State: partly fixed (a fork that no root shows; and where its start is unknown, 
 **Fix** Requests are forgotten from the fork on, unless the later versions are shown to continue the log's. So are those whose numbers a key list has cut off. To find where the fork begins, each server that is ahead is asked for its roots down to one that the log shares.
 If servers have skipped the versions between that one and the first that differs, the fork may have begun in any of them. `recover` says so, and their ids are refused, with advice to check the head and use a new id.
 
-**Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix, as was `TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded`. `TestARecoverySaysHowEarlyAForkMayHaveBegun` checks the bounds. The tester's scripts pass.
+**Test** `TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain` and `TestAnIDThatAnEarlierRecoveryLostCanLandAgain`, seen to fail without the fix, as was `TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded`. `TestARecoverySaysHowEarlyAForkMayHaveBegun` checks the bounds.
+`TestASlowMirrorThatSkippedManyVersionsHoldsUpNoRecovery` fails without the search's limit of 30 s. The tester's scripts pass.
 
 **Cost** One more request to each such server, or up to 30 s if it has skipped many versions. After a fork, a rerun of a job that both histories have may exit 1.
 

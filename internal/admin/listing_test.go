@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+func TestASlowMirrorThatSkippedManyVersionsHoldsUpNoRecovery(t *testing.T) {
+	root := testrepo.NewSigner()
+	list := testrepo.Must(root.SignKeyList(trust.FirstKeyList("test", testrepo.NewSigner().Public())))
+	s := &survey{chain: testrepo.Must(testrepo.Must(trust.NewChain("test", root.Public())).Extend(list))}
+	log := origin.Survivor{Committed: 10_000, Root: func(uint64) (trust.SignedRoot, bool) { return trust.SignedRoot{}, true }}
+	testnet.Bubble(t, func(t *testing.T) {
+		asked := 0
+		skippedAll := func(ctx context.Context, _ uint64) ([]byte, error) {
+			asked++
+			if !delay.For(ctx, time.Second) {
+				return nil, ctx.Err()
+			}
+			return nil, wire.ErrNotHeld
+		}
+		began := time.Now()
+		s.findFork(t.Context(), skippedAll, log, 1)
+		if took := time.Since(began); took > time.Minute || asked < 10 {
+			t.Errorf("the search took %v, and asked for %d versions", took, asked)
+		}
+	})
+}
