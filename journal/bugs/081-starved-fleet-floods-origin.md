@@ -11,20 +11,19 @@ State: partly fixed (not with fewer than eight working relays, nor until nine up
 **Fix** Each origin node counts the copies of each object. Once more than eight mirrors are starved it refuses those past five or six in all, and allows one more every two minutes.
 A mirror that has no working peer is never refused. [The design](../ration.md) has the options.
 
-| 90 mirrors on one core, 8 MB of 4 kB files; one run each, on a busy machine | Copies | Seconds |
-|---|---|---|
-| 0.4.0 | 26.1 | 27 |
-| Now, one origin node (four runs, as the fix was refined) | 5.7 to 6.3 | 41 to 71 |
-| Three nodes | 5.9 | 48 |
-| Three nodes, half of the mirrors on 0.4.0 | 6.4 | 53 |
-| Three nodes, 70% leaves, every seed killed, 4 MB | 5.0 | 22 |
-| One node, once [fewer mirrors counted as starved](../ration.md#who-counts-as-starved) | 5.8 | 50 |
-| The same, half of the mirrors on 0.4.0 | 5.9 | 38 |
+**Where it stands** The bound of eight copies of a change held in the latest runs. Each ran once.
 
-`slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed.
+| Fleet | 0.4.0 | Now |
+|---|---|---|
+| 600 processes on 32 cores, a change | 23.1 | **6.4**, at commit 2091bcd |
+| The same, the first seeding | 15.4 | 13.2, which the ration doesn't cover |
+| 90 mirrors on one core, a change | 26.1 | **6.2** |
+
+The run of 600 was `slipway-lab fleet --count 6 --settle 30s --warm-up 3 --await-slow --mirror-nice 19`; 0.4.0's lacked the last two flags. Every mirror finished, the last after 133 s.
+The p99 lag at 100 Mbit/s or more was 47 s, and none of 4,146 sessions failed. [Earlier runs](#earlier-runs), one of which missed the bound, are below.
 
 **What remains** With fewer than eight working relays nothing is rationed, since [one slow relay](new-slow-relay-holds-back-fleet.md) would hold everyone back. Mirrors that all start
-for the first time have no peers yet, and took 12 copies. Mirrors of 0.4.0 [don't count as starved](new-dead-relay-rations-old-mirrors.md), so a node rations nothing until nine upgraded ones are starved at it together.
+for the first time have no peers yet, and took 12 to 25 copies. Mirrors of 0.4.0 [don't count as starved](new-dead-relay-rations-old-mirrors.md), so a node rations nothing until nine upgraded ones are starved at it together.
 In a model's independent test, 62 old relays and 8 upgraded took 11 to 38 copies; with 14 upgraded, 6 to 15; and 35 old relays with 35 upgraded leaves, 9.7. Relays so slow that some followers get nothing for
 a minute let those insist: a simulated 10 relays with 0.5 Mbit/s uplinks and 40 leaves took 12.9 copies. In each case the other choice is to leave mirrors waiting beside an idle origin.
 
@@ -40,6 +39,22 @@ took the ration and the fleet then took 8 to 11 copies. Keeping half of it for s
 **For the changelog** When many mirrors were short of CPU or bandwidth at once, each fetched its own copy from the origin. The origin now sends about six, and the fleet finishes more slowly.
 The bound needs most mirrors upgraded: a node rations nothing until nine upgraded ones are starved at it. One on 0.4.0 that can reach no relay can't say so, and waits for as long as the others are starved.
 
+## Earlier runs
+
+These are of earlier commits, and show how the fix came about.
+
+| 90 mirrors on one core, 8 MB of 4 kB files; one run each, on a busy machine | Copies | Seconds |
+|---|---|---|
+| 0.4.0 | 26.1 | 27 |
+| Rationed, one origin node (four runs, as the fix was refined) | 5.7 to 6.3 | 41 to 71 |
+| Three nodes | 5.9 | 48 |
+| Three nodes, half of the mirrors on 0.4.0 | 6.4 | 53 |
+| Three nodes, 70% leaves, every seed killed, 4 MB | 5.0 | 22 |
+| One node, once [fewer mirrors counted as starved](../ration.md#who-counts-as-starved) | 5.8 | 50 |
+| The same, half of the mirrors on 0.4.0 | 5.9 | 38 |
+
+`slipway-lab fleet --mirrors 75` on four cores took 3.0 copies, and 0.4.0 just after it 7.6; but the machine's other load differed.
+
 **With 600 processes on 32 cores** One run each of `slipway-lab fleet --count 6 --settle 30s --warm-up 3`. The first two, of commit 1f27f98 and of 0.4.0, ended with the fast mirrors.
 The third is of the same product as the first, with `--await-slow`.
 
@@ -54,7 +69,7 @@ The third is of the same product as the first, with `--await-slow`.
 
 The third run counts by the lab's rule, and the others don't. No session mixed versions or went back.
 
-**A later run missed the bound of eight.** At commit a9b7dda, the third command with `--mirror-nice 19` sent **10.3** copies of a change, and 25.4 of the first seeding.
+**One run missed the bound of eight, which led to the last two changes.** At commit a9b7dda, the third command with `--mirror-nice 19` sent **10.3** copies of a change, and 25.4 of the first seeding.
 Every mirror finished, the last after 133 s. The p99 lag at 100 Mbit/s or more was 44 s, and none of 4,069 sessions failed. It ran once, beside a little other work.
 It differs from the third in two ways: the mirrors were more starved, and commit dbd9f15 had narrowed the ration.
 It was traced on smaller fleets, with a build that logged the origin's replies. Each row is one run of the same workload, on a busy machine; a copy is 60 MB.
@@ -85,6 +100,3 @@ failed, and none of 2,056 once `--mirror-nice 19` let the clients and the origin
 
 The wait for a skipped target is bounded, so it stays. To insist at once would add copies, and to skip at once could cost a slow mirror a day's target for one object.
 Nor does the bound rest on targets expiring: with 10 minutes of retention, 75 mirrors on four cores all finished, on 6.5 copies, and none of 4,960 sessions failed.
-
-**The run of 600 processes, after that fix.** At commit 2091bcd the same command sent **6.4** copies of a change, and 13.2 of the first seeding. Every mirror finished, the last after 133 s.
-The p99 lag at 100 Mbit/s or more was 47 s, and none of 4,146 sessions failed. It ran once.
