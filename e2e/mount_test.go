@@ -18,11 +18,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 )
 
-func newMountSite(t *testing.T) *site {
-	need(t, "curl")
+func newMountSite(t *testing.T, programs ...string) *site {
+	need(t, append(programs, "curl")...)
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skip(err)
@@ -232,4 +233,25 @@ func TestACopierKeepsItsVersionWithTheStateDiskFull(t *testing.T) {
 	if got := resume(); got != "1 1" {
 		t.Errorf("it read %s", got)
 	}
+}
+
+func TestKnownRsyncThroughARepointedSymlinkGetsTheNewFolder(t *testing.T) {
+	s := newMountSite(t, "rsync")
+	s.write("tree/r1/VERSION", "1.0")
+	s.write("tree/r2/VERSION", "2.0")
+	s.sh("ln -s r1 tree/current")
+	s.publish()
+	s.serve("slipway mount mnt")
+	s.awaitOutput("1.0", "cat mnt/latest/current/VERSION")
+	s.sh("rsync -a mnt/latest/current/ copy; ln -sfn r2 tree/current")
+	s.publish()
+	s.awaitOutput("2.0", "cat mnt/latest/current/VERSION")
+	var fault error
+	if got := s.sh("rsync -a mnt/latest/current/ copy; cat copy/VERSION"); got != "2.0" {
+		fault = fmt.Errorf("the copy has %s", got)
+	}
+	if got := s.sh("rsync -ac mnt/latest/current/ copy; cat copy/VERSION"); got != "2.0" {
+		t.Errorf("with -c the copy has %s", got)
+	}
+	testbug.Known(t, "limit-rsync-through-repointed-link", fault)
 }

@@ -164,3 +164,26 @@ func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
 		t.Errorf("that database has %q", got)
 	}
 }
+
+func TestAnotherPacmanDatabaseHasItsOwnPinThroughNestedIncludes(t *testing.T) {
+	m := managers["pacman"]
+	s := m.site(t, time.Hour)
+	s.write("conf.d/harbor line.conf", "[harborline]\n\tInclude=$W/mirrorlist ")
+	s.sh(`head -n -2 pacman.conf >options; (cat options; echo "Include = $W/conf.d/*.conf") >pacman.conf; ln -s pacman.list mirrorlist`)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	got := s.sh("mkdir db; sh pacman --config pacman.conf -Syb $W/db; sh pacman --config pacman.conf -Slb $W/db")
+	if !strings.Contains(got, "demo 2-1") {
+		t.Errorf("that database has %q", got)
+	}
+	m.wantInstall(s, 1)
+}
+
+func TestPacmanTakesItsConfigFromAPipe(t *testing.T) {
+	m := managers["pacman"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("cat pacman.conf | sh pacman --config /dev/stdin -Sy")
+	m.wantInstall(s, 1)
+}
