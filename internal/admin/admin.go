@@ -116,9 +116,17 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 		return err
 	}
 	// The note comes first, since a revocation may land without an answer.
-	if err := a.noteRevoked(ctx, name); err != nil {
+	present, err := a.noteRevoked(ctx, name)
+	if err != nil {
 		return err
 	}
-	_, err := control.Revoke.Do(ctx, a.origin, name)
+	return a.revokeKey(ctx, present)
+}
+
+func (a *Admin) revokeKey(ctx context.Context, grant control.Grant) error {
+	_, err := control.RevokeKey.Do(ctx, a.origin, grant)
+	if errors.Is(err, control.ErrNoSuchCall) { // as on release 0.4.0
+		_, err = control.Revoke.Do(ctx, a.origin, grant.Name)
+	}
 	return err
 }

@@ -26,17 +26,23 @@ func (a *Admin) revokedFile() string { return noteFile(a.keyFile, revokedSuffix)
 func (a *Admin) grantedFile() string { return noteFile(a.keyFile, grantedSuffix) }
 
 // noteRevoked notes the name's present key, if it has one, and those that it was granted from here.
-func (a *Admin) noteRevoked(ctx context.Context, name string) error {
-	grants, err := a.Grants(ctx)
-	if err != nil && !errors.Is(err, control.ErrNoSuchCall) { // as on release 0.3.0
-		return err
-	}
+// It returns the present grant, which has only the name if there is none.
+func (a *Admin) noteRevoked(ctx context.Context, name string) (present control.Grant, _ error) {
+	// Suspended keys come first, since one may be resumed meanwhile.
 	suspended, err := a.Suspended(ctx)
 	if err != nil {
-		return err
+		return present, err
 	}
-	a.noteKeysOf(name, slices.Concat(grants, suspended, a.notedGrants()))
-	return nil
+	grants, err := a.Grants(ctx)
+	if err != nil && !errors.Is(err, control.ErrNoSuchCall) { // as on release 0.3.0
+		return present, err
+	}
+	grants = append(grants, suspended...)
+	a.noteKeysOf(name, slices.Concat(grants, a.notedGrants()))
+	if i := slices.IndexFunc(grants, func(g control.Grant) bool { return g.Name == name }); i >= 0 {
+		return grants[i], nil
+	}
+	return control.Grant{Name: name}, nil
 }
 
 // notedGrants returns the keys and names that were noted as granted, and not yet as revoked.
@@ -146,7 +152,7 @@ func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ err
 	for _, grant := range suspended {
 		switch {
 		case strings.Contains(revoked, grant.Key):
-			_, err = control.Revoke.Do(ctx, a.origin, grant.Name)
+			err = a.revokeKey(ctx, grant)
 			done.Revoked = append(done.Revoked, grant.Name)
 		case len(names) == 0 || slices.Contains(names, grant.Name):
 			_, err = control.AddGrant.Do(ctx, a.origin, grant)

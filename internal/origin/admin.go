@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,33 +29,52 @@ type adminService struct {
 
 	// unlockHead is set while readKeys holds the head still for a rotation.
 	unlockHead atomic.Pointer[func()]
+	// revoking keeps a name's key from being replaced between revokeKey's check and its command.
+	revoking sync.Mutex
 }
 
 // handleCommand serves a call that is one command for the log.
 func handleCommand[In any](s *adminService, mux *http.ServeMux, call control.Call[In, control.None], build func(In) state.Command) {
 	call.Handle(mux, func(ctx context.Context, from control.Caller, in In) (control.None, error) {
-		leader, _, err := s.gateway.admit(ctx, from, credential.Admin)
-		if err != nil {
-			return control.None{}, err
-		}
-		command := build(in)
-		command.By = from.Identity
-		if err := s.refuseUnknownOrder(ctx, command.Lift); err != nil {
-			return control.None{}, err
-		}
-		err = s.gateway.propose(command).Err
-		unlock := s.unlockHead.Swap(nil)
-		if unlock != nil {
-			(*unlock)()
-		}
-		if err != nil {
-			return control.None{}, err
-		}
-		leader.register.Forget(command.Revoke)
-		// The command stands whether or not this works. The leader's loop tries again, and reports.
-		_ = leader.announcer.announce(ctx)
-		return control.None{}, nil
+		return control.None{}, s.execute(ctx, from, build(in))
 	})
+}
+
+func (s *adminService) execute(ctx context.Context, from control.Caller, command state.Command) error {
+	leader, _, err := s.gateway.admit(ctx, from, credential.Admin)
+	if err != nil {
+		return err
+	}
+	command.By = from.Identity
+	if err := s.refuseUnknownOrder(ctx, command.Lift); err != nil {
+		return err
+	}
+	err = s.gateway.propose(command).Err
+	unlock := s.unlockHead.Swap(nil)
+	if unlock != nil {
+		(*unlock)()
+	}
+	if err != nil {
+		return err
+	}
+	leader.register.Forget(command.Revoke)
+	// The command stands whether or not this works. The leader's loop tries again, and reports.
+	_ = leader.announcer.announce(ctx)
+	return nil
+}
+
+// revokeKey serves [control.RevokeKey]. The log's command has only the name, as in release 0.4.0.
+func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant control.Grant) (control.None, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return control.None{}, err
+	}
+	s.revoking.Lock()
+	defer s.revoking.Unlock()
+	grants := view(s.replica, func(s *state.State) []control.Grant { return append(s.GrantsInForce(), s.SuspendedGrants()...) })
+	if slices.ContainsFunc(grants, func(g control.Grant) bool { return g.Name == meant.Name && g.Key != meant.Key }) {
+		return control.None{}, fail.As(fail.ErrConflict, "%q has been granted a new key meanwhile: to revoke that one, run this again", meant.Name)
+	}
+	return control.None{}, s.execute(ctx, from, state.Command{Revoke: meant.Name})
 }
 
 // refuseUnknownOrder keeps the lift of an order that was never given out of the log. The state
