@@ -27,7 +27,7 @@ store had not seen, so an acknowledged version could answer 410 at once. Keeping
 |---|---|
 | The log's commit index | |
 | Any server shows that root, or its child, signed | Only a committed root is signed. |
-| The log is the best of a majority's | Raft would elect that node. This assumes that those disks are current, as `member vouch` does. |
+| The log is the best of a majority's | Raft would elect that node. This assumes that those disks are current, as `member vouch` does, so a folder that is known to be a copy doesn't count. |
 
 Without any, the version's changes are still in the new head, and only its number goes.
 

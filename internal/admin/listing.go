@@ -107,13 +107,14 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 	return nil
 }
 
-// findFork takes a server's roots from the log's last committed version down to one that they share, which it returns.
+// findFork takes a server's roots from the log's last committed version that is wanted down to one that they share, which it returns.
 // That is the first, unless a backup was started without a recovery. A failure only ends the search.
 func (s *survey) findFork(ctx context.Context, ask rootSource, log origin.Survivor, oldest uint64) (shared uint64) {
 	ctx, cancel := context.WithTimeout(ctx, forkSearch)
 	defer cancel()
 	keys := s.chain.Latest()
-	for version := keys.Before(log.Committed + 1); version >= max(1, oldest); version = keys.Before(version) {
+	last := min(log.Committed, cmp.Or(s.UpTo, log.Committed))
+	for version := keys.Before(last + 1); version >= max(1, oldest); version = keys.Before(version) {
 		own, retained := log.Root(version)
 		if !retained {
 			return 0
@@ -149,6 +150,9 @@ func (s *survey) listGivenUp(ctx context.Context, log origin.Survivor, upTo uint
 			return
 		}
 		ask := s.rootsOf(server, status, log)
+		if upTo <= log.Committed && !s.mayBeThiefs(server.address) { // or else its listing has searched
+			server.shared = s.findFork(ctx, ask, log, status.Oldest)
+		}
 		group, asking := errgroup.WithContext(ctx)
 		group.SetLimit(rootsAtOnce)
 		version := keys.Before(newest + 1)
@@ -187,12 +191,13 @@ func (s *survey) rootsOf(server *server, status wire.Status, log origin.Survivor
 	}
 }
 
-// takeRoot asks for a version's root, unless another server has given it.
+// takeRoot asks for a version's root, unless another server has given it. The last that the
+// operator trusts is asked of all, in case a thief has signed another with its number.
 func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) error {
 	s.mu.Lock()
 	known := len(s.roots[version]) > 0
 	s.mu.Unlock()
-	if known {
+	if known && version != s.UpTo {
 		return nil
 	}
 	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store/disk"
 )
 
 // A Log is what one node's disk holds, as a recovery reads it.
@@ -24,10 +25,13 @@ type Log struct {
 	Cluster string
 	// Roster is the membership after the last entry, committed or not.
 	replica.Roster
+	// Copied says that the node's folder is a copy, and so may be a backup.
+	Copied bool
 
 	image     replica.Image
 	committed replica.Roster
 	damaged   bool
+	cut       bool // sound records follow a damaged one, and are left out
 }
 
 // ParseLog reads what [Node.CopyLog] gave.
@@ -49,7 +53,7 @@ func ReadLog(dir string) (Log, error) {
 }
 
 func logOf(contents logContents) (log Log, err error) {
-	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Doubt.Altered}
+	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Doubt.Altered, cut: contents.damaged}
 	log.Node, log.Cluster = parseOwner(contents.owner)
 	if log.committed, err = log.image.RosterAt(log.image.Commit); err != nil {
 		return log, err
@@ -78,6 +82,8 @@ type Choice struct {
 	// Elected says that the logs were a majority's. The chosen node could then
 	// have won an election, so no other entry was committed at any of its indexes.
 	Elected bool
+	// Cut says that the chosen log has lost its later entries to damage.
+	Cut bool
 	// LeftBehind are all the other nodes that any log or the config names.
 	LeftBehind []uint64
 }
@@ -92,6 +98,14 @@ func (n *Node) CopyLog(w io.Writer) error {
 	defer file.Close()
 	_, err = io.Copy(w, file)
 	return err
+}
+
+// OnCopy reports whether this node's folder may be a copy that has yet to be found current.
+func (n *Node) OnCopy() bool { return n.log.mayBeCopy() }
+
+func (l *logFile) mayBeCopy() bool {
+	copied, _ := disk.IsCopy(l.identityPath()) // true if it can't tell
+	return copied
 }
 
 // Recover makes the stopped node in cfg.Dir the start of a new cluster,
@@ -116,8 +130,10 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	if err != nil {
 		return fmt.Errorf("read %s: %w", log.path, err)
 	}
+	ownLog.Copied = log.mayBeCopy()
 	logs := append([]Log{ownLog}, old.Logs...)
 	best, choice := choose(logs, cmp.Or(old.Cluster, ownLog.Cluster))
+	choice.Cut = best.cut || (best.Empty() && ownLog.cut)
 	choice.LeftBehind = slices.DeleteFunc(everyNode(old.Members, logs), func(id uint64) bool {
 		return slices.ContainsFunc(cfg.Members, func(kept Member) bool { return kept.ID == id })
 	})
@@ -141,7 +157,9 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 			continue
 		}
 		// A log that is damaged, or was found to be old, may have lost what its node promised, so it is no vote.
-		sound[log.Node] = sound[log.Node] || !log.damaged
+		// Nor is a copy, unless no other node could have overruled its entries.
+		mayBeOld := log.damaged || (log.Copied && len(log.Voters) > 1)
+		sound[log.Node] = sound[log.Node] || !mayBeOld
 		if best.Empty() || log.isBetterThan(best) {
 			best = log
 		}

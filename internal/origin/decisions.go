@@ -32,6 +32,7 @@ const (
 	AcknowledgedVersions = "acknowledged-versions"
 	RetiredVersions      = "retired-versions"
 	EarlierRecovery      = "earlier-recovery"
+	OtherHistory         = "other-history"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.

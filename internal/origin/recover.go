@@ -219,6 +219,9 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	case !log.Founded():
 		return nil, fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
 	}
+	if err := r.Refuse(r.doubtsAbout(done.Choice, done.Plan)); err != nil {
+		return nil, err
+	}
 
 	trusted := slices.Clone(found.Noted)
 	var doubtful []trust.Takedowns
@@ -293,6 +296,19 @@ func (r Recovery) prepare(ctx context.Context, kept *salvage, board *bulletin.Bo
 	command.Lists = state.Lists(chain)
 	command.Secret = secret
 	return command, nil
+}
+
+// doubtsAbout returns what the chosen log and history may be without.
+func (r Recovery) doubtsAbout(choice consensus.Choice, plan state.Plan) (missing []Missing) {
+	if choice.Cut && !choice.Elected {
+		missing = append(missing, Missing{PermanentRecord, "the best log is damaged, so its later grants and revocations are lost, and the permanent record would lack them"})
+	}
+	if r.UpTo > 0 && plan.Forked > 0 && len(plan.Adopted) > 0 {
+		why := fmt.Sprintf("version %d was published twice, so the version %d that would be kept may be a thief's (it is by %q, with the tree %s): "+
+			"give an --up-to below the fork, or stop the servers that have the false one", plan.Forked, plan.Content.Version, plan.Content.Publisher, plan.Content.Tree)
+		missing = append(missing, Missing{OtherHistory, why})
+	}
+	return missing
 }
 
 // shownOrders opens a note that a mirror showed a node, unless a key list up to seq has since dismissed it.

@@ -22,6 +22,8 @@ import (
 const (
 	// logPath gives a member this node's log. The log holds the online key.
 	logPath = "/v1/peer/log"
+	// copyHeader comes with the log of a node whose folder is a copy.
+	copyHeader = "Slipway-Copied-Folder"
 	// maxLog is far above a snapshot and the entries that may follow it.
 	maxLog = 1 << 30
 	// logTimeout is how long the copy of a log may take once it has begun.
@@ -91,6 +93,9 @@ func (r *replica) noteIfCutOff(note []byte) {
 }
 
 func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
+	if n.raft.OnCopy() {
+		w.Header().Set(copyHeader, "1")
+	}
 	if err := n.raft.CopyLog(w); err != nil {
 		panic(http.ErrAbortHandler) // so that a part isn't taken for the whole
 	}
@@ -123,7 +128,9 @@ func CopyLog(ctx context.Context, transport http.RoundTripper, address string) (
 	if err != nil {
 		return consensus.Log{}, err
 	}
-	return consensus.ParseLog(data)
+	log, err := consensus.ParseLog(data)
+	log.Copied = response.Header.Get(copyHeader) != ""
+	return log, err
 }
 
 // newestInLog returns the last version in the log while there is no leader to say

@@ -11,7 +11,7 @@ Started in that state, the node advised an empty folder.
 
 **Fix** The refusal also names the way that keeps the version: to recover on the node that has it, with `--abandon-list`. The node says to run an interrupted recovery again.
 
-**Test** Only the messages changed. The tester's script passes, and no test in the suite kills `recover` at that step.
+**Test** `TestTheRerunOfAnInterruptedRecoveryNamesTheWayThatKeepsALaterVersion` sets up what the kill leaves, and follows the advice. The tester's script, which does kill `recover`, passes.
 
 **Cost** None.
 
