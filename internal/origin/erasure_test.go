@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // givesByHash reports whether a node's public port gives an object, alone or in a batch.
@@ -65,6 +66,26 @@ func TestAContainedFileIsErasedOnceNoVersionHasItOrItsContainer(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if packsHave(c.Nodes[0], outer[:64]) {
 			t.Error("the file is still in a pack")
+		}
+	})
+}
+
+func TestAnOrderCoversThePatchOfAVersionThatARecoveryGaveUp(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		kept := c.Publish(files{"bad": "leaked"})
+		givenUp := c.Publish(files{"copy": "leaked"})
+		node := c.Nodes[0]
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		recovery.UpTo = kept
+		done := testrepo.Must(recovery.Run(t.Context()))
+		node.Start()
+		node.AwaitVersion(done.Version)
+
+		takeDownBad(t, c)
+		orders := trust.Takedowns{Orders: testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute)).Orders}
+		if !orders.CoversPatch(givenUp) || orders.CoversPatch(done.Version+1) {
+			t.Errorf("the orders are %+v", orders)
 		}
 	})
 }

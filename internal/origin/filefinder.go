@@ -128,8 +128,9 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 	}
 }
 
-func (f *fileFinder) order(reason string) trust.Order {
-	order := trust.Order{File: f.file, Reason: reason, Versions: f.versions}
+// order draws up the order. It lists the head too, so that it covers all the patches so far.
+func (f *fileFinder) order(reason string, head uint64) trust.Order {
+	order := trust.Order{File: f.file, Reason: reason, Versions: slices.Compact(slices.Concat(f.versions, []uint64{head}))}
 	if !f.embedded {
 		order.Objects = f.objects
 	}

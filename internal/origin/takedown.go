@@ -68,7 +68,7 @@ func (s *adminService) giveOrder(ctx context.Context, from control.Caller, finde
 		if err != nil || (takedown.Replaces != 0 && (finder.embedded || finder.unread)) {
 			return err
 		}
-		takedown.Order = finder.order(takedown.Order.Reason)
+		takedown.Order = finder.order(takedown.Order.Reason, takedown.Head)
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.path))
 		err = s.gateway.propose(state.Command{By: from.Identity, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {

@@ -29,7 +29,7 @@ type Order struct {
 	// Objects are what the file's entries point to: File itself, or a chunk list.
 	// There are none if the whole file is also a part of another.
 	Objects []object.ID `json:"objects,omitempty"`
-	// Versions are those that added the file, whose patches may hold its bytes.
+	// Versions are those that added the file, whose patches may hold its bytes, and the newest when the order was given.
 	Versions []uint64 `json:"versions,omitempty"`
 }
 
@@ -87,11 +87,11 @@ func (t Takedowns) InForce() bool {
 	return slices.ContainsFunc(t.Orders, func(o Order) bool { return !o.Lifted })
 }
 
-// CoversPatch reports whether a version's patch may hold erased bytes. Any patch below
-// an order's versions may: a mirror keeps versions that the origin could no longer search.
+// CoversPatch reports whether a version's patch may hold erased bytes. Any patch up to an order's
+// last version may: a mirror keeps versions that the origin could not search, as they had expired or were given up.
 func (t Takedowns) CoversPatch(version uint64) bool {
 	return slices.ContainsFunc(t.Orders, func(o Order) bool {
-		return len(o.Versions) > 0 && (version < slices.Min(o.Versions) || slices.Contains(o.Versions, version))
+		return len(o.Versions) > 0 && version <= slices.Max(o.Versions)
 	})
 }
 
