@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
+	m := managers["apt"]
+	need(t, m.programs...)
+	d := &disaster{site: newLoneSite(t, time.Hour)}
+	node := d.origin.Nodes[0]
+	d.sh("mkdir root")
+	m.setUp(d.site)
+	publishDated := func(release int, date string) {
+		d.sh("rm -rf tree/repo content; mkdir tree/repo content")
+		d.write("content/payload", payload(release))
+		m.build(d.site, release)
+		d.sh("sed -i 's/^Date: .*/Date: %s 12:00:00 UTC/' tree/repo/dists/stable/Release", date)
+		d.sh("slipway publish tree --allow-mass-delete --allow-older-index; %s", m.update)
+	}
+	wantCandidate := func(release string) {
+		t.Helper()
+		if out := d.sh("apt-cache policy demo"); !strings.Contains(out, "Candidate: "+release) {
+			t.Errorf("want release %s:\n%s", release, out)
+		}
+	}
+	publishDated(1, "Tue, 02 Jan 2024")
+	publishDated(2, "Wed, 03 Jan 2024")
+	wantCandidate("2")
+	node.Stop()
+	d.recover(true, "content of version 1", "--up-to 1")
+	node.Start()
+	node.AwaitVersion(1000000001)
+	d.sh("%s", m.update)
+	wantCandidate("1")
+
+	// From then on, apt's own guard against an older Release holds again.
+	d.sh("rm -r tree; slipway checkout tree")
+	publishDated(3, "Mon, 01 Jan 2024")
+	wantCandidate("1")
+}
