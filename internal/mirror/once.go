@@ -38,6 +38,8 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	m.takeOriginsList(ctx, askTimeout)
 	if head.Version > m.version() {
 		err = m.syncTo(ctx, head.Version, timeout)
+	} else {
+		err = m.checkNotCutOff()
 	}
 	if err != nil {
 		// Only an expiry may make room, so a run that fails counts too.
@@ -50,6 +52,15 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
 	}
 	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, m.board.Save())
+}
+
+// checkNotCutOff fails if the mirror only seems up to date, because a retired key signed its version.
+func (m *Mirror) checkNotCutOff() error {
+	held, _ := m.store.Newest()
+	if _, err := m.board.Chain().OpenRoot(held.Note); errors.Is(err, trust.ErrRetiredKey) {
+		return fail.As(fail.ErrUnavailable, "this mirror's version %d was signed by a retired key, so it can't follow until the origin publishes a higher one or is recovered", held.Version)
+	}
+	return nil
 }
 
 // explainFull adds the way on to a full disk's error, if versions that were once served take room.

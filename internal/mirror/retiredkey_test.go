@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -74,6 +76,31 @@ func TestAMirrorServesNoRetiredKeysVersionInPlaceOfTheTrueOne(t *testing.T) {
 			m.expect("/u/a", http.StatusOK, []byte("four"))
 			m.stop()
 			m = start(t, c)
+		}
+	})
+}
+
+func TestOneRunReportsNoRetiredKeysVersionAsTheNewest(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		served := start(t, c)
+		served.await(u.publish(files{"a": []byte("one")}))
+		must(served.board.PostRoot(u.sign(2, files{"a": []byte("thief")}).Note))
+		served.await(2)
+		served.stop()
+		u.rotate()
+		once := func() (Synced, error) {
+			m := must(Open(c, logTo(t)))
+			defer m.Close()
+			return m.SyncOnce(t.Context(), time.Minute)
+		}
+		u.publish(files{"a": []byte("two")})
+		if synced, err := once(); !errors.Is(err, fail.ErrUnavailable) {
+			t.Errorf("it reported version %d: %v", synced.Version, err)
+		}
+		u.publish(files{"a": []byte("three")})
+		if synced, err := once(); err != nil || synced.Version != 3 {
+			t.Errorf("it reported version %d: %v", synced.Version, err)
 		}
 	})
 }

@@ -9,9 +9,9 @@ State: fixed
 **Cause** A stored version was judged by its number, which some key may sign, and not by the key that had signed it.
 
 **Fix** A server checks a stored root under its present key list. One whose number has passed to another key is never the latest, and supplies no unpinned URL.
-By number it gets 409 once a heartbeat or a valid root shows that the origin has reached that number.
+By number it gets 409 once a heartbeat or a valid root shows that the origin has reached that number. `mirror --once` exits 6 while it is the newest held.
 
-**Test** `TestAMirrorServesNoRetiredKeysVersionInPlaceOfTheTrueOne`, seen to fail without the fix. The tester's script passes, with and without `recover`.
+**Test** `TestAMirrorServesNoRetiredKeysVersionInPlaceOfTheTrueOne` and `TestOneRunReportsNoRetiredKeysVersionAsTheNewest`, seen to fail without the fix. The tester's script passes, with and without `recover`.
 
 **Cost** Such a mirror has no current version until the origin publishes a higher one, or is recovered, and says so. It never gets the true versions of those numbers.
 After `rotate` on a backup, a lost version can be copied from a mirror only until the origin uses its number again. The versions stay on the disk until they expire.
