@@ -3,12 +3,14 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/units"
@@ -29,6 +31,26 @@ func addSharedFlags(root *cobra.Command) {
 	flags.BoolVar(&shared.json, "json", false, "print results as JSON")
 	shared.timeout = units.Duration(30 * time.Second)
 	flags.Var(&shared.timeout, "timeout", "how long to keep trying with no progress")
+}
+
+// refuseRepeats is for flags that could pass for repeatable, where dropping all but the last value would do less than was asked.
+func refuseRepeats(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		flag := cmd.Flags().Lookup(name)
+		flag.Value = singleValue{flag.Value, flag}
+	}
+}
+
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (v singleValue) Set(value string) error {
+	if v.flag.Changed && value != v.String() {
+		return errors.New("this flag takes one value, and was given another before")
+	}
+	return v.Value.Set(value)
 }
 
 func repoPath() (string, error) { return required(shared.repo, "--repo", "SLIPWAY_REPO") }

@@ -33,6 +33,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the `DIR` to write in")
 	cmd.Flags().StringVar(&listFile, "paths-from", "", "also copy the paths listed in this `file`; - is standard input")
 	cmd.Flags().BoolVarP(&nul, "null", "0", false, "the list is NUL-separated")
+	refuseRepeats(cmd, "paths-from")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		listed := cmd.Flags().Changed("paths-from")
 		if dir == "" {

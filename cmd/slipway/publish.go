@@ -61,6 +61,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags.StringArrayVar(&o.exclude, "exclude", nil, "leave out the paths that match this gitignore `pattern` (repeatable)")
 	flags.BoolVar(&o.request.KeepTimes, "keep-times", false, "keep the source's modification times, in folders that are new to the repository")
 	flags.StringVar(&o.checkCommand, "check", "", "publish only if this shell `command` passes; it runs in TREE")
+	refuseRepeats(cmd, "paths-from", "tar", "check")
 	cmd.MarkFlagsMutuallyExclusive("tar", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "delete")

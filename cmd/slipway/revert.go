@@ -42,6 +42,7 @@ what it changes there is part of the new version.`,
 	flags.StringVar(&o.prefix, "prefix", "", "undo only what lies in this `folder` of the repository")
 	flags.StringVar(&o.command, "run", "", "first run this shell `command` in a copy of the result")
 	flags.StringVar(&o.runIn, "run-in", "", "copy only this `folder`, relative to the prefix, and run the command there")
+	refuseRepeats(cmd, "prefix", "run", "run-in")
 	return cmd
 }
 

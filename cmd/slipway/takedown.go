@@ -37,6 +37,7 @@ With no arguments it lists the orders, and who has complied.`,
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "the `text` that readers are given")
 	cmd.Flags().Uint64Var(&request.Version, "version", 0, "look PATH up in version `N` (default: the newest)")
 	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the order with this `ID`")
+	refuseRepeats(cmd, "lift")
 	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
 	cmd.MarkFlagsMutuallyExclusive("lift", "version")
 	cmd.RunE = asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {

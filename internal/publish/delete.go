@@ -1,10 +1,13 @@
 package publish
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -38,6 +41,40 @@ func (p *Publisher) ownChanges(edits *workcopy.Edits) changes {
 			}
 		}
 	})
+}
+
+// refuseVoidDeletion refuses to delete a file or symlink that the source puts back just as the base has it.
+// Whoever meant to withdraw it would be told that all went well.
+func (p *Publisher) refuseVoidDeletion(ctx context.Context, in input) error {
+	ticket, err := in.ticket()
+	if err != nil || ticket.Version == 0 {
+		return err
+	}
+	named := slices.Sorted(slices.Values(p.Delete))
+	var base *session.Session
+	for c, err := range in.edits.Changes("") {
+		if err != nil {
+			return err
+		}
+		if _, deleted := slices.BinarySearch(named, c.Path); !deleted || c.New.Kind == manifest.Absent || c.New.Kind == manifest.Dir {
+			continue
+		}
+		if base == nil {
+			if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
+				return err
+			}
+			if base, err = p.Reader.At(ctx, cmp.Or(p.Request.Base, ticket.Version)); err != nil {
+				return err
+			}
+			defer base.Close()
+		}
+		if held, err := base.Tree().Find(ctx, manifest.Join(string(p.Request.Scope), c.Path)); err != nil {
+			return err
+		} else if held.Same(c.New) {
+			return fail.As(fail.ErrUsage, "nothing was published: %q is to be deleted, but the source still has it; remove it there, or leave out its --delete", c.Path)
+		}
+	}
+	return nil
 }
 
 func (p *Publisher) withNamedDeletions(source changes) changes {

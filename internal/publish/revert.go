@@ -127,6 +127,11 @@ func (u *undoing) read(ctx context.Context, in input) error {
 		return err
 	}
 	defer reverse.Close()
+	if reverse.Empty() {
+		if err := u.checkPrefix(ctx, head.Tree(), named.Tree(), manifest.Tree{Nodes: named.Tree().Nodes, Root: to.Tree}); err != nil {
+			return err
+		}
+	}
 	if u.checkRest {
 		if err := u.refuseMixture(ctx, named, head, reverse); err != nil {
 			return err
@@ -136,6 +141,16 @@ func (u *undoing) read(ctx context.Context, in input) error {
 		return u.amend(ctx, head, reverse, in)
 	}
 	return addAll(in.edits, "", reverse.Changes(""))
+}
+
+// checkPrefix refuses a mistyped prefix, under which a revert would succeed and undo nothing.
+func (u *undoing) checkPrefix(ctx context.Context, trees ...manifest.Tree) error {
+	for _, tree := range trees {
+		if e, err := tree.Find(ctx, u.prefix); err != nil || e.Kind != manifest.Absent {
+			return err
+		}
+	}
+	return fail.As(fail.ErrNotFound, "nothing was published: neither the head nor the versions to be compared have a folder %q", u.prefix)
 }
 
 // checkRetained asks the origin whether it still has what the revert restores. A mirror may have it for longer.

@@ -12,6 +12,10 @@ func (w *worker) scanListed(root *folder) error {
 	list := newQueue(w.Only)
 	defer list.stop()
 	if list.more && list.head.Path == "" {
+		list.take()
+		if err := w.findUnknown(list, root); err != nil || list.err != nil {
+			return cmp.Or(list.err, err)
+		}
 		return w.scanFolder(root, nil, true)
 	}
 	_, err := w.follow(list, root)
@@ -28,7 +32,7 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 		return w.submit(dir, func(w *worker) error { return w.visitListed(dir, full) })
 	}
 	for err == nil && list.within(dir.path) {
-		name, _, isParent := strings.Cut(strings.TrimPrefix(list.head.Path[len(dir.path):], "/"), "/")
+		name, isParent := nextName(list, dir)
 		path := manifest.Join(dir.path, name)
 		old := w.record.get(path)
 		old.Name = name
@@ -37,7 +41,11 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 			gone, err = w.followParent(list, dir, old)
 		} else {
 			batch = append(batch, old)
-			if len(batch) == batchSize {
+			list.take()
+			if w.Unknown != nil && list.within(path) {
+				err = w.findUnknownAt(list, dir, old, true)
+			}
+			if err == nil && len(batch) == batchSize {
 				err = flush()
 			}
 		}
@@ -52,6 +60,58 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 		err = flush()
 	}
 	return deleted, err
+}
+
+// nextName returns the name in dir that the list's next path ends in, or else leads through.
+func nextName(list *queue, dir *folder) (name string, isParent bool) {
+	name, _, isParent = strings.Cut(strings.TrimPrefix(list.head.Path[len(dir.path):], "/"), "/")
+	return name, isParent
+}
+
+// findUnknown takes the paths beneath dir off the list, where a listed folder has them scanned anyway.
+// That scan can't find one that is neither on disk nor in the record.
+func (w *worker) findUnknown(list *queue, dir *folder) error {
+	for w.Unknown != nil && list.within(dir.path) {
+		name, isParent := nextName(list, dir)
+		if !isParent {
+			list.take()
+		}
+		path := manifest.Join(dir.path, name)
+		old := w.record.get(path)
+		old.Name = name
+		if err := cmp.Or(w.ctx.Err(), w.findUnknownAt(list, dir, old, !isParent)); err != nil {
+			return err
+		}
+		for list.within(path) {
+			list.take()
+		}
+	}
+	return nil
+}
+
+func (w *worker) findUnknownAt(list *queue, dir *folder, old fileState, listed bool) error {
+	now, skip, err := w.examine(dir, &old)
+	unknown := old.Kind == manifest.Absent && now.Kind == manifest.Absent
+	switch {
+	case skip || err != nil:
+		return err
+	case unknown && listed:
+		return w.Unknown(manifest.Join(dir.path, old.Name))
+	case unknown:
+		sub := dir.missing(old.Name)
+		if err := dir.passRules(sub); err != nil {
+			return err
+		}
+		return w.findUnknown(list, sub)
+	case now.Kind == manifest.Dir:
+		sub, err := dir.enter(old.Name)
+		if err != nil {
+			return err
+		}
+		defer sub.release()
+		return w.findUnknown(list, sub)
+	}
+	return nil // the scan deletes or replaces it, with all that it held
 }
 
 // followParent goes through a name that is only on the way to listed paths. It

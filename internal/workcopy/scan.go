@@ -51,7 +51,7 @@ type Scan struct {
 	// lies beneath them. It must not be Into.
 	Only *Edits
 	// Unknown, if set, sees each of Only's paths that is neither on disk nor in
-	// the record. It is called from many goroutines.
+	// the record. It is called from many goroutines, and may see a path twice.
 	Unknown func(path string) error
 	// NewSink, if set, gives each worker a place for the objects of the files it reads.
 	NewSink func() manifest.Sink
