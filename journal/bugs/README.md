@@ -149,6 +149,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
 | [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | partly fixed |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
+| [`recover` counts a backup's log as a vote](new-backups-log-counts-as-vote.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
 | [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
 | [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | fixed |
@@ -157,6 +158,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
 | [A checkout writes into a folder whose case was changed locally](new-checkout-merges-into-recased-folder.md) | fixed |
 | [A copy on a disk that keeps no modes publishes every file as executable](new-checkout-on-exfat-publishes-modes.md) | fixed |
+| [`checkout` undoes the deletion of a copy's last files](new-checkout-refills-emptied-copy.md) | fixed |
 | [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A closed store stays locked while a child process starts](new-closed-store-stays-locked.md) | fixed |
@@ -165,7 +167,11 @@ Some were in 0.4.0, and some came from a fix.
 | [The curl recipe hangs on a frozen mirror](new-curl-recipe-hangs-on-frozen-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
+| [A mirror serves a retired key's versions under numbers that the new key has used](new-cut-off-version-served-under-reused-number.md) | fixed |
+| [`recover` on a damaged log drops acts from the record unasked](new-damaged-log-drops-record.md) | fixed |
 | [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | fixed |
+| [A delayed copy of `revoke` ends the name's next grant](new-delayed-revoke-ends-next-grant.md) | fixed |
+| [`--delete` does nothing if the source still has the file, and nor does a revert with a mistyped prefix](new-delete-undone-by-source.md) | fixed |
 | [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
 | [A discard leaves a deletion under an ignored folder](new-discard-leaves-deletion-under-ignored-folder.md) | fixed |
@@ -204,6 +210,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
 | [A file of a version that was given up stays newer than the recovered one](new-given-up-file-keeps-later-time.md) | fixed |
+| [The patch of a given-up version survives a takedown](new-given-up-patch-survives-takedown.md) | fixed |
 | [`recover` drops a version that the state folder has seen, once any server is given up](new-given-up-server-hides-acknowledged.md) | fixed |
 | [`recover --up-to` gives new times only for a server's newest version](new-given-up-version-on-mirror-not-restamped.md) | fixed |
 | [Mirrors serve a version that `recover` gave up, and it can't be taken down](new-given-up-version-served.md) | fixed |
@@ -231,11 +238,12 @@ Some were in 0.4.0, and some came from a fix.
 | [A listed deletion takes an excluded folder](new-listed-base-deletes-excluded-folder.md) | fixed |
 | [A copy that has published only a list isn't adopted](new-listed-copy-restores-deleted.md) | fixed |
 | [The retry of a listed deletion isn't taken for one](new-listed-deletion-retry-lands-twice.md) | fixed |
+| [A listed deletion is dropped if its folder is listed too](new-listed-deletion-under-listed-folder-dropped.md) | fixed |
 | [Two local IPv6 ranges pass as public](new-local-ipv6-passes-as-public.md) | fixed |
 | [`log` leaves out versions that a lagging origin node lacks](new-log-omits-what-a-lagging-node-lacks.md) | fixed |
 | [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
 | [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | partly fixed |
-| [A server that loses its index during an erasure complies too soon](new-lost-index-cuts-erasure-short.md) | open |
+| [A server that loses its index during an erasure complies too soon](new-lost-index-cuts-erasure-short.md) | fixed |
 | [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
 | [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
 | [A mark of 0.4.0 proves the disk of a machine that the node has left](new-mark-of-0.4.0-proves-left-machine.md) | fixed |
@@ -244,6 +252,7 @@ Some were in 0.4.0, and some came from a fix.
 | [Two wrong clocks of five leave every later time in the future](new-minority-clocks-stay-in-stamps.md) | fixed |
 | [A mirror's hold goes to one origin node](new-mirror-holds-at-one-node.md) | fixed |
 | [A mirror can redirect clients and other mirrors to their own loopback](new-mirror-redirects-clients-to-loopback.md) | fixed |
+| [A mirror that has the new key list still switches to the retired key's version](new-mirror-switches-to-thiefs-version-after-rotate.md) | fixed |
 | [A mirror takes another repository's origin folder](new-mirror-takes-other-repos-origin-folder.md) | fixed |
 | [A list's misspelt deletion is dropped](new-misspelt-deletion-dropped.md) | fixed |
 | [`--delete` of a mistyped path says nothing](new-mistyped-delete-is-silent.md) | not a fault |
@@ -275,6 +284,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [`--overwrite` of a file deletes the excluded paths of a folder that has replaced it](new-overwrite-of-a-leaf-deletes-excluded.md) | fixed |
 | [A site's own mirror is refused for its address](new-own-lan-mirror-refused.md) | fixed |
+| [With the repository in an included file, `checkupdates` never sees an update](new-pacman-nested-include-reads-system-pin.md) | fixed |
 | [The pacman script fails an offline install into another root](new-pacman-offline-root-install-fails.md) | fixed |
 | [`pacman --config` with another database moves the system's pin](new-pacman-other-config-moves-main-pin.md) | fixed |
 | [The pacman recipe never makes its first pin](new-pacman-recipe-never-starts.md) | fixed |
@@ -287,6 +297,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A quick move of the origin strands running mirrors](new-quick-move-strands-running-mirrors.md) | fixed |
 | [The rclone recipe loses empty folders and some names](new-rclone-recipe-loses-names.md) | fixed |
 | [A mirror on a read-only disk misses every takedown after a rotation](new-read-only-mirror-misses-takedown-after-rotate.md) | fixed |
+| [A read stays on a trickling mirror once the other servers have had a short outage](new-read-stays-on-trickling-mirror.md) | fixed |
 | [The curl and rclone recipes can fail for ever on what an earlier run left](new-recipes-stick.md) | fixed |
 | [A follower frees nothing while the record is archived often](new-record-job-pins-followers-disk.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
@@ -301,15 +312,17 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
-| [After `recover` from a backup, a revoked mirror is listed until `grant resume`](new-recover-relists-revoked-mirror.md) | open |
+| [After `recover` from a backup, a revoked mirror is listed until `grant resume`](new-recover-relists-revoked-mirror.md) | fixed |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
 | [`recover` doesn't say which nodes it failed to stop](new-recover-silent-on-untold-nodes.md) | fixed |
+| [`recover` doesn't ask the mirror whose versions `rotate` cut off](new-recover-skips-mirror-that-rotate-cut-off.md) | fixed |
 | [`recover` on a node's backup discards that node's newer log](new-recover-skips-own-survivors-log.md) | fixed |
 | [`recover` drops the versions of a survivor that has lost its log](new-recover-skips-unproven-survivors-versions.md) | fixed |
+| [`recover --up-to N --without THIEF` starts from the thief's log](new-recover-takes-thiefs-log.md) | fixed |
 | [`recover` believes a rotation that was never committed](new-recover-trusts-uncommitted-rotation.md) | fixed |
 | [`recover` without `--repo` ignores the state folder](new-recover-without-repo-flag-skips-state.md) | fixed |
 | [A takedown that `recover` finds is not in the record](new-recovered-takedown-not-in-record.md) | fixed |
-| [A named mirror's redirect can reach another named mirror on loopback](new-redirect-reuses-named-connection.md) | open |
+| [A mirror's redirect can reach a named mirror on loopback](new-redirect-reuses-named-connection.md) | fixed |
 | [A refill repeats the reverted deletion of the copy's own file](new-refill-repeats-reverted-deletion.md) | fixed |
 | [A publish that is refused again and again can exit 8](new-refused-publish-exits-8.md) | fixed |
 | [The manual's rehearsal of `recover` can stop the real origin for good](new-rehearsal-fences-real-origin.md) | fixed |
@@ -338,9 +351,11 @@ Some were in 0.4.0, and some came from a fix.
 | [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | fixed |
+| [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | partly fixed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
+| [A second `--check` silently replaces the first](new-second-flag-replaces-first.md) | fixed |
 | [A second recovery resumes a key whose name was revoked](new-second-recovery-resumes-revoked-name.md) | fixed |
 | [A server dies when the reader of its log ends](new-server-dies-of-sigpipe.md) | fixed |
 | [A session ends for good if its mirror restarts after the origin has let the version go](new-session-expires-while-its-mirror-restarts.md) | fixed |
@@ -379,17 +394,19 @@ Some were in 0.4.0, and some came from a fix.
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
 | [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | partly fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
-| [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | partly fixed |
+| [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
 | [`up` doesn't resume after a change of members](new-up-fails-after-member-change.md) | fixed |
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
-| [After `--up-to` below an earlier recovery, an older backup can't be recovered without a mirror](new-up-to-below-recovery-ignores-lists.md) | open |
+| [After `--up-to` below an earlier recovery, an older backup can't be recovered without a mirror](new-up-to-below-recovery-ignores-lists.md) | fixed |
 | [`recover --up-to` leaves the versions of an earlier key valid](new-up-to-below-rotation-stays-valid.md) | fixed |
+| [`recover --up-to` misses a thief's fork below that number](new-up-to-hides-thiefs-fork.md) | fixed |
 | [`recover --up-to N` gives up versions below N unasked](new-up-to-keeps-less-than-asked.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
 | [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
 | [Acts from while some nodes ran 0.3.0 vanish from the record](new-upgrade-drops-recorded-acts.md) | fixed |
 | [`verify` passes a backup whose store is older than its log](new-verify-passes-store-behind-its-log.md) | fixed |
+| [A publish that begins three times during a failover waits 5.2 s](new-waits-for-absent-member-add-up.md) | fixed |
 | [Counting a listing's length lets one host keep every core busy](new-wide-listing-burns-cpu.md) | fixed |
 | [A reader with a wrong clock waits ten seconds beside a frozen server](new-wrong-clock-read-waits.md) | fixed |
 
@@ -406,3 +423,4 @@ Some were in 0.4.0, and some came from a fix.
 | [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | open |
 | [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | open |
 | [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | open |
+| [rsync through a repointed symlink keeps the old folder's file](limit-rsync-through-repointed-link.md) | open |
