@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testbug"
 )
 
 // startOnBackup starts the origin on a snapshot without a recovery, while its mirror is away.
@@ -53,6 +56,21 @@ func TestARecoveryNamesAMirrorsVersionThatARotationCutOff(t *testing.T) {
 			d.recover(true, "up to 2 were given up", flags+" --without retired-versions")
 		})
 	}
+}
+
+func TestKnownAVersionThatARotationCutOffCanBeCopiedAfterItsNumberIsReused(t *testing.T) {
+	d := newDisaster(t)
+	d.publishUpTo(2)
+	d.startOnBackup()
+	d.sh("slipway rotate --state unused; slipway checkout new --state unused")
+	d.sh("for n in two three; do echo $n >new/index; slipway publish new --state unused; done")
+	d.startMirror()
+	d.awaitLatest(d.mirror, 3)
+	var fault error
+	if got := d.sh("curl -s http://%s/v/2/index", d.mirror); got != "2" {
+		fault = fmt.Errorf("the only server that has the lost version says %q", got)
+	}
+	testbug.Known(t, "new-cut-off-copy-advice-fails", fault)
 }
 
 func TestUpToGivesUpTheVersionsOfEarlierKeys(t *testing.T) {

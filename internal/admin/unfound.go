@@ -69,7 +69,7 @@ func (r *recoveryRun) retiredVersions(log origin.Survivor, saved Saved) []origin
 		}
 		r.known = max(r.known, root.Version)
 		why := fmt.Sprintf("there is a version %d, whose key was retired at version %d by a rotation (key list %d), so it can't be kept; "+
-			"unless a thief signed it, rotate was run on a backup: copy /v/%[1]d/ from a mirror that has it, and publish its changes again afterwards",
+			"unless a thief signed it, rotate was run on a backup: copy /v/%[1]d/ from a mirror that has it, which works until the origin reaches that number, and publish its changes again afterwards",
 			root.Version, r.chain.Latest().Keys[seq-2].Last, seq)
 		return []origin.Missing{{Name: origin.RetiredVersions, Why: why}}
 	}

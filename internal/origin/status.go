@@ -72,6 +72,9 @@ func (n *node) Status() wire.Status {
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	if err := n.replica.checkNoneCutOff(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	if suspended := len(view(n.replica, (*state.State).SuspendedGrants)); suspended > 0 && cluster.Leading {
 		status.Problems = append(status.Problems, fmt.Sprintf(keysSuspended, suspended))
 	}

@@ -82,6 +82,7 @@ func TestARecoveryNamesACutOffVersionOfAnUnlistedMirror(t *testing.T) {
 		node.Start()
 		testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
 		testrepo.Must(mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: cutOff}))
+		awaitProblem(t, node, "copy /v/2/ from that mirror")
 		node.Stop()
 
 		recovery := recoveryOf(c, node)
