@@ -99,3 +99,18 @@ func TestARecoveryBelievesNoIDThatAThiefMayHaveSigned(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredIDLandsAgainOnceItsVersionIsGivenUp(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.sh("mkdir out; echo text >out/pkg; " + namedJob + "job out")
+	d.awaitLatest(d.mirror, 2)
+	d.loseDisk()
+	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+	d.wantServed("text", "1000000001/pkg")
+	node.Stop()
+	d.recover(true, "content of version 1", "--up-to 1")
+	node.Start()
+	node.AwaitVersion(2000000001)
+	d.wantJob("2000000002", "job out")
+}

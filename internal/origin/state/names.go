@@ -47,7 +47,8 @@ func (q *requests) latestNames(version uint64, name string) trust.Names {
 func (q *requests) restoreNames(landed []trust.Named) {
 	for _, named := range landed {
 		if name := base64.RawStdEncoding.EncodeToString(named.Digest[:]); q.byDigest[name] == nil {
-			q.add(&record{ID: name, Name: name, Version: named.Version, Made: named.Made})
+			// No request has that ID. It must not be the name, since a refusal is found by its ID alone.
+			q.add(&record{ID: digest("", "restored", name), Name: name, Version: named.Version, Made: named.Made})
 		}
 	}
 }
