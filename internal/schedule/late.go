@@ -19,13 +19,16 @@ const (
 // expected is how long a request should take from a source that is not busy.
 func (s *Scheduler) expected(r *Request) time.Duration {
 	bytes := max(r.bytes, r.received)
-	return r.Source.slowStart(bytes) + slack + timeFor(minRequests*bytes, s.window.rate())
+	return r.Source.slowStart(bytes) + slack + timeFor(minRequests*bytes, s.window.believedRate())
 }
 
 // deadline is when a request becomes late. A source that is known to be slow gets
 // longer, but not so long that slowness could be used to hold objects hostage.
 func (s *Scheduler) deadline(r *Request, now time.Time) time.Time {
 	factor := min(max(lateFactor*r.Source.Slowness(now), 1), 3*lateFactor)
+	if s.window.dripping() {
+		factor = 1
+	}
 	return r.sent.Add(scale(s.expected(r), factor) + r.held + r.Job.Wait)
 }
 
@@ -35,7 +38,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 	for _, r := range s.requests {
 		outstanding += r.owed()
 	}
-	queue := timeFor(outstanding, s.window.rate())
+	queue := timeFor(outstanding, s.window.believedRate())
 	many := len(s.requests) > firstLimit
 
 	for _, r := range s.requests {

@@ -19,6 +19,8 @@ const (
 	maxGain = 4.0
 	// leastRate, in bytes a second, keeps the window open after a time of tiny replies.
 	leastRate = 16e3
+	// A rate under dripRate is more likely that of a source than of the link.
+	dripRate = 4e3
 	// minRequests may be in flight whatever the window, so that the link doesn't
 	// idle between one and the next.
 	minRequests = 2
@@ -85,6 +87,20 @@ func (w *window) rate() float64 {
 		return min(rate, float64(w.limit))
 	}
 	return rate
+}
+
+// dripping reports whether the rate is too low to be believed, and not of the receiver's own choosing.
+func (w *window) dripping() bool {
+	return w.rate() < dripRate && (w.limit == 0 || w.limit >= leastRate)
+}
+
+// believedRate is rate for judging whether a request is late. A source that drips
+// would otherwise set its own deadline.
+func (w *window) believedRate() float64 {
+	if w.dripping() {
+		return leastRate
+	}
+	return w.rate()
 }
 
 // size is about how many bytes are in flight when the window is full.

@@ -1,0 +1,56 @@
+package schedule
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testbug"
+)
+
+// fetchBeside plays a peer that shares a rate among its requests, and an origin that answers
+// at once. The peer is known to be slow, and the link has been measured by it alone.
+// It returns how long 450 kB took, or a minute.
+func fetchBeside(t *testing.T, rate float64, version uint64) time.Duration {
+	const step = 200 * ms
+	b := onLink(t, rate)
+	slow := b.peer("slow", near)
+	slow.whole = version
+	slow.sawSlowness(100, b.now)
+	origin := b.origin(near)
+	job := b.Add(Batch{Items: b.items(15, 30_000), Version: version}, b.now)
+	began := b.now
+	for !job.Done() && b.now.Sub(began) < time.Minute {
+		b.now = b.now.Add(step)
+		running := to(slow, b.requests)
+		for _, r := range running {
+			b.bring(r, max(1, int(rate*step.Seconds())/len(running)))
+			if r.owed() == 0 {
+				b.answer(r)
+			}
+		}
+		plan := b.Next(b.now)
+		b.end(Cancelled, plan.Cancel...)
+		b.answer(to(origin, plan.Start)...)
+	}
+	return b.now.Sub(began)
+}
+
+func TestADrippingPeerDoesNotSetItsOwnDeadline(t *testing.T) {
+	for _, rate := range []float64{5, 500, 3000} {
+		if took := fetchBeside(t, rate, 0); took > 10*time.Second {
+			t.Errorf("at %v bytes a second, a read took %v", rate, took)
+		}
+		if took := fetchBeside(t, rate, 1); took > 10*time.Second {
+			t.Errorf("at %v bytes a second, a sync took %v", rate, took)
+		}
+	}
+}
+
+func TestKnownAReadLeavesASlowMirrorThatPassesForASlowLink(t *testing.T) {
+	var fault error
+	if took := fetchBeside(t, 10_000, 0); took > 10*time.Second {
+		fault = errors.New("it took " + took.String())
+	}
+	testbug.Known(t, "new-dripping-mirror-sets-its-own-deadline", fault)
+}
