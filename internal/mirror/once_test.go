@@ -18,6 +18,7 @@ func TestRunsThatFailCountTowardsAServedVersionsRetention(t *testing.T) {
 		once := func() error {
 			m := must(Open(c, logTo(t)))
 			defer m.Close()
+			m.expirer.clock = func() uptime { return uptime{} } // the machine's own isn't simulated
 			_, err := m.SyncOnce(t.Context(), time.Minute)
 			return err
 		}
