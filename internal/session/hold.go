@@ -168,7 +168,7 @@ func (s *Session) renewHold(ctx context.Context) error {
 	holderDown := slices.ContainsFunc(all, func(r reply[struct{}]) bool {
 		return same(r.from, s.holder) && !s.servers.isOrigin(r.from) && !lacksVersion(r.err)
 	})
-	if s.servers.expired(all) && !holderDown {
+	if s.servers.expired(all, r.SeemsYoung(version)) && !holderDown {
 		return errExpired(version)
 	}
 	return nil

@@ -305,7 +305,7 @@ func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (
 	if !ok {
 		return root, nil, err
 	}
-	if set.expired(said) {
+	if set.expired(said, r.SeemsYoung(version)) {
 		return root, nil, errExpired(version)
 	}
 	if origins := set.originsLacking(said); len(origins) > 0 {

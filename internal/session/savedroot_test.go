@@ -3,7 +3,9 @@ package session
 import (
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -25,5 +27,27 @@ func TestOneMirrorsFalseExpiryKeepsNobodyFromAMirrorThatSkippedTheVersion(t *tes
 		}
 		defer s.Close()
 		wantFile(t, s, "pool/f", "1")
+	})
+}
+
+func TestANamedMirrorsExpiryOfAYoungVersionIsDoubtedBesideOneThatIsBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		behind, liar := repo.NewMirror(), repo.NewMirror()
+		repo.Retention = time.Minute
+		repo.Publish(files{"f": "1"}, behind)
+		root := repo.Publish(files{"f": "2"})
+		o := options(t, repo)
+		pin(t, openWith(t, o), 2)
+		liar.Break(answer(http.StatusGone))
+		r := openWith(t, o, liar, behind)
+		s, err := r.At(t.Context(), 2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		wantKind(t, second(read(t, s, "f")), fail.ErrUnavailable)
+
+		time.Sleep(repo.Retention)
+		wantKind(t, second(r.At(t.Context(), root.Version)), fail.ErrExpired)
 	})
 }

@@ -131,13 +131,14 @@ func without(servers, others []server) []server {
 
 // expired judges a version that no server gave. The origin's word settles it.
 // A mirror's counts only if no other server might yet have the version.
-func (set serverSet) expired(said refusals) bool {
+// One that lacks a young version may only be behind.
+func (set serverSet) expired(said refusals, young bool) bool {
 	gone := false
 	doubt := !set.named()
 	for _, r := range said {
 		switch {
 		case !errors.Is(r.err, fail.ErrExpired):
-			doubt = doubt || !errors.Is(r.err, wire.ErrNotHeld)
+			doubt = doubt || young || !errors.Is(r.err, wire.ErrNotHeld)
 		case set.isOrigin(r.from):
 			return true
 		default:
