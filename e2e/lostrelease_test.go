@@ -41,3 +41,20 @@ func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	publishDated(3, "Mon, 01 Jan 2024")
 	wantCandidate("1")
 }
+
+func TestAptKeepsAReleaseThatARecoveryHasKept(t *testing.T) {
+	m := managers["apt"]
+	need(t, m.programs...)
+	d := &disaster{site: newLoneSite(t, time.Hour)}
+	node := d.origin.Nodes[0]
+	d.sh("mkdir root content tree/repo")
+	m.setUp(d.site)
+	m.build(d.site, 1)
+	d.sh("slipway publish tree; %s", m.update)
+	node.Stop()
+	d.recover(true, "content of version 1", "")
+	node.Start()
+	node.AwaitVersion(1000000001)
+	d.sh("mkdir -p other/partial; %s -o Dir::State::lists=$W/other", m.update)
+	d.sh("ls root/var/lib/apt/lists/*_Release")
+}

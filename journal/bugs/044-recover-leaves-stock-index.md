@@ -12,7 +12,7 @@ State: partly fixed (apt's `Date` without the recipe, and other files that only 
 that have been taken down keep theirs. It also reads the versions that it gives up, as with `--up-to` or after a fork, from its disk or any server, and restamps what they replaced (`origin/givenup.go`).
 Without that, `wget -N` kept a thief's file.
 
-apt also ignores a `Release` with an earlier `Date`. So the recipe's script deletes the one that apt has, once, when the pin first moves past a recovery. Only the root key can open such a range, so nobody else can lift apt's guard.
+apt also ignores a `Release` with an earlier `Date`. So the recipe's script deletes the one that apt has, once, if the pin moves past a recovery to an earlier one. Only the root key can open such a range, so nobody else can lift apt's guard.
 
 **What remains** With a plain URL, no fix is possible. apt compares two dates that are both under the repository's own signature, whose key Slipway doesn't have. A server can only give the earlier
 `Release`, which apt ignores, or the lost one, whose packages are gone. Nobody knows which other files a
@@ -26,7 +26,8 @@ version, and each `wget -N` copy the whole tree. That was judged the greater har
 **Cost** `recover` walks the tree once more, and spends up to five minutes on the listings of versions that it gives up. The new version's tree is no longer the old one's, so mirrors fetch a few manifests, and a `--base` from before
 conflicts on those files.
 
-**What failed, and wrong guesses** A new stamp on every file was tried, and taken out again. The expected failure then passes, but every unchanged file answers 200 where it gave 304, which two other tests forbid.
+**What failed, and wrong guesses** The script at first deleted apt's `Release` after any recovery. A model's independent test showed that a failed update then left the source unauthenticated
+(`TestAptKeepsAReleaseThatARecoveryHasKept`). A new stamp on every file was tried, and taken out again. The expected failure then passes, but every unchanged file answers 200 where it gave 304, which two other tests forbid.
 No backup can show that it lost nothing, so every recovery from one would pay that. A tool that goes by time alone keeps the lost version's file until that path is published again.
 
 **For the changelog** `recover` gives a new time to indexes, and to the files that `--up-to` takes back, so that stock tools fetch them again. apt's script drops a lost version's `Release`: install it again. For apt with a plain URL, sign and publish `Release` again if versions were lost.
