@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,17 @@ func addSharedFlags(root *cobra.Command) {
 	flags.BoolVar(&shared.json, "json", false, "print results as JSON")
 	shared.timeout = units.Duration(30 * time.Second)
 	flags.Var(&shared.timeout, "timeout", "how long to keep trying with no progress")
+}
+
+// checkSharedFlags keeps an unset shell variable from turning a command to the environment's repository, key or state.
+func checkSharedFlags(cmd *cobra.Command) error {
+	for _, name := range []string{"repo", "key", "state"} {
+		variable := "SLIPWAY_" + strings.ToUpper(name)
+		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" && os.Getenv(variable) != "" {
+			return fmt.Errorf("--%s is empty; leave it out to use $%s", name, variable)
+		}
+	}
+	return nil
 }
 
 // refuseRepeats is for flags that could pass for repeatable, where dropping all but the last value would do less than was asked.

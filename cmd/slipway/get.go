@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -62,6 +63,9 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 		defer selection.Close()
 		flags.expected = selection.First
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
+			if err := refuseLinkAsFolder(ctx, s, args, named); err != nil {
+				return err
+			}
 			var done atomic.Uint64
 			var hooks session.Hooks
 			if isTerminal(cmd.ErrOrStderr()) {
@@ -79,6 +83,21 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 		})
 	}
 	return cmd
+}
+
+// refuseLinkAsFolder refuses "LINK/", which asks for a folder's files and would get only the symlink. Paths are the arguments, cleaned.
+func refuseLinkAsFolder(ctx context.Context, s *session.Session, args, paths []string) error {
+	for i, path := range paths {
+		if path == "" || !strings.HasSuffix(strings.TrimSuffix(args[i], "."), "/") {
+			continue
+		}
+		if e, err := s.Lstat(ctx, path); err != nil {
+			return err
+		} else if e.Kind == manifest.Symlink {
+			return fail.As(fail.ErrUsage, "%q is a symlink to %q; give the folder's real path, or leave out the slash to copy the symlink", path, e.Target)
+		}
+	}
+	return nil
 }
 
 func printVersion(cmd *cobra.Command, s *session.Session, urls []string) error {

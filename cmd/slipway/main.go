@@ -40,6 +40,9 @@ func run(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
+	// A copy that lost its owner's executable bits to the umask would publish that as an edit.
+	syscall.Umask(syscall.Umask(0o077) &^ 0o100)
+
 	argsValid := false
 	root := &cobra.Command{
 		Use:           "slipway",
@@ -49,10 +52,12 @@ func run(args []string) int {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-			argsValid = err == nil
 			if slices.Contains(servers, cmd.Name()) {
 				signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+			} else {
+				err = errors.Join(err, checkSharedFlags(cmd))
 			}
+			argsValid = err == nil
 			return err
 		},
 	}

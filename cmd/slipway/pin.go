@@ -1,15 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -50,14 +51,19 @@ With --for, print a tool's list of URLs for that version instead.`,
 }
 
 func (o *pinOptions) run(cmd *cobra.Command) error {
-	paths, err := cleanArgs("--path", []string{cmp.Or(o.dir, ".")})
+	flags := cmd.Flags()
+	if !flags.Changed("path") {
+		o.dir = "."
+	}
+	paths, err := cleanArgs("--path", []string{o.dir})
 	if err != nil {
 		return err
 	}
 	o.dir = paths[0]
 	var tool pinlist.Tool
-	flags := cmd.Flags()
 	switch {
+	case flags.Changed("write") && o.write == "":
+		return fail.As(fail.ErrUsage, "--write is empty")
 	case o.renew && o.write == "":
 		return fail.As(fail.ErrUsage, "--renew needs --write")
 	case flags.Changed("for"):
@@ -69,6 +75,10 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 	}
 	o.expected = []string{tool.FixedPart(o.dir)}
 	if o.write != "" {
+		o.write = config.LinkTarget(o.write)
+		if info, err := os.Lstat(o.write); err == nil && !info.Mode().IsRegular() {
+			return fail.As(fail.ErrUsage, "--write would replace %s, which is not a plain file", o.write)
+		}
 		// Before the state folder is made, which may be the same one.
 		if err := pinlist.MakeFolder(o.write); err != nil {
 			return fmt.Errorf("write %s: %w", o.write, err)

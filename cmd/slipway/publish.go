@@ -51,7 +51,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	}
 	o.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&o.prefix, "prefix", "", "the repository's `folder` that paths are relative to (default: the one TREE was used with, or the root)")
+	flags.StringVar(&o.prefix, "prefix", "", "the repository's `folder` that paths are relative to (default: a working copy's own, or the root)")
 	flags.StringVar(&o.pathsFrom, "paths-from", "", "look only at the paths in this `file`, deleted ones too (- is standard input)")
 	flags.BoolVarP(&o.nul, "null", "0", false, "the paths are NUL-separated")
 	flags.StringVar(&o.tar, "tar", "", "publish this tar `file` (- is standard input)")
@@ -118,6 +118,11 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	for _, tree := range args {
 		if err := checkStateOutside(tree); err != nil {
 			return err
+		}
+		for _, pattern := range o.exclude {
+			if err := pathlist.CheckPattern(tree, pattern); err != nil {
+				return err
+			}
 		}
 	}
 	var paths iter.Seq2[string, error]

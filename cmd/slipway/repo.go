@@ -20,7 +20,12 @@ func init() { register(newRepoCommand) }
 const startingMirrors = 32
 
 func newRepoCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "repo", Short: "Keep repo.toml up to date"}
+	cmd := &cobra.Command{
+		Use:   "repo refresh",
+		Short: "Keep repo.toml up to date",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return fail.As(fail.ErrUsage, `say "repo refresh"`) },
+	}
 	cmd.AddCommand(&cobra.Command{
 		Use:   "refresh",
 		Short: "Write some of today's mirrors into repo.toml",

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ const complianceWait = time.Minute
 func newTakedownCommand() *cobra.Command {
 	var request control.Takedown
 	var lift uint64
+	var version string
 	cmd := &cobra.Command{
 		Use:   "takedown [PATH --reason TEXT | --lift ID]",
 		Short: "Withdraw a file's bytes from every version and server",
@@ -35,7 +37,7 @@ With no arguments it lists the orders, and who has complied.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "the `text` that readers are given")
-	cmd.Flags().Uint64Var(&request.Version, "version", 0, "look PATH up in version `N` (default: the newest)")
+	cmd.Flags().StringVar(&version, "version", "", "look PATH up in version `N` (default: the newest)")
 	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the order with this `ID`")
 	refuseRepeats(cmd, "lift")
 	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
@@ -46,6 +48,10 @@ With no arguments it lists the orders, and who has complied.`,
 		case hasPath != cmd.Flags().Changed("reason"), !hasPath && cmd.Flags().Changed("version"):
 			return fail.As(fail.ErrUsage, "a takedown needs both a PATH and --reason")
 		case hasPath:
+			var err error
+			if request.Version, err = takedownVersion(cmd, version); err != nil {
+				return err
+			}
 			request.Path = control.Path(args[0])
 			return runTakedown(cmd, a, request)
 		case cmd.Flags().Changed("lift"):
@@ -57,6 +63,21 @@ With no arguments it lists the orders, and who has complied.`,
 		return listTakedowns(cmd, a)
 	})
 	return cmd
+}
+
+// takedownVersion is 0 for the newest. Erasing can't be undone, so it doesn't guess whether a pin is meant.
+func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
+	if !cmd.Flags().Changed("version") {
+		if _, pinned := os.LookupEnv("SLIPWAY_VERSION"); pinned {
+			return 0, fail.As(fail.ErrUsage, "SLIPWAY_VERSION is set; say with --version N which version has the file, or unset it for the newest")
+		}
+		return 0, nil
+	}
+	version, err := parseVersion("--version", text)
+	if err == nil && version == 0 {
+		err = fail.As(fail.ErrNotFound, "there is no version 0")
+	}
+	return version, err
 }
 
 func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) error {

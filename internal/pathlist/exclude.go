@@ -2,6 +2,7 @@ package pathlist
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -37,6 +38,9 @@ func NewRules(commandLine []string) (*Rules, error) {
 	r := &Rules{patterns: []pattern{debris}}
 	for _, text := range commandLine {
 		p, err := compilePattern("", text)
+		if strings.ContainsAny(text, "\r\n") {
+			err = errors.New("the pattern has a line end; give each pattern its own flag")
+		}
 		if err != nil {
 			return nil, fail.As(fail.ErrUsage, "--exclude %q: %w", text, err)
 		}

@@ -21,6 +21,21 @@ func CheckSpelling(tree, path string) error {
 	return nil
 }
 
+// CheckPattern refuses a pattern that starts with the tree's own path, as a shell completes it. It would exclude nothing.
+func CheckPattern(tree, pattern string) error {
+	abs, _ := filepath.Abs(tree)
+	for _, spelling := range []string{filepath.Clean(tree), abs} {
+		meant, found := strings.CutPrefix(pattern, spelling+"/")
+		if !found || meant == "" {
+			continue
+		}
+		if _, err := os.Lstat(filepath.Join(tree, spelling)); err != nil {
+			return fail.As(fail.ErrUsage, "--exclude %q starts with the tree's own path, but a pattern is relative to the tree; did it mean %q?", pattern, "/"+meant)
+		}
+	}
+	return nil
+}
+
 // OtherSpellings returns the paths in a tree for which this one would be a common mistake.
 func OtherSpellings(tree, path string) (others []string) {
 	unquoted, _ := strconv.Unquote(path) // as git lists unusual names

@@ -182,6 +182,7 @@ func TestTwoNewNamesThatDifferOnlyInCaseAreAConflict(t *testing.T) {
 	// An empty tree doesn't show that it ignores case.
 	empty := u.otherCopy()
 	empty.dir = u.at("empty")
+	empty.prefix = new("")
 	check(t, os.Mkdir(empty.dir, 0o755))
 	empty.wantConflict(empty.checkout(steady()))
 	check(t, os.RemoveAll(empty.dir))

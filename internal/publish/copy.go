@@ -92,6 +92,9 @@ func (s *copySource) readUnrecorded(ctx context.Context, in input) error {
 	if err := s.read(ctx, in); err != nil {
 		return err
 	}
+	if err := s.refuseLinkedFolders(ctx, in); err != nil {
+		return err
+	}
 	return s.refuseReplacingExcluded(ctx, in, s.newFilter)
 }
 

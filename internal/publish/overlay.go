@@ -71,6 +71,9 @@ func (o *overlay) read(ctx context.Context, in input) error {
 	if err == nil {
 		err = o.checkDeletions(ctx, in)
 	}
+	if err == nil && o.copy == nil { // a checkout brings symlinks as they are
+		err = o.refuseLinkedFolders(ctx, in)
+	}
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 		if err := p.checkDeletions(ctx, in); err != nil {
 			return err
 		}
+		if err := p.refuseLinkedFolders(ctx, in); err != nil {
+			return err
+		}
 		if err := p.refuseReplacingExcluded(ctx, in, a.filter); err != nil {
 			return err
 		}

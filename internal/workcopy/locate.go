@@ -126,7 +126,7 @@ func (p Place) choosePrefix(o Options) (string, error) {
 		}
 	}
 	if len(uses) == 0 {
-		return "", refuseIfMoved(o, p.Tree)
+		return "", cmp.Or(refuseIfMoved(o, p.Tree), refuseIfInsideCopy(o, p.Tree))
 	}
 	all := slices.Sorted(maps.Keys(uses))
 	if len(all) == 1 {
@@ -139,4 +139,17 @@ func (p Place) choosePrefix(o Options) (string, error) {
 	}
 	all[0] = cmp.Or(all[0], ".")
 	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, all)
+}
+
+// refuseIfInsideCopy keeps a folder of a working copy from being taken for the repository's root.
+func refuseIfInsideCopy(o Options, tree string) error {
+	for dir := filepath.Dir(tree); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		copies, _ := os.ReadDir(o.stateFor("copies", dir)) // most have none
+		for _, entry := range copies {
+			if inUse(filepath.Join(o.stateFor("copies", dir), entry.Name())) {
+				return fail.As(fail.ErrUsage, "%q lies inside the working copy %q; give that as the tree, or give --prefix, which is . for the root", o.Tree, dir)
+			}
+		}
+	}
+	return nil
 }
