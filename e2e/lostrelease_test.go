@@ -13,11 +13,13 @@ func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	node := d.origin.Nodes[0]
 	d.sh("mkdir root")
 	m.setUp(d.site)
+	d.sh("sed -i 's/ stable / a~b_c /' root/etc/apt/sources.list") // which apt escapes in its files' names
 	publishDated := func(release int, date string) {
 		d.sh("rm -rf tree/repo content; mkdir tree/repo content")
 		d.write("content/payload", payload(release))
 		m.build(d.site, release)
 		d.sh("sed -i 's/^Date: .*/Date: %s 12:00:00 UTC/' tree/repo/dists/stable/Release", date)
+		d.sh("cd tree/repo/dists; sed -i 's/^Suite: .*/Suite: a~b_c/' stable/Release; mv stable a~b_c")
 		d.sh("slipway publish tree --allow-mass-delete --allow-older-index; %s", m.update)
 	}
 	wantCandidate := func(release string) {

@@ -27,7 +27,7 @@ version, and each `wget -N` copy the whole tree. That was judged the greater har
 conflicts on those files.
 
 **What failed, and wrong guesses** The script at first deleted apt's `Release` after any recovery. A model's independent test showed that a failed update then left the source unauthenticated
-(`TestAptKeepsAReleaseThatARecoveryHasKept`). A new stamp on every file was tried, and taken out again. The expected failure then passes, but every unchanged file answers 200 where it gave 304, which two other tests forbid.
+(`TestAptKeepsAReleaseThatARecoveryHasKept`), and then that it misread the names of suites with `~` or `+`. A new stamp on every file was tried, and taken out again. The expected failure then passes, but every unchanged file answers 200 where it gave 304, which two other tests forbid.
 No backup can show that it lost nothing, so every recovery from one would pay that. A tool that goes by time alone keeps the lost version's file until that path is published again.
 
 **For the changelog** `recover` gives a new time to indexes, and to the files that `--up-to` takes back, so that stock tools fetch them again. apt's script drops a lost version's `Release`: install it again. For apt with a plain URL, sign and publish `Release` again if versions were lost.
