@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // idsLine matches the line of a root that has the latest ids, bare or in JSON.
@@ -113,4 +114,23 @@ func TestARestoredIDLandsAgainOnceItsVersionIsGivenUp(t *testing.T) {
 	node.Start()
 	node.AwaitVersion(2000000001)
 	d.wantJob("2000000002", "job out")
+}
+
+func TestARecoveryGetsTheIDsThoughAMirrorWithoutThemAnswersFirst(t *testing.T) {
+	d := newDisaster(t)
+	for version := 2; version <= 11; version++ {
+		d.sh("mkdir -p out; echo %d >out/pkg; "+namedJob+"job-%[1]d out", version)
+		d.awaitLatest(d.mirror, version)
+	}
+	d.loseDisk()
+	distant := d.front(func(r *http.Request) bool {
+		if r.URL.Path == "/status" { // which begins the listing of its roots
+			time.Sleep(time.Second)
+		}
+		return false
+	})
+	d.recover(true, "content of version 11", "--mirror "+distant+" --mirror "+d.droppingIDs())
+	d.wantServed("11", "1000000001/pkg")
+	d.sh("echo other >out/pkg")
+	d.wantJob("2", "job-2 out")
 }

@@ -191,13 +191,9 @@ func (s *survey) rootsOf(server *server, status wire.Status, log origin.Survivor
 	}
 }
 
-// takeRoot asks for a version's root, unless another server has given it. The last that the
-// operator trusts is asked of all, in case a thief has signed another with its number.
+// takeRoot asks for a version's root, unless another server has given it.
 func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) error {
-	s.mu.Lock()
-	known := len(s.roots[version]) > 0
-	s.mu.Unlock()
-	if known && version != s.UpTo {
+	if !s.wantsRoot(version) {
 		return nil
 	}
 	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
@@ -208,6 +204,25 @@ func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) e
 		return err
 	}
 	return s.addRoot(s.chain, note)
+}
+
+// wantsRoot reports whether another server's root of a version could add anything.
+func (s *survey) wantsRoot(version uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.roots[version]
+	switch {
+	case len(known) == 0:
+		return true
+	case s.UpTo > 0: // a thief may have signed another with the last number that is trusted
+		return version == s.UpTo
+	}
+	return s.usesNames && !hasNames(known[0]) // release 0.4.0 drops them
+}
+
+func hasNames(root trust.SignedRoot) bool {
+	_, found := root.Names()
+	return found
 }
 
 // found returns what the servers have, for a recovery that continues chain.

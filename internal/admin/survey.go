@@ -48,6 +48,8 @@ type survey struct {
 	roots   map[uint64][]trust.SignedRoot  // by version; several only after a fork
 	retired map[object.ID]trust.SignedRoot // by ID; those that lie beyond their keys' ranges
 	orders  map[object.ID]trust.Takedowns  // by the hash of their note
+	// usesNames says that some root has had [trust.Names].
+	usesNames bool
 }
 
 // A server is an origin node or a mirror, and what it has said.
@@ -301,6 +303,7 @@ func (s *survey) addRoot(chain *trust.Chain, note []byte) error {
 	if err != nil {
 		return err
 	}
+	s.usesNames = s.usesNames || hasNames(root)
 	known := s.roots[root.Version]
 	switch i := slices.IndexFunc(known, func(other trust.SignedRoot) bool { return other.Root == root.Root }); {
 	case i < 0:
