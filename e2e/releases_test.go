@@ -187,9 +187,10 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 				a.wantPatchApplies("mirror")
 			}
 
-			if filepath.Base(path) >= "0.5.0" {
+			if filepath.Base(path) >= "0.5.0" { // these folders know that they have been unpacked
 				a.wantCopyNoticed("mirror", head)
 				a.wantCopyNoticed("stale", 1)
+				a.sh("rm origin/log/original") // as in an upgrade
 			}
 
 			// With no origin to mend them, the mirrors have only their own disks.

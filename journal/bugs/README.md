@@ -166,6 +166,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A working copy forgets which run was interrupted](new-copy-forgets-which-run-was-interrupted.md) | fixed |
 | [The curl recipe hangs on a frozen mirror](new-curl-recipe-hangs-on-frozen-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
+| [A version that `rotate` cut off can't be copied once its number is used again](new-cut-off-copy-advice-fails.md) | open |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
 | [A mirror serves a retired key's versions under numbers that the new key has used](new-cut-off-version-served-under-reused-number.md) | fixed |
 | [`recover` on a damaged log drops acts from the record unasked](new-damaged-log-drops-record.md) | fixed |
@@ -178,6 +179,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [dnf takes one release's index for another's](new-dnf-cache-shared-between-paths.md) | fixed |
 | [`dnf search` answers from an old index, and can mix two versions](new-dnf-search-keeps-old-index.md) | fixed |
+| [One dripping mirror holds a read up beside a healthy origin](new-dripping-mirror-sets-its-own-deadline.md) | partly fixed |
 | [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`recover --dry-run` refuses at random beside a working origin](new-dry-run-refuses-beside-working-origin.md) | fixed |
@@ -186,6 +188,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
 | [A publish with nothing to change prints someone else's number](new-empty-publish-prints-head.md) | fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
+| [`--exclude out/db/` excludes nothing](new-exclude-spelled-from-outside-tree.md) | fixed |
 | [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
 | [A restart after failed syncs of the log leaves a node unproven](new-failed-log-syncs-void-the-mark.md) | fixed |
 | [A `rotate` that once failed switches off `recover`'s check of the state folder](new-failed-rotate-hides-acknowledged-versions.md) | fixed |
@@ -200,12 +203,14 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror that restarts in its first copy gives a taken-down object](new-first-copy-gives-taken-down-object.md) | fixed |
 | [The first `pin` after a withdrawal still lists the mirror](new-first-pin-lists-withdrawn-mirror.md) | fixed |
 | [A mirror on a link that drops chases versions](new-flaky-link-chases-versions.md) | fixed |
+| [A build's folder replaces a published symlink to a folder](new-folder-replaces-published-symlink.md) | fixed |
 | [A folder's own ignore file stops guarding when the folder goes](new-folders-own-ignore-file-lost.md) | fixed |
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [A node with another history gives a taken-down file by its hash](new-fork-gives-taken-down-by-hash.md) | fixed |
 | [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
 | [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | partly fixed |
 | [A recovery that missed a rotation doesn't stop the old nodes](new-forked-recovery-stops-no-old-node.md) | fixed |
+| [A read whose servers freeze in mid-transfer ignores `--timeout`](new-frozen-server-outlasts-timeout.md) | open |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
@@ -265,6 +270,8 @@ Some were in 0.4.0, and some came from a fix.
 | [Between two mounts, rsync takes its files for vanished](new-mount-stop-shows-files-as-vanished.md) | fixed |
 | [A moved mirror can't be accepted once it has heard the origin](new-moved-mirror-cannot-be-accepted.md) | fixed |
 | [A one-node origin that once had a peer takes a tried backup, or is locked out](new-moved-sole-voter-takes-tried-backup.md) | fixed |
+| [One named mirror's false 410 makes the newest version "expired"](new-named-mirrors-410-is-believed.md) | fixed |
+| [`recover` loses the ids that an upgraded mirror has, if one on 0.4.0 answers sooner](new-nearer-old-mirror-costs-the-ids.md) | fixed |
 | [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | partly fixed |
 | [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
 | [An origin that has lost a takedown takes changes, and its next takedown ends the guard](new-next-takedown-hides-missed-order.md) | fixed |
@@ -344,6 +351,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | fixed |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
 | [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes.md) |
+| [An `--id` that a recovery restored is refused for good after `--up-to`](new-restored-id-refused-after-up-to.md) | fixed |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A node back from a spare machine offers its old head, though its peer knows better](new-returned-node-offers-old-head.md) | fixed |
 | [A refilled slot is judged by its old record](new-reused-slot-undoes-revert.md) | fixed |
@@ -362,6 +370,7 @@ Some were in 0.4.0, and some came from a fix.
 | [Two mirrors on one key blank the slower](new-shared-key-blanks-slower-mirror.md) | partly fixed |
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
+| [Easy slips exit 0, having done something else](new-slips-exit-0.md) | fixed |
 | [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
 | [A mirror's slow clock dates a recovery before a lost version](new-slow-mirror-dates-recovery-before-lost-index.md) | fixed |
@@ -382,6 +391,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A sync's `--id` fails once its base has expired](new-sync-id-with-expired-base.md) | fixed |
 | [Folders that stay hide a mass delete](new-sync-skeleton-passes-mass-delete.md) | fixed |
 | [A takedown takes an origin with one rotten chunk list off the air](new-takedown-blacks-out-damaged-origin.md) | fixed |
+| [With `SLIPWAY_VERSION` set, `takedown` erases another file than `cat` shows](new-takedown-ignores-pinned-version.md) | fixed |
 | [A takedown's own retry erases the mended file](new-takedown-retry-erases-the-fix.md) | fixed |
 | [Every takedown stalls publishing](new-takedown-stalls-publishing.md) | fixed |
 | [A takedown wedges a server whose disk is full](new-takedown-wedges-full-disk.md) | fixed |
