@@ -38,6 +38,7 @@ func WriteIdentity(path string) error {
 	if err := os.WriteFile(temp, identity, 0o644); err != nil {
 		return err
 	}
+	_ = os.Chmod(temp, 0o644) // root may write it for another user; not every file system has modes
 	return os.Rename(temp, path)
 }
 

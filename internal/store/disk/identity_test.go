@@ -3,6 +3,7 @@ package disk
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -41,5 +42,20 @@ func TestEveryKindOfBackupIsSeenToBeACopy(t *testing.T) {
 	check(os.WriteFile(live, make([]byte, len(backup)), 0o644))
 	if isCopy(live) {
 		t.Error("a file that a power cut left blank is taken for a copy")
+	}
+}
+
+func TestAnyUserCanReadAnIdentityWhateverTheUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	path := filepath.Join(t.TempDir(), "original")
+	if err := WriteIdentity(path); err != nil {
+		t.Fatal(err)
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if info.Mode().Perm() != 0o644 {
+		t.Errorf("its mode is %v", info.Mode())
 	}
 }
