@@ -92,7 +92,7 @@ func (s *copySource) readUnrecorded(ctx context.Context, in input) error {
 	if err := s.read(ctx, in); err != nil {
 		return err
 	}
-	if err := s.refuseLinkedFolders(ctx, in); err != nil {
+	if err := s.refuseLinkedFolders(ctx, in, nil); err != nil {
 		return err
 	}
 	return s.refuseReplacingExcluded(ctx, in, s.newFilter)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
@@ -44,15 +45,14 @@ func (p *Publisher) ownChanges(edits *workcopy.Edits) changes {
 }
 
 // refuseVoidDeletion refuses to delete a file or symlink that the source puts back just as the base has it.
-// Whoever meant to withdraw it would be told that all went well.
-func (p *Publisher) refuseVoidDeletion(ctx context.Context, in input) error {
-	ticket, err := in.ticket()
-	if err != nil || ticket.Version == 0 {
-		return err
+// Whoever meant to withdraw it would be told that all went well. A retry looks the same, so it must be ruled out first.
+func (p *Publisher) refuseVoidDeletion(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) error {
+	if len(p.Delete) == 0 || ticket.Version == 0 {
+		return nil
 	}
 	named := slices.Sorted(slices.Values(p.Delete))
 	var base *session.Session
-	for c, err := range in.edits.Changes("") {
+	for c, err := range edits.Changes("") {
 		if err != nil {
 			return err
 		}

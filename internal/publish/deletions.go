@@ -53,9 +53,6 @@ func (p *Publisher) checkDeletions(ctx context.Context, in input) error {
 	if len(p.Delete) == 0 {
 		return nil
 	}
-	if err := p.refuseVoidDeletion(ctx, in); err != nil {
-		return err
-	}
 	return p.withHead(ctx, in, func(head *session.Session) error {
 		for _, deleted := range p.Delete {
 			if dir := path.Dir(deleted); dir != "." && p.deletes(dir) {

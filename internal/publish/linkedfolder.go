@@ -12,9 +12,10 @@ import (
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// refuseLinkedFolders is for a source with no record. Readers go through a symlink to a folder, so a build that adds
+// refuseLinkedFolders is for a source that is sent whole. Readers go through a symlink to a folder, so a build that adds
 // to that folder has a real one in its place. Publishing that would hide all that the symlink led to.
-func (p *Publisher) refuseLinkedFolders(ctx context.Context, in input) error {
+// Recorded, unless nil, are a working copy's edits, which may show that its user has replaced the symlink.
+func (p *Publisher) refuseLinkedFolders(ctx context.Context, in input, recorded *workcopy.Edits) error {
 	if p.Request.Base == 0 && !p.Request.Overwrite { // it only adds
 		return nil
 	}
@@ -40,6 +41,9 @@ func (p *Publisher) refuseLinkedFolders(ctx context.Context, in input) error {
 			if c.Old.Kind != manifest.Symlink {
 				return nil
 			}
+			if meant, err := p.replacesSymlink(recorded, c.Path); meant || err != nil {
+				return err
+			}
 			target, e, err := head.Tree().Resolve(ctx, c.Path)
 			switch {
 			case errors.Is(err, fail.ErrNotFound):
@@ -56,6 +60,18 @@ func (p *Publisher) refuseLinkedFolders(ctx context.Context, in input) error {
 		}
 	}
 	return err
+}
+
+func (p *Publisher) replacesSymlink(recorded *workcopy.Edits, name string) (bool, error) {
+	if recorded == nil {
+		return false, nil
+	}
+	for c, err := range recorded.Changes(string(p.Request.Scope)) {
+		if err != nil || c.Path == name {
+			return c.Old.Kind == manifest.Symlink, err
+		}
+	}
+	return false, nil
 }
 
 // sourceFolders returns the prefix and the folders that edits name or lead through, by their paths in the repository.

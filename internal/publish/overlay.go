@@ -71,9 +71,6 @@ func (o *overlay) read(ctx context.Context, in input) error {
 	if err == nil {
 		err = o.checkDeletions(ctx, in)
 	}
-	if err == nil && o.copy == nil { // a checkout brings symlinks as they are
-		err = o.refuseLinkedFolders(ctx, in)
-	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +94,9 @@ func (o *overlay) read(ctx context.Context, in input) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := o.refuseLinkedFolders(ctx, in, o.recordEdits); err != nil {
+		return err
 	}
 	return o.completeSync(ctx, in, newFilter)
 }

@@ -195,6 +195,9 @@ func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error 
 	p.opaque = newOpaqueIndexes()
 	ticket, outcome, err := p.prepare(ctx, read, box, edits)
 	if err == nil && outcome == nil {
+		err = p.refuseVoidDeletion(ctx, ticket, edits)
+	}
+	if err == nil && outcome == nil {
 		outcome, err = p.send(ctx, ticket, edits)
 	}
 	switch {

@@ -369,3 +369,19 @@ func TestAListedDeletionWithAnotherIDIsNoRetry(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRetryOfAJobThatReplacesAFileReportsItsVersion(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	base := u.mustTar("a=old")
+	replacing := func(p *Publisher) {
+		p.Delete = []string{"a"}
+		p.Request.Base = base
+	}
+	_, err := u.tar(makeTar(t, "a=new"), replacing, failing(loseReply))
+	wantUnknown(t, err)
+	base++
+	if outcome, err := u.tar(makeTar(t, "a=new"), replacing); err != nil || outcome.Version != base {
+		t.Errorf("the retry gave version %d: %v", outcome.Version, err)
+	}
+}

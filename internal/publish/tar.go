@@ -52,7 +52,7 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 		if err := p.checkDeletions(ctx, in); err != nil {
 			return err
 		}
-		if err := p.refuseLinkedFolders(ctx, in); err != nil {
+		if err := p.refuseLinkedFolders(ctx, in, nil); err != nil {
 			return err
 		}
 		if err := p.refuseReplacingExcluded(ctx, in, a.filter); err != nil {

@@ -10,9 +10,11 @@ State: fixed
 
 **Fix** Deleting a file or symlink that the source has just as the base does exits 2, unless the `--id` has landed. A revert with nothing to undo exits 4 if neither the head nor its two versions have the prefix.
 
-Refusing every path that is both deleted and given would stop jobs that replace a file or folder that way, and comparing with the head would stop their second run. So those still land, as the manual now says.
+Refusing every path that is both deleted and given would stop jobs that replace a file or folder that way, and comparing with the head would stop their second run. So those still land, as the manual now says, and so does a folder that is replaced by its equal.
 
-**Test** `void_requests.txt`, seen to fail without the fix. The tester's script passes. `base_copy.txt` now moves the file away before it expects its own refusal.
+The first fix refused before it had looked for an interrupted run, so the retry of a job that replaces a file exited 2. Another tester found that. The check now comes just before the request is sent.
+
+**Test** `void_requests.txt`, seen to fail without the fix. The tester's script passes. So was `TestTheRetryOfAJobThatReplacesAFileReportsItsVersion`, with the first fix.
 
 **Cost** A job that deletes all its old files and gives all its new ones must leave the unchanged ones out of `--delete`, or use `--sync`.
 

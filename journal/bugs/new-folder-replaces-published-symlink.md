@@ -14,7 +14,9 @@ A dry run of the folders comes first, and only if that would change something is
 
 Following the symlink instead could lead outside the key's prefix, and would have two jobs write one index under two names.
 
-**Test** `linked_folder.txt`, seen to fail without the fix. The tester's script passes.
+The first fix spared every working copy, and so a build folder that had once been published without `--base`. Another tester found that. Now the record must have had the symlink.
+
+**Test** `linked_folder.txt`, seen to fail without the fix. Both testers' scripts pass.
 
 **Cost** Two more exchanges with the origin for a tar or folder that has `--base` or `--overwrite`, and a prefix or a folder in it.
 
