@@ -309,6 +309,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A follower frees nothing while the record is archived often](new-record-job-pins-followers-disk.md) | fixed |
 | [`recover` soon after `rotate` asks no mirror](new-recover-after-rotate-asks-no-mirror.md) | fixed |
 | [`recover` lifts a takedown on the word of an uncommitted entry](new-recover-applies-uncommitted-lift.md) | fixed |
+| [After `recover` by root, a node takes its folder for a copy](new-recover-as-root-looks-like-a-copy.md) | fixed |
 | [`recover` on a machine whose clock is ahead leaves every later time in the future](new-recover-clock-stays-in-stamps.md) | fixed |
 | [`recover` drops the order that made the origin ask for it](new-recover-drops-shown-order.md) | fixed |
 | [`recover` ignores what made the origin halt](new-recover-forgets-what-halted-the-origin.md) | fixed |
