@@ -18,8 +18,16 @@ var idsLine = regexp.MustCompile(`— slipway-ids [A-Za-z0-9+/=]+(\n|\\n)`)
 
 // droppingIDs returns the URL of a proxy that gives the mirror's roots as release 0.4.0 would.
 func (d *disaster) droppingIDs() string {
+	return d.dropping(func(*http.Request) bool { return true })
+}
+
+// dropping returns the URL of a proxy that drops the ids from its replies to some requests.
+func (d *disaster) dropping(drops func(*http.Request) bool) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
 	proxy.ModifyResponse = func(reply *http.Response) error {
+		if !drops(reply.Request) {
+			return nil
+		}
 		body, err := io.ReadAll(reply.Body)
 		_ = reply.Body.Close()
 		reply.Body = io.NopCloser(bytes.NewReader(idsLine.ReplaceAll(body, nil)))
@@ -131,6 +139,25 @@ func TestARecoveryGetsTheIDsThoughAMirrorWithoutThemAnswersFirst(t *testing.T) {
 	})
 	d.recover(true, "content of version 11", "--mirror "+distant+" --mirror "+d.droppingIDs())
 	d.wantServed("11", "1000000001/pkg")
+	d.sh("echo other >out/pkg")
+	d.wantJob("2", "job-2 out")
+}
+
+func TestARecoveryGetsEarlierIDsThoughNoNewestRootHasAny(t *testing.T) {
+	d := newDisaster(t)
+	for version := 2; version <= 3; version++ {
+		d.sh("mkdir -p out; echo %d >out/pkg; "+namedJob+"job-%[1]d out", version)
+		d.awaitLatest(d.mirror, version)
+	}
+	d.loseDisk()
+	distant := d.dropping(func(r *http.Request) bool {
+		if r.URL.Path == "/status" { // which begins the listing of its roots
+			time.Sleep(time.Second)
+		}
+		return r.URL.Path != "/roots/2"
+	})
+	d.recover(true, "content of version 3", "--mirror "+distant+" --mirror "+d.droppingIDs())
+	d.wantServed("3", "1000000001/pkg")
 	d.sh("echo other >out/pkg")
 	d.wantJob("2", "job-2 out")
 }

@@ -27,6 +27,8 @@ const (
 	// The listing of the versions that are given up asks each server for maxGivenUp numbers, within givenUpListing.
 	maxGivenUp     = 10_000
 	givenUpListing = time.Minute
+	// maxAskedAgain servers are asked for a root that came without ids, while no root has shown that any are used.
+	maxAskedAgain = 8
 	// forkSearch bounds the search of one server, which may be slow and have skipped thousands of versions.
 	forkSearch = 30 * time.Second
 )
@@ -81,7 +83,7 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 	settled := make([]bool, len(versions))
 	for i := 0; i < len(versions) && hurried.Err() == nil; i++ {
 		group.Go(func() error {
-			err := s.takeRoot(hurried, ask, versions[i])
+			err := s.takeRoot(hurried, ask, versions[i], keepsNames(status))
 			settled[i] = err == nil
 			return err
 		})
@@ -93,7 +95,7 @@ func (s *survey) list(ctx context.Context, server *server, log origin.Survivor, 
 			continue
 		}
 		if failures < maxListingFailures {
-			err := s.takeRoot(ctx, ask, version)
+			err := s.takeRoot(ctx, ask, version, keepsNames(status))
 			if err == nil {
 				failures = 0
 				continue
@@ -158,7 +160,7 @@ func (s *survey) listGivenUp(ctx context.Context, log origin.Survivor, upTo uint
 		version := keys.Before(newest + 1)
 		for n := 0; n < maxGivenUp && version > upTo && version >= status.Oldest && asking.Err() == nil; n++ {
 			wanted := version
-			group.Go(func() error { return s.takeRoot(asking, ask, wanted) })
+			group.Go(func() error { return s.takeRoot(asking, ask, wanted, false) })
 			version = keys.Before(version)
 		}
 		_ = group.Wait()
@@ -192,8 +194,8 @@ func (s *survey) rootsOf(server *server, status wire.Status, log origin.Survivor
 }
 
 // takeRoot asks for a version's root, unless another server has given it.
-func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) error {
-	if !s.wantsRoot(version) {
+func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64, mayHaveNames bool) error {
+	if !s.wantsRoot(version, mayHaveNames) {
 		return nil
 	}
 	note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
@@ -207,7 +209,7 @@ func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) e
 }
 
 // wantsRoot reports whether another server's root of a version could add anything.
-func (s *survey) wantsRoot(version uint64) bool {
+func (s *survey) wantsRoot(version uint64, mayHaveNames bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := s.roots[version]
@@ -216,9 +218,15 @@ func (s *survey) wantsRoot(version uint64) bool {
 		return true
 	case s.UpTo > 0: // a thief may have signed another with the last number that is trusted
 		return version == s.UpTo
+	case hasNames(known[0]) || !mayHaveNames:
+		return false
 	}
-	return s.usesNames && !hasNames(known[0]) // release 0.4.0 drops them
+	s.askedAgain[version]++
+	return s.usesNames || s.askedAgain[version] <= maxAskedAgain
 }
+
+// keepsNames reports whether a server stores a root's [trust.Names]. Release 0.4.0 drops them, and earlier ones don't say what they are.
+func keepsNames(status wire.Status) bool { return status.Release != "" && status.Release != "0.4.0" }
 
 func hasNames(root trust.SignedRoot) bool {
 	_, found := root.Names()

@@ -50,6 +50,8 @@ type survey struct {
 	orders  map[object.ID]trust.Takedowns  // by the hash of their note
 	// usesNames says that some root has had [trust.Names].
 	usesNames bool
+	// askedAgain counts, by version, the servers that might have given those.
+	askedAgain map[uint64]int
 }
 
 // A server is an origin node or a mirror, and what it has said.
@@ -78,6 +80,7 @@ func newSurvey(self string, origins []string, nodes *nodeClient, decisions origi
 	return &survey{
 		self: self, origins: origins, nodes: nodes, Decisions: decisions, chain: chain,
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
+		askedAgain: map[uint64]int{},
 		retired: map[object.ID]trust.SignedRoot{},
 	}
 }

@@ -8,10 +8,12 @@ State: fixed
 
 **Cause** No server was asked for a root that another had given, even without its ids.
 
-**Fix** Once any root shows that ids are in use, a root without them is asked of the other servers too.
+**Fix** Once any root shows that ids are in use, a root without them is asked of the other upgraded servers too. Until then it is asked of eight of them.
 
-**Test** `TestARecoveryGetsTheIDsThoughAMirrorWithoutThemAnswersFirst`, seen to fail without the fix. The tester's script passes.
+The first fix asked none until then. The tester showed that it lost every id if no server's newest root had any.
 
-**Cost** Every server may be asked for each later root that has no ids, which makes `recover` slower beside distant mirrors. If the last 1,000 requests had no id, earlier ones may still be missed in this way.
+**Test** `TestARecoveryGetsTheIDsThoughAMirrorWithoutThemAnswersFirst`, and `TestARecoveryGetsEarlierIDsThoughNoNewestRootHasAny`, each seen to fail without its fix. The tester's scripts pass.
+
+**Cost** Every upgraded server may be asked for each later root that has no ids, which makes `recover` slower beside distant mirrors. If those eight all got their roots through relays on 0.4.0, the ids are lost as in [bug 46](046-id-lands-twice-after-recover.md).
 
 **For the changelog** Nothing: no release had it.
