@@ -17,6 +17,9 @@ import (
 // erasedKey is the catalog's key for the digest of the last withdrawals that were wholly erased.
 const erasedKey = "erased-files"
 
+// errAwaitsRepair says that a loose object may be either a shredded one, or the last copy of one beneath a lost node.
+var errAwaitsRepair = errors.New("the index was lost during the erasure, which can't end until the damaged versions are repaired or have expired")
+
 func (w withdrawals) digest() []byte {
 	encoded, _ := json.Marshal(w) // which can't fail, and sorts the keys
 	sum := object.Sum(encoded)
@@ -46,7 +49,7 @@ func (s *Store) shredRevived(ctx context.Context) error {
 		return nil
 	}
 	if !counted {
-		return errors.New("the index was lost during the erasure, which can't end until the damaged versions are repaired or have expired")
+		return errAwaitsRepair
 	}
 	err := s.index.Each(func(item index.Item) error {
 		if item.Refs > 0 || item.Sealed {

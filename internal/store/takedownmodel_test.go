@@ -184,7 +184,15 @@ func (m *takedownModel) Collect(t *rapid.T) { check(t, m.store.Collect(ctx)) }
 // Erase wants a small file gone that no held tree needs. Which of a large one's
 // chunks may stay depends on what else had them when it was taken down.
 func (m *takedownModel) Erase(t *rapid.T) {
-	check(t, errors.Join(m.store.Collect(ctx), m.store.Erase(ctx)))
+	check(t, m.store.Collect(ctx))
+	err := m.store.Erase(ctx)
+	if m.mayLack && errors.Is(err, errAwaitsRepair) { // then a repair must be all that it waits for
+		audit(t, m.store)
+		m.Check(t)
+		m.Repair(t)
+		err = m.store.Erase(ctx)
+	}
+	check(t, err)
 	audit(t, m.store)
 	needed := map[object.ID]bool{}
 	for _, e := range m.held() {

@@ -17,6 +17,10 @@ That waits until every held tree is counted, so nothing that a version needs can
 `TestALostIndexCostsAnUploadNothingOnceTheErasureHasEnded` guards the other side.
 
 **Cost** A new key in the catalog, which 0.4.0 ignores, and one write for each order. Uploads and a first copy lose their progress if the index is lost in the middle of an erasure.
+If versions are damaged too, the server complies only once they are repaired or have expired, since a loose object may then be the last copy of a part of theirs.
+
+`TestTakedownsAgainstModel` met that in CI, on a seed that lost a pack before the first checkpoint. It had wanted every erasure to succeed, while excusing any bytes that a damaged store kept: a false "complied".
+Now it takes that one error from a damaged store, and wants the erasure to end after a repair, with no excuse.
 If a version is damaged as well, the server reports `pending` until that is repaired or has expired.
 
 **What failed, and wrong guesses** The first attempt freed nothing, and held the report back until the collector had dealt with those objects. `TestFaultsAgainstModel` refused it: an erasure must not wait for a lease, which can last an hour.
