@@ -81,7 +81,7 @@ func newSurvey(self string, origins []string, nodes *nodeClient, decisions origi
 		self: self, origins: origins, nodes: nodes, Decisions: decisions, chain: chain,
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
 		askedAgain: map[uint64]int{},
-		retired: map[object.ID]trust.SignedRoot{},
+		retired:    map[object.ID]trust.SignedRoot{},
 	}
 }
 
