@@ -103,7 +103,7 @@ func (w *worker) findUnknownAt(list *queue, dir *folder, old fileState, listed b
 			return err
 		}
 		return w.findUnknown(list, sub)
-	case now.Kind == manifest.Dir:
+	case now.Kind == manifest.Dir && !isLeaf(old.Entry):
 		sub, err := dir.enter(old.Name)
 		if err != nil {
 			return err

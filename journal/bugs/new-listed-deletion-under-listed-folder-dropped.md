@@ -11,7 +11,9 @@ State: fixed
 **Fix** Those paths are looked at too, and one that is neither on disk nor in the record is treated as it is without the folder's line (`workcopy/listed.go`).
 The manual now says that, without a record, a listed folder deletes nothing by itself.
 
-**Test** `listed_folder.txt`, seen to fail without the fix. The tester's script passes.
+The first fix also looked beneath a folder that replaces a recorded symlink, and refused a path there for leading through that. A recorded load met it in 3 of 30 seeds. It no longer looks there.
+
+**Test** `listed_folder.txt`, seen to fail without the fix. Both testers' scripts pass.
 
 **Cost** One more `lstat` for each such path, in one goroutine.
 
