@@ -27,3 +27,6 @@ just like a fleet that is short of CPU, in which the origin must refuse. So the 
 and a simulated starved fleet took 9.5 copies. So only silence from the start counts.
 
 **For the changelog** A mirror whose peers were all frozen or cut off could lack a version for 13 s, and now has it within about 6.
+
+**Seen again** `slipway-lab faults`, seed 321006, at commit 1493b6f: a mirror lacked a version for 10.4 s, with no hiccups, while CI ran on the same machine. Eight other runs were clean.
+It hasn't been traced, so it may have another cause, and no test shows it.

@@ -16,6 +16,8 @@ Following the symlink instead could lead outside the key's prefix, and would hav
 
 The first fix spared every working copy, and so a build folder that had once been published without `--base`. Another tester found that. Now the record must have had the symlink.
 
+A working copy with `--overwrite` and no base still replaces the symlink, as it wins any conflict.
+
 **Test** `linked_folder.txt`, seen to fail without the fix. Both testers' scripts pass.
 
 **Cost** Two more exchanges with the origin for a tar or folder that has `--base` or `--overwrite`, and a prefix or a folder in it.
