@@ -26,7 +26,7 @@ func makeTar(t testing.TB, members ...string) []byte {
 	w := tar.NewWriter(&out)
 	for _, m := range members {
 		h, content := tar.Header{Name: m, Mode: 0o644, Typeflag: tar.TypeDir}, ""
-		if name, target, ok := strings.Cut(m, "=>"); ok {
+		if name, target, ok := strings.Cut(m, "=>"); ok && !strings.Contains(name, "=") {
 			h.Name, h.Linkname, h.Typeflag = name, target, tar.TypeLink
 		} else if name, target, ok := strings.Cut(m, "->"); ok && !strings.Contains(name, "=") {
 			h.Name, h.Linkname, h.Typeflag = name, target, tar.TypeSymlink
