@@ -26,7 +26,7 @@ linters:
             - &delay github.com/harborline/slipway/internal/delay
             - &release github.com/harborline/slipway/internal/release
         formats:
-          files: ["**/internal/{object,manifest,delta,trust,retention,schedule}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,checkpoint,retention,schedule}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -36,6 +36,7 @@ linters:
               &manifest github.com/harborline/slipway/internal/manifest,
               &delta github.com/harborline/slipway/internal/delta,
               &trust github.com/harborline/slipway/internal/trust,
+              &checkpoint github.com/harborline/slipway/internal/checkpoint,
               &retention github.com/harborline/slipway/internal/retention,
               &schedule github.com/harborline/slipway/internal/schedule,
             ]
@@ -45,7 +46,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule,
               &config github.com/harborline/slipway/internal/config,
               &credential github.com/harborline/slipway/internal/credential,
               &pathlist github.com/harborline/slipway/internal/pathlist,
@@ -63,7 +64,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -77,7 +78,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -85,17 +86,20 @@ linters:
               &mount github.com/harborline/slipway/internal/mount,
             ]
         tools:
-          files: ["**/internal/{admin,localcluster}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{admin,recovery,backup,setup,localcluster}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
+              &recovery github.com/harborline/slipway/internal/recovery,
+              &backup github.com/harborline/slipway/internal/backup,
+              &setup github.com/harborline/slipway/internal/setup,
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]
         decisions:
-          files: ["**/internal/{object,manifest,delta,trust,retention,schedule,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,checkpoint,retention,schedule,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
