@@ -62,10 +62,13 @@ func newConnTable(size int, bodyShare int64) *connTable {
 }
 
 // room is how many connections may be busy when a request of this class comes.
-// The last eighth is for mirrors.
+// Mirrors have an eighth that readers can't take, and monitoring a few more.
 func (t *connTable) room(class trafficClass) int {
-	if class == reading {
+	switch class {
+	case reading:
 		return t.size * 13 / 16
+	case monitoring:
+		return t.size * 31 / 32
 	}
 	return t.size * 15 / 16
 }
@@ -102,7 +105,7 @@ func (t *connTable) mostWasteful(now time.Time) (worst *conn) {
 			continue
 		}
 		waste := now.Sub(s.since).Seconds() * float64(s.host.waiting)
-		if s.class != reading {
+		if s.class == relaying || s.class == announcing {
 			waste /= connsPerHost
 		}
 		if waste > highest {

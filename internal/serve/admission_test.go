@@ -197,3 +197,20 @@ func TestOnlyTrustedProxiesAreBelieved(t *testing.T) {
 		t.Error("a host is an IPv6 /64 or an IPv4 address")
 	}
 }
+
+func TestAFullServerAnswersMonitoringAndSaysThatItIsFull(t *testing.T) {
+	s := newSite(t, func(c *Config) { c.MaxConnections = 64 })
+	s.publish(files{"f": "content"})
+	for host := range s.server.limits.conns.room(announcing) {
+		fmt.Fprintf(s.dial(), "GET /watch?after=9&wait=25s HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: %s\r\n\r\n", hostNumber(host))
+	}
+	full := func() bool { return s.server.limits.conns.allBusy() == s.server.limits.conns.room(announcing) }
+	eventually(t, full)
+	s.want(s.do("/v/1/f"), 503)
+	for path, want := range map[string]string{"/healthz": "ok", "/metrics": "slipway_problems 1", "/status": "turned away"} {
+		eventually(t, full) // the last response's place is freed after its client has it
+		if got := s.want(s.do(path), 200); !strings.Contains(got.body, want) {
+			t.Errorf("%s lacks %q", path, want)
+		}
+	}
+}

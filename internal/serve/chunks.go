@@ -108,13 +108,12 @@ func (s *Server) finishEarly(early *earlyChunk) {
 	s.limits.earlyChunks.Release(1)
 }
 
-// sendChunks writes a part of a file from its verified chunks, or with framed
-// the whole file as zstd.
+// sendChunks writes a part of a file from its verified chunks.
 //
 // Hashing costs more than sending, so chunks are read ahead while the server
 // has slots for that. They are few and never waited for: slow clients that keep
 // them only make others read one chunk at a time.
-func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, whole extent, framed bool) error {
+func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, whole extent) error {
 	var queue []*earlyChunk
 	defer func() {
 		for _, early := range queue {
@@ -136,7 +135,7 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 		return nil
 	}
 	send := func(chunk manifest.Chunk, part extent) (err error) {
-		if _, cached := s.cache.get(keyOf(chunk.ID, keptChunk)); cached && !framed {
+		if _, cached := s.cache.get(keyOf(chunk.ID, keptChunk)); cached {
 			err = shorten(0)
 			if err == nil {
 				part.from, err = s.sendCached(out, chunk, part)
@@ -149,9 +148,6 @@ func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifes
 			o, err := s.chunk(ctx, chunk, buf)
 			if err != nil {
 				return nil, err
-			}
-			if framed {
-				return s.zstdFrame(o), nil
 			}
 			s.noteRead(o)
 			return o.Plain[part.from-chunk.Offset : part.to-chunk.Offset], nil

@@ -3,46 +3,24 @@ package serve
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
-
-	"github.com/harborline/slipway/internal/object"
 )
 
-// minGzip is the smallest file worth gzip's CPU. zstd costs far less.
-const minGzip = 64 << 10
-
-// preferred returns the coding on offer that the client weighs highest, or ""
-// if it would rather have none. Of equals, the first wins.
-func preferred(r *http.Request, offers ...string) (coding string) {
-	identity, named := weight(r, "identity")
+// accepts reports whether the client would as soon have a coding as none.
+func accepts(r *http.Request, coding string) bool {
+	identity, identityNamed := weight(r, "identity")
+	q, named := weight(r, coding)
 	// The plain bytes suit whoever sends "*", unless it refuses them.
-	others := 0.0
-	if named && identity == 0 {
-		others, _ = weight(r, "*")
+	if !named && identityNamed && identity == 0 {
+		q, _ = weight(r, "*")
 	}
-	best := 0.0
-	for _, offer := range offers {
-		q, named := weight(r, offer)
-		if !named {
-			q = others
-		}
-		if q > best {
-			coding = offer
-			best = q
-		}
-	}
-	if identity > best {
-		return ""
-	}
-	return coding
+	return q > 0 && q >= identity
 }
 
 // weight returns the quality that Accept-Encoding gives a coding by name.
@@ -62,41 +40,23 @@ func weight(r *http.Request, coding string) (q float64, named bool) {
 	return 0, false
 }
 
+var acceptEncoding = []string{"Accept-Encoding"}
+
+// varyOnEncoding marks a response as one that may be compressed. Vary stays one line, since some caches read only the last.
+func varyOnEncoding(h http.Header) {
+	if others := h["Vary"]; others != nil {
+		h.Set("Vary", others[0]+", Accept-Encoding")
+		return
+	}
+	h["Vary"] = acceptEncoding
+}
+
 // encoded marks a body as compressed.
 func encoded(h http.Header, coding string) {
 	h.Set("Content-Encoding", coding)
 	if etag := h.Get("Etag"); etag != "" {
 		h.Set("Etag", weak(etag))
 	}
-}
-
-// zstdFrame returns an object as a Zstandard frame (RFC 8878). Frames laid end
-// to end are one stream, so a file's chunks need no further work.
-//
-// The stored frame is a peer's. Its hash shows only what our decoder makes of
-// it, and a client's may differ, so the frame is made afresh.
-func (s *Server) zstdFrame(o object.Object) []byte {
-	key := keyOf(o.ID, keptFrame)
-	if frame, ok := s.cache.get(key); ok {
-		return frame
-	}
-	if o.Codec == object.Zstd {
-		if own := object.New(o.Plain).Compress(); own.Codec == object.Zstd {
-			return s.cache.put(key, own.Data)
-		}
-	}
-	const magic, singleSegmentWithSize, maxBlock = "\x28\xb5\x2f\xfd", 0xa0, 128 << 10
-	frame := binary.LittleEndian.AppendUint32(append([]byte(magic), singleSegmentWithSize), uint32(o.Size))
-	left := o.Size
-	for block := range slices.Chunk(o.Plain, maxBlock) {
-		header := len(block) << 3 // a raw block
-		left -= len(block)
-		if left == 0 {
-			header |= 1 // the last
-		}
-		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
-	}
-	return frame
 }
 
 var gzippers = sync.Pool{New: func() any {
@@ -120,7 +80,7 @@ func underGzip(write func(io.Writer) error) func(*bufio.Writer) error {
 // gzipped sends the gzip stream that write produces, and reports whether it did:
 // not if the client doesn't accept it, or all the compressors are busy.
 func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) error) (sent bool, err error) {
-	if !r.ProtoAtLeast(1, 1) || preferred(r, "gzip") == "" || !s.limits.gzippers.TryAcquire(1) {
+	if !r.ProtoAtLeast(1, 1) || !accepts(r, "gzip") || !s.limits.gzippers.TryAcquire(1) {
 		return false, nil
 	}
 	defer s.limits.gzippers.Release(1)
@@ -134,7 +94,7 @@ func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) er
 // stream sends what write produces, which is of unknown length and the same
 // each time, so that a client can tell if it was cut off.
 func (s *Server) stream(w *reply, r *http.Request, long bool, write func(io.Writer) error) error {
-	w.Header()["Vary"] = varyOnEncoding
+	varyOnEncoding(w.Header())
 	if w.settle() {
 		return nil
 	}
@@ -172,7 +132,8 @@ func (n *byteCounter) Write(p []byte) (int, error) {
 
 // sendText sends a whole body, under gzip if that would save a few packets.
 func (s *Server) sendText(w *reply, r *http.Request, contentType []string, body []byte) error {
-	w.Header()["Content-Type"], w.Header()["Vary"] = contentType, varyOnEncoding
+	w.Header()["Content-Type"] = contentType
+	varyOnEncoding(w.Header())
 	if len(body) > 4<<10 {
 		if sent, err := s.gzipped(w, r, underGzip(func(w io.Writer) error { _, err := w.Write(body); return err })); sent {
 			return err

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,7 +13,7 @@ import (
 )
 
 // smallFile is the largest file whose bytes are cached.
-const smallFile = minGzip - 1
+const smallFile = 64<<10 - 1
 
 // keptKind says what the cache keeps under an ID. It holds what has been
 // verified, by hash, so versions share it.
@@ -27,7 +28,7 @@ const (
 	keptFolder
 	// keptFile is a small file's bytes, if it is one, and then any file's traits.
 	keptFile
-	// keptFrame is an object under zstd.
+	// keptFrame is a small file under zstd.
 	keptFrame
 	// keptChunk is the plain bytes of a large file's chunk.
 	keptChunk
@@ -57,6 +58,15 @@ type content struct {
 	plain []byte
 	// reserved is what it holds of limits.smallFiles until [Server.close].
 	reserved int64
+}
+
+// mediaType is only ever plain text or bytes, so published HTML can't script this
+// site, and wget -r won't follow its links.
+func (c *content) mediaType() []string {
+	if c.text {
+		return plainText
+	}
+	return octetStream
 }
 
 func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
@@ -122,6 +132,15 @@ func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string
 		}
 	}
 	_, entry, err := tree.Resolve(ctx, path)
+	return entry, err
+}
+
+// find is resolve, but a path that leads nowhere gives an absent entry.
+func (s *Server) find(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
+	entry, err := s.resolve(ctx, root, path)
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+		return manifest.Entry{}, nil
+	}
 	return entry, err
 }
 
@@ -219,18 +238,20 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch [
 	return append(kept, traits), nil
 }
 
-// smallFrame returns a small file under zstd.
-func (s *Server) smallFrame(ctx context.Context, file manifest.Entry) ([]byte, error) {
-	if frame, ok := s.cache.get(keyOf(file.Sum, keptFrame)); ok {
+// smallFrame returns a small file as one Zstandard frame, or nil if that would save too little.
+//
+// The stored frame is a peer's. Its hash shows only what our decoder makes of
+// it, and a client's may differ, so the frame is made afresh.
+func (s *Server) smallFrame(ctx context.Context, c *content) (frame []byte, err error) {
+	key := keyOf(c.file.Sum, keptFrame)
+	if frame, ok := s.cache.get(key); ok {
 		return frame, nil
 	}
-	var frame []byte
-	err := s.miss(ctx, func(scratch []byte) error {
-		o, err := s.chunk(ctx, manifest.Chunk{ID: file.Sum, Size: file.Size}, scratch)
-		if err == nil {
-			frame = s.zstdFrame(o)
+	err = s.miss(ctx, func([]byte) error {
+		if o := object.New(c.plain).Compress(); o.Codec == object.Zstd {
+			frame = s.cache.put(key, o.Data)
 		}
-		return err
+		return nil
 	})
 	return frame, err
 }

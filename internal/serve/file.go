@@ -10,28 +10,25 @@ import (
 )
 
 var (
-	acceptBytes    = []string{"bytes"}
-	varyOnEncoding = []string{"Accept-Encoding"}
-	sandbox        = []string{"sandbox"}
+	acceptBytes = []string{"bytes"}
+	sandbox     = []string{"sandbox"}
 )
 
-// file sends a published file. It is only ever typed as plain text or as bytes,
-// so published HTML can't script this site, and wget -r won't follow its links.
-func (s *Server) file(w *reply, r *http.Request, c *content) error {
+// file sends a published file.
+func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string) error {
 	h := w.Header()
 	h.Set("Etag", c.etag())
 	h.Set("Last-Modified", time.Unix(c.file.Stamp, 0).UTC().Format(http.TimeFormat))
 	h.Set("Date", responseDate(w.asked, c.file.Stamp).Format(http.TimeFormat))
 	h["Accept-Ranges"] = acceptBytes
 	h["Content-Security-Policy"] = sandbox
-	h["Content-Type"] = octetStream
+	h["Content-Type"] = mediaType
 	if c.text {
-		h["Content-Type"] = plainText
-		h["Vary"] = varyOnEncoding
+		varyOnEncoding(h)
 	}
 	body := &fileBody{server: s, ctx: r.Context(), content: c}
 	coding := c.coding(r)
-	parts, partial := body.ranges(r, coding != "")
+	parts, partial := body.ranges(r, c.mayCompress(r))
 	if coding != "" && !partial {
 		h.Set("Etag", weak(c.etag()))
 	}
@@ -64,22 +61,30 @@ func (b *fileBody) writeSpan(w io.Writer, part extent) error {
 		_, err := w.Write(b.plain[part.from:part.to])
 		return err
 	}
-	return b.server.limits.buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part, false) })
+	return b.server.limits.buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part) })
 }
 
-// coding chooses how to compress the file, if at all.
+// mayCompress reports whether some server might answer this request with the file compressed.
+func (c *content) mayCompress(r *http.Request) bool {
+	if !c.text || !c.compressible || r.Header["Accept-Encoding"] == nil || r.Header["If-Match"] != nil {
+		return false
+	}
+	return accepts(r, "zstd") || accepts(r, "gzip")
+}
+
+// coding chooses how to compress the file, if at all. Large files get gzip, whose cached
+// pieces make one stream. Under zstd each would be a frame, and some clients stop at the first.
 func (c *content) coding(r *http.Request) string {
 	switch {
-	case !c.text || !c.compressible || r.Header["Accept-Encoding"] == nil || r.Header["If-Match"] != nil:
+	case !c.mayCompress(r):
 		return ""
-	case c.small:
-		return preferred(r, "zstd")
-	case !r.ProtoAtLeast(1, 1):
-		return "" // with neither a length nor chunks, a cut-off response looks complete
-	case c.file.Size < minGzip:
-		return preferred(r, "zstd")
+	case c.small && accepts(r, "zstd"):
+		return "zstd"
+	// With neither a length nor HTTP/1.1's chunks, a cut-off response would look complete.
+	case !c.small && accepts(r, "gzip") && r.ProtoAtLeast(1, 1):
+		return "gzip"
 	}
-	return preferred(r, "zstd", "gzip")
+	return ""
 }
 
 // serveCompressed sends the file in a coding, and reports whether it did.
@@ -90,18 +95,13 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 	case "gzip":
 		return b.server.gzipped(w, r, func(out *bufio.Writer) error { return b.server.sendGzip(b.ctx, out, b.file) })
 	}
+	frame, err := b.server.smallFrame(b.ctx, b.content)
+	if err != nil {
+		return true, err
+	}
+	if frame == nil {
+		return false, nil
+	}
 	encoded(w.Header(), coding)
-	if b.small {
-		frame, err := b.server.smallFrame(b.ctx, b.file)
-		if err != nil {
-			return true, err
-		}
-		return true, w.send(plainText, frame)
-	}
-	if r.Method == http.MethodHead {
-		return true, nil
-	}
-	return true, b.server.limits.buffered(w, func(w *bufio.Writer) error {
-		return b.server.sendChunks(b.ctx, w, b.file, extent{0, b.file.Size}, true)
-	})
+	return true, w.send(w.Header()["Content-Type"], frame)
 }

@@ -142,23 +142,59 @@ func TestNamesAreDecodedOnce(t *testing.T) {
 	}
 }
 
-func TestTextIsCompressedForThoseWhoAsk(t *testing.T) {
+// decodeFirst undoes a coding as the clients do that stop after one Zstandard frame or gzip member.
+func decodeFirst(coding, body string) string {
+	if coding == "gzip" {
+		z := must(gzip.NewReader(strings.NewReader(body)))
+		z.Multistream(false)
+		return string(must(io.ReadAll(z)))
+	}
+	const magic = "\x28\xb5\x2f\xfd"
+	frame, _, _ := strings.Cut(body[len(magic):], magic)
+	return string(must(must(zstd.NewReader(nil)).DecodeAll([]byte(magic+frame), nil)))
+}
+
+func TestTextIsCompressedInOneFrameForThoseWhoAsk(t *testing.T) {
 	s := newSite(t)
 	contents := files{"recipe": indexText(20), "index": indexText(5000), "mixed": indexText(2000) + noise(1<<20)}
 	s.publish(contents)
 	s.publish(files{"archive": noise(100 << 10)})
-	for path, content := range contents {
-		got := s.want(s.do("/v/2/"+path, "Accept-Encoding: gzip;q=0.5, ZSTD;q=0.5"), 200, "Content-Encoding: zstd", "Etag: W/"+etag(content), "Vary: Accept-Encoding")
-		if plain := must(must(zstd.NewReader(nil)).DecodeAll([]byte(got.body), nil)); string(plain) != content || len(got.body) >= len(content) {
-			t.Errorf("%s: %d bytes of zstd gave %d, want %d", path, len(got.body), len(plain), len(content))
+	const either = "Accept-Encoding: gzip;q=0.5, ZSTD;q=0.5"
+	for path, coding := range map[string]string{"recipe": "zstd", "index": "gzip", "mixed": "gzip"} {
+		content := contents[path]
+		got := s.want(s.do("/v/2/"+path, either), 200, "Content-Encoding: "+coding, "Etag: W/"+etag(content), "Vary: Accept-Encoding")
+		if plain := decodeFirst(got.header.Get("Content-Encoding"), got.body); plain != content || len(got.body) >= len(content) {
+			t.Errorf("%s: %d compressed bytes gave %d, want %d", path, len(got.body), len(plain), len(content))
 		}
-		s.wantBody(s.do("/v/2/"+path, "Accept-Encoding: zstd, gzip", "Range: bytes=7-"), 206, content[7:], "Content-Encoding: ", "Etag: "+etag(content))
+		s.wantBody(s.do("/v/2/"+path, either, "Range: bytes=7-"), 206, content[7:], "Content-Encoding: ", "Etag: "+etag(content))
 		s.wantBody(s.do("/v/2/"+path, "Accept-Encoding: zstd;q=0, gzip; q=0.0"), 200, content, "Vary: Accept-Encoding")
 		// A client that has an older copy is the commonest of all.
-		s.want(s.do("/v/2/"+path, "Accept-Encoding: zstd", "If-Modified-Since: "+date(0)), 200, "Content-Encoding: zstd")
-		s.want(s.do("/v/2/"+path, "Accept-Encoding: zstd", "If-None-Match: W/"+etag(content)), 304, "Content-Encoding: ", "Etag: W/"+etag(content))
+		s.want(s.do("/v/2/"+path, either, "If-Modified-Since: "+date(0)), 200, "Content-Encoding: "+coding)
+		s.want(s.do("/v/2/"+path, either, "If-None-Match: W/"+etag(content)), 304, "Content-Encoding: ", "Etag: W/"+etag(content))
 	}
-	s.want(s.do("/v/2/archive", "Accept-Encoding: zstd, gzip"), 200, "Content-Encoding: ")
+	s.wantBody(s.do("/v/2/index", "Accept-Encoding: zstd"), 200, contents["index"], "Content-Encoding: ")
+	s.want(s.do("/v/2/archive", either), 200, "Content-Encoding: ")
+}
+
+func TestPipGetsAFoldersIndexPageAndCopiersItsListing(t *testing.T) {
+	s := newSite(t)
+	const page = `<!DOCTYPE html><a href="../../packages/demo-1.whl">demo-1.whl</a>`
+	s.publish(files{"simple/demo/index.html": page, "packages/demo-1.whl": "wheel", "odd/index.html/f": ""})
+	const pip = "Accept: application/vnd.pypi.simple.v1+json, application/vnd.pypi.simple.v1+html; q=0.1, text/html; q=0.01"
+	for _, c := range []struct{ path, accept, contentType, body string }{
+		{"simple/demo/", pip, "application/vnd.pypi.simple.v1+html", page},
+		{"simple/demo/", "Accept: text/html, */*", "text/html; charset=utf-8", `href="./index.html"`},
+		{"packages/", pip, "text/html; charset=utf-8", `href="./demo-1.whl"`},
+		{"odd/", pip, "text/html; charset=utf-8", `href="./index.html/"`},
+	} {
+		got := s.want(s.do("/v/1/"+c.path, c.accept), 200, "Content-Type: "+c.contentType)
+		if !strings.Contains(got.body, c.body) {
+			t.Errorf("%s with %s gave %q", c.path, c.accept, got.body)
+		}
+		if varies := strings.HasPrefix(got.header.Get("Vary"), "Accept,"); varies != (c.path == "simple/demo/") {
+			t.Errorf("%s with %s has Vary: %s", c.path, c.accept, got.header["Vary"])
+		}
+	}
 }
 
 func TestGzipIsOneStreamWhicheverPiecesAreCached(t *testing.T) {

@@ -42,8 +42,8 @@ func TestRequestLinesAreJudgedAsTheRFCSays(t *testing.T) {
 
 func TestAWildcardChoosesACodingWhereIdentityIsRefused(t *testing.T) {
 	s := newSite(t)
-	s.publish(files{"text": indexText(1000)})
-	s.want(s.do("/v/1/text", "Accept-Encoding: *, identity;q=0"), 200, "Content-Encoding: zstd")
+	s.publish(files{"recipe": indexText(20), "text": indexText(1000)})
+	s.want(s.do("/v/1/recipe", "Accept-Encoding: *, identity;q=0"), 200, "Content-Encoding: zstd")
 	s.want(s.do("/v/1/text", "Accept-Encoding: *, identity;q=0, zstd;q=0"), 200, "Content-Encoding: gzip")
 	s.want(s.do("/v/1/text", "Accept-Encoding: *"), 200, "Content-Encoding: ")
 }

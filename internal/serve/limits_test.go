@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -83,9 +82,9 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 	}
 	s.wantBody(s.do("/v/1/large"), 200, contents["large"])
 	s.wantBody(s.do("/v/1/large", "Range: bytes=70000-"), 206, contents["large"][70000:])
-	compressed := s.want(s.do("/v/1/mixed", "Accept-Encoding: zstd"), 200, "Content-Encoding: zstd").body
-	if plain := must(must(zstd.NewReader(nil)).DecodeAll([]byte(compressed), nil)); string(plain) != contents["mixed"] {
-		t.Error("zstd changed the file")
+	compressed := s.want(s.do("/v/1/mixed", "Accept-Encoding: gzip"), 200, "Content-Encoding: gzip").body
+	if decodeFirst("gzip", compressed) != contents["mixed"] {
+		t.Error("gzip changed the file")
 	}
 	ids := []object.ID{object.Sum([]byte("absent"))}
 	for _, chunk := range s.chunks("large") {

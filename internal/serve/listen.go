@@ -89,11 +89,11 @@ func (s *Server) admit(w *reply, r *http.Request, class trafficClass) error {
 	c.head.expectBody(r.ContentLength)
 	h, evicted := s.limits.conns.begin(c, hostOf(w.client), class, w.asked)
 	if evicted != nil {
-		s.metrics.turnedAway.Inc()
+		s.noteTurnedAway(w.asked)
 		evicted.reset()
 	}
 	if h == nil {
-		s.metrics.turnedAway.Inc()
+		s.noteTurnedAway(w.asked)
 		w.last = true
 		return errBusy
 	}

@@ -96,7 +96,7 @@ func (u *uplink) review() {
 
 	link := max(r.governor.link, r.relayGovernor.link)
 	u.fullAt.Store(uint64(link))
-	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing]))
+	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing] + rates[monitoring]))
 	u.readerShare.set(yield(u.limit, r.relayed))
 	u.relayShare.set(yield(link, r.replicated))
 

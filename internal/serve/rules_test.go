@@ -37,7 +37,7 @@ func TestTheHeaviestCodingWins(t *testing.T) {
 	s := newSite(t)
 	s.publish(files{"index": indexText(5000)})
 	for accept, coding := range map[string]string{
-		"gzip, zstd": "zstd", "zstd;q=0.2, gzip ; Q=0.3": "gzip", "x-gzip": "gzip", "gzip;q=0.5, identity": "", "gzip, identity": "gzip", "zstd;q=x": "", "br": "",
+		"gzip, zstd": "gzip", "zstd;q=0.2, gzip ; Q=0.3": "gzip", "x-gzip": "gzip", "gzip;q=0.5, identity": "", "gzip, identity": "gzip", "gzip;q=x": "", "br": "",
 	} {
 		s.want(s.do("/v/1/index", "Accept-Encoding: "+accept), 200, "Content-Encoding: "+coding)
 	}

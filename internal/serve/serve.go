@@ -118,6 +118,7 @@ type Server struct {
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
 	accessLog *os.File // or nil
+	overload  overload
 	// chunkBytesRead counts the bytes of large files that the cache didn't have.
 	chunkBytesRead atomic.Uint64
 	// stopping ends long polls when Run is told to stop.
@@ -187,10 +188,10 @@ var routes = []route{
 	{"/latest", "latest", http.MethodGet, reading, (*Server).latest},
 	{"/latest/", "latest", http.MethodGet, reading, (*Server).latestPath},
 	{"/robots.txt", "robots", http.MethodGet, reading, (*Server).robots},
-	{wire.PathStatus, "status", http.MethodGet, reading, (*Server).statusJSON},
+	{wire.PathStatus, "status", http.MethodGet, monitoring, (*Server).statusJSON},
 	{wire.PathFleet, "fleet", http.MethodGet, reading, (*Server).fleetJSON},
-	{"/healthz", "healthz", http.MethodGet, reading, (*Server).healthz},
-	{"/metrics", "metrics", http.MethodGet, reading, (*Server).scrape},
+	{"/healthz", "healthz", http.MethodGet, monitoring, (*Server).healthz},
+	{"/metrics", "metrics", http.MethodGet, monitoring, (*Server).scrape},
 	{"/", "page", http.MethodGet, reading, (*Server).homePage},
 	{"/versions", "page", http.MethodGet, reading, (*Server).versionsPage},
 	{"/changes/", "page", http.MethodGet, reading, (*Server).changesPage},

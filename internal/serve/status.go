@@ -64,6 +64,9 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 		st.LinkFull = true
 		st.Problems = append(st.Problems, problem)
 	}
+	if s.overload.recent(time.Now()) {
+		st.Problems = append(st.Problems, s.overloadProblem())
+	}
 	st.Problems = plainProblems(st.Problems)
 	return st, root
 }

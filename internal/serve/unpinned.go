@@ -159,11 +159,7 @@ func (s *Server) entryIn(ctx context.Context, version uint64, path string) (mani
 		return manifest.Entry{}, err
 	}
 	defer release()
-	entry, err := s.resolve(ctx, root, path)
-	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
-		return manifest.Entry{}, nil
-	}
-	return entry, err
+	return s.find(ctx, root, path)
 }
 
 func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool, error) {

@@ -19,6 +19,8 @@ const (
 	reading trafficClass = iota
 	relaying
 	announcing
+	// monitoring has places of its own, so that a full server doesn't look dead.
+	monitoring
 	// replicating is what origin nodes send each other. It is counted, never paced.
 	replicating
 	trafficClasses

@@ -136,14 +136,18 @@ func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path
 		return err
 	}
 	if c.file.Kind == manifest.File {
-		if err := s.file(w, r, &c); err != nil {
+		mediaType := c.mediaType()
+		if _, name := splitPath(path); name == indexPage && wantsPythonIndex(r) {
+			mediaType = []string{pythonIndex}
+		}
+		if err := s.file(w, r, &c, mediaType); err != nil {
 			return s.checkTakedown(r.Context(), root, path, c.file, err) // its bytes may have been erased meanwhile
 		}
 		return nil
 	}
 	_, name := splitPath(r.URL.Path)
 	if name == "" {
-		return s.listing(w, r, root, path, c.file)
+		return s.sendFolder(w, r, root, path, c.file)
 	}
 	// A relative address keeps whatever prefix a proxy has taken off.
 	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(name)+"/")

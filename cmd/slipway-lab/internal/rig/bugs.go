@@ -47,7 +47,7 @@ var bugs = map[string][]edit{
 	"never-modified": {{"serve/reply.go", `weighConditions(conditions, h.Get("Etag"), modified)`,
 		`weighConditions(http.Header{"If-None-Match": {"*"}}, h.Get("Etag"), modified)`}},
 	// A small file's zstd frame is sent without its last byte.
-	"cut-the-frame": {{"serve/file.go", "w.send(plainText, frame)", "w.send(plainText, frame[:len(frame)-1])"}},
+	"cut-the-frame": {{"serve/file.go", `Type"], frame)`, `Type"], frame[:len(frame)-1])`}},
 	// An object that comes from another server isn't hashed.
 	"trust-the-relay": {{"object/object.go", " || Sum(plain) != r.ID", ""}},
 	// Nothing that is read from a pack is checked.

@@ -1,0 +1,35 @@
+package serve
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	indexPage = "index.html"
+	// pythonIndex is how pip and its kin ask for a package index's page (PEP 691). No browser renders it.
+	pythonIndex = "application/vnd.pypi.simple.v1+html"
+)
+
+func wantsPythonIndex(r *http.Request) bool {
+	return strings.Contains(strings.Join(r.Header["Accept"], ","), pythonIndex)
+}
+
+// sendFolder sends a folder's index page to a Python installer, and its listing to all others.
+// wget -r and rclone would take a page for the listing, and leave out whatever it doesn't link to.
+func (s *Server) sendFolder(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
+	page, err := s.find(r.Context(), root, path+indexPage)
+	if err != nil {
+		return err
+	}
+	if page.Kind == manifest.File {
+		w.Header().Set("Vary", "Accept")
+		if wantsPythonIndex(r) {
+			return s.sendPath(w, r, root, path+indexPage)
+		}
+	}
+	return s.listing(w, r, root, path, dir)
+}
