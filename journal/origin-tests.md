@@ -21,3 +21,6 @@ The scheduler and the elections' dice are still random, so runs differ. Forty ru
 when it had heard nothing since the copy was made.
 
 The consensus tests take 3 s under the race detector. The origin's are no quicker than before: they no longer wait, but need about 95 s of processor time.
+
+By 0.5.0 they took ten of CI's thirteen minutes, since the race detector gives a process one thread while it simulates time. Go 1.26.8 still shares the timers' context,
+so that stays. `.ci/shard` deals the tests of the slowest packages out to a process for every four cores.
