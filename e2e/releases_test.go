@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/delta"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
@@ -152,7 +154,9 @@ func (a archive) wantPatchApplies(data string) {
 	a.t.Helper()
 	s := must(store.Open(filepath.Join(a.dir, data, store.DirName), store.Options{}))
 	defer s.Close()
-	patch := must(delta.OpenTree(a.t.Context(), s, s.Pins()["patch/5"]))
+	patches := s.Refs(refs.Patch)
+	toFive := slices.IndexFunc(patches, func(ref refs.Ref) bool { return ref.Number() == 5 })
+	patch := must(delta.OpenTree(a.t.Context(), s, patches[toFive].Tree))
 	rebuilt := 0
 	put := func(o object.Object) error {
 		if must(s.Has(o.ID)) {

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -240,7 +241,7 @@ func TestTakedownShredsThePatchThatBroughtTheFile(t *testing.T) {
 		r := a.follow(Config{Repo: a.RepoFile, Data: a.t.TempDir()})
 		a.publish(1)
 		a.served(r)
-		eventually(a.t, "the mirror to keep the patch", func() bool { return len(r.store.Pins()) == 1 })
+		eventually(a.t, "the mirror to keep the patch", func() bool { return len(r.store.Refs(refs.Patch)) == 1 })
 		patch := r.board.State().Patches.Last().Tree
 
 		must(a.Admin.TakeDown(a.t.Context(), control.Takedown{Path: "Packages.gz", Reason: "leaked"}))

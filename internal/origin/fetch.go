@@ -24,9 +24,10 @@ const catchUp = "catch-up"
 // keepPrefetched pins a tree that the leader is about to propose, so that its
 // entry finds nothing left to sync but itself.
 func (r *replica) keepPrefetched(request replication.Request) error {
-	if request.Upload != archiving {
-		r.patches.Prepare(r.head().Tree, request.Tree)
+	if request.Upload == archiving {
+		return r.recordPins.pinUntil(0, request.Tree)
 	}
+	r.patches.Prepare(r.head().Tree, request.Tree)
 	return r.pins.pinUntil(0, request.Tree)
 }
 

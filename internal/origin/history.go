@@ -70,7 +70,7 @@ func (p *publication) readFolderHistories(ctx context.Context) (folderHistories,
 	}
 
 	current := p.replica.record()
-	release, err := p.replica.pins.pinAll([]object.ID{current.Tree}, 0)
+	release, err := p.replica.recordPins.pin(current.Tree)
 	defer release()
 	if err != nil {
 		return nil, err

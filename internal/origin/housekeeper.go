@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// The housekeeper releases leases, pins and log entries, on every node.
+// The housekeeper releases leases, refs and log entries, on every node.
 type housekeeper struct {
 	retention time.Duration
 	raft      *consensus.Node
@@ -28,7 +28,9 @@ func (h *housekeeper) run(ctx context.Context) {
 			if h.replica.behind() != nil {
 				err = errors.Join(err, h.replica.FetchRetained(ctx, nil))
 			}
-			err = errors.Join(err, h.replica.pins.sweep(status.Applied, h.treesInTransit))
+			for _, owner := range []*pins{h.replica.pins, h.replica.recordPins} {
+				err = errors.Join(err, owner.sweep(status.Applied, h.treesInTransit))
+			}
 		}
 		warn(ctx, err)
 	})

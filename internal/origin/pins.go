@@ -7,12 +7,14 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
-// pins keeps the trees that log entries name, from before an entry is stored
-// until its version is in the store or it is known never to commit.
+// pins owns the store's refs of one kind whose trees the log names. It keeps each from before
+// its entry is stored, until neither the log nor the state needs it.
 type pins struct {
 	store *store.Store
+	kind  refs.Kind
 
 	mu     sync.Mutex
 	claims map[object.ID]*claim
@@ -25,7 +27,9 @@ type claim struct {
 	notBefore time.Time
 }
 
-func newPins(s *store.Store) *pins { return &pins{store: s, claims: map[object.ID]*claim{}} }
+func newPins(s *store.Store, kind refs.Kind) *pins {
+	return &pins{store: s, kind: kind, claims: map[object.ID]*claim{}}
+}
 
 // pin makes a whole tree durable. It stays at least until release is called.
 func (p *pins) pin(tree object.ID) (release func(), err error) {
@@ -40,7 +44,7 @@ func (p *pins) pinUntil(until uint64, trees ...object.ID) error {
 }
 
 func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err error) {
-	byName := map[string]object.ID{}
+	var added []refs.Ref
 	var claims []*claim
 	p.mu.Lock()
 	for _, tree := range trees {
@@ -51,7 +55,7 @@ func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err erro
 		c.holders++
 		c.until = max(c.until, until)
 		claims = append(claims, c)
-		byName[tree.String()] = tree
+		added = append(added, refs.Hashed(p.kind, tree))
 	}
 	p.mu.Unlock()
 	release = func() {
@@ -61,10 +65,10 @@ func (p *pins) pinAll(trees []object.ID, until uint64) (release func(), err erro
 			c.holders--
 		}
 	}
-	if len(byName) == 0 {
+	if len(added) == 0 {
 		return release, nil
 	}
-	return release, p.store.PinAll(byName)
+	return release, p.store.AddRefs(added...)
 }
 
 // linger keeps a tree that is pinned now for a while longer.
@@ -83,20 +87,20 @@ func (p *pins) claimOf(tree object.ID) *claim {
 	return p.claims[tree]
 }
 
-// sweep removes the pins of trees that are neither claimed nor needed.
+// sweep removes the refs of trees that are neither claimed nor needed.
 func (p *pins) sweep(applied uint64, needed func() (map[object.ID]bool, error)) error {
 	// Whoever gave up a claim before this point has already put its entry where
 	// needed will find it.
-	var unclaimed []object.ID
+	var unclaimed []refs.Ref
 	p.mu.Lock()
 	for tree, c := range p.claims {
 		if c.holders == 0 && c.until <= applied && !time.Now().Before(c.notBefore) {
 			delete(p.claims, tree)
 		}
 	}
-	for name, tree := range p.store.Pins() {
-		if name == tree.String() && p.claims[tree] == nil { // patches have pins of their own
-			unclaimed = append(unclaimed, tree)
+	for _, ref := range p.store.Refs(p.kind) {
+		if p.claims[ref.Tree] == nil {
+			unclaimed = append(unclaimed, ref)
 		}
 	}
 	p.mu.Unlock()
@@ -107,10 +111,10 @@ func (p *pins) sweep(applied uint64, needed func() (map[object.ID]bool, error)) 
 	if err != nil {
 		return err
 	}
-	for _, tree := range unclaimed {
+	for _, ref := range unclaimed {
 		p.mu.Lock()
-		if !keep[tree] && p.claims[tree] == nil { // only a sweep deletes a claim
-			err = errors.Join(err, p.store.Unpin(tree.String()))
+		if !keep[ref.Tree] && p.claims[ref.Tree] == nil { // only a sweep deletes a claim
+			err = errors.Join(err, p.store.RemoveRef(ref))
 		}
 		p.mu.Unlock()
 	}

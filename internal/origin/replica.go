@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -36,11 +37,13 @@ type replica struct {
 	peers   *peer.Clients
 	fetcher *replication.Fetcher
 	leases  *lease.Table
-	pins    *pins
 	patches *patch.Maker
 	disk    *disk.Health
 	log     *slog.Logger
 	first   *trust.Chain // as far as key list 1
+
+	pins       *pins // of publishes
+	recordPins *pins
 
 	mu    sync.RWMutex
 	state *state.State
@@ -81,7 +84,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 	r := &replica{
 		store: objects, board: board, peers: peers, disk: health, log: log, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
-		leases:  leases, pins: newPins(objects), patches: patches,
+		leases:  leases, pins: newPins(objects, refs.Entry), recordPins: newPins(objects, refs.Record), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()

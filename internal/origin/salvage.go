@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -73,12 +74,12 @@ func (s *salvage) obtain(ctx context.Context, tree object.ID) error {
 	err := s.fill(ctx, tree)
 	if errors.Is(err, errNotWhole) && s.keepDamaged && s.sealed(tree) {
 		s.damaged = true
-		return s.store.Pin(tree.String(), tree)
+		return s.store.AddRefs(refs.Hashed(refs.Entry, tree))
 	}
 	if err != nil {
 		return err
 	}
-	err = s.store.Pin(tree.String(), tree)
+	err = s.store.AddRefs(refs.Hashed(refs.Entry, tree))
 	if _, missing := errors.AsType[*store.MissingError](err); missing { // fill found all but what is taken down
 		s.holed = append(s.holed, tree)
 		return nil
@@ -112,7 +113,7 @@ func (s *salvage) holdsAnother(root trust.SignedRoot) bool {
 // pinHoled finishes obtain once the orders are in force.
 func (s *salvage) pinHoled() error {
 	for _, tree := range s.holed {
-		if err := s.store.Pin(tree.String(), tree); err != nil {
+		if err := s.store.AddRefs(refs.Hashed(refs.Entry, tree)); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,7 @@ func TestWholeObjectsStandInForAWrongOrSlowPatch(t *testing.T) {
 					t.Errorf("%d bytes were sent", sent)
 				}
 				f.running.Wait()
-				if kept := len(f.versions()) == 1; kept != c.kept {
+				if kept := len(f.list()) == 1; kept != c.kept {
 					t.Errorf("kept: %t", kept)
 				}
 			})
@@ -106,7 +106,7 @@ func TestOnlyTheLastPatchesAreKept(t *testing.T) {
 			}
 		}
 		err := kept.Sweep()
-		if versions := kept.versions(); err != nil || len(versions) != wire.MaxPatchNotes || versions[0] != 3 {
+		if versions := kept.list(); err != nil || len(versions) != wire.MaxPatchNotes || versions[0].Number() != 3 {
 			t.Fatalf("kept %v: %v", versions, err)
 		}
 	})

@@ -142,8 +142,8 @@ func TestAPatchThatAnOrderCoversIsNotKept(t *testing.T) {
 		<-w.job.made
 		kept, late := shelf{w.store, w.board}, trust.SignedPatch{Patch: w.job.result}
 		late.Version = 2
-		if err := errors.Join(w.adoptOrder(), kept.Sweep(), kept.keep(late)); err != nil || len(kept.versions()) > 0 {
-			t.Errorf("kept %v: %v", kept.versions(), err)
+		if err := errors.Join(w.adoptOrder(), kept.Sweep(), kept.keep(late)); err != nil || len(kept.list()) > 0 {
+			t.Errorf("kept %v: %v", kept.list(), err)
 		}
 	})
 }

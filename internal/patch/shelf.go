@@ -14,22 +14,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
-	// prefix and a version name a patch's pin, and its note in the store's metadata.
+	// prefix and a version name a patch's note in the store's metadata.
 	prefix = "patch/"
 	// sweepEvery is how long a patch may outlast its version.
 	sweepEvery = 2 * time.Second
@@ -46,8 +45,8 @@ type shelf struct {
 // openShelf posts the notes of the patches that a store holds.
 func openShelf(s *store.Store, board *bulletin.Board) (shelf, error) {
 	sh := shelf{s, board}
-	for _, version := range sh.versions() {
-		note, err := s.Meta(nameOf(version))
+	for _, ref := range sh.list() {
+		note, err := s.Meta(nameOf(ref.Number()))
 		if err != nil {
 			return sh, err
 		}
@@ -56,16 +55,11 @@ func openShelf(s *store.Store, board *bulletin.Board) (shelf, error) {
 	return sh, nil
 }
 
-// versions lists those whose patches are kept, oldest first.
-func (s shelf) versions() (versions []uint64) {
-	for name := range maps.Keys(s.store.Pins()) {
-		number, ours := strings.CutPrefix(name, prefix)
-		if version, err := strconv.ParseUint(number, 10, 64); ours && err == nil {
-			versions = append(versions, version)
-		}
-	}
-	slices.Sort(versions)
-	return versions
+// list returns the patches, oldest first.
+func (s shelf) list() []refs.Ref {
+	patches := s.store.Refs(refs.Patch)
+	slices.Reverse(patches)
+	return patches
 }
 
 // keep takes a patch whose objects are all in the store, unless an order has come to cover it.
@@ -75,7 +69,7 @@ func (s shelf) keep(p trust.SignedPatch) error {
 	if s.board.State().Takedowns.CoversPatch(p.Version) {
 		return nil
 	}
-	if err := s.store.Pin(nameOf(p.Version), p.Tree); err != nil {
+	if err := s.store.AddRefs(refs.Numbered(refs.Patch, p.Version, p.Tree)); err != nil {
 		return fmt.Errorf("keep the patch to version %d: %w", p.Version, err)
 	}
 	return s.store.SetMeta(nameOf(p.Version), p.Note)
@@ -84,10 +78,11 @@ func (s shelf) keep(p trust.SignedPatch) error {
 // Sweep lets go of the patches whose versions have expired or are too far back for
 // any chain, and shreds those that may hold bytes which have been taken down.
 func (s shelf) Sweep() error {
-	versions := s.versions()
-	for i, version := range versions {
+	patches := s.list()
+	for i, ref := range patches {
+		version := ref.Number()
 		if s.board.State().Takedowns.CoversPatch(version) {
-			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Shred(nameOf(version))); err != nil {
+			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Shred(ref)); err != nil {
 				return err
 			}
 			continue
@@ -96,10 +91,10 @@ func (s shelf) Sweep() error {
 		if err == nil {
 			release()
 		}
-		if !errors.Is(err, fail.ErrExpired) && len(versions)-i <= wire.MaxPatchNotes {
+		if !errors.Is(err, fail.ErrExpired) && len(patches)-i <= wire.MaxPatchNotes {
 			continue
 		}
-		if err := s.drop(version); err != nil {
+		if err := s.drop(ref); err != nil {
 			return err
 		}
 	}
@@ -109,28 +104,29 @@ func (s shelf) Sweep() error {
 // SweepBelow is Sweep, and then lets go of all the patches below a version.
 func (s shelf) SweepBelow(limit uint64) error {
 	err := s.Sweep()
-	for _, version := range s.versions() {
-		if err == nil && version < limit {
-			err = s.drop(version)
+	for _, ref := range s.list() {
+		if err == nil && ref.Number() < limit {
+			err = s.drop(ref)
 		}
 	}
 	return err
 }
 
-func (s shelf) drop(version uint64) error {
+func (s shelf) drop(ref refs.Ref) error {
+	version := ref.Number()
 	s.board.DropPatches(version)
-	// The pin goes last, since it is how the rest is found.
+	// The ref goes last, since it is how the rest is found.
 	if err := s.store.SetMeta(nameOf(version), nil); err != nil {
 		return err
 	}
-	return s.store.Scrap(nameOf(version))
+	return s.store.RemoveRef(ref)
 }
 
 // Run sweeps until ctx ends. It sleeps while there is no patch.
 func (s shelf) Run(ctx context.Context) {
 	for delay.For(ctx, sweepEvery) {
 		_ = s.Sweep() // the next one tries again
-		if len(s.versions()) == 0 {
+		if len(s.list()) == 0 {
 			_, _ = s.board.Wait(ctx, func(state *bulletin.State) bool { return len(state.Patches) > 0 })
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // it frees and not the size of the store.
 //
 // An object's count is the number of sealed nodes that point to it, plus one if it
-// is the root of a held tree. A tree is held by a retained version, a pin, a reader
+// is the root of a held tree. A tree is held by a ref, a reader
 // or a commit in progress. Every object is in one of three states:
 //
 //   - Referenced: its count is above zero. It is never freed.
@@ -86,7 +86,7 @@ func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
 	defer s.endChange()
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
-	defer s.roots.beginFreeing()()
+	defer s.refs.BeginFreeing()()
 	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage(), s.applyWithdrawals(ctx))
 	// Until every held tree is counted, a count of zero doesn't prove that an object is
@@ -128,7 +128,7 @@ func (s *Store) uncountReleased() error {
 
 // uncountTree takes the reference from one tree, unless it is held. The caller holds mu.
 func (s *Store) uncountTree(tree object.ID) error {
-	if !s.counted[tree] || s.roots.isHeld(tree) {
+	if !s.counted[tree] || s.refs.IsHeld(tree) {
 		return nil
 	}
 	found, err := s.index.Get(tree)
@@ -236,7 +236,7 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.roots.isHeld(id) {
+	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.refs.IsHeld(id) {
 		return true, nil
 	}
 	switch p := s.packs.get(found.Pack); {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -73,7 +74,9 @@ func (h *history) run(o setup, do func(step func() error)) {
 		return err
 	}
 	do(reopen)
-	do(func() error { return errors.Join(putAll(s, h.trees[pinnedTree]), s.Pin("log", h.trees[pinnedTree].id)) })
+	do(func() error {
+		return errors.Join(putAll(s, h.trees[pinnedTree]), s.AddRefs(entryRef("log", h.trees[pinnedTree].id)))
+	})
 	h.promise(func() { h.pinned = true })
 	do(func() error { return putAll(s, h.trees[abandonedTree]) })
 	for version := uint64(1); version <= lastVersion; version++ {
@@ -122,7 +125,7 @@ func (h *history) holds(t fataler, fs vfs.FS, p promises) string {
 	for _, v := range s.Versions() {
 		trees = append(trees, h.trees[v.Version])
 	}
-	if _, ok := s.Pins()["log"]; ok || p.pinned {
+	if len(s.Refs(refs.Entry)) > 0 || p.pinned {
 		trees = append(trees, h.trees[pinnedTree])
 	}
 	if damaged, _ := s.Damaged(); len(damaged)+len(s.Incomplete()) > 0 {

@@ -163,7 +163,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 			publish(t, s, 1, old)
 			publish(t, s, 2, kept)
 			check(t, putAll(s, pinned))
-			check(t, errors.Join(s.Pin("p", pinned.id), s.Expire(1), s.SetMeta("k", []byte("v")), s.checkpoint()))
+			check(t, errors.Join(s.AddRefs(entryRef("p", pinned.id)), s.Expire(1), s.SetMeta("k", []byte("v")), s.checkpoint()))
 			if !running {
 				kill(s)
 			}

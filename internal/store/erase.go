@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // A withdrawn file leaves the disk in three steps:
@@ -158,24 +159,20 @@ func (s *Store) isRotten(item index.Item) bool {
 	return err != nil
 }
 
-// Shred is Unpin for a tree that may hold withdrawn bytes. What only it used is
+// Shred is RemoveRef for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
-func (s *Store) Shred(pin string) error { return s.unpinAndFree(pin, (*packFile).markToErase) }
-
-// Scrap is Unpin for a tree whose objects hold other files' bytes, as a patch's do. What only it
-// used is freed at once, and leaves the packs when any file is next taken down, if not before.
-func (s *Store) Scrap(pin string) error { return s.unpinAndFree(pin, (*packFile).markScrap) }
+func (s *Store) Shred(ref refs.Ref) error { return s.removeAndFree(ref, (*packFile).markToErase) }
 
 // ShredLoose is [Store.Shred] for objects that were put and may be in no tree. It spares those that a held tree needs.
 func (s *Store) ShredLoose(ids []object.ID) error {
-	refs := make([]manifest.Ref, len(ids))
+	loose := make([]manifest.Ref, len(ids))
 	for i, id := range ids {
-		refs[i].ID = id
+		loose[i].ID = id
 	}
 	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
-	return s.asCollector(func() error { return s.shred(context.Background(), refs, (*packFile).markToErase) })
+	return s.asCollector(func() error { return s.shred(context.Background(), loose, (*packFile).markToErase) })
 }
 
 // shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
@@ -204,29 +201,25 @@ func (s *Store) shredLoosePatches(ctx context.Context) error {
 	return s.shred(ctx, patches, (*packFile).markToErase)
 }
 
-func (s *Store) unpinAndFree(pin string, mark func(*packFile)) error {
+func (s *Store) removeAndFree(ref refs.Ref, mark func(*packFile)) error {
 	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
 	return s.asCollector(func() error {
-		// Only the pin tells what its objects are, so it stays for as long as shred would have to wait.
+		// Only the ref tells what its objects are, so it stays for as long as shred would have to wait.
 		if err := s.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
 			return err
 		}
-		s.editing.Lock()
-		tree := s.roots.pins[pin]
-		err := s.unpin(pin, s.catalog.Set)
-		s.editing.Unlock()
-		if err != nil {
+		if err := s.refs.RemoveDurably(ref); err != nil {
 			return err
 		}
 		s.mu.Lock()
-		err = s.uncountTree(tree)
+		err := s.uncountTree(ref.Tree)
 		s.mu.Unlock()
 		if err != nil {
 			return err
 		}
-		return s.shred(context.Background(), []manifest.Ref{{ID: tree, Node: true}}, mark)
+		return s.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, mark)
 	})
 }
 
@@ -425,9 +418,9 @@ func (s *Store) freeNow(id object.ID, wasSealed bool, children []child, mark fun
 
 // walk calls descend for references, and for those beneath each node for which it returns true.
 // It reads a node once, and returns the errors of those that are lost or damaged.
-func (s *Store) walk(ctx context.Context, refs []manifest.Ref, descend func(child) bool) (unseen []error, err error) {
+func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(child) bool) (unseen []error, err error) {
 	var stack []child
-	for _, ref := range refs {
+	for _, ref := range roots {
 		found, err := s.index.Get(ref.ID)
 		if err != nil {
 			return nil, err

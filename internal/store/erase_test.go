@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -117,13 +118,14 @@ func TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused(t *testing.T) {
 		s := open(t, options)
 		publish(t, s, 1, build(t, files{"file": file}))
 		check(t, s.Lease("another upload, which takes an hour"))
-		check(t, s.Pin("publish", putLater(t, s, "copy", file)))
+		overtaken := entryRef("publish", putLater(t, s, "copy", file))
+		check(t, s.AddRefs(overtaken))
 		check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
 		if restart {
 			check(t, s.Close())
 			s = open(t, options)
 		}
-		check(t, errors.Join(s.Unpin("publish"), s.Collect(ctx), s.Erase(ctx)))
+		check(t, errors.Join(s.RemoveRef(overtaken), s.Collect(ctx), s.Erase(ctx)))
 		if packsHold(t, s, file) {
 			t.Fatal("a pack still holds withdrawn bytes")
 		}
@@ -139,7 +141,8 @@ func TestPatchesThatWereLetGoAreErased(t *testing.T) {
 	patch := build(t, files{"patch": append([]byte("insert "), file...)})
 	for name, test := range map[string]struct{ before, after func(*Store) error }{
 		"dropped": {before: func(s *Store) error {
-			return errors.Join(s.Pin("patch", patch.id), s.Scrap("patch"), s.Release("maker"), s.Collect(ctx))
+			ref := refs.Numbered(refs.Patch, 1, patch.id)
+			return errors.Join(s.AddRefs(ref), s.RemoveRef(ref), s.Release("maker"), s.Collect(ctx))
 		}},
 		"abandoned":     {before: func(s *Store) error { return errors.Join(s.Release("maker"), s.Collect(ctx)) }},
 		"under a lease": {before: func(*Store) error { return nil }},

@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -37,12 +38,12 @@ type faultModel struct {
 	stamp    int64
 	head     object.ID
 	versions map[uint64]object.ID
-	pin      object.ID
+	others   map[refs.Kind]object.ID // one ref of each other kind
 	orders   []trust.Order
 
 	destroyed map[object.ID]bool
 	// hidden has what is beneath a destroyed node. An erasure can't see that this is needed, and may take it
-	// if it is among the doomed: the objects of files that were taken down, and of shredded pins.
+	// if it is among the doomed: the objects of files that were taken down, and of shredded refs.
 	hidden map[object.ID]bool
 	doomed map[object.ID]bool
 }
@@ -88,7 +89,15 @@ func (m *faultModel) needs(t *rapid.T, trees ...object.ID) (ids []object.ID) {
 }
 
 func (m *faultModel) held() []object.ID {
-	return append(slices.Collect(maps.Values(m.versions)), m.pin)
+	return slices.AppendSeq(slices.Collect(maps.Values(m.versions)), maps.Values(m.others))
+}
+
+func (m *faultModel) storedOthers() map[refs.Kind]object.ID {
+	stored := map[refs.Kind]object.ID{}
+	for _, ref := range m.store.Refs(otherKinds...) {
+		stored[ref.Kind] = ref.Tree
+	}
+	return stored
 }
 
 // edit draws the next tree, which keeps most of the head's entries and nodes.
@@ -248,26 +257,30 @@ func (m *faultModel) Publish(t *rapid.T) {
 	m.versions[version] = tree
 }
 
-// Prepare is a publish that is never committed.
+// Prepare keeps a tree that never becomes a version.
 func (m *faultModel) Prepare(t *rapid.T) {
-	tree := m.edit(t)
-	needed := m.needs(t, tree)
-	if !m.attempt(t, func() error { return m.send(needed, func() error { return m.store.Pin("publish", tree) }) }) {
+	ref := refs.Numbered(rapid.SampledFrom(otherKinds).Draw(t, "kind"), 1, m.edit(t))
+	needed := m.needs(t, ref.Tree)
+	if !m.attempt(t, func() error { return m.send(needed, func() error { return m.store.AddRefs(ref) }) }) {
 		m.settle(t)
-		if m.store.Pins()["publish"] == m.pin {
+		if !slices.Contains(m.store.Refs(), ref) {
 			return
 		}
 	}
-	m.pin = tree
+	m.others[ref.Kind] = ref.Tree
 }
 
 func (m *faultModel) Abandon(t *rapid.T) {
-	drop := rapid.SampledFrom([]func(*Store, string) error{(*Store).Unpin, (*Store).Shred}).Draw(t, "how")
-	maps.Copy(m.doomed, setOf(m.needs(t, m.pin)))
-	m.attempt(t, func() error { return drop(m.store, "publish") })
+	if len(m.others) == 0 {
+		t.Skip("only versions")
+	}
+	ref := rapid.SampledFrom(m.store.Refs(otherKinds...)).Draw(t, "ref")
+	drop := rapid.SampledFrom([]func(*Store, refs.Ref) error{(*Store).RemoveRef, (*Store).Shred}).Draw(t, "how")
+	maps.Copy(m.doomed, setOf(m.needs(t, ref.Tree)))
+	m.attempt(t, func() error { return drop(m.store, ref) })
 	m.settle(t)
-	if _, kept := m.store.Pins()["publish"]; !kept {
-		m.pin = object.ID{}
+	if !slices.Contains(m.store.Refs(), ref) {
+		delete(m.others, ref.Kind)
 	}
 }
 
@@ -422,8 +435,8 @@ func (m *faultModel) Repair(t *rapid.T) {
 }
 
 func (m *faultModel) Check(t *rapid.T) {
-	if got := m.store.VersionNumbers(); !slices.Equal(got, slices.Sorted(maps.Keys(m.versions))) || m.store.Pins()["publish"] != m.pin {
-		t.Fatalf("the store has versions %v and pins %v", got, m.store.Pins())
+	if got := m.store.VersionNumbers(); !slices.Equal(got, slices.Sorted(maps.Keys(m.versions))) || !maps.Equal(m.storedOthers(), m.others) {
+		t.Fatalf("the store has versions %v and other refs %v", got, m.storedOthers())
 	}
 	for _, id := range m.needs(t, m.held()...) {
 		found, err := m.store.index.Get(id)
@@ -468,6 +481,7 @@ func TestFaultsAgainstModel(t *testing.T) {
 	all := overlappingSamples(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &faultModel{samples: all, everyone: &tree{byID: map[object.ID]object.Object{}}, fs: newFaultFS(), versions: map[uint64]object.ID{}}
+		m.others = map[refs.Kind]object.ID{}
 		m.destroyed = map[object.ID]bool{}
 		m.hidden = map[object.ID]bool{}
 		m.doomed = map[object.ID]bool{}

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -171,6 +172,13 @@ func publish(t fataler, s *Store, version uint64, tr *tree) {
 	check(t, putAll(s, tr))
 	check(t, s.Commit(rootOf(t, version, tr.id)))
 }
+
+func entryRef(name string, tree object.ID) refs.Ref {
+	return refs.Ref{Kind: refs.Entry, Name: name, Tree: tree}
+}
+
+// otherKinds are those that have no signed root, and one that this release doesn't know.
+var otherKinds = []refs.Kind{refs.Entry, refs.Record, refs.Patch, "unknown"}
 
 func wantReadable(t fataler, s *Store, tr *tree) {
 	t.Helper()

@@ -135,14 +135,18 @@ func (m *model) EndRead(t *rapid.T) {
 func (m *model) Pin(t *rapid.T) {
 	name, tr := drawName(t), drawTree(t)
 	check(t, putAll(m.store, tr))
-	check(t, m.store.Pin(name, tr.id))
+	check(t, m.store.AddRefs(entryRef(name, tr.id)))
 	m.pins[name] = tr
 	m.shield(tr)
 }
 
 func (m *model) Unpin(t *rapid.T) {
 	name := drawName(t)
-	check(t, m.store.Unpin(name))
+	ref := entryRef(name, object.ID{})
+	if tr := m.pins[name]; tr != nil {
+		ref.Tree = tr.id
+	}
+	check(t, m.store.RemoveRef(ref))
 	delete(m.pins, name)
 }
 
@@ -194,8 +198,12 @@ func (m *model) Check(t *rapid.T) {
 	for name, tr := range m.pins {
 		pins[name] = tr.id
 	}
-	if len(m.store.Versions()) != len(m.versions) || !maps.Equal(m.store.Pins(), pins) || !slices.Equal(m.store.Leases(), slices.Sorted(maps.Keys(m.leases))) {
-		t.Fatalf("the store has %d versions, pins %v and leases %v", len(m.store.Versions()), m.store.Pins(), m.store.Leases())
+	stored := map[string]object.ID{}
+	for _, ref := range m.store.Refs(otherKinds...) {
+		stored[ref.Name] = ref.Tree
+	}
+	if len(m.store.Versions()) != len(m.versions) || !maps.Equal(stored, pins) || !slices.Equal(m.store.Leases(), slices.Sorted(maps.Keys(m.leases))) {
+		t.Fatalf("the store has %d versions, pins %v and leases %v", len(m.store.Versions()), stored, m.store.Leases())
 	}
 }
 

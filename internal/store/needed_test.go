@@ -32,7 +32,7 @@ func TestKnownTheChunksThatAnOvertakenPublishPinsAreWithheld(t *testing.T) {
 	s, tr := open(t, options), build(t, files{"file": file})
 	defer kill(s)
 	publish(t, s, 1, tr)
-	check(t, s.Pin("publish", putLater(t, s, "copy", file)))
+	check(t, s.AddRefs(entryRef("publish", putLater(t, s, "copy", file))))
 	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
 	var fault error
 	if chunk := tr.objects[0].ID; s.Holds(chunk) && !s.MayBeWithdrawn(chunk) {

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -30,7 +29,7 @@ func (s *Store) Recheck(ctx context.Context) error {
 }
 
 // countHeld seals and counts the held trees that the index does not know to be
-// whole. What they lack is listed as damage, the newest version's first.
+// whole. What they lack is listed as damage, in the refs' order of priority.
 func (s *Store) countHeld(ctx context.Context) error {
 	wanted := map[object.ID]int{}
 	for _, tree := range s.uncounted() {
@@ -61,24 +60,12 @@ func (s *Store) countHeld(ctx context.Context) error {
 func (s *Store) noteLacking(tree object.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.roots.setLacking(tree, !s.counted[tree])
+	s.refs.SetIncomplete(tree, !s.counted[tree])
 }
 
-// recheckHeld makes countHeld look at every tree now held, even if only by a reader, and at the
-// versions from the newest down. The caller holds mu, and no commit may be in progress.
-func (s *Store) recheckHeld() {
-	s.roots.Lock()
-	defer s.roots.Unlock()
-	others := maps.Clone(s.roots.holds)
-	s.maybeUncounted = nil
-	for _, version := range slices.Backward(s.roots.versions) {
-		if others[version.Tree] > 0 {
-			s.maybeUncounted = append(s.maybeUncounted, version.Tree)
-			delete(others, version.Tree)
-		}
-	}
-	s.maybeUncounted = slices.AppendSeq(s.maybeUncounted, maps.Keys(others))
-}
+// recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
+// holds mu, and no commit may be in progress.
+func (s *Store) recheckHeld() { s.maybeUncounted = s.refs.Held() }
 
 // uncounted returns the held trees that are not known to be whole.
 func (s *Store) uncounted() []object.ID {
@@ -89,7 +76,7 @@ func (s *Store) uncounted() []object.ID {
 
 func (s *Store) uncountedLocked() []object.ID {
 	s.maybeUncounted = slices.DeleteFunc(s.maybeUncounted, func(tree object.ID) bool {
-		return s.counted[tree] || tree.IsZero() || !s.roots.isHeld(tree)
+		return s.counted[tree] || tree.IsZero() || !s.refs.IsHeld(tree)
 	})
 	return s.maybeUncounted
 }
@@ -97,20 +84,6 @@ func (s *Store) uncountedLocked() []object.ID {
 // isFullyCounted reports whether a count of zero proves that no held tree needs an object. The caller holds mu.
 func (s *Store) isFullyCounted() bool {
 	return !s.rebuilding.Load() && !s.miscounted && len(s.uncensused) == 0 && len(s.uncountedLocked()) == 0
-}
-
-// Incomplete returns the retained versions that have lost objects, oldest first.
-// Damaged lists what they lack, and Maintain, Recheck or a new Commit notices when
-// it has all been put. No garbage is collected until then, or until they expire.
-func (s *Store) Incomplete() (versions []uint64) {
-	s.roots.Lock()
-	defer s.roots.Unlock()
-	for _, v := range s.roots.versions {
-		if s.roots.lacking[v.Tree] {
-			versions = append(versions, v.Version)
-		}
-	}
-	return versions
 }
 
 // unreadableNode is a sealed node that is garbage but cannot be read. Nothing says which

@@ -47,7 +47,7 @@ var errIncomplete = errors.New("incomplete")
 // Seal proves that everything beneath a node is present, and makes the node
 // keep it so. It costs only the nodes that are not yet sealed. It fails with a
 // [*MissingError], or with [fail.ErrCorrupt] if a node is malformed or misstates
-// a size. The node itself is kept only by a lease, a pin or a version.
+// a size. The node itself is kept only by a lease or a ref.
 func (s *Store) Seal(ctx context.Context, node object.ID) error {
 	if err := s.beginChange(); err != nil {
 		return err

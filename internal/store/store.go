@@ -1,6 +1,6 @@
 // Package store keeps a node's objects and versions on disk.
 //
-// Objects are appended to packs. Versions, pins, leases and the owner's metadata are in the
+// Objects are appended to packs. Refs, leases and the owner's metadata are in the
 // catalog. Those two are the source of truth. The index, which has each object's place,
 // reference count and seal, is a checkpointed cache that [Open] brings up to date from them, or
 // rebuilds whole.
@@ -8,7 +8,7 @@
 // Three terms recur:
 //
 //   - A manifest node is sealed once everything beneath it is known to be present.
-//   - A pin keeps a whole tree under a name, as a retained version does under a number.
+//   - A ref keeps a whole tree under a name. A retained version is one kind: see package refs.
 //   - A lease keeps the objects of a tree that is still being written.
 //
 // The invariants, from which the order of every write follows:
@@ -39,6 +39,7 @@ import (
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -55,7 +56,7 @@ var (
 	// ErrFull means that the disk, or the limit set on it, has no room.
 	ErrFull = errors.New("no room in the store")
 	// ErrNotHeld is a version that this store does not have and has not seen expire.
-	ErrNotHeld = fail.As(fail.ErrUnavailable, "version not held")
+	ErrNotHeld = refs.ErrNotHeld
 	// ErrIndexDamaged is the read that finds the index unusable, which is then rebuilt.
 	ErrIndexDamaged = index.ErrDamaged
 	// ErrRebuilding is any use of the index until that has succeeded.
@@ -127,8 +128,8 @@ type Store struct {
 	compactionWriter packWriter    // for objects moved by compaction, which tend to live long
 	reserve          *disk.Reserve // for clean-up on a full disk
 	full             atomic.Bool   // the last new object found no room
-	editing          sync.Mutex    // orders changes to versions, pins and leases
-	roots            roots
+	leasing          sync.Mutex    // orders changes to leases
+	refs             *refs.List    // may be read under mu
 
 	// mu orders changes to index entries and guards what is derived from them.
 	mu             sync.Mutex
@@ -207,7 +208,7 @@ func (s *Store) open() (err error) {
 	if skipped > 0 {
 		s.log.Warn("skipped torn or damaged lines in the store's catalog", "lines", skipped)
 	}
-	if err := s.loadRoots(); err != nil {
+	if err := errors.Join(s.loadRefs(), s.loadLeases()); err != nil {
 		return err
 	}
 	var state []byte
@@ -277,6 +278,15 @@ func (s *Store) endChange() {
 	}
 }
 
+// change runs work between beginChange and endChange.
+func (s *Store) change(work func() error) error {
+	if err := s.beginChange(); err != nil {
+		return err
+	}
+	defer s.endChange()
+	return work()
+}
+
 func (s *Store) usable() error {
 	switch {
 	case s.closed.Load():
@@ -311,7 +321,8 @@ type Stats struct {
 
 // Stats is cheap.
 func (s *Store) Stats() Stats {
-	stats := Stats{Versions: s.roots.count(), Full: s.full.Load()}
+	kept := s.refs.Kept()
+	stats := Stats{Versions: kept.Count - kept.Freeing, Full: s.full.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats.Objects = s.packs.objects.Load()

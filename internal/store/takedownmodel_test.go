@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -54,7 +55,7 @@ type takedownModel struct {
 	everyone *tree // what a repair can fetch
 	stamp    int64
 	versions map[uint64]edition
-	pinned   *edition
+	others   map[refs.Kind]edition // one ref of each other kind
 	orders   []trust.Order
 	mayLack  bool
 }
@@ -104,16 +105,20 @@ func (m *takedownModel) Publish(t *rapid.T) {
 	m.versions[uint64(m.stamp)] = e
 }
 
-// Prepare is a publish that is never committed.
+// Prepare keeps a tree that never becomes a version.
 func (m *takedownModel) Prepare(t *rapid.T) {
-	e := m.upload(t)
-	check(t, m.store.Pin("publish", e.id))
-	m.pinned = &e
+	e, kind := m.upload(t), rapid.SampledFrom(otherKinds).Draw(t, "kind")
+	check(t, m.store.AddRefs(refs.Numbered(kind, 1, e.id)))
+	m.others[kind] = e
 }
 
 func (m *takedownModel) Abandon(t *rapid.T) {
-	check(t, m.store.Unpin("publish"))
-	m.pinned = nil
+	if len(m.others) == 0 {
+		t.Skip("only versions")
+	}
+	kind := rapid.SampledFrom(slices.Sorted(maps.Keys(m.others))).Draw(t, "kind")
+	check(t, m.store.RemoveRef(refs.Numbered(kind, 1, m.others[kind].id)))
+	delete(m.others, kind)
 }
 
 func (m *takedownModel) Expire(t *rapid.T) {
@@ -208,15 +213,17 @@ func (m *takedownModel) Erase(t *rapid.T) {
 }
 
 func (m *takedownModel) held() []edition {
-	held := slices.Collect(maps.Values(m.versions))
-	if m.pinned != nil {
-		held = append(held, *m.pinned)
-	}
-	return held
+	return slices.AppendSeq(slices.Collect(maps.Values(m.versions)), maps.Values(m.others))
 }
 
-// Check wants every version whole that the store offers.
+// Check wants every version whole that the store offers, and every other ref that it doesn't call incomplete.
 func (m *takedownModel) Check(t *rapid.T) {
+	for kind, e := range m.others {
+		if m.mayLack && slices.Contains(m.store.IncompleteRefs(), refs.Numbered(kind, 1, e.id)) {
+			continue
+		}
+		wantReadable(t, m.store, &tree{objects: m.needs(e)})
+	}
 	for version, e := range m.versions {
 		_, release, err := m.store.AcquireWhole(version)
 		if err != nil && m.mayLack {
@@ -236,6 +243,7 @@ func TestTakedownsAgainstModel(t *testing.T) {
 	all := samples(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &takedownModel{samples: all, fs: vfs.NewCrashableMem(), versions: map[uint64]edition{}, everyone: &tree{byID: map[object.ID]object.Object{}}}
+		m.others = map[refs.Kind]edition{}
 		m.open(t)
 		defer func() { kill(m.store) }()
 		t.Repeat(rapid.StateMachineActions(m))

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,13 +18,14 @@ import (
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
-// Problem is an object that a retained version or a pinned tree needs and cannot have, or a
+// Problem is an object that a ref needs and cannot have, or a
 // file that the node needs.
 type Problem struct {
 	Version uint64    `json:"version,omitempty"` // the first to need it there
-	Pin     string    `json:"pin,omitempty"`
+	Ref     string    `json:"pin,omitempty"`     // or the ref of any other kind
 	Object  object.ID `json:"object,omitzero"`
 	File    string    `json:"file,omitempty"` // within the data folder
 	Fault   string    `json:"fault"`          // "missing", "damaged", "malformed" or "wrong size"
@@ -34,14 +35,14 @@ func (p Problem) String() string {
 	switch {
 	case p.File != "":
 		return fmt.Sprintf("%s: %s", p.File, p.Fault)
-	case p.Pin != "":
-		return fmt.Sprintf("pinned tree %s: object %s: %s", p.Pin, p.Object, p.Fault)
+	case p.Ref != "":
+		return fmt.Sprintf("%s: object %s: %s", p.Ref, p.Object, p.Fault)
 	}
 	return fmt.Sprintf("version %d: object %s: %s", p.Version, p.Object, p.Fault)
 }
 
-// Verify hashes every stored object, and then checks that each retained version and pinned
-// tree has all of its own, taking no seal on trust. It reports problems one at a time
+// Verify hashes every stored object, and then checks that each ref
+// has all of its own, taking no seal on trust. It reports problems one at a time
 // and fails with [fail.ErrCorrupt] if there were any. A damaged index is rebuilt.
 func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 	if err := s.checkIndex(ctx); err != nil && !s.index.Damaged() {
@@ -59,30 +60,38 @@ func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
 	}
 	v := verifier{store: s, report: report}
 	var checked object.ID // a tree that was walked to its end
-	for _, version := range s.Versions() {
-		root, release, err := s.Acquire(version.Version)
-		if err != nil {
-			continue // expired meanwhile
+	for _, ref := range oldestFirst(s.Refs()) {
+		release, ok := s.AcquireRef(ref)
+		if !ok {
+			continue // it has ended meanwhile
 		}
 		defer release()
-		complete, err := v.checkTree(ctx, Problem{Version: root.Version}, checked, root.Tree)
+		complete, err := v.checkTree(ctx, problemIn(ref), checked, ref.Tree)
 		if err != nil {
-			return fmt.Errorf("verify version %d: %w", root.Version, err)
+			return fmt.Errorf("verify %s: %w", ref, err)
 		}
-		if complete {
-			checked = root.Tree
-		}
-	}
-	pins := s.Pins()
-	for _, name := range slices.Sorted(maps.Keys(pins)) {
-		if _, err := v.checkTree(ctx, Problem{Pin: name}, checked, pins[name]); err != nil {
-			return fmt.Errorf("verify the pinned tree %s: %w", name, err)
+		if complete && ref.Kind == refs.Version { // which most other trees differ little from
+			checked = ref.Tree
 		}
 	}
 	if v.problems > 0 {
 		return fail.As(fail.ErrCorrupt, "the store has missing or damaged objects: %d found", v.problems)
 	}
 	return nil
+}
+
+// oldestFirst reverses the refs of each kind, so that a problem is put down to the first that has it.
+func oldestFirst(all []refs.Ref) []refs.Ref {
+	slices.Reverse(all)
+	slices.SortStableFunc(all, func(a, b refs.Ref) int { return cmp.Compare(b.Kind.Priority(), a.Kind.Priority()) })
+	return all
+}
+
+func problemIn(ref refs.Ref) Problem {
+	if ref.Kind == refs.Version {
+		return Problem{Version: ref.Number()}
+	}
+	return Problem{Ref: ref.String()}
 }
 
 // hashPacks reads the packs in order, which a disk does far faster than trees.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 func wantProblems(t *testing.T, s *Store, want ...Problem) {
@@ -29,9 +30,9 @@ func TestVerifyChecksPinnedTrees(t *testing.T) {
 	s, record := open(t, roomy(vfs.NewMem())), build(t, files{"segment": noise(1, 100)})
 	defer kill(s)
 	publish(t, s, 1, release(t, 1))
-	check(t, errors.Join(putAll(s, record), s.Pin("record", record.id)))
+	check(t, errors.Join(putAll(s, record), s.AddRefs(refs.Hashed(refs.Record, record.id))))
 	corrupt(t, s, record.objects[0].ID)
-	wantProblems(t, s, Problem{Pin: "record", Object: record.objects[0].ID, Fault: "damaged"})
+	wantProblems(t, s, Problem{Ref: "record/" + record.id.String(), Object: record.objects[0].ID, Fault: "damaged"})
 }
 
 func TestVerifyRefusesAZeroedCatalog(t *testing.T) {

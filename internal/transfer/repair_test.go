@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -49,7 +50,7 @@ func TestContinualDamageHoldsUpNoRepair(t *testing.T) {
 				}
 				s := openStore(t, dir)
 				check(t, Sync(t.Context(), s, l.pool(), l.publish(1, tree), SyncOptions{}))
-				check(t, s.Pin("tree", l.head))
+				check(t, s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}))
 				source.library = l
 
 				ctx, stop := context.WithCancel(t.Context())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // divider is a library that gives parts.
@@ -33,7 +34,7 @@ func TestALargeObjectIsRepairedInParts(t *testing.T) {
 			l, dir := newLibrary(t), t.TempDir()
 			s := openStore(t, dir)
 			check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"large": noise(1, 2<<20)}), SyncOptions{}))
-			check(t, s.Pin("tree", l.head))
+			check(t, s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}))
 			var chunks []object.ID
 			for id, o := range l.objects {
 				if len(o.Data) > 100_000 {

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testnet"
 )
 
@@ -56,7 +57,7 @@ func TestADiskThatRecoversNeedsNoPeer(t *testing.T) {
 				l, dir, content := newLibrary(t), t.TempDir(), noise(1, 3000)
 				s := openStore(t, dir)
 				check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"file": content}), SyncOptions{}))
-				check(t, errors.Join(s.Pin("tree", l.head), s.Close()))
+				check(t, errors.Join(s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}), s.Close()))
 				if loseIndex {
 					check(t, os.RemoveAll(filepath.Join(dir, "index")))
 				}
@@ -93,7 +94,7 @@ func TestSlowReadErrorsStallNothingLongAfterTheyEnd(t *testing.T) {
 				dir := t.TempDir()
 				s := openStore(t, dir)
 				check(t, Sync(t.Context(), s, l.pool(), l.publish(1, tree), SyncOptions{}))
-				check(t, errors.Join(s.Pin("tree", l.head), s.Close()))
+				check(t, errors.Join(s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}), s.Close()))
 				s, err := store.Open(dir, store.Options{FS: fs})
 				check(t, err)
 				defer s.Close()

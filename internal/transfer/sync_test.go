@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -314,7 +315,7 @@ func TestRepairFetchesJustWhatIsDamaged(t *testing.T) {
 	l, dir := newLibrary(t), t.TempDir()
 	s, victim := openStore(t, dir), noise(1, 1000)
 	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"victim": victim, "other": noise(2, 1000)}), SyncOptions{}))
-	check(t, s.Pin("tree", l.head))
+	check(t, s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}))
 	damage(t, s, dir, victim)
 	l.asked()
 
@@ -353,7 +354,7 @@ func TestAStuckRepairHoldsUpNoLaterOne(t *testing.T) {
 	l, dir := newLibrary(t), t.TempDir()
 	s, first, later := openStore(t, dir), noise(1, 1000), noise(2, 1000)
 	check(t, Sync(t.Context(), s, l.pool(), l.publish(1, map[string][]byte{"first": first, "later": later}), SyncOptions{}))
-	check(t, s.Pin("tree", l.head))
+	check(t, s.AddRefs(refs.Ref{Kind: refs.Entry, Name: "tree", Tree: l.head}))
 	source := withholder{l, object.Sum(first), make(chan struct{}, 1)}
 
 	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)

@@ -1,5 +1,5 @@
 // Package catalog is the small durable map in which a store keeps what its
-// packs cannot tell: versions, expiry, pins, leases and its owner's notes.
+// packs cannot tell: refs, expiry, leases and its owner's notes.
 //
 // The file is a log of checksummed lines. Each line is written twice, over a sector
 // apart, so that a bad sector loses nothing. It stands alone, so that a torn write

@@ -1,0 +1,24 @@
+package store
+
+import "bytes"
+
+const metaPrefix = "meta/"
+
+// Meta returns what SetMeta last stored under a key, or nil and no error.
+func (s *Store) Meta(key string) ([]byte, error) {
+	if s.closed.Load() {
+		return nil, ErrClosed
+	}
+	return bytes.Clone(s.catalog.Get(metaPrefix + key)), nil
+}
+
+// SetMeta durably stores a small value for the store's owner. An empty value
+// deletes the key. All values are kept in memory.
+func (s *Store) SetMeta(key string, value []byte) error {
+	return s.change(func() error { return s.writeCatalog(s.catalog.Set, metaPrefix+key, value) })
+}
+
+// writeCatalog writes a key of the catalog, with Set or SetLazily.
+func (s *Store) writeCatalog(set func(string, []byte) error, key string, value []byte) error {
+	return wrapStep("write the catalog", s.withReserve(func() error { return set(key, value) }))
+}

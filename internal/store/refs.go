@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
+	"github.com/harborline/slipway/internal/store/refs"
+)
+
+// Refs returns the refs of some kinds, or with none given, every tree that the store must keep.
+// The highest priority comes first, and within it the highest number.
+func (s *Store) Refs(only ...refs.Kind) []refs.Ref { return s.refs.All(only...) }
+
+// IncompleteRefs returns the refs that have lost objects, in the same order. Damaged lists what
+// they lack, and Maintain, Recheck or a new Commit notices when it has all been put.
+func (s *Store) IncompleteRefs() []refs.Ref { return s.refs.Incomplete() }
+
+// AcquireRef keeps a ref's tree until release, even if the ref ends. It fails if that has happened already.
+func (s *Store) AcquireRef(ref refs.Ref) (release func(), ok bool) { return s.refs.Acquire(ref) }
+
+// AddRefs seals and syncs trees, and keeps them across restarts, at the cost of one. Each ref
+// replaces any with its kind and name. A version needs [Store.Commit].
+func (s *Store) AddRefs(added ...refs.Ref) error {
+	trees := make([]object.ID, len(added))
+	for i, ref := range added {
+		trees[i] = ref.Tree
+	}
+	return wrapStep("keep a tree", s.keep(trees, func() error { return s.refs.Add(added...) }))
+}
+
+// RemoveRef ends a ref, if the store has it, in the way that its [refs.Lifetime] says. The bytes
+// of a disposable one leave the packs when any file is next taken down, if not before.
+func (s *Store) RemoveRef(ref refs.Ref) error {
+	if ref.Kind.Lifetime() == refs.Disposable {
+		return s.removeAndFree(ref, (*packFile).markScrap)
+	}
+	return s.change(func() error { return s.refs.Remove(ref) })
+}
+
+// keep makes trees whole, counted and durable, and holds them while name gives them refs.
+func (s *Store) keep(trees []object.ID, name func() error) error {
+	return s.change(func() error {
+		defer s.refs.Hold(trees...)()
+		for _, tree := range trees {
+			if err := s.count(context.Background(), tree); err != nil {
+				return err
+			}
+		}
+		s.unsyncedBytes.Store(0)
+		if err := s.syncPacks(); err != nil {
+			return err
+		}
+		return name()
+	})
+}
+
+// count seals a held tree and gives its root the one reference that it gets for
+// being held.
+func (s *Store) count(ctx context.Context, tree object.ID) error {
+	if tree.IsZero() {
+		return nil
+	}
+	if err := s.seal(ctx, tree); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.counted[tree] {
+		found, err := s.index.Get(tree)
+		if err != nil {
+			return err
+		}
+		if !found.Sealed {
+			return &MissingError{[]object.ID{tree}} // freed since it was sealed
+		}
+		s.addRef(found.Item)
+		s.counted[tree] = true
+	}
+	s.refs.SetIncomplete(tree, false)
+	return nil
+}
+
+func (s *Store) loadRefs() (err error) {
+	if s.refs, err = refs.Load(reservedCatalog{s.catalog, s}, s.wakeMaintenance); err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
+	}
+	return nil
+}
+
+// reservedCatalog is the catalog, with writes that may spend the reserve.
+type reservedCatalog struct {
+	*catalog.Catalog
+	store *Store
+}
+
+func (c reservedCatalog) SetAll(values map[string][]byte) error {
+	return wrapStep("write the catalog", c.store.withReserve(func() error { return c.Catalog.SetAll(values) }))
+}
+
+func (c reservedCatalog) SetLazily(key string, value []byte) error {
+	return c.store.writeCatalog(c.Catalog.SetLazily, key, value)
+}

@@ -1,0 +1,243 @@
+package refs
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Catalog is the durable map in which a list is saved. An empty value deletes a key.
+type Catalog interface {
+	Get(key string) []byte
+	// Under returns the keys that have a prefix, without it.
+	Under(prefix string) map[string][]byte
+	// SetAll is durable when it returns.
+	SetAll(values map[string][]byte) error
+	// SetLazily may be undone by a power cut.
+	SetLazily(key string, value []byte) error
+}
+
+// A List has a store's refs, and counts the holds on each tree. It is safe for concurrent use.
+//
+// It keeps two invariants:
+//
+//   - A ref enters or leaves the list only after the catalog has taken that change.
+//   - A tree is held exactly while a ref names it or a caller has yet to release it.
+//
+// It knows nothing of objects: the caller makes a tree whole and durable before it adds a ref.
+type List struct {
+	catalog  Catalog
+	released func()
+
+	editing sync.Mutex // orders changes, and is held while the catalog is written
+
+	// mu is never held across I/O. The next three fields change under both locks.
+	mu       sync.Mutex
+	refs     map[string]Ref     // by key, versions included
+	versions []trust.SignedRoot // the roots of those that are versions, in order
+	expired  uint64             // the highest version ever expired
+
+	freeing    []uint64           // ended versions that no collection has yet dealt with, in that order
+	holds      map[object.ID]int  // refs, readers and commits under way, by tree
+	incomplete map[object.ID]bool // held trees that were found to have lost objects
+}
+
+// Load reads the list in a catalog. released is called whenever a tree loses its last hold, and
+// must neither block nor use the list.
+func Load(catalog Catalog, released func()) (*List, error) {
+	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, incomplete: map[object.ID]bool{}}
+	if err := l.loadVersions(); err != nil {
+		return nil, err
+	}
+	for name, text := range catalog.Under(pinPrefix) {
+		tree, err := object.ParseID(string(text))
+		if err != nil {
+			return nil, fmt.Errorf("ref %q: %w", name, err)
+		}
+		l.insert(parsePin(name, tree))
+	}
+	return l, nil
+}
+
+// All returns the refs of some kinds, or with none given of every kind. The highest priority
+// comes first, and within it the highest number.
+func (l *List) All(only ...Kind) []Ref {
+	var all []Ref
+	l.mu.Lock()
+	for _, ref := range l.refs {
+		if len(only) == 0 || slices.Contains(only, ref.Kind) {
+			all = append(all, ref)
+		}
+	}
+	l.mu.Unlock()
+	slices.SortFunc(all, compare)
+	return all
+}
+
+// Add durably adds refs, each in place of any with its kind and name. A version needs
+// [List.AddVersions].
+func (l *List) Add(refs ...Ref) error {
+	l.editing.Lock()
+	defer l.editing.Unlock()
+	changes := map[string][]byte{}
+	for _, ref := range refs {
+		key := ref.key()
+		if ref.Kind == Version || parsePin(key[len(pinPrefix):], ref.Tree) != ref {
+			return fmt.Errorf("ref %q could not be read back", ref)
+		}
+		if l.refs[key] != ref || changes[key] != nil {
+			changes[key] = []byte(ref.Tree.String())
+		}
+	}
+	if err := l.save(changes); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, ref := range refs {
+		l.insert(ref)
+	}
+	return nil
+}
+
+// Remove ends a ref, unless it is absent or its name has gone to another tree. Unless it lasts
+// [UntilExpired], that doesn't wait for the disk, so a power cut may bring it back, with its tree.
+func (l *List) Remove(ref Ref) error { return l.remove(ref, l.catalog.SetLazily) }
+
+// RemoveDurably is Remove for a caller that is about to free the tree.
+func (l *List) RemoveDurably(ref Ref) error {
+	return l.remove(ref, func(key string, value []byte) error { return l.save(map[string][]byte{key: value}) })
+}
+
+func (l *List) remove(ref Ref, set func(key string, value []byte) error) error {
+	l.editing.Lock()
+	defer l.editing.Unlock()
+	if l.refs[ref.key()] != ref {
+		return nil
+	}
+	if ref.Kind.Lifetime() == UntilExpired {
+		return l.removeVersions([]uint64{ref.Number()})
+	}
+	if err := set(ref.key(), nil); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.delete(ref)
+	return nil
+}
+
+func (l *List) save(changes map[string][]byte) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	return l.catalog.SetAll(changes)
+}
+
+// insert and delete are the only changes to refs. They need mu.
+func (l *List) insert(ref Ref) {
+	l.holds[ref.Tree]++
+	if old, replaced := l.refs[ref.key()]; replaced {
+		l.unhold(old.Tree)
+	}
+	l.refs[ref.key()] = ref
+}
+
+func (l *List) delete(ref Ref) {
+	delete(l.refs, ref.key())
+	l.unhold(ref.Tree)
+}
+
+// Acquire holds a ref's tree until release, even if the ref ends. It fails if that has happened already.
+func (l *List) Acquire(ref Ref) (release func(), ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.refs[ref.key()] != ref {
+		return nil, false
+	}
+	return l.hold(ref.Tree), true
+}
+
+// Hold holds trees that are about to get refs, until release.
+func (l *List) Hold(trees ...object.ID) (release func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.hold(trees...)
+}
+
+// hold needs mu, and release takes it.
+func (l *List) hold(trees ...object.ID) (release func()) {
+	for _, tree := range trees {
+		l.holds[tree]++
+	}
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, tree := range trees {
+			l.unhold(tree)
+		}
+		trees = nil // so that a second call does nothing
+	}
+}
+
+func (l *List) unhold(tree object.ID) {
+	l.holds[tree]--
+	if l.holds[tree] == 0 {
+		delete(l.holds, tree)
+		delete(l.incomplete, tree)
+		l.released()
+	}
+}
+
+// IsHeld reports whether a ref or a caller holds a tree.
+func (l *List) IsHeld(tree object.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holds[tree] > 0
+}
+
+// Held returns each held tree once: those of the refs in the order of [List.All], and then those
+// that only callers hold.
+func (l *List) Held() (trees []object.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rest := maps.Clone(l.holds)
+	for _, ref := range slices.SortedFunc(maps.Values(l.refs), compare) {
+		if rest[ref.Tree] > 0 {
+			trees = append(trees, ref.Tree)
+			delete(rest, ref.Tree)
+		}
+	}
+	return slices.AppendSeq(trees, maps.Keys(rest))
+}
+
+// SetIncomplete notes whether a tree has lost objects. That is forgotten with its last hold.
+func (l *List) SetIncomplete(tree object.ID, incomplete bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if incomplete && l.holds[tree] > 0 {
+		l.incomplete[tree] = true
+	} else {
+		delete(l.incomplete, tree)
+	}
+}
+
+// Incomplete returns the refs whose trees have lost objects, in the order of [List.All].
+func (l *List) Incomplete() (refs []Ref) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.incomplete) == 0 {
+		return nil
+	}
+	for _, ref := range l.refs {
+		if l.incomplete[ref.Tree] {
+			refs = append(refs, ref)
+		}
+	}
+	slices.SortFunc(refs, compare)
+	return refs
+}
