@@ -49,8 +49,13 @@ func ReadLog(dir string) (Log, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Log{}, err
 	}
-	return ParseLog(data)
+	log, err := ParseLog(data)
+	log.Copied, _ = disk.IsCopy(filepath.Join(dir, IdentityFile)) // true if it can't tell
+	return log, err
 }
+
+// Replay applies every entry to sm, committed or not.
+func (l Log) Replay(sm StateMachine) error { return l.image.Replay(sm) }
 
 func logOf(contents logContents) (log Log, err error) {
 	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Doubt.Altered, cut: contents.damaged}
@@ -82,6 +87,9 @@ type Choice struct {
 	// Elected says that the logs were a majority's. The chosen node could then
 	// have won an election, so no other entry was committed at any of its indexes.
 	Elected bool
+	// Complete says that none of that majority is known to be a copy either. The chosen log
+	// then has every entry that was ever committed, unless disks were rolled back unnoticed.
+	Complete bool
 	// Cut says that the chosen log has lost its later entries to damage.
 	Cut bool
 	// LeftBehind are all the other nodes that any log or the config names.
@@ -132,8 +140,7 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	}
 	ownLog.Copied = log.mayBeCopy()
 	logs := append([]Log{ownLog}, old.Logs...)
-	best, choice := choose(logs, cmp.Or(old.Cluster, ownLog.Cluster))
-	choice.Cut = best.cut || (best.Empty() && ownLog.cut)
+	best, choice := old.Choose(ownLog)
 	choice.LeftBehind = slices.DeleteFunc(everyNode(old.Members, logs), func(id uint64) bool {
 		return slices.ContainsFunc(cfg.Members, func(kept Member) bool { return kept.ID == id })
 	})
@@ -146,6 +153,14 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	}
 	log.claimFolder()
 	return nil
+}
+
+// Choose returns the log that [Recover] would start from, on the node whose log is own.
+func (s Survivors) Choose(own Log) (Log, Choice) {
+	best, choice := choose(append([]Log{own}, s.Logs...), cmp.Or(s.Cluster, own.Cluster))
+	choice.Cut = best.cut || (best.Empty() && own.cut)
+	choice.Complete = choice.Elected && (len(best.Voters) > 1 || !best.Copied)
+	return best, choice
 }
 
 // choose picks among the logs of one cluster as an election would: by the last
