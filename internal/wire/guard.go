@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// connectTimeout leaves time to try a host's other addresses.
+// connectTimeout is how long each of a host's addresses has to answer.
 const connectTimeout = 7 * time.Second
 
 // ErrBadAddress is an address that a [Guard] refused.
@@ -136,7 +136,7 @@ type network struct {
 	dial   dialFunc
 }
 
-func (n network) dialWithin(ctx context.Context, origins []string, hostPort string) (conn net.Conn, err error) {
+func (n network) dialWithin(ctx context.Context, origins []string, hostPort string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err
@@ -151,15 +151,13 @@ func (n network) dialWithin(ctx context.Context, origins []string, hostPort stri
 			return nil, err
 		}
 	}
-	for _, address := range addresses {
-		connecting, cancel := context.WithTimeout(ctx, connectTimeout)
-		conn, err = n.dial(connecting, "tcp", net.JoinHostPort(address.Unmap().String(), port))
-		cancel()
-		if err == nil {
-			break
-		}
-	}
-	return conn, err
+	return race(ctx, n.dialOne, addresses, port)
+}
+
+func (n network) dialOne(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return n.dial(ctx, network, address)
 }
 
 // widestScope returns the widest scope of any origin node, or unusable if none can be found.
