@@ -4,15 +4,22 @@ package durable
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 )
 
 // WriteFile replaces path atomically. When it returns nil, both the content
-// and the name are on disk.
+// and the name are on disk. It fails on a disk that refuses to make a private file private.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return replace(path, data, mode{perm: perm, secret: perm&others == 0})
+}
+
+func replace(path string, data []byte, m mode) error {
 	dir := filepath.Dir(path)
-	temp, err := WriteTemp(dir, ".slipway-*", data, perm)
+	temp, err := writeTemp(dir, ".slipway-*", data, m)
 	if err != nil {
 		return err
 	}
@@ -22,15 +29,20 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	return SyncDir(dir)
 }
 
-// WriteTemp writes a new file, named as by [os.CreateTemp], for the caller to
-// rename. Its content is on disk, and its name isn't yet.
+// WriteTemp writes a new file, with a random number for the * that ends pattern, for the
+// caller to rename. Its content is on disk, and its name isn't yet.
 func WriteTemp(dir, pattern string, data []byte, perm fs.FileMode) (path string, err error) {
-	temp, err := os.CreateTemp(dir, pattern)
+	return writeTemp(dir, pattern, data, mode{perm: perm, secret: perm&others == 0})
+}
+
+func writeTemp(dir, pattern string, data []byte, m mode) (path string, err error) {
+	name := strings.TrimSuffix(pattern, "*") + strconv.FormatUint(rand.Uint64(), 10)
+	temp, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, m.perm)
 	if err != nil {
 		return "", err
 	}
 	_, err = temp.Write(data)
-	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err != nil {
+	if err = errors.Join(err, m.apply(temp), temp.Sync(), temp.Close()); err != nil {
 		return "", errors.Join(err, os.Remove(temp.Name()))
 	}
 	return temp.Name(), nil

@@ -6,13 +6,14 @@ import (
 	"os"
 )
 
-// WriteJSON is [WriteFile] for a private file that holds one JSON value.
+// WriteJSON is [WriteFile] for one JSON value, which holds no secret. The file is
+// private if its disk allows that.
 func WriteJSON(path string, value any) error {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, data, 0o600)
+	return replace(path, data, mode{perm: 0o600})
 }
 
 // ReadJSON reads what [WriteJSON] wrote.
