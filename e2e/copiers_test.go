@@ -85,7 +85,7 @@ func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
 	addr := fmt.Sprint("127.0.0.1:", port)
 	s.write("rsyncd.conf", fmt.Sprintf("use chroot = no\nreverse lookup = no\nlog file = $W/rsyncd.log\n[harborline]\npath = $W/mnt/latest\n%s",
 		map[bool]string{true: "uid = root\n"}[os.Geteuid() == 0]))
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.serve("rsync --daemon --no-detach --config rsyncd.conf --address 127.0.0.1 --port %d", port)
 	s.eventually("the daemon served", func() bool { _, err := s.try("rsync rsync://%s/harborline/repo", addr); return err == nil })
 

@@ -37,7 +37,7 @@ func TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion(t *testing.T) {
 
 func TestKnownLatestStaysPutForACopierOfAnyName(t *testing.T) {
 	s := newMountSite(t)
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	resume := s.pausedReader("backup")
 	s.sh("echo 2 >tree/f")

@@ -18,7 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 )
 
@@ -39,7 +38,7 @@ func newMountSite(t *testing.T, programs ...string) *site {
 // under rsync's name plays one, whichever is installed.
 func TestLatestStaysPutForRsyncButNotForAServer(t *testing.T) {
 	s := newMountSite(t)
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	rsync, server := s.pausedReader("rsync"), s.pausedReader("server")
 	s.sh("echo 2 >tree/f")
@@ -50,7 +49,7 @@ func TestLatestStaysPutForRsyncButNotForAServer(t *testing.T) {
 	}
 }
 
-func TestAMountKeepsToItsMirrorWhenItsUserHasSeenMore(t *testing.T) {
+func TestAMountOfAMirrorThatIsBehindShowsWhatItsUserHasSeen(t *testing.T) {
 	s := newMountSite(t)
 	addr := testport.Addr(t, "127.0.0.1")
 	s.serve("env -u SLIPWAY_KEY slipway mirror --data mirror --listen %s --download-limit 100kbit", addr)
@@ -59,13 +58,13 @@ func TestAMountKeepsToItsMirrorWhenItsUserHasSeenMore(t *testing.T) {
 	if seen := s.sh("slipway pin"); seen != "2" {
 		t.Fatalf("the user saw %s", seen)
 	}
-	s.serve("slipway mount mnt --mirror http://%s", addr)
-	s.awaitOutput("v/1", "cat mnt/latest/f && readlink mnt/latest")
+	s.serve("slipway mount --unpinned mnt --mirror http://%s", addr)
+	s.awaitOutput("v/2", "cat mnt/latest/f && readlink mnt/latest")
 }
 
 func TestAMountOutlivesAHangupAndStartsAgainAfterAKill(t *testing.T) {
 	s := newMountSite(t)
-	killed := s.command(t.Context(), "exec slipway mount mnt")
+	killed := s.command(t.Context(), "exec slipway mount --unpinned mnt")
 	must(killed, killed.Start())
 	s.awaitOutput("1", "cat mnt/latest/f")
 	must(killed, killed.Process.Signal(syscall.SIGHUP))
@@ -75,7 +74,7 @@ func TestAMountOutlivesAHangupAndStartsAgainAfterAKill(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 
-	stop := s.serve("slipway mount mnt")
+	stop := s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	stop()
 	s.sh("rmdir mnt") // nothing is left mounted
@@ -97,7 +96,7 @@ func (s *site) pausedReader(name string) (resume func() string) {
 
 func TestLatestStaysPutForOtherCopiers(t *testing.T) {
 	s := newMountSite(t)
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	resume := s.pausedReader("cp")
 	s.sh("echo 2 >tree/f")
@@ -110,13 +109,13 @@ func TestLatestStaysPutForOtherCopiers(t *testing.T) {
 
 func TestACopyKeepsItsVersionThroughARestartOfTheMount(t *testing.T) {
 	s := newMountSite(t)
-	stop := s.serve("slipway mount mnt")
+	stop := s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	resume := s.pausedReader("rsync")
 	s.sh("echo 2 >tree/f")
 	s.publish()
 	stop()
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("2", "./rsync -c 'read f <mnt/latest/f; echo $f'")
 	if got := resume(); got != "1 1" {
 		t.Errorf("it read %s", got)
@@ -125,14 +124,14 @@ func TestACopyKeepsItsVersionThroughARestartOfTheMount(t *testing.T) {
 
 func TestACopierIsNotToldBetweenTwoMountsThatItsFilesHaveGone(t *testing.T) {
 	s := newMountSite(t)
-	stop := s.serve("slipway mount mnt")
+	stop := s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	resume := s.pausedReader("rsync")
 	stop()
 	if _, err := os.Stat(s.dir + "/mnt/latest/f"); !errors.Is(err, syscall.ELOOP) {
 		t.Errorf("with no mount, a file gives %v", err)
 	}
-	stop = s.serve("slipway mount mnt")
+	stop = s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	resume()
 	stop()
@@ -141,7 +140,7 @@ func TestACopierIsNotToldBetweenTwoMountsThatItsFilesHaveGone(t *testing.T) {
 
 func TestCopiersOutlastTheDeletionOfTheirRecord(t *testing.T) {
 	s := newMountSite(t)
-	s.serve("slipway mount mnt --state mount-state")
+	s.serve("slipway mount --unpinned mnt --state mount-state")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	s.sh("rm -r mount-state/mounts; cp mnt/latest/f copy")
 }
@@ -152,7 +151,7 @@ func TestAMountOpensNothingInItself(t *testing.T) {
 	if out, err := s.try("strace -o /dev/null true"); err != nil {
 		t.Skip(out)
 	}
-	s.serve("strace -f -e trace=open,openat -o trace slipway mount $W/mnt")
+	s.serve("strace -f -e trace=open,openat -o trace slipway mount --unpinned $W/mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	s.sh("umount -l mnt")
 	s.awaitOutput("exited with 0", "cat trace")
@@ -182,7 +181,7 @@ func TestAMountThatIsKilledDuringACopyEnds(t *testing.T) {
 		proxy.ServeHTTP(w, r)
 	}))
 	defer front.Close()
-	mount := s.command(t.Context(), "exec slipway mount mnt --mirror "+front.URL)
+	mount := s.command(t.Context(), "exec slipway mount --unpinned mnt --mirror "+front.URL)
 	must(mount, mount.Start())
 	defer func() { _, _ = s.try("umount -f mnt || fusermount3 -uz mnt") }() // which frees a mount that is stuck
 	s.awaitOutput("1", "cat mnt/latest/f")
@@ -207,7 +206,7 @@ func TestAShellThatIsOlderThanTheMountCanBecomeACopier(t *testing.T) {
 	input := must(shell.StdinPipe())
 	must(shell, shell.Start())
 	time.Sleep(20 * time.Millisecond) // /proc counts in hundredths
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	must(io.WriteString(input, "\n"))
 	if err := shell.Wait(); err != nil {
@@ -221,37 +220,44 @@ func TestACopierKeepsItsVersionWithTheStateDiskFull(t *testing.T) {
 		t.Skip(out)
 	}
 	t.Cleanup(func() { _ = exec.Command("umount", "-l", s.dir+"/state").Run() })
-	stop := s.serve("slipway mount mnt --state state")
+	stop := s.serve("slipway mount --unpinned mnt --state state")
 	s.awaitOutput("1", "cat mnt/latest/f")
 	s.sh("cat /dev/zero >state/filler || true; cp mnt/latest/f copy")
 	resume := s.pausedReader("rsync")
 	stop()
 	s.sh("rm state/filler; echo 2 >tree/f")
 	s.publish()
-	s.serve("slipway mount mnt --state state")
+	s.serve("slipway mount --unpinned mnt --state state")
 	s.awaitOutput("2", "cat mnt/latest/f")
 	if got := resume(); got != "1 1" {
 		t.Errorf("it read %s", got)
 	}
 }
 
-func TestKnownRsyncThroughARepointedSymlinkGetsTheNewFolder(t *testing.T) {
+func TestRsyncThroughARepointedSymlinkGetsTheNewFolder(t *testing.T) {
 	s := newMountSite(t, "rsync")
 	s.write("tree/r1/VERSION", "1.0")
 	s.write("tree/r2/VERSION", "2.0")
 	s.sh("ln -s r1 tree/current")
 	s.publish()
-	s.serve("slipway mount mnt")
+	s.serve("slipway mount --unpinned mnt")
 	s.awaitOutput("1.0", "cat mnt/latest/current/VERSION")
 	s.sh("rsync -a mnt/latest/current/ copy; ln -sfn r2 tree/current")
 	s.publish()
 	s.awaitOutput("2.0", "cat mnt/latest/current/VERSION")
-	var fault error
 	if got := s.sh("rsync -a mnt/latest/current/ copy; cat copy/VERSION"); got != "2.0" {
-		fault = fmt.Errorf("the copy has %s", got)
+		t.Errorf("the copy has %s", got)
 	}
-	if got := s.sh("rsync -ac mnt/latest/current/ copy; cat copy/VERSION"); got != "2.0" {
-		t.Errorf("with -c the copy has %s", got)
+}
+
+func TestAMountsLatestIsANumberByDefault(t *testing.T) {
+	s := newMountSite(t)
+	s.serve("slipway mount mnt")
+	s.awaitOutput("1", "cat mnt/latest")
+	s.sh("echo second >tree/f")
+	s.publish()
+	s.awaitOutput("second", "cat mnt/v/$(cat mnt/latest)/f")
+	if out, err := s.try("cat mnt/latest/f"); err == nil {
+		t.Errorf("a path with no version gave %s", out)
 	}
-	testbug.Known(t, "limit-rsync-through-repointed-link", fault)
 }

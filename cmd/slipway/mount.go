@@ -23,12 +23,17 @@ func newMountCommand() *cobra.Command {
 		Use:   "mount DIR",
 		Short: "Show every version as a read-only file system",
 		Long: `Mount the repository on DIR, read-only, until interrupted. DIR/v/N is version N,
-and DIR/latest is a symlink to the newest on offer. An rsync daemon whose module
-is DIR/latest gives each connection one whole version.`,
+and DIR/latest is a file that holds the newest version's number:
+
+  cd DIR/v/$(cat DIR/latest)
+
+With --unpinned, DIR/latest is a symlink to that version. An rsync daemon whose
+module is DIR/latest then gives each connection one whole version.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addReadFlags(cmd)
 	cmd.Flags().Lookup("version").Usage = "keep latest at version `N` (or $SLIPWAY_VERSION)"
+	cmd.Flags().BoolVar(&o.Unpinned, "unpinned", false, "make latest a symlink, for an rsync daemon; two reads through it can get two versions")
 	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let other users, such as an rsync daemon's, read it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if o.Latest, _, err = flags.chosen(cmd); err != nil {

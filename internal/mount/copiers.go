@@ -18,7 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/session"
 )
 
-// copiers keeps latest at one version for each process of a program that copies trees.
+// copiers keeps the symlink latest at one version for each process of a program that copies trees.
 //
 // An rsync daemon forks a process for each connection. One that can chroot into
 // its module resolves latest once. One that can't, in some releases, opens the

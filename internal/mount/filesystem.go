@@ -22,8 +22,8 @@ import (
 const (
 	topInode = fuse.FUSE_ROOT_ID + iota
 	versionsInode
-	// The kernel keeps a symlink's target for good, so latest has another inode for
-	// each version that it leads to: latestInode plus the version's slot.
+	// The kernel keeps a file's content and a symlink's target, so latest has another
+	// inode for each version that it names: latestInode plus the version's slot.
 	latestInode
 )
 
@@ -47,7 +47,8 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	ctx      context.Context
 	versions *versions
-	copiers  *copiers
+	copiers  *copiers // nil unless latest is a symlink
+	links    *linkIndex
 	contents *contents
 	warmer   *warmer
 	lister   *lister
@@ -61,6 +62,7 @@ func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log 
 		ctx:           ctx,
 		versions:      v,
 		copiers:       c,
+		links:         newLinkIndex(),
 		contents:      newContents(),
 		warmer:        newWarmer(),
 		lister:        l,
@@ -71,13 +73,16 @@ func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log 
 
 // Open refuses a file that is taken down, since the kernel reads what it has cached without asking.
 func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	file, err := f.inode(in.NodeId)
-	if err == nil {
-		file.session.Listen(f.ctx)
-		err = file.session.CheckOrders(f.ctx, file.Entry)
+	if isLatest(in.NodeId) {
+		return fuse.OK
 	}
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
-	return f.status(err)
+	f.versions.listen(f.ctx, f.versions.number(in.NodeId>>rankBits))
+	file, err := f.inode(in.NodeId)
+	if err != nil {
+		return f.status(err)
+	}
+	return f.status(file.session.CheckOrders(f.ctx, file.Entry))
 }
 
 func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
@@ -85,6 +90,7 @@ func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return 
 // inode is an entry of one version.
 type inode struct {
 	ranked
+	path    string
 	slot    uint64
 	session *session.Session
 	ranks   ranks
@@ -93,8 +99,16 @@ type inode struct {
 
 func (n inode) number() uint64 { return n.slot<<rankBits | n.rank }
 
-func (n inode) with(e ranked) inode {
+func (n inode) child(e ranked) inode {
 	n.ranked = e
+	n.path = manifest.Join(n.path, e.Name)
+	return n
+}
+
+// top returns the root folder of n's version.
+func (n inode) top() inode {
+	n.ranked = n.root
+	n.path = ""
 	return n
 }
 
@@ -109,14 +123,14 @@ func (f *fileSystem) versionRoot(version, slot uint64) (inode, error) {
 		slot = f.versions.slot(version)
 	}
 	root := ranked{Entry: entry}
-	return inode{root, slot, s, ranks{f.ctx, s}, root}, err
+	return inode{root, "", slot, s, ranks{f.ctx, s}, root}, err
 }
 
 func (f *fileSystem) inode(number uint64) (inode, error) {
 	slot := number >> rankBits
 	n, err := f.versionRoot(f.versions.number(slot), slot)
 	if err == nil {
-		n.ranked, err = n.ranks.at(n.root, number&rankMask)
+		n.ranked, n.path, err = n.ranks.at(n.root, number&rankMask)
 	}
 	return n, err
 }
@@ -171,27 +185,38 @@ func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entr
 		out.SetEntryTimeout(revalidate)
 	} else if number == versionsInode {
 		out.SetAttrTimeout(0)
-	} else if number>>rankBits == 0 { // latest
+	} else if isLatest(number) {
 		out.SetEntryTimeout(0)
 	}
 	return fuse.OK
 }
 
-// fixed returns the entry of an inode in slot 0.
-func (f *fileSystem) fixed(number uint64) manifest.Entry {
-	if number < latestInode {
-		return manifest.Entry{Kind: manifest.Dir}
+// shown returns an inode's entry with the time that the mount gives it: see [linkIndex].
+func (f *fileSystem) shown(n inode) (manifest.Entry, error) {
+	if n.Kind != manifest.File {
+		return n.Entry, nil
 	}
-	return manifest.Entry{Kind: manifest.Symlink, Target: "v/" + strconv.FormatUint(f.versions.number(number-latestInode), 10)}
+	times, err := f.links.timesOf(f.ctx, n.session)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	n.Stamp = max(n.Stamp, times.at(n.path))
+	return n.Entry, nil
 }
 
 // entry returns the entry of any inode.
 func (f *fileSystem) entry(number uint64) (manifest.Entry, error) {
-	if number>>rankBits == 0 {
-		return f.fixed(number), nil
+	switch {
+	case number < latestInode:
+		return manifest.Entry{Kind: manifest.Dir}, nil
+	case isLatest(number):
+		return f.latestEntry(number), nil
 	}
 	n, err := f.inode(number)
-	return n.Entry, err
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	return f.shown(n)
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -199,14 +224,9 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	case topInode:
 		switch name {
 		case "v":
-			return f.describe(out, versionsInode, f.fixed(versionsInode))
+			return f.describe(out, versionsInode, manifest.Entry{Kind: manifest.Dir})
 		case "latest":
-			version, err := f.copiers.latest(in.Pid, func() (uint64, error) { return f.versions.latest(f.ctx) })
-			if err != nil {
-				return f.status(err)
-			}
-			number := latestInode + f.versions.slot(version)
-			return f.describe(out, number, f.fixed(number))
+			return f.lookUpLatest(in.Pid, out)
 		}
 		return fuse.ENOENT
 	case versionsInode:
@@ -214,6 +234,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 		if err != nil || name != strconv.FormatUint(version, 10) {
 			return fuse.ENOENT
 		}
+		f.versions.listen(f.ctx, version)
 		root, err := f.versionRoot(version, 0)
 		if errors.Is(err, fail.ErrNotFound) {
 			return fuse.ENOENT
@@ -232,7 +253,12 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	} else if child.Kind == manifest.Absent {
 		return fuse.ENOENT
 	}
-	return f.describe(out, dir.with(child).number(), child.Entry)
+	found := dir.child(child)
+	entry, err := f.shown(found)
+	if err != nil {
+		return f.status(err)
+	}
+	return f.describe(out, found.number(), entry)
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -256,6 +282,9 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fus
 }
 
 func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	if isLatest(in.NodeId) {
+		return f.readLatest(in, buf), fuse.OK
+	}
 	file, err := f.inode(in.NodeId)
 	if err != nil {
 		return nil, f.status(err)
@@ -301,7 +330,7 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	case topInode:
 		named = append(named,
 			fuse.DirEntry{Name: "v", Ino: versionsInode, Mode: syscall.S_IFDIR, Off: dots + 1},
-			fuse.DirEntry{Name: "latest", Ino: latestInode, Mode: syscall.S_IFLNK, Off: dots + 2})
+			fuse.DirEntry{Name: "latest", Ino: latestInode, Mode: mode(manifest.Entry{Kind: f.latestKind()}), Off: dots + 2})
 	case versionsInode:
 		for _, version := range f.versions.listed() {
 			named = append(named, fuse.DirEntry{Name: strconv.FormatUint(version, 10), Mode: syscall.S_IFDIR, Off: dots + version})
@@ -325,7 +354,12 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	var below []object.ID
 	defer func() { dir.session.WarmFolders(f.ctx, below, session.MaxWarmWidth) }() // whoever lists a folder tends to descend
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
-		if !add(fuse.DirEntry{Name: e.Name, Ino: dir.with(e).number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, e.Entry) {
+		child := dir.child(e)
+		entry, err := f.shown(child)
+		if err != nil {
+			return err
+		}
+		if !add(fuse.DirEntry{Name: e.Name, Ino: child.number(), Mode: mode(e.Entry), Off: dots + e.rank + e.Count - dir.rank}, entry) {
 			return errEnough
 		}
 		if e.Kind == manifest.Dir && !e.Tree.IsZero() {

@@ -28,7 +28,7 @@ type kernel struct {
 func newKernel(t *testing.T, repo *testrepo.Repo) *kernel {
 	reader := must(session.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, ShareMemory: true}))
 	k := new(kernel)
-	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), must(loadCopiers(t.TempDir(), "/mnt")), newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
+	k.fileSystem = newFileSystem(t.Context(), newVersions(reader, 0), nil, newLister("/mnt", &k.ahead), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() {
 		synctest.Wait()
 		k.versions.close()
@@ -146,15 +146,16 @@ func TestAFailingServerGivesEIO(t *testing.T) {
 		k := newKernel(t, repo)
 		top, _ := k.lookup(versionsInode, strconv.FormatUint(root.Version, 10))
 		dir, _ := k.lookup(top, "d")
-		file, _ := k.lookup(top, "g")
+		file := dir + 2 // g, whose lookup would fetch every folder
 		repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusNotFound) })
 
 		_, name := k.lookup(dir, "f")
 		_, version := k.lookup(versionsInode, "1")
 		_, latest := k.lookup(topInode, "latest")
+		_, stat := k.lookup(top, "g")
 		_, content := k.read(file, 1)
 		listing := k.ReadDirPlus(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: dir}}, fuse.NewDirEntryList(make([]byte, 4096), 0))
-		for what, status := range map[string]fuse.Status{"a name": name, "a version": version, "latest": latest, "content": content, "a listing": listing} {
+		for what, status := range map[string]fuse.Status{"a name": name, "a time": stat, "a version": version, "latest": latest, "content": content, "a listing": listing} {
 			if status != fuse.EIO {
 				t.Errorf("%s: %v", what, status)
 			}

@@ -77,7 +77,7 @@ func (l *lister) noteList(dir inode) {
 	}
 	l.planning.TryGo(func() (err error) {
 		for i := 0; i < len(blocks) && err == nil; i++ {
-			err = l.send(dir.with(dir.root), blocks[i]*blockRanks&rankMask)
+			err = l.send(dir.top(), blocks[i]*blockRanks&rankMask)
 		}
 		return err
 	})

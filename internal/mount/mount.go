@@ -1,11 +1,13 @@
 // Package mount shows a repository as a read-only file system:
 //
 //	v/N/...   version N
-//	latest    a symlink to the newest version on offer
+//	latest    a file that holds the newest version's number
 //
-// Whoever resolves latest once reads one whole version, and so does an rsync
-// or cp process however often it resolves it. A failure is never reported as a missing
-// file, since rsync --delete would act on that.
+// So every path names a version. With [Options.Unpinned], latest is a symlink to that
+// version. Whoever resolves it once then reads one whole version, and so does an rsync
+// or cp process however often it resolves it.
+//
+// A failure is never reported as a missing file, since rsync --delete would act on that.
 //
 // An inode number is a version's slot and an entry's rank in that version, so
 // the mount keeps nothing for each file, however many the kernel remembers.
@@ -31,8 +33,10 @@ import (
 // Options configures a mount.
 type Options struct {
 	Session session.Options
-	// Latest, unless 0, fixes the version that latest leads to.
+	// Latest, unless 0, fixes the version that latest names.
 	Latest uint64
+	// Unpinned makes latest a symlink, through which two reads can get two versions.
+	Unpinned bool
 	// AllowOther lets other users read the mount.
 	AllowOther bool
 	// Lister, if set, leads to another process, which runs [ListAhead].
@@ -53,11 +57,6 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	o.Session.ShareMemory = true // versions share most of their manifests
-	if len(o.Session.Mirrors) > 0 {
-		// These servers may be behind what the same user has seen elsewhere. That
-		// must not stop the mount, whose readers are other people.
-		o.Session.OwnFloor = "mount " + absolute
-	}
 	if o.Session.Logger == nil {
 		o.Session.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -71,24 +70,13 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if _, err := versions.latest(ctx); err != nil {
 		return err
 	}
-	copiers, err := loadCopiers(o.Session.StateDir, absolute)
-	if err != nil {
-		return err
+	var copiers *copiers
+	if o.Unpinned {
+		if copiers, err = loadCopiers(o.Session.StateDir, absolute); err != nil {
+			return err
+		}
+		defer guardBareFolder(absolute, copiers)()
 	}
-
-	// Between two mounts a copier would take the bare folder's ENOENT for files that have
-	// vanished, and go on. A symlink to itself gives it ELOOP instead.
-	loop := filepath.Join(absolute, "latest")
-	_ = os.Symlink("latest", loop) // it may be there already
-	bare := deviceAt(dir)
-	defer func() {
-		if deviceAt(dir) != bare || copiers.running() {
-			return
-		}
-		if target, _ := os.Readlink(loop); target == "latest" {
-			_ = os.Remove(loop)
-		}
-	}()
 
 	server, err := fuse.NewServer(newFileSystem(ctx, versions, copiers, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
 		Name:                 "slipway",
@@ -140,6 +128,22 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-time.After(time.Second):
 	}
 	return nil
+}
+
+// guardBareFolder leaves a latest that points to itself beneath the mount. Between two mounts
+// a copier would take ENOENT for files that have vanished, and go on. This gives it ELOOP.
+func guardBareFolder(dir string, c *copiers) (tidy func()) {
+	loop := filepath.Join(dir, "latest")
+	_ = os.Symlink("latest", loop) // it may be there already
+	bare := deviceAt(dir)
+	return func() {
+		if deviceAt(dir) != bare || c.running() {
+			return
+		}
+		if target, _ := os.Readlink(loop); target == "latest" {
+			_ = os.Remove(loop)
+		}
+	}
 }
 
 // checkMountPoint makes sure that dir is a folder. A mount that was killed leaves

@@ -42,11 +42,14 @@ func TestRanksAreTreeOrder(t *testing.T) {
 		rank++
 		want := ranked{must(item, err).Entry, rank}
 		dirs[item.Path] = want
-		if byRank, byName := must(r.at(root, rank)), must(r.child(dirs[filepath.Dir(item.Path)], item.Name)); byRank != want || byName != want {
-			t.Fatalf("%q has rank %d; got %+v and %+v", item.Path, rank, byRank, byName)
+		byRank, path, err := r.at(root, rank)
+		byName := must(r.child(dirs[filepath.Dir(item.Path)], item.Name))
+		if must(byRank, err) != want || byName != want || path != item.Path {
+			t.Fatalf("%q has rank %d; got %+v at %q, and %+v", item.Path, rank, byRank, path, byName)
 		}
 	}
-	if must(r.at(root, rank+1)).Kind != manifest.Absent || must(r.child(dirs["wide"], "none")).Kind != manifest.Absent {
+	beyond, _, err := r.at(root, rank+1)
+	if must(beyond, err).Kind != manifest.Absent || must(r.child(dirs["wide"], "none")).Kind != manifest.Absent {
 		t.Error("found what isn't there")
 	}
 }
@@ -87,12 +90,32 @@ func mountedWith(t *testing.T, reader session.Options) string {
 	return dir
 }
 
+// newest returns the folder of the version that a mount's latest names.
+func newest(dir string) string {
+	return dir + "/v/" + strings.TrimSuffix(string(must(os.ReadFile(dir+"/latest"))), "\n")
+}
+
+func TestNoFileCanBeReadThroughLatest(t *testing.T) {
+	repo := testrepo.New(t)
+	repo.Publish(testrepo.Files{"index": "content"})
+	dir := mounted(t, repo, t.TempDir())
+	if got := must(os.ReadFile(dir + "/latest")); string(got) != "1\n" {
+		t.Errorf("latest holds %q", got)
+	}
+	if _, err := os.ReadFile(dir + "/latest/index"); !errors.Is(err, syscall.ENOTDIR) {
+		t.Errorf("a path through it gave %v", err)
+	}
+	if listed := must(os.ReadDir(dir))[0]; !listed.Type().IsRegular() {
+		t.Errorf("it is listed as %v", listed)
+	}
+}
+
 func TestMountShowsWholeVersions(t *testing.T) {
 	repo := testrepo.New(t)
 	want := sampleTree()
 	root := repo.Publish(want)
 	dir := mounted(t, repo, t.TempDir())
-	pinned := must(filepath.EvalSymlinks(dir + "/latest"))
+	pinned := newest(dir)
 	repo.Publish(testrepo.Files{"big": "small now", "wide": testrepo.Deleted})
 
 	seen := uint64(0)
@@ -119,7 +142,7 @@ func TestMountShowsWholeVersions(t *testing.T) {
 
 	must(os.ReadDir(dir + "/v"))
 	time.Sleep(latestFor)
-	if got := must(os.ReadFile(dir + "/latest/big")); string(got) != "small now" {
+	if got := must(os.ReadFile(newest(dir) + "/big")); string(got) != "small now" {
 		t.Errorf("latest has %d bytes", len(got))
 	}
 	if got := must(filepath.Glob(dir + "/v/*")); !slices.Equal(got, []string{dir + "/v/1", dir + "/v/2"}) {

@@ -62,16 +62,17 @@ func (r ranks) visit(dir ranked, from, to uint64, deep bool, each func(ranked) e
 	return nil
 }
 
-// at returns the entry of a rank, or an Absent one.
-func (r ranks) at(root ranked, rank uint64) (found ranked, err error) {
+// at returns the entry of a rank, or an Absent one, and its path.
+func (r ranks) at(root ranked, rank uint64) (found ranked, path string, err error) {
 	if rank == 0 {
-		return root, nil
+		return root, "", nil
 	}
 	err = r.visit(root, rank, rank+1, true, func(e ranked) error {
 		found = e
+		path = manifest.Join(path, e.Name)
 		return nil
 	})
-	return found, err
+	return found, path, err
 }
 
 // child returns the entry called name in dir, or an Absent one.

@@ -43,7 +43,7 @@ func TestStoppingAMountLeavesItsSuccessor(t *testing.T) {
 	}
 	stopSecond := start()
 	stopFirst()
-	if got, err := os.ReadFile(dir + "/latest/a"); string(got) != "1" {
+	if got, err := os.ReadFile(newest(dir) + "/a"); string(got) != "1" {
 		t.Errorf("read %q, %v", got, err)
 	}
 	if stopSecond(); len(must(os.ReadDir(dir))) != 0 {

@@ -40,7 +40,7 @@ func newVersions(reader *session.Reader, fixed uint64) *versions {
 
 func (v *versions) close() { v.sessions.Purge() }
 
-// latest returns the version that the symlink leads to. It never falls.
+// latest returns the newest version on offer, or the state folder's floor if that is higher.
 func (v *versions) latest(ctx context.Context) (uint64, error) {
 	if v.fixed != 0 {
 		_, err := v.open(ctx, v.fixed)
@@ -48,8 +48,12 @@ func (v *versions) latest(ctx context.Context) (uint64, error) {
 	}
 	v.pinning.Lock()
 	defer v.pinning.Unlock()
-	if time.Since(v.pinnedAt) > latestFor {
-		s, err := v.reader.Pin(ctx)
+	floor, err := v.reader.Floor() // another process may have raised it
+	if err != nil {
+		return 0, err
+	}
+	if time.Since(v.pinnedAt) > latestFor || floor.Version > v.newest {
+		s, err := v.reader.PinOrFloor(ctx)
 		if err != nil {
 			return 0, err
 		}
@@ -68,6 +72,13 @@ func (v *versions) open(ctx context.Context, version uint64) (*session.Session, 
 		return nil, err
 	}
 	return v.adopt(s), nil
+}
+
+// listen keeps a version that needs no server, being cached, aware of takedowns and recoveries.
+func (v *versions) listen(ctx context.Context, version uint64) {
+	if s, ok := v.sessions.Get(version); ok {
+		s.Listen(ctx)
+	}
 }
 
 // adopt returns the open session on s's version, which is s if there was none.

@@ -48,7 +48,7 @@ func (w *warmer) noteRead(ctx context.Context, file inode) {
 		return
 	}
 	for block := here; block <= here+blocksAhead; block++ {
-		warm := func() error { return prefetchBlock(ctx, file.with(file.root), block*blockRanks&rankMask) }
+		warm := func() error { return prefetchBlock(ctx, file.top(), block*blockRanks&rankMask) }
 		if reads, _ := w.reads.Get(block); reads < copyingReads && w.warming.TryGo(warm) {
 			w.reads.Add(block, copyingReads)
 		}

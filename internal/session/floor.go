@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -32,13 +31,7 @@ type floor struct {
 	single string
 }
 
-// floor returns the floor of that name, or with "" the one that readers share.
-func (s *state) floor(name string) floor {
-	if name == "" {
-		return floor{dir: s.path("roots"), single: s.path("floor")}
-	}
-	return floor{dir: s.path("roots-" + object.Sum([]byte(name)).String()[:16])}
-}
+func (s *state) floor() floor { return floor{dir: s.path("roots"), single: s.path("floor")} }
 
 // lockOutOldRelease makes 0.3.0 refuse the state folder, where it would go by a floor
 // that is no longer raised. It can't open its lock once that is a folder.

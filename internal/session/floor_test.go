@@ -48,24 +48,23 @@ func TestTheFloorKeepsFewRootsAndALateWriterCantLowerIt(t *testing.T) {
 	})
 }
 
-func TestAReaderWithItsOwnFloor(t *testing.T) {
+func TestServersThatAreBehindGiveWhatTheyHaveOfTheFloor(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		behind := repo.NewMirror()
-		repo.Publish(files{"a": "1"}, behind)
-		repo.Publish(files{"a": "2"})
-		shared := options(t, repo)
-		own := shared
-		own.OwnFloor = "mine"
+		repo.Publish(files{"changed": "1", "same": "same"}, behind)
+		repo.Publish(files{"changed": "2"})
+		o := options(t, repo)
+		pin(t, openWith(t, o), 2).SaveTop(t.Context())
 
-		pin(t, openWith(t, shared), 2)
-		pin(t, openWith(t, own, behind), 1)
+		r := openWith(t, o, behind)
+		wantKind(t, second(r.Pin(t.Context())), fail.ErrUnavailable)
+		s := must(r.PinOrFloor(t.Context()))
+		defer s.Close()
+		wantFile(t, s, "same", "same")
+		wantKind(t, second(read(t, s, "changed")), fail.ErrUnavailable)
 
-		repo.Publish(files{"a": "3"})
-		pin(t, openWith(t, own), 3)
-		wantKind(t, second(openWith(t, own, behind).Pin(t.Context())), fail.ErrUnavailable)
-		if floor := must(openWith(t, shared).Floor()); floor.Version != 3 {
-			t.Errorf("the shared floor is %d", floor.Version)
-		}
+		behind.Stop()
+		wantKind(t, second(r.PinOrFloor(t.Context())), fail.ErrUnavailable)
 	})
 }
 

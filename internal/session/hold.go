@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // hold keeps a session's version from expiring while the session is in use.
@@ -29,7 +31,8 @@ type hold struct {
 	renewal  chan struct{} // while one is under way; closed when the version's fate is known
 	busy     int
 	lastUsed time.Time
-	err      error // closed or expired, for good
+	keys     *trust.Chain // under which the root was last checked
+	err      error        // closed or expired, for good
 }
 
 func (h *hold) start(s *Session, newestAt time.Time) {
@@ -68,11 +71,26 @@ func (h *hold) begin(ctx context.Context) error {
 		}
 		h.mu.Lock()
 	}
+	h.checkRoot()
 	if err := errors.Join(h.err, ctx.Err()); err != nil {
 		return err
 	}
 	h.busy++
 	return nil
+}
+
+// checkRoot ends the session if a new key list disowns its root. The caller holds mu.
+func (h *hold) checkRoot() {
+	keys := h.session.reader.state.chain()
+	if keys == h.keys {
+		return
+	}
+	h.keys = keys
+	root := h.session.root
+	_, err := keys.OpenRoot(root.Note)
+	if errors.Is(err, trust.ErrAbandoned) || errors.Is(err, trust.ErrRetiredKey) {
+		h.err = cmp.Or(h.err, fail.As(fail.ErrExpired, "version %d was given up when the origin was recovered", root.Version))
+	}
 }
 
 func (h *hold) end() {

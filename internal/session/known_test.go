@@ -40,23 +40,6 @@ func TestKnownANewClientGetsTheNewestVersion(t *testing.T) {
 	testbug.Known(t, "limit-each-client-has-its-own-floor", fault)
 }
 
-func TestKnownAMountKeepsToItsUsersFloor(t *testing.T) {
-	var fault error
-	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
-		behind := repo.NewMirror()
-		repo.Publish(files{"f": "1"}, behind)
-		repo.Publish(files{"f": "2"})
-		o := options(t, repo)
-		pin(t, openWith(t, o), 2)
-		o.OwnFloor = "mount"
-		if s, err := openWith(t, o, behind).Pin(t.Context()); err == nil {
-			defer s.Close()
-			fault = fmt.Errorf("it pinned version %d", s.Root().Version)
-		}
-	})
-	testbug.Known(t, "limit-each-client-has-its-own-floor", fault)
-}
-
 func TestKnownAReadFromAFrozenMirrorEndsAtItsTimeout(t *testing.T) {
 	var fault error
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {

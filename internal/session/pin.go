@@ -63,6 +63,33 @@ func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) 
 	})
 }
 
+// PinOrFloor is Pin for a caller that must go on while the servers are behind the floor.
+// It then opens the floor's version, most of which they have.
+func (r *Reader) PinOrFloor(ctx context.Context) (*Session, error) {
+	s, err := r.Pin(ctx)
+	if !someBehind(err) {
+		return s, err
+	}
+	floor, err := r.floor.highest()
+	if err != nil {
+		return nil, err
+	}
+	return r.At(ctx, floor.Version)
+}
+
+// behindError is an offer below the floor.
+type behindError struct{ offered, seen uint64 }
+
+func (e behindError) Error() string {
+	return fmt.Sprintf("it offers version %d, and this client has seen %d", e.offered, e.seen)
+}
+
+// someBehind reports whether a pin failed though a server offered a version.
+func someBehind(err error) bool {
+	said, _ := errors.AsType[refusals](err)
+	return slices.ContainsFunc(said, func(r reply[struct{}]) bool { return errors.As(r.err, new(behindError)) })
+}
+
 // PinOrigin opens a session on the origin's head: no version acknowledged
 // before the call is newer. Content still comes from mirrors where they have it.
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
@@ -143,7 +170,7 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 			r.pool.BackOff(c, err)
 		}
 		if err == nil && o.root.Version < seen {
-			err = fmt.Errorf("it offers version %d, and this client has seen %d", o.root.Version, seen)
+			err = behindError{o.root.Version, seen}
 		}
 		return o, err
 	}

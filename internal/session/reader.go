@@ -53,10 +53,7 @@ type Options struct {
 	Mirrors []string
 	// HTTPSOnly passes over mirrors that have a plain HTTP address, and keeps all
 	// such servers out of [Session.Holders].
-	HTTPSOnly bool
-	// OwnFloor, if set, names a floor that this reader keeps apart from the state
-	// folder's. What it sees raises both, but only its own holds it back.
-	OwnFloor   string
+	HTTPSOnly  bool
 	HTTPClient *http.Client
 	// Timeout is how long to keep trying an origin that can't answer; by default 30 s.
 	Timeout time.Duration
@@ -124,7 +121,7 @@ func Open(o Options) (*Reader, error) {
 		opts:      o,
 		state:     state,
 		takedowns: takedowns,
-		floor:     state.floor(o.OwnFloor),
+		floor:     state.floor(),
 		latencies: loadLatencies(state.path("latency")),
 		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
 		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
@@ -186,22 +183,17 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 // raise makes a verified root the floor if it is higher, and returns the floor.
 // On a full disk it takes the cache's room.
 func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
-	floor, err := r.raiseBoth(root)
+	floor, err := r.saveRoot(root)
 	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 	if full && r.cache.empty() == nil {
-		return r.raiseBoth(root)
+		return r.saveRoot(root)
 	}
 	return floor, err
 }
 
-func (r *Reader) raiseBoth(root trust.SignedRoot) (trust.SignedRoot, error) {
+func (r *Reader) saveRoot(root trust.SignedRoot) (trust.SignedRoot, error) {
 	if err := r.state.lockOutOldRelease(); err != nil {
 		return trust.SignedRoot{}, err
-	}
-	if r.opts.OwnFloor != "" {
-		if _, err := r.state.floor("").raise(root); err != nil {
-			return trust.SignedRoot{}, err
-		}
 	}
 	return r.floor.raise(root)
 }

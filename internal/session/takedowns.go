@@ -128,8 +128,8 @@ func (s *Session) fetchTakedowns(ctx context.Context) error {
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
 }
 
-// Listen asks a server whether there are new orders, unless it has just done so. It is
-// for a reader that may have all that it needs cached, and so would hear of none.
+// Listen asks a server whether there are new orders or keys, unless it has just done so.
+// It is for a reader that may have all that it needs cached, and so would hear of none.
 func (s *Session) Listen(ctx context.Context) {
 	t := s.reader.takedowns
 	t.listening.Lock()
@@ -142,7 +142,7 @@ func (s *Session) Listen(ctx context.Context) {
 	defer answered()
 	s.reader.inBackground(func(ctx context.Context) {
 		defer answered()
-		ask := func(ctx context.Context, c server) (wire.Head, error) { return c.Head(ctx, false) }
+		ask := func(ctx context.Context, c server) (offer, error) { return s.reader.askHead(ctx, c, false) }
 		_, _, _ = first(ctx, s.servers.waves(), ask) // the transport notes what any reply says
 	})
 	<-waiting.Done()

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -69,8 +69,8 @@ func (u mountUser) start(ctx context.Context, mount *process.Process) error {
 func (u mountUser) visit(ctx context.Context) {
 	var version uint64
 	u.call(history.Read{Ask: history.Newest}, func(read *history.Read) error {
-		target, err := os.Readlink(filepath.Join(u.dir, "latest"))
-		version = number(path.Base(target))
+		line, err := os.ReadFile(filepath.Join(u.dir, "latest"))
+		version = number(strings.TrimSpace(string(line)))
 		read.Version = version
 		return err
 	})

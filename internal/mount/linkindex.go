@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// timedVersions is how many versions' [linkTimes] are kept, at about 25 bytes a symlink each.
+const timedVersions = 64
+
+// linkIndex knows each version's symlinks, so that a file's time can be no earlier than
+// that of any symlink that leads to it. rsync goes by size and time, and the files of a
+// publish share a time: after current is repointed from r1 to r2, it would keep r1's VERSION.
+//
+// The kernel follows symlinks itself, so the mount can't tell which were on a path's way,
+// as HTTP can. It reads all of one version's folders instead, and from then on the diffs.
+type linkIndex struct {
+	byTree *lru.Cache[object.ID, linkTimes]
+
+	mu    sync.Mutex
+	tree  object.ID // the last that was read
+	links symlinks  // of that tree
+	times linkTimes // of those links
+}
+
+func newLinkIndex() *linkIndex {
+	byTree, _ := lru.New[object.ID, linkTimes](timedVersions) // fails only for a size below 1
+	return &linkIndex{byTree: byTree, links: symlinks{}}
+}
+
+func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (linkTimes, error) {
+	tree := s.Root().Tree
+	if times, ok := x.byTree.Get(tree); ok {
+		return times, nil
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	err := x.read(ctx, s, x.tree)
+	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok && incomplete.Refusals > 0 {
+		err = x.read(ctx, s, object.ID{}) // the last version has expired
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find the version's symlinks: %w", err)
+	}
+	x.byTree.Add(tree, x.times)
+	return x.times, nil
+}
+
+// read moves the index to a session's tree from base, which is x.tree or the empty tree.
+// A failure changes nothing.
+func (x *linkIndex) read(ctx context.Context, s *session.Session, base object.ID) error {
+	var removed []string
+	added := symlinks{}
+	for change, err := range s.DiffTrees(ctx, base, s.Root().Tree) {
+		switch {
+		case err != nil:
+			return err
+		case change.New.Kind == manifest.Symlink:
+			added[change.Path] = newSymlink(change.New)
+		case change.Old.Kind == manifest.Symlink:
+			removed = append(removed, change.Path)
+		}
+	}
+
+	x.tree = s.Root().Tree
+	if base.IsZero() {
+		clear(x.links)
+	} else if len(removed)+len(added) == 0 {
+		return nil
+	}
+	for _, path := range removed {
+		delete(x.links, path)
+	}
+	maps.Copy(x.links, added)
+	x.times = x.links.times()
+	return nil
+}

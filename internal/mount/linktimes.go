@@ -1,0 +1,100 @@
+package mount
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// maxFollowed is how many symlinks Linux follows in one path.
+const maxFollowed = 40
+
+type symlink struct {
+	target string
+	stamp  int64
+}
+
+// newSymlink copies the target, which may share its memory with a whole manifest node.
+func newSymlink(e manifest.Entry) symlink { return symlink{strings.Clone(e.Target), e.Stamp} }
+
+// symlinks are all those of a tree, by path.
+type symlinks map[string]symlink
+
+// resolve returns the real path that a path leads to, with the latest stamp of the symlinks
+// on its way. It fails for one that loops or leaves the tree.
+func (links symlinks) resolve(path string) (found symlink, ok bool) {
+	for followed := 0; path != ""; {
+		var name string
+		name, path, _ = strings.Cut(path, "/")
+		next := manifest.Join(found.target, name)
+		link, isLink := links[next]
+		switch {
+		case name == "" || name == ".":
+		case name == ".." && found.target == "":
+			return symlink{}, false
+		case name == "..":
+			found.target = parent(found.target)
+		case !isLink:
+			found.target = next
+		case followed == maxFollowed || strings.HasPrefix(link.target, "/"):
+			return symlink{}, false
+		default:
+			followed++
+			path = link.target + "/" + path
+			found.stamp = max(found.stamp, link.stamp)
+		}
+	}
+	return found, true
+}
+
+func parent(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
+
+// linkTimes holds the latest stamp of the symlinks that lead to each path, by the path's hash.
+type linkTimes map[uint64]int64
+
+var pathSeed = maphash.MakeSeed()
+
+// times passes each symlink's stamp to its target, and on through the symlinks beneath that.
+func (links symlinks) times() linkTimes {
+	type resolved struct {
+		path string
+		symlink
+	}
+	var byPath []resolved
+	for path := range links {
+		if link, ok := links.resolve(path); ok {
+			byPath = append(byPath, resolved{path, link})
+		}
+	}
+	slices.SortFunc(byPath, func(a, b resolved) int { return strings.Compare(a.path, b.path) })
+	latestFirst := slices.SortedFunc(slices.Values(byPath), func(a, b resolved) int { return cmp.Compare(b.stamp, a.stamp) })
+
+	times := linkTimes{}
+	for _, link := range latestFirst {
+		for targets := []string{link.target}; len(targets) > 0; targets = targets[1:] {
+			key := maphash.String(pathSeed, targets[0])
+			if _, reached := times[key]; reached {
+				continue
+			}
+			times[key] = link.stamp
+			folder := strings.TrimPrefix(targets[0]+"/", "/")
+			i, _ := slices.BinarySearchFunc(byPath, folder, func(r resolved, path string) int { return strings.Compare(r.path, path) })
+			for ; i < len(byPath) && strings.HasPrefix(byPath[i].path, folder); i++ {
+				targets = append(targets, byPath[i].target)
+			}
+		}
+	}
+	return times
+}
+
+// at returns the latest stamp of the symlinks that lead to a path or to a folder above it.
+func (t linkTimes) at(path string) int64 {
+	stamp := t[maphash.String(pathSeed, "")]
+	for ; path != ""; path = parent(path) {
+		stamp = max(stamp, t[maphash.String(pathSeed, path)])
+	}
+	return stamp
+}
