@@ -55,7 +55,7 @@ func TestACheckoutThatIsKilledJustBeforeAStepResumes(t *testing.T) {
 			s, kill := step.start(t, "delay_enter=600s")
 			s.awaitOutput(step.call, "cat trace")
 			kill()
-			s.sh("if %s; then exit 1; fi; slipway checkout copy; diff -r tree copy", step.taken)
+			s.sh("if %s; then exit 1; fi; slipway checkout copy; diff -r -x .slipway-copy tree copy", step.taken)
 		})
 	}
 }
@@ -66,7 +66,7 @@ func TestACheckoutWhoseStepFailsResumes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, _ := step.start(t, "error=EACCES:when=1")
 			s.awaitOutput("exited with 1", "cat trace")
-			s.sh("chmod -R u+w copy; slipway checkout copy; diff -r tree copy")
+			s.sh("chmod -R u+w copy; slipway checkout copy; diff -r -x .slipway-copy tree copy")
 		})
 	}
 }

@@ -28,14 +28,14 @@ func TestRecoveryHidesNoVersionAndCostsNoWorkingCopyItsFiles(t *testing.T) {
 		t.Errorf("publishing said %q", out)
 	}
 	for _, dir := range []string{"tree", "reader"} {
-		if out := s.sh("slipway checkout %s || echo $?; diff -r wanted %[1]s", dir); !strings.HasSuffix(out, "\"index\"\n  \"lost\"\n3") {
+		if out := s.sh("slipway checkout %s || echo $?; diff -r -x .slipway-copy wanted %[1]s", dir); !strings.HasSuffix(out, "\"index\"\n  \"lost\"\n3") {
 			t.Errorf("checking out %s: %s", dir, out)
 		}
 	}
 	s.sh("slipway checkout reader --discard .; test ! -e reader/lost")
 
-	s.sh(`slipway publish tree --base "$(slipway pin --origin)"; slipway checkout tree; diff -r wanted tree`)
-	if out := s.sh("echo 3 >tree/index; slipway publish tree; slipway checkout reader; diff -r tree reader"); out != "1000000003\n1000000003" {
+	s.sh(`slipway publish tree --base "$(slipway pin --origin)"; slipway checkout tree; diff -r -x .slipway-copy wanted tree`)
+	if out := s.sh("echo 3 >tree/index; slipway publish tree; slipway checkout reader; diff -r -x .slipway-copy tree reader"); out != "1000000003\n1000000003" {
 		t.Errorf("afterwards: %s", out)
 	}
 }

@@ -33,8 +33,9 @@ const (
 
 // requestOptions are what publish and revert share.
 type requestOptions struct {
-	request   control.Request
-	allowKeys []string
+	request      control.Request
+	allowKeys    []string
+	allowPrivate []string
 }
 
 func (o *requestOptions) addFlags(cmd *cobra.Command) {
@@ -47,6 +48,7 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
 	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
 	flags.StringArrayVar(&o.allowKeys, "allow-key", nil, "publish the file at this `path` of the source even if it holds a Slipway key (repeatable)")
+	flags.StringArrayVar(&o.allowPrivate, "allow-private", nil, "publish the folders at and beneath this `path` of the source even if they are closed to others (repeatable)")
 }
 
 // publish runs work with a publisher that reports to the user.
@@ -69,6 +71,9 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	p.Request = o.request
 	for _, name := range o.allowKeys {
 		p.AllowKeys = append(p.AllowKeys, path.Clean(name))
+	}
+	if p.AllowPrivate, err = cleanArgs("--allow-private", o.allowPrivate); err != nil {
+		return err
 	}
 	p.Preview = func(changes iter.Seq2[manifest.Change, error]) error {
 		stop()

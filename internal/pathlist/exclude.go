@@ -17,13 +17,16 @@ import (
 // IgnoreFile lists patterns to leave out of the directory that it is in.
 const IgnoreFile = ".slipwayignore"
 
+// TokenDir holds what ties a checked-out tree to its record. It is left out wherever it lies, whatever the rules.
+const TokenDir = ".slipway-copy"
+
 // volumeDebris is excluded unless a pattern says otherwise. The top of an ext4
 // volume has this directory, for the fragments that fsck finds.
 const volumeDebris = "/lost+found/"
 
 // Rules say which paths a publish leaves out. As in git, the last pattern that
 // matches decides, a deeper file overrides those above it, and the command line
-// overrides them all. Rules are immutable, and nil excludes nothing.
+// overrides them all. Rules are immutable, and nil excludes only [TokenDir].
 type Rules struct {
 	patterns, overrides []pattern
 	lenient             bool
@@ -126,6 +129,9 @@ func splitIgnoreFile(text string) []string {
 
 // Excludes judges one name in dir. The caller must have judged dir already.
 func (r *Rules) Excludes(dir, name string, isDir bool) bool {
+	if name == TokenDir {
+		return true
+	}
 	if r == nil {
 		return false
 	}

@@ -33,7 +33,7 @@ func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *wor
 	defer os.RemoveAll(scratch)
 	options := workcopy.Options{
 		Repo: u.Repo, StateDir: filepath.Join(scratch, "state"), Tree: filepath.Join(scratch, "tree"),
-		Prefix: new(manifest.Join(u.prefix, u.AmendIn)),
+		Prefix: new(manifest.Join(u.prefix, u.AmendIn)), Temporary: true,
 	}
 	if err := os.Mkdir(options.Tree, 0o777); err != nil {
 		return err

@@ -53,6 +53,9 @@ func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive,
 	if err = errors.Join(err, surveyErr); err == nil {
 		err = a.findLinkTargets(ctx, a.reader())
 	}
+	if err == nil {
+		err = a.refusePrivate(ctx, a.reader(), p.AllowPrivate)
+	}
 	if err != nil {
 		a.close()
 		return nil, err

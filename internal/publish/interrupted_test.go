@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -151,18 +150,41 @@ func TestRestoringAFolderThatAnInterruptedCheckoutRemovedIsAConflict(t *testing.
 	}
 }
 
-// The cut has kept the files, and lost what was written to the log.
-func TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict(t *testing.T) {
+// loseStepLog is a power cut that has kept the files, and lost what was written to the log.
+func (u *user) loseStepLog() {
+	logs, err := filepath.Glob(filepath.Join(u.state, "copies/*/*/step-log"))
+	check(u.t, err)
+	check(u.t, os.Truncate(logs[0], 0))
+}
+
+func TestNothingIsPublishedUntilACheckoutThatLostPowerIsFinished(t *testing.T) {
 	t.Parallel()
 	u := interruptedCopy(t)
-	logs, err := filepath.Glob(filepath.Join(u.state, "copies/*/*/step-log"))
-	check(t, err)
-	check(t, errors.Join(os.Truncate(logs[0], 0), os.Remove(u.at("added"))))
-	var fault error
-	if _, err := u.publish(nil); err == nil && u.head()["added"] != "" {
-		fault = errors.New("the deletion is dropped")
+	u.loseStepLog()
+	check(t, os.Remove(u.at("added")))
+	u.wantRefusedPublish()
+	u.wantRefusedPublish()
+	if err := u.checkout(&flakyVersion{stopAfter: 0}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
 	}
-	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
+	u.wantRefusedPublish()
+
+	check(t, errors.Join(u.checkout(steady()), os.Remove(u.at("added"))))
+	u.mustPublish()
+	if u.head()["added"] != "" {
+		t.Error("the deletion is dropped")
+	}
+}
+
+func TestAFileThatIsPutBackAfterAPowerCutIsNotTakenAwayAgain(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a", "b"} {
+		u := interruptedCopy(t)
+		u.loseStepLog()
+		u.write(name, "")
+		u.wantConflict(u.checkout(steady()))
+		check(t, u.checkout(steady(), name))
+	}
 }
 
 // cancelling is a context that ends a checkout once that has saved its plan, before any removal.

@@ -47,24 +47,3 @@ func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 	}
 	testbug.Known(t, "069-secret-guard-holes", fault)
 }
-
-func TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	idle, live := r.user(t), r.user(t)
-	live.mustTar("a=", "b=", "c=")
-	check(t, errors.Join(idle.checkout(steady()), live.checkout(steady())))
-	live.write("bad", "withdrawn")
-	bad, err := live.publish(nil)
-	check(t, err)
-	_, err = live.revert(bad.Version)
-	check(t, err)
-	idle.write("bad", "withdrawn") // the refill
-	var fault error
-	if idle.checkout(steady()) == nil {
-		if _, err := idle.publish(nil); err == nil && idle.head()["bad"] != "" {
-			fault = errors.New("the reverted file is published again")
-		}
-	}
-	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
-}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // otherCopy returns a second working copy with the user's state folder.
@@ -49,6 +47,12 @@ func (u *user) wantConflict(err error) {
 	if !errors.Is(err, fail.ErrConflict) {
 		u.t.Errorf("got %v, want a conflict; the copy holds %q", err, readTree(u.t, u.dir))
 	}
+}
+
+func (u *user) wantRefusedPublish() {
+	u.t.Helper()
+	_, err := u.publish(nil)
+	u.wantConflict(err)
 }
 
 func TestACheckoutDoesNotWaitForAnotherCopysCheck(t *testing.T) {
@@ -118,25 +122,51 @@ func TestARefusedPublishDoesNotHideARefill(t *testing.T) {
 	idle.mustTar("a=theirs")
 	idle.refillFrom(live)
 	idle.write("a", "mine")
-	time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
 	_, err := idle.publish(nil)
 	idle.wantConflict(err)
 	idle.wantConflict(idle.checkout(steady(), "a"))
 }
 
-func TestKnownARefillFromAnOlderCopyDeletesNoFile(t *testing.T) {
+func TestARefillFromAnOlderCopyDeletesNoFile(t *testing.T) {
 	t.Parallel()
 	idle, live := twoCopies(t)
 	live.write("new", "")
 	live.mustPublish()
 	live.refillFrom(idle)
-	var fault error
-	if live.checkout(steady()) == nil {
-		if _, err := live.publish(nil); err == nil && live.head()["new"] == "" {
-			fault = errors.New("the file that the source lacked is deleted")
-		}
+	live.wantConflict(live.checkout(steady()))
+	live.wantRefusedPublish()
+
+	if err := live.checkout(&flakyVersion{stopAfter: 0}, ""); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
 	}
-	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+	live.wantRefusedPublish()
+	check(t, live.checkout(steady(), ""))
+	live.mustPublish()
+	if live.head()["new"] == "" {
+		t.Error("the file that the source lacked is deleted")
+	}
+}
+
+func TestARefillFromAnotherAccountsCopyDoesNotUndoARevert(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	idle, live := r.user(t), r.user(t)
+	live.mustTar("a=", "b=", "c=")
+	check(t, errors.Join(idle.checkout(steady()), live.checkout(steady())))
+	live.write("bad", "withdrawn")
+	live.mustRevert(live.mustPublish())
+	idle.refillFrom(live)
+	idle.wantConflict(idle.checkout(steady()))
+	idle.wantRefusedPublish()
+}
+
+func TestABackupFromTheMiddleOfACheckoutIsARefill(t *testing.T) {
+	t.Parallel()
+	u, backup := twoCopies(t)
+	u.mustTar("new=")
+	check(t, u.checkout(&flakyVersion{stopAfter: -1, midway: func() { backup.refillFrom(u) }}))
+	u.refillFrom(backup)
+	u.wantRefusedPublish()
 }
 
 func TestFinishingAnInterruptedCheckoutDoesNotHideARefill(t *testing.T) {
@@ -150,7 +180,6 @@ func TestFinishingAnInterruptedCheckoutDoesNotHideARefill(t *testing.T) {
 	live.write("bad", "")
 	live.mustRevert(live.mustPublish())
 	idle.refillFrom(live)
-	time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
 	idle.wantConflict(idle.checkout(steady()))
 	idle.wantConflict(idle.checkout(steady()))
 }

@@ -44,6 +44,11 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		if err := errors.Join(wc.SetList(only), wc.Resume(ctx, p.Settle)); err != nil {
 			return err
 		}
+		if p.Request.Sync {
+			if err := wc.SetSync(); err != nil {
+				return err
+			}
+		}
 		if wc.Recorded() {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}

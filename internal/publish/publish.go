@@ -77,6 +77,8 @@ type Publisher struct {
 	Exclude *pathlist.Rules
 	// AllowKeys names files of the source that may hold a Slipway key.
 	AllowKeys []string
+	// AllowPrivate names folders of the source that may be published though they are closed to others.
+	AllowPrivate workcopy.PrivateFolders
 	// Check, if set, must pass once the source has been read.
 	Check Command
 

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/workcopy"
@@ -145,6 +146,8 @@ func readTree(t *testing.T, root string) tree {
 		switch {
 		case err != nil || path == root:
 			return err
+		case info.Name() == pathlist.TokenDir:
+			return filepath.SkipDir
 		case info.Mode().IsRegular():
 			var content []byte
 			content, err = os.ReadFile(path)

@@ -28,6 +28,8 @@ type survey struct {
 	ignoreBytes uint64
 	hardLinks   bool
 	incremental bool
+	// anyOpen says that others may read some member, and anyClosed that some folder shuts them out.
+	anyOpen, anyClosed bool
 	// linkTargets are the excluded members whose content a hard link publishes.
 	linkTargets map[string]bool
 }
@@ -44,6 +46,7 @@ func (s *survey) firstPass(ctx context.Context, r io.Reader) error {
 		s.tally.Bytes.Add(m.Size)
 		s.hardLinks = s.hardLinks || header.Typeflag == tar.TypeLink
 		s.incremental = s.incremental || hasListing(header)
+		s.notePermissions(m, workcopy.Permissions(header.Mode))
 		dir, name := path.Split(m.path)
 		dir = strings.TrimSuffix(dir, "/")
 		if name != pathlist.IgnoreFile {
@@ -96,6 +99,34 @@ func (s *survey) findLinkTargets(ctx context.Context, r io.Reader) error {
 			s.linkTargets[m.Target] = true
 		}
 		return errors.Join(linkErr, err)
+	})
+}
+
+func (s *survey) notePermissions(m member, p workcopy.Permissions) {
+	isDir := m.Kind == manifest.Dir
+	s.anyOpen = s.anyOpen || ((isDir || m.Kind == manifest.File) && p.Open())
+	s.anyClosed = s.anyClosed || (isDir && m.path != "" && p.Closed())
+}
+
+// refusePrivate reads the tar once more, if it may publish a closed folder and isn't private throughout.
+func (s *survey) refusePrivate(ctx context.Context, r io.Reader, allowed workcopy.PrivateFolders) error {
+	if !s.anyOpen || !s.anyClosed {
+		return nil
+	}
+	filter := s.filter()
+	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
+		m, _ := describe(header) // a fault is reported when the member is read
+		if m.Kind != manifest.Dir || m.path == "" || !allowed.Refuses(m.path, workcopy.Permissions(header.Mode)) {
+			return skipContent(content, m.Size)
+		}
+		excluded, err := filter.Excludes(m.path, true)
+		if err != nil {
+			return err
+		}
+		if excluded {
+			return nil
+		}
+		return workcopy.RefusePrivate(m.path)
 	})
 }
 

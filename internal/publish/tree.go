@@ -96,7 +96,7 @@ type treeSource struct {
 func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
 	return workcopy.Scan{
 		NewSink: newSink, Build: p.builder(ctx), Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
-		Into: into, Tally: &p.Progress.read,
+		AllowPrivate: p.AllowPrivate, Into: into, Tally: &p.Progress.read,
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -51,7 +50,11 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err != nil {
 		return err
 	}
-	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, wiped: wiped, partial: partial, tally: tally}
+	stale, err := c.staleness()
+	if err != nil {
+		return err
+	}
+	p := planner{Copy: c, version: v, top: top.Tree, discard: discard, wiped: wiped, partial: partial, stale: stale, tally: tally}
 	steps, err := p.plan(ctx)
 	if err != nil {
 		return err
@@ -80,7 +83,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 		return err
 	}
 	defer log.Close()
-	if err := c.save(pending{Stage: writing}, steps); err != nil {
+	if err := c.start(pending{Stage: writing}, steps); err != nil {
 		return err
 	}
 	if wiped {
@@ -92,6 +95,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	defer results.Close()
 	tally.Reset()
 	if err := c.write(ctx, v, steps, respelled, results, log, tally); err != nil {
+		log.seal()
 		return err
 	}
 	newBase := &base{version, top.Tree, p.spared}
@@ -101,13 +105,19 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.recordEdits(results, newBase); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(c.file(sparedName)); err != nil || (recoveries == 0 && !partial) {
+	if err := c.relabel(func(l *label) { l.cure(stale) }); err != nil {
 		return err
+	}
+	if err := os.RemoveAll(c.file(sparedName)); err != nil {
+		return err
+	}
+	if recoveries == 0 && !partial {
+		return nil
 	}
 	return c.Compared(version)
 }
 
-// empty reports whether the tree holds nothing.
+// empty reports whether the tree holds nothing but tokens.
 func (c *Copy) empty() (bool, error) {
 	root, err := openRoot(c.Tree)
 	if err != nil {
@@ -123,7 +133,7 @@ func (c *Copy) forget(version uint64) error {
 	if err := errors.Join(os.RemoveAll(trash), os.Rename(c.file(recordName), trash)); err != nil {
 		return err
 	}
-	return errors.Join(c.Compared(version), os.RemoveAll(trash))
+	return errors.Join(c.Compared(version), c.relabel(func(l *label) { l.Stale = notStale }), os.RemoveAll(trash))
 }
 
 // A planner works out one checkout.
@@ -134,11 +144,10 @@ type planner struct {
 	discard []string
 	wiped   bool // the record no longer counts
 	// partial says that no record tells a local addition from a file that has been deleted since.
-	partial bool
-	// overtaken says that the name has been used with another directory since this record was.
-	// What looks like a local edit may then be a copy of that one's.
-	overtaken bool
-	tally     *Tally
+	partial     bool
+	stale       staleness
+	copiedEdits bool // see [Copy.mayHoldCopiedEdits]
+	tally       *Tally
 
 	ignored ignoredFiles
 	spared  []control.Path  // as in a [base]
@@ -148,13 +157,11 @@ type planner struct {
 // plan returns the steps from what the disk holds, as Old, to what it should.
 func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	var rec record
-	later, err := p.laterCopies()
-	if err != nil {
+	if p.copiedEdits, err = p.mayHoldCopiedEdits(); err != nil {
 		return nil, err
 	}
-	p.overtaken = slices.Contains(later, p.uses[p.Prefix])
 	scanned := p.discard
-	if p.partial || p.overtaken {
+	if p.partial || p.distrustsEdits() {
 		scanned = []string{""}
 	}
 	if !p.wiped {
@@ -175,11 +182,6 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	}
 	defer incoming.Close()
 	local, err := p.localEdits(ctx, rec, incoming, scanned, p.tally)
-	if err == nil && len(later) > 0 && !slices.Contains(scanned, "") {
-		// What the checkout touches has proved readable. The rest is only searched for copied edits.
-		local.Close()
-		local, err = p.scanAround(ctx, rec, incoming, []string{""}, Scan{Tally: p.tally, lenient: true})
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -187,10 +189,8 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 	if err := p.findIgnored(ctx, align(incoming, local)); err != nil {
 		return nil, err
 	}
-	kept := p.NewEdits()
-	defer kept.Close()
 	steps := p.NewEdits()
-	err = p.reconcile(align(incoming, local), kept, func(step Edit, fromRecord bool) error {
+	err = p.reconcile(align(incoming, local), func(step Edit, fromRecord bool) error {
 		if step.downloads() && fromRecord { // which has no stamp to go by
 			e, err := p.tree().Find(ctx, step.Path)
 			if err != nil {
@@ -200,17 +200,15 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		}
 		return steps.add(step)
 	})
-	for _, tree := range later {
-		if err == nil {
-			err = p.refuseCopied(tree, rec, local, kept)
-		}
-	}
 	if err != nil {
 		steps.Close()
 		return nil, err
 	}
 	return steps, nil
 }
+
+// distrustsEdits reports whether what looks like a local edit may have come from another copy.
+func (p *planner) distrustsEdits() bool { return p.stale == refilled || p.copiedEdits }
 
 func (p *planner) tree() manifest.Tree {
 	return manifest.Tree{Nodes: p.version.Tree().Nodes, Root: p.top}
@@ -334,7 +332,7 @@ func compareWhole(ctx context.Context, entries *cursor, v Version, tree object.I
 }
 
 func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.Entry) error {
-	if recorded.Same(wanted) {
+	if recorded.Same(wanted) || isToken(path) {
 		return nil
 	}
 	if wanted.Kind == manifest.Dir { // a record says nothing of what a directory holds
@@ -346,10 +344,6 @@ func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.E
 // localEdits scans the paths of some edits and some more, with whatever lies
 // beneath them or stands in their way.
 func (c *Copy) localEdits(ctx context.Context, rec record, around *Edits, more []string, tally *Tally) (*Edits, error) {
-	return c.scanAround(ctx, rec, around, more, Scan{Tally: tally})
-}
-
-func (c *Copy) scanAround(ctx context.Context, rec record, around *Edits, more []string, how Scan) (*Edits, error) {
 	only := c.NewEdits()
 	defer only.Close()
 	rules := pathlist.LenientRules()
@@ -383,7 +377,7 @@ func (c *Copy) scanAround(ctx context.Context, rec record, around *Edits, more [
 		}
 	}
 	local := c.NewEdits()
-	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: how.Tally, lenient: how.lenient, obstacles: true, wanted: wanted}
+	scan := Scan{Only: only, Exclude: rules, Into: local, Tally: tally, obstacles: true, wanted: wanted}
 	scan.noModes = c.keepsNoModes()
 	if err := scan.run(ctx, c.Tree, rec); err != nil {
 		local.Close()

@@ -4,9 +4,12 @@
 //
 // Invariants:
 //
-//   - The record lives in the state folder. Only a checkout writes to the tree.
+//   - The record lives in the state folder. Only a checkout writes to the tree, but for its token.
+//   - A checked-out tree has a token, which is renewed before each change to the record. So no
+//     earlier or other copy of the tree passes for the one that the record describes.
+//   - Records are ordered by a counter, never by a clock.
 //   - The record holds its own entries, so it outlives every version.
-//   - One process at a time has a working copy open. Others may read its record.
+//   - One process at a time has a working copy open.
 //   - Whatever will alter the record is saved first, as the pending work, and
 //     [Copy.Resume] finishes that before anything else reads the record.
 //   - A file is taken as unchanged only on a fingerprint that was settled
@@ -66,18 +69,20 @@ type Options struct {
 	Prefix *string
 	// Patience is how long to wait for another process to finish with the copy.
 	Patience time.Duration
+	// Temporary says that the tree ends with this process, and so needs no token.
+	Temporary bool
 }
 
 // A Copy is an open working copy. It need not have a record yet.
 type Copy struct {
 	Place
-	options Options
-	dir     string
-	locks   []*flock.Flock
-	draft   *draft // nil unless one is being written
-	// sentWhole says that the saved request is of the whole tree.
-	sentWhole bool
-	list      string // see [Copy.SetList]
+	options   Options
+	dir       string
+	locks     []*flock.Flock
+	draft     *draft    // nil unless one is being written
+	work      pending   // the last to be saved or resumed
+	syncCures staleness // see [Copy.SetSync]
+	list      string    // see [Copy.SetList]
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.

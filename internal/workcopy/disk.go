@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pathlist"
 )
 
 // A fingerprint is a file's change time, modification time, inode and size.
@@ -76,6 +78,7 @@ type folder struct {
 	users      atomic.Int32
 	exclusions exclusions
 	spellings  spellings
+	closed     string // see [worker.closedAt]
 	// In a scan, isNew says that the record lacks the folder, and original names
 	// the recorded one that it seems to be a copy of.
 	isNew    bool
@@ -188,6 +191,7 @@ func (f *folder) stat(name string) (fileState, error) {
 	if err != nil {
 		return k, f.errorf(name, "cannot be read: %w", err)
 	}
+	k.permissions = Permissions(st.Mode & 0o777)
 	k.modified = st.Mtim.Nano() / 1e9
 	return k, nil
 }
@@ -205,8 +209,12 @@ func (k fileState) provesUnchanged(file fileState) bool {
 	return k.Kind == manifest.File && k.seen == file.seen && k.Exec == file.Exec && !wholeSeconds && !file.untracked
 }
 
-// empty reports whether a folder that has not been read yet holds nothing.
+// empty reports whether a folder that has not been read yet holds nothing but tokens.
 func (f *folder) empty() (bool, error) {
-	names, err := f.names(make([]byte, 4<<10))
+	buffer := make([]byte, 4<<10)
+	names, err := f.names(buffer)
+	if slices.Equal(names, []string{pathlist.TokenDir}) {
+		names, err = f.names(buffer)
+	}
 	return len(names) == 0, err
 }

@@ -144,7 +144,8 @@ type fileState struct {
 	manifest.Entry
 	seen fingerprint
 	// modified is the Unix time that stat gave. The record doesn't keep it.
-	modified int64
+	modified    int64
+	permissions Permissions // nor these
 	// untracked says that the file system may let a write go without a new change time.
 	untracked bool
 }

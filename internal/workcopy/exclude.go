@@ -115,14 +115,14 @@ func (f *folder) readIgnoreFile(rules *pathlist.Rules) (*pathlist.Rules, error) 
 // examine is stat for a scan, given the name's record. It reports whether the
 // name needs no more attention, since it is unchanged or is left out.
 func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool, _ error) {
+	if old.Name == pathlist.TokenDir && dir.path == "" { // a nested copy's is excluded, and so keeps its folder on disk
+		return now, true, nil
+	}
 	now, statErr := w.statExactly(dir, old)
 	if w.noModes && dir.fileSystem == w.top {
 		now.takeMode(old.Entry)
 	}
 	if statErr == nil && old.provesUnchanged(now) {
-		return now, true, nil
-	}
-	if statErr != nil && w.lenient {
 		return now, true, nil
 	}
 	excluded, err := dir.excludes(now.Name, cmp.Or(now.Kind, old.Kind))

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"fmt"
 	"path/filepath"
+	"reflect"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
@@ -19,8 +20,12 @@ type label struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Partial says that the record has only ever taken listed paths, part of an adoption, or nothing.
 	Partial bool `json:"partial,omitempty"`
-	// Sent is the lowest version that the record's last publish can have made, or 0.
-	Sent uint64 `json:"sent,omitempty"`
+	// Serial is that of the last work that the record has taken.
+	Serial uint64 `json:"serial,omitempty"`
+	// Tokens are the tree's. During a renewal it may have NextToken instead.
+	Tokens    tokens    `json:"tokens,omitempty"`
+	NextToken string    `json:"next_token,omitempty"`
+	Stale     staleness `json:"stale,omitempty"`
 }
 
 func readLabel(dir string) (l label, _ error) {
@@ -40,31 +45,37 @@ func (l label) write(dir string) error {
 	return durable.WriteJSON(filepath.Join(dir, labelName), l)
 }
 
-func (c *Copy) newLabel(version uint64, partial bool) label {
-	return label{Format: formatVersion, Tree: control.Path(c.Tree), Prefix: control.Path(c.Prefix), Epoch: trust.Epoch(version), Partial: partial}
+// relabel changes the copy's label, durably.
+func (c *Copy) relabel(change func(*label)) error {
+	old, err := readLabel(c.dir)
+	if err != nil {
+		return err
+	}
+	l := old
+	change(&l)
+	if reflect.DeepEqual(l, old) {
+		return nil
+	}
+	return l.write(c.dir)
 }
 
 // Compared notes that the whole record has been compared with a version.
-func (c *Copy) Compared(version uint64) error { return c.newLabel(version, false).write(c.dir) }
+func (c *Copy) Compared(version uint64) error {
+	return c.relabel(func(l *label) {
+		l.Epoch = trust.Epoch(version)
+		l.Partial = false
+	})
+}
 
 // begin comes before any work is saved. It labels a copy that is about to get its first record.
 func (c *Copy) begin(version uint64, partial bool) error {
 	if !c.Recorded() {
-		if err := c.newLabel(version, partial).write(c.dir); err != nil {
+		l := label{Format: formatVersion, Tree: control.Path(c.Tree), Prefix: control.Path(c.Prefix), Epoch: trust.Epoch(version), Partial: partial}
+		if err := l.write(c.dir); err != nil {
 			return err
 		}
 	}
 	return c.remember()
-}
-
-// noteSent comes before a publish is sent on top of a head.
-func (c *Copy) noteSent(head uint64) error {
-	l, err := readLabel(c.dir)
-	if err != nil {
-		return err
-	}
-	l.Sent = head + 1
-	return l.write(c.dir)
 }
 
 // Partial reports whether the tree may hold published files that no record has ever had.

@@ -128,6 +128,7 @@ func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted 
 			return false, err
 		}
 		defer sub.release()
+		sub.closed = w.closedAt(dir, now)
 		_, err = w.follow(list, sub)
 		return false, cmp.Or(err, w.addEdit(dir, old, now))
 	case now.Kind != manifest.Absent && w.obstacles:

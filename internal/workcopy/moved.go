@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,7 +29,16 @@ func refuseIfMoved(o Options, tree string) error {
 		}
 		former := string(l.Tree)
 		ofThisRepository := dir == o.recordDir(former, string(l.Prefix))
-		if l.Prefix != "" && ofThisRepository && !exists(former) && hasRecordedFile(tree, dir) {
+		if l.Prefix == "" || !ofThisRepository || exists(former) {
+			continue
+		}
+		lock, err := Lock(context.Background(), filepath.Join(filepath.Dir(dir), "lock"), o.Patience)
+		if err != nil {
+			return err
+		}
+		moved := hasRecordedFile(tree, dir)
+		_ = lock.Close() // exiting unlocks it too
+		if moved {
 			return fail.As(fail.ErrUsage, "%q seems to be %q, moved, which had the prefix %q; choose with --prefix, which is . for the root", o.Tree, former, l.Prefix)
 		}
 	}

@@ -77,8 +77,10 @@ func (c *Copy) remember() error {
 	return durable.WriteJSON(c.options.stateFor("links", c.name), l)
 }
 
-// Remembered reports whether the copy has a record, and its name is known to stand for it.
-func (c *Copy) Remembered() bool { return c.Recorded() && c.uses[c.Prefix] == c.Tree }
+// Remembered reports whether the copy has a record that isn't stale, and its name is known to stand for it.
+func (c *Copy) Remembered() bool {
+	return c.Recorded() && c.uses[c.Prefix] == c.Tree && c.refuseStale() == nil
+}
 
 // ErrTwoRecords says that a name has been pointed at a directory with an older record of its own.
 var ErrTwoRecords = fail.As(fail.ErrConflict, "two records")
@@ -95,9 +97,9 @@ func (c *Copy) Follow(ctx context.Context) error {
 			return err
 		}
 		defer lock.Close()
-		if inUse(c.dir) && usedLater(source, c.dir) {
-			return fail.As(ErrTwoRecords, "nothing was published, because %q now leads to %q, a working copy that is older than %q, where it led before; "+
-				"to bring it up to date run checkout, or to make the repository equal to it give --sync --base N", c.options.Tree, c.Tree, former)
+		if c.mayPrecede(source) {
+			return fail.As(ErrTwoRecords, "nothing was published, because %q now leads to %q, a working copy that may be older than %q, where it led before; "+
+				"to bring it up to date run checkout, or "+syncAdvice, c.options.Tree, c.Tree, former)
 		}
 		if !inUse(c.dir) && inUse(source) {
 			if err := c.takeRecord(source); err != nil {
@@ -109,13 +111,6 @@ func (c *Copy) Follow(ctx context.Context) error {
 		return nil
 	}
 	return c.remember()
-}
-
-// usedLater compares two records, or the folders that hold them. An update changes both.
-func usedLater(a, b string) bool {
-	infoA, errA := os.Stat(a)
-	infoB, errB := os.Stat(b)
-	return errA == nil && errB == nil && !infoA.ModTime().Before(infoB.ModTime())
 }
 
 // takeRecord moves another directory's record here, in one step. That directory

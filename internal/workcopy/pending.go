@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
@@ -28,12 +27,14 @@ const (
 )
 
 type pending struct {
-	Stage     stage  `json:"stage"`
-	Request   string `json:"request,omitempty"`   // when publishing
-	Publisher string `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
-	Whole     bool   `json:"whole,omitempty"`     // the request is of a whole tree
-	List      string `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
-	Base      *base  `json:"base,omitempty"`      // when recording a finished checkout
+	Stage     stage     `json:"stage"`
+	Request   string    `json:"request,omitempty"`   // when publishing
+	Publisher string    `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
+	Whole     bool      `json:"whole,omitempty"`     // the request is of a whole tree
+	List      string    `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
+	Base      *base     `json:"base,omitempty"`      // when recording a finished checkout
+	Serial    uint64    `json:"serial,omitempty"`
+	Cures     staleness `json:"cures,omitempty"` // if the request lands
 }
 
 // A Settler decides a request for good, and says whether it landed.
@@ -41,31 +42,15 @@ type Settler func(ctx context.Context, request, publisher string) (_ control.Out
 
 // Resume finishes whatever an earlier run left pending.
 func (c *Copy) Resume(ctx context.Context, settle Settler) error {
-	saved, err := os.Stat(c.file(pendingName))
+	var p pending
+	err := durable.ReadJSON(c.file(pendingName), &p)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
-	return errors.Join(c.resume(ctx, settle), c.backdate(saved.ModTime()))
-}
-
-// backdate keeps the record from seeming later than the work that it has taken, since the directory may have been refilled meanwhile.
-func (c *Copy) backdate(to time.Time) error {
-	if !c.Recorded() {
-		return nil
-	}
-	if info, err := os.Stat(c.file(recordName)); err != nil || !info.ModTime().After(to) {
-		return err
-	}
-	return os.Chtimes(c.file(recordName), to, to)
-}
-
-func (c *Copy) resume(ctx context.Context, settle Settler) error {
-	var p pending
-	if err := durable.ReadJSON(c.file(pendingName), &p); err != nil {
-		return err
-	}
+	c.work = p
 	edits, err := c.load(p.Stage)
 	if err != nil {
 		return err
@@ -86,7 +71,6 @@ func (c *Copy) resume(ctx context.Context, settle Settler) error {
 		if err := c.keepResumed(p, outcome, edits); err != nil {
 			return err
 		}
-		c.sentWhole = p.Whole
 		return c.Landed(edits)
 	}
 	return c.Abandon()
@@ -98,16 +82,13 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 	if err := c.begin(ticket.Version, partial); err != nil {
 		return err
 	}
-	if err := c.noteSent(ticket.Version); err != nil {
-		return err
-	}
 	if edits.Changed() {
 		if err := c.forgetOutcome(); err != nil {
 			return err
 		}
 	}
-	c.sentWhole = !partial
-	if err := c.save(pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list}, edits); err != nil {
+	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, Cures: c.syncCures}
+	if err := c.start(request, edits); err != nil {
 		return err
 	}
 	c.startDraft(edits.edits.Load())
@@ -116,11 +97,10 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 
 // Landed enters the edits of the saved request in the record.
 func (c *Copy) Landed(edits *Edits) error {
-	l, err := readLabel(c.dir)
-	if err == nil && l.Partial && c.sentWhole {
-		l.Partial = false
-		err = l.write(c.dir)
-	}
+	err := c.relabel(func(l *label) {
+		l.Partial = l.Partial && !c.work.Whole
+		l.cure(c.work.Cures)
+	})
 	if err != nil {
 		return err
 	}
@@ -130,7 +110,7 @@ func (c *Copy) Landed(edits *Edits) error {
 	if err := c.adoptDraft(); err != nil {
 		return err
 	}
-	return c.Abandon()
+	return c.conclude()
 }
 
 // Repeated enters in the record those of the saved request's edits that another request has made.
@@ -177,7 +157,19 @@ func (c *Copy) Abandon() error {
 	return err
 }
 
+// start saves new work, under the next serial.
+func (c *Copy) start(p pending, edits *Edits) (err error) {
+	if p.Serial, err = c.nextSerial(); err != nil {
+		return err
+	}
+	return c.save(p, edits)
+}
+
 func (c *Copy) save(p pending, edits *Edits) error {
+	if err := c.renewToken(p.Stage, edits); err != nil {
+		return err
+	}
+	c.work = p
 	if err := edits.sorter.Save(c.file(string(p.Stage))); err != nil {
 		return err
 	}
@@ -193,12 +185,20 @@ func (c *Copy) finish(edits iter.Seq2[Edit, error], newBase *base) error {
 	if err := updateRecord(c.file(recordName), edits, newBase); err != nil {
 		return err
 	}
+	return c.conclude()
+}
+
+// conclude drops the pending work, which the record has taken.
+func (c *Copy) conclude() error {
+	if err := c.relabel(func(l *label) { l.Serial = c.work.Serial }); err != nil {
+		return err
+	}
 	return c.Abandon()
 }
 
 // recordEdits records edits that the disk already holds.
 func (c *Copy) recordEdits(edits *Edits, newBase *base) error {
-	if err := c.save(pending{Stage: recording, Base: newBase}, edits); err != nil {
+	if err := c.save(pending{Stage: recording, Base: newBase, Serial: c.work.Serial}, edits); err != nil {
 		return err
 	}
 	return c.finish(edits.all, newBase)

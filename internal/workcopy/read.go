@@ -15,7 +15,7 @@ import (
 // A Builder turns the content of the file at a path into its entry and objects.
 type Builder func(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error)
 
-// ErrSecret is a [Builder]'s refusal of a file that must not be published.
+// ErrSecret is the refusal of a file that must not be published.
 var ErrSecret = fail.As(fail.ErrUsage, "secret")
 
 // A fileHasher reads files on one goroutine.

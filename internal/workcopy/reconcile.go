@@ -15,8 +15,7 @@ import (
 // reconcile decides a checkout. It takes the incoming changes paired with the
 // local edits, both from the record, and emits steps from the disk's entry to
 // the wanted one. A step whose two entries are the same is only to be recorded.
-// The steps that it leaves out so as to keep a local edit go into kept.
-func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit func(step Edit, fromRecord bool) error) error {
+func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit, fromRecord bool) error) error {
 	var (
 		blocked, ignoredInTheWay, strays conflicts
 
@@ -47,10 +46,8 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 				blocked.add(step.Path)
 			} else if step.Old.Kind == manifest.Dir && isLeaf(step.New) && withinAny(step.Path, p.discard) {
 				ignoredInTheWay.addOutermost(step.Path) // a publish would take it for the deletion of that file
-			} else if p.overtaken || (p.partial && step.removes()) {
+			} else if p.distrustsEdits() || (p.partial && step.removes()) {
 				strays.addOutermost(step.Path)
-			} else if err := kept.add(step); err != nil {
-				return err
 			}
 			if isLeaf(step.Old) {
 				obstacle = step.Path
@@ -76,10 +73,14 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], kept *Edits, emit f
 			return err
 		}
 	}
+	unexplained := "these paths differ from the version, and no record says whether they are new or out of date; move them aside, or give --discard PATH"
+	if p.stale == refilled {
+		unexplained = "this tree " + wasRefilled + "; " + unexplained + ", or " + syncAdvice
+	}
 	return errors.Join(
 		blocked.err(inTheWay),
 		ignoredInTheWay.err("these ignored paths are in the way, and are never discarded; move them aside"),
-		strays.err("these paths differ from the version, and no record says whether they are new or out of date; move them aside, or give --discard PATH"),
+		strays.err(unexplained),
 	)
 }
 

@@ -52,7 +52,6 @@ func readRecord(dir string) (record, error) {
 	}
 	options := recordOptions()
 	options.ReadOnly = true
-	options.FS = lockingFS{FS: recordFS, readOnly: true}
 	db, err := pebble.Open(dir, options)
 	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return record{}, fmt.Errorf("open the working copy's record in %s: %w", dir, err)
@@ -61,7 +60,7 @@ func readRecord(dir string) (record, error) {
 }
 
 // recordFS is the disk. A test makes it fail.
-var recordFS vfs.FS = lockingFS{FS: vfs.Default}
+var recordFS = vfs.Default
 
 func recordOptions() *pebble.Options {
 	options := &pebble.Options{

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -39,8 +40,14 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 	defer removed.Close()
 	placed := c.NewEdits()
 	defer placed.Close()
-	if err := c.readStepLog(root, removed, placed); err != nil { // while its witnesses are still there
+	sealed, err := c.readStepLog(root, removed, placed) // while its witnesses are still there
+	if err != nil {
 		return err
+	}
+	if !sealed {
+		if err := c.relabel(func(l *label) { l.Stale = cmp.Or(l.Stale, cutOff) }); err != nil {
+			return err
+		}
 	}
 	if err := removePartials(root, rec, steps); err != nil {
 		return err
@@ -50,7 +57,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 		return err
 	}
 	defer local.Close()
-	if err := findUndone(root, rec, steps, local, removed, placed, done); err != nil { // first, since a path's first edit counts
+	if err := findUndone(root, rec, steps, local, removed, placed, sealed, done); err != nil { // first, since a path's first edit counts
 		return err
 	}
 	noModes := c.keepsNoModes()
@@ -75,7 +82,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 }
 
 // findUndone marks as unknown each path at which a logged step has been undone, so that it is a conflict.
-func findUndone(root *folder, rec record, steps, local, removedSet, placedSet, into *Edits) (err error) {
+func findUndone(root *folder, rec record, steps, local, removedSet, placedSet *Edits, sealed bool, into *Edits) (err error) {
 	removed := newQueue(removedSet)
 	defer removed.stop()
 	placed := newQueue(placedSet)
@@ -113,7 +120,8 @@ func findUndone(root *folder, rec record, steps, local, removedSet, placedSet, i
 		}
 		wasPlaced := placed.seek(step.Path)
 		deleted := wasPlaced && onDisk.Kind == manifest.Absent
-		restored := onDisk.Same(step.Old) && (wasPlaced || removed.seek(step.Path))
+		mayBeUnlogged := !sealed && pair.right != nil && step.rewritten(*pair.right)
+		restored := onDisk.Same(step.Old) && (wasPlaced || removed.seek(step.Path) || mayBeUnlogged)
 		if deleted || restored {
 			if err := into.Add(manifest.Change{Path: step.Path, New: unknownFile}); err != nil {
 				return err
@@ -121,6 +129,12 @@ func findUndone(root *folder, rec record, steps, local, removedSet, placedSet, i
 		}
 	}
 	return nil
+}
+
+// rewritten reports whether a file that the step was to change has been written since the step was planned.
+// It goes by the change time alone, since some disks number their inodes anew at each mount.
+func (e Edit) rewritten(found Edit) bool {
+	return !e.Old.Same(e.New) && e.seen[0] != 0 && found.seen[0] != e.seen[0]
 }
 
 // markIfEmpty marks a folder that has been made again. One that holds something shows through that,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"runtime"
 	"slices"
 	"sync"
@@ -60,6 +59,8 @@ type Scan struct {
 	// Exclude, unless nil, leaves paths out, and so do the tree's ignore files.
 	// What the record has at such a path stays as it is.
 	Exclude *pathlist.Rules
+	// AllowPrivate names the closed folders that may be published.
+	AllowPrivate PrivateFolders
 	// KeepTimes stamps each new entry with its modification time.
 	KeepTimes bool
 	// Copies, if set, gathers renamed and copied directories, whose objects then
@@ -73,8 +74,6 @@ type Scan struct {
 	// wanted makes this a checkout's scan. That compares the excluded paths which are recorded
 	// or in this set, and adds the others as they stand, unread.
 	wanted map[string]bool
-	// lenient passes over names that a tree cannot hold, such as pipes, and what may not be read.
-	lenient bool
 	// noModes says that the disk of the tree's top keeps none, so a recorded file's executable bit stands.
 	noModes bool
 }
@@ -82,15 +81,21 @@ type Scan struct {
 // Unrecorded scans a tree that has no record, so that everything in it is new.
 func (s Scan) Unrecorded(ctx context.Context, tree string) error { return s.run(ctx, tree, record{}) }
 
-// Scan scans the working copy.
+// Scan finds the working copy's edits. It refuses a tree that the record may not describe.
 func (c *Copy) Scan(ctx context.Context, s Scan) error {
+	if err := c.refuseStale(); err != nil {
+		return err
+	}
 	rec, err := readRecord(c.file(recordName))
 	if err != nil {
 		return err
 	}
 	defer rec.close()
 	s.noModes = c.keepsNoModes()
-	return s.run(ctx, c.Tree, rec)
+	if err := s.run(ctx, c.Tree, rec); err != nil {
+		return err
+	}
+	return c.refuseStale() // it may have been refilled meanwhile
 }
 
 // A workerPool is the workers of one scan. They take the tree in no order, so that
@@ -102,6 +107,8 @@ type workerPool struct {
 	abort context.CancelCauseFunc
 	tasks chan task
 	open  sync.WaitGroup // tasks not yet finished
+
+	treeIsOpen func() (bool, error) // see [isOpen]
 }
 
 type task struct {
@@ -123,6 +130,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 	}
 	root.exclusions.rules = s.Exclude
 	c := &workerPool{Scan: s, top: root.fileSystem, tasks: make(chan task, 4*Workers())}
+	c.treeIsOpen = sync.OnceValues(func() (bool, error) { return isOpen(tree) })
 	c.ctx, c.abort = context.WithCancelCause(parent)
 	defer c.abort(nil)
 	c.open.Add(1)
@@ -279,12 +287,14 @@ func (w *worker) compare(dir *folder, old, now fileState, beneath page, omitted 
 	switch {
 	case err != nil:
 	case now.Kind == manifest.Dir:
+		closed := w.closedAt(dir, now)
 		return w.submit(dir, func(w *worker) error {
 			sub, err := dir.enter(name)
 			if err != nil {
-				return w.unlessExcused(err)
+				return err
 			}
 			defer sub.release()
+			sub.closed = closed
 			sub.isNew = !recorded
 			if dir.original != "" {
 				sub.original = manifest.Join(dir.original, name)
@@ -306,7 +316,9 @@ func (w *worker) submitFile(dir *folder, old, file fileState) error {
 
 func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 	var now fileState
-	if likely, ok := w.likelyContent(dir, old, file); ok {
+	if refusal := w.checkPrivate(dir, file); refusal != nil { // before any of it is uploaded
+		err = refusal
+	} else if likely, ok := w.likelyContent(dir, old, file); ok {
 		now, err = w.readLikely(dir, likely, file)
 	} else {
 		now, err = w.files.read(w.ctx, dir, file)
@@ -319,22 +331,20 @@ func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 		}
 	}
 	if err != nil {
-		return w.unlessExcused(err)
+		return err
 	}
 	return w.addEdit(dir, old, now)
-}
-
-func (w *worker) unlessExcused(err error) error {
-	if w.lenient && errors.Is(err, fs.ErrPermission) {
-		return nil
-	}
-	return err
 }
 
 // addEdit adds an edit unless the record needs none.
 func (w *worker) addEdit(dir *folder, old, now fileState) error {
 	if old.Same(now.Entry) && old.seen == now.seen {
 		return nil
+	}
+	if !old.Same(now.Entry) {
+		if err := w.checkPrivate(dir, now); err != nil {
+			return err
+		}
 	}
 	path := manifest.Join(dir.path, now.Name)
 	if err := manifest.CheckPath(path); err != nil {

@@ -20,6 +20,7 @@ import (
 // have undone the step. So a checkout logs each path just before it removes or places it.
 // A kill may come between the two, so an entry names a witness, which the step itself takes away.
 // The log isn't synced, and may outlive a step after a power cut: all that it can prove is a conflict.
+// A power cut may also keep a step and lose its entry. So only a log that has been sealed is known to be complete.
 
 // The kinds of entry.
 const (
@@ -27,6 +28,9 @@ const (
 	logPlaced  = '+' // its witness is the temporary name of what is placed; a folder has none, and is logged once it is made
 	logVoid    = ' ' // the step wasn't taken
 )
+
+// logSeal ends a complete log. It reads as an entry with no path.
+const logSeal = "=/\x00"
 
 // A logEntry is written as its kind, its witness, a slash, its path and a NUL.
 type logEntry struct {
@@ -59,6 +63,13 @@ func (l *stepLog) take(e logEntry, step func() error) error {
 	return err
 }
 
+// seal is for a checkout that stops short, once it takes no more steps. If it fails, the checkout counts as cut off.
+func (l *stepLog) seal() {
+	if l.Sync() == nil {
+		_, _ = l.WriteAt([]byte(logSeal), l.size.Load())
+	}
+}
+
 func voidEntry(log *os.File, offset int64) error {
 	_, err := log.WriteAt([]byte{logVoid}, offset)
 	return err
@@ -88,12 +99,12 @@ func (e logEntry) untaken(root *folder) (bool, error) {
 
 // readStepLog adds the paths of the steps that were taken to two sets, and voids the other entries,
 // whose witnesses may then go. The folders above a placed path count as placed.
-func (c *Copy) readStepLog(root *folder, removed, placed *Edits) error {
+func (c *Copy) readStepLog(root *folder, removed, placed *Edits) (sealed bool, _ error) {
 	file, err := os.OpenFile(c.file(stepLogName), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) { // release 0.4.0 kept none
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	defer file.Close()
 	last := ""
@@ -101,10 +112,11 @@ func (c *Copy) readStepLog(root *folder, removed, placed *Edits) error {
 	for entries := bufio.NewReader(file); ; {
 		text, err := entries.ReadString(0)
 		if errors.Is(err, io.EOF) {
-			return nil
+			return sealed, nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
+		sealed = text == logSeal
 		start := end
 		end += int64(len(text))
 		e := logEntry{kind: text[0]}
@@ -126,7 +138,7 @@ func (c *Copy) readStepLog(root *folder, removed, placed *Edits) error {
 			last = e.path
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
 }
