@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -63,7 +64,7 @@ func (a *announcer) announce(ctx context.Context) error {
 	a.register.Published(a.replica.head().Version, now) // in case its publisher left before the commit
 	list, listDue := a.nextList(posted.Mirrors, now)
 	heartbeatOld := posted.HeartbeatNote == nil || now.Sub(a.lastHeartbeat) > heartbeatEvery
-	heartbeatDue := heartbeatOld && a.replica.haltReason() == ""
+	heartbeatDue := heartbeatOld && a.gateway.standing.Check(standing.ConfirmHead) == nil
 	if !listDue && !heartbeatDue {
 		return nil
 	}

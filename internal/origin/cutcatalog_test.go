@@ -67,6 +67,10 @@ func TestANodeThatFreedVersionsAheadOfItsLogIsProvenWithItsPeersDown(t *testing.
 		}
 		diskOf(stuck).noNewPacks.Store(false)
 		stuck.Start()
+		awaitProblem(t, stuck, "has yet to hear") // which only a proven node says
+		witness := otherNodes(c, stuck)[0]
+		witness.Cut(stuck) // so that it answers for takedowns, and sends no entries
+		witness.Start()
 		awaitStatus(t, stuck.URL+"/v/2/f", http.StatusOK)
 	})
 }

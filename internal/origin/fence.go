@@ -114,26 +114,26 @@ func (f *fence) keyList() []byte {
 	return nil
 }
 
-// guard keeps the log's messages from a node that has been left behind. Otherwise its vote
-// and its acknowledgements would make a majority for a member that has yet to hear.
-func (f *fence) guard(messages http.Handler) http.Handler {
+// guardMessages keeps the log's messages from a node that may not vote. One that was left
+// behind would otherwise make a majority for a member that has yet to hear of the recovery.
+func guardMessages(mayVote func() error, messages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Body = fencedBody{r.Body, f}
+		r.Body = guardedBody{r.Body, mayVote}
 		messages.ServeHTTP(w, r)
 	})
 }
 
-// A fencedBody is a stream of messages that goes unheard from the news of a recovery.
-type fencedBody struct {
+// A guardedBody is a stream of messages that goes unheard once the node may not vote.
+type guardedBody struct {
 	io.ReadCloser
-	fence *fence
+	mayVote func() error
 }
 
-func (b fencedBody) Read(p []byte) (int, error) {
+func (b guardedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if fenced := b.fence.check(); fenced != nil {
+	if refusal := b.mayVote(); refusal != nil {
 		_, _ = io.Copy(io.Discard, b.ReadCloser) // until the sender gives up, or it would dial again at once
-		return 0, fenced
+		return 0, refusal
 	}
 	return n, err
 }

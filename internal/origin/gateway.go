@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -26,11 +27,12 @@ var errNotLeader = errors.New("this node does not lead")
 // The gateway is the one way to the log. It admits callers if this node leads, and
 // redirects them if it doesn't. It confirms reads and proposes commands.
 type gateway struct {
-	raft    *consensus.Node
-	replica *replica
-	fence   *fence
-	clock   *clock
-	running context.Context // ends when the node stops
+	raft     *consensus.Node
+	replica  *replica
+	standing *standing.Standing
+	fence    *fence
+	clock    *clock
+	running  context.Context // ends when the node stops
 
 	leader   atomic.Pointer[leaderState] // nil unless this node leads
 	headLock chan struct{}               // see lockHead
@@ -41,7 +43,7 @@ func (g *gateway) leads(context.Context, control.Caller, control.None) (control.
 	if g.leader.Load() == nil {
 		return control.None{}, g.redirect(errNotLeader)
 	}
-	return control.None{}, g.fence.check()
+	return control.None{}, g.standing.Check(standing.Lead)
 }
 
 // admit lets a caller act in a role, if this node leads and the caller has a grant for it.
@@ -50,7 +52,7 @@ func (g *gateway) admit(ctx context.Context, from control.Caller, role credentia
 	if leader == nil {
 		return nil, control.Grant{}, g.redirect(errNotLeader)
 	}
-	if err := g.fence.check(); err != nil {
+	if err := g.standing.Check(standing.Lead); err != nil {
 		return nil, control.Grant{}, err
 	}
 	from.WaitsOnlyDuring(leader.ctx)
@@ -89,13 +91,40 @@ func (g *gateway) confirm(ctx context.Context) error {
 	if err := g.raft.ReadBarrier(ctx); err != nil {
 		return g.redirect(fmt.Errorf("no quorum confirms the head: %w", err))
 	}
-	return g.fence.check()
+	return g.standing.Check(standing.Vote) // a quorum of nodes that were left behind confirms nothing
+}
+
+// checkConfirmed says why the node may not do something. Before it refuses, it makes
+// sure that it isn't merely behind the log.
+func (g *gateway) checkConfirmed(ctx context.Context, action standing.Action) error {
+	if err := g.standing.Check(standing.Lead); err != nil {
+		return err
+	}
+	if g.standing.Check(action) == nil {
+		return nil
+	}
+	if err := g.confirm(ctx); err != nil {
+		return err
+	}
+	return g.standing.Check(action)
+}
+
+func actionOf(command state.Command) standing.Action {
+	switch {
+	case command.Publish != nil:
+		return standing.Publish
+	case command.Rotate != nil:
+		return standing.Rotate
+	case command.Takedown != nil, command.Lift != 0:
+		return standing.TakeDown
+	}
+	return standing.Lead
 }
 
 // redirect returns an error that sends the caller to the leader, or asks it to wait for one.
 func (g *gateway) redirect(why error) error {
 	proposed := errors.Is(why, fail.ErrUnknownOutcome)
-	if err := g.fence.check(); err != nil {
+	if err := g.standing.Check(standing.Vote); err != nil { // it knows of no true leader
 		return &control.RetryError{Reason: err.Error(), Proposed: proposed}
 	}
 	status := g.raft.Status()
@@ -110,16 +139,8 @@ func (g *gateway) redirect(why error) error {
 // end with its caller's request, so that the caller's locks and pins stay in place
 // until the log has decided.
 func (g *gateway) propose(command state.Command) state.Result {
-	if err := g.fence.check(); err != nil {
+	if err := g.checkConfirmed(g.running, actionOf(command)); err != nil {
 		return state.Result{Err: err}
-	}
-	if err := g.replica.checkKeysNotLost(); err != nil && (command.Publish != nil || command.Rotate != nil) {
-		return state.Result{Err: err}
-	}
-	if command.Publish != nil || command.Takedown != nil || command.Lift != 0 {
-		if err := g.refuseIfOrdersLost(); err != nil {
-			return state.Result{Err: err}
-		}
 	}
 	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
 	data, err := command.Encode()

@@ -30,11 +30,20 @@ func (r *replica) loadShownOrders() {
 }
 
 // compareOrders keeps a mirror's note if it is the latest that has what this node lacks.
-func (r *replica) compareOrders(ctx context.Context, mirror *wire.Client) {
+// It reports whether the mirror said which orders it has.
+func (r *replica) compareOrders(ctx context.Context, mirror *wire.Client) (answered bool) {
 	theirs, err := readOrders(ctx, mirror, r.board.Chain())
-	if err != nil || len(r.ordersLacking(&theirs)) == 0 {
-		return
+	if err != nil {
+		head, err := mirror.Head(ctx, false)
+		return err == nil && head.Takedowns == 0
 	}
+	if len(r.ordersLacking(&theirs)) > 0 {
+		r.saveShownOrders(theirs)
+	}
+	return true
+}
+
+func (r *replica) saveShownOrders(theirs trust.SignedTakedowns) {
 	r.savingShown.Lock()
 	defer r.savingShown.Unlock()
 	if kept := r.shownOrders.Load(); len(r.ordersLacking(kept)) > 0 && kept.Serial >= theirs.Serial {
@@ -78,17 +87,6 @@ func (r *replica) checkNoFileExposed() error {
 		return errLostOrders
 	}
 	return nil
-}
-
-// refuseIfOrdersLost stops a leader that lacks orders from taking the bytes again, or using their serials.
-func (g *gateway) refuseIfOrdersLost() error {
-	if g.replica.checkOrdersNotLost() == nil {
-		return nil
-	}
-	if err := g.confirm(g.running); err != nil { // this node may merely have been behind
-		return err
-	}
-	return g.replica.checkOrdersNotLost()
 }
 
 // readOrders verifies a server's orders, with any later key lists that they need.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
@@ -204,22 +203,26 @@ func TestALoneNodeHeedsAnOrderThatAMirrorShowsLater(t *testing.T) {
 	})
 }
 
-func TestKnownANodeThatReachesNobodyGivesNoTakenDownFile(t *testing.T) {
-	var fault error
+func TestANodeThatReachesNobodyGivesNoTakenDownFile(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		node := c.Nodes[2]
 		node.AwaitVersion(c.Publish(files{"bad": "backdoor"}))
 		node.Stop()
 		takeDownBad(t, c)
-		for _, other := range otherNodes(c, node) {
-			node.Cut(other)
-			other.Cut(node)
-		}
+		heal := c.Isolate(node)
 		node.Start()
 		time.Sleep(time.Minute)
-		if status, body := get(node.URL + "/v/1/bad"); status == http.StatusOK {
-			fault = fmt.Errorf("it gave %q", body)
-		}
+		wantUnavailableForAWhile(t, node.URL+"/v/1/bad", node.URL+wire.PathObject+object.Sum([]byte("backdoor")).String())
+		heal()
+		testcluster.Eventually(t, func() error {
+			status, body := get(node.URL + "/v/1/bad")
+			if status == http.StatusOK {
+				t.Fatalf("it gave %q", body)
+			}
+			if status != http.StatusUnavailableForLegalReasons {
+				return fmt.Errorf("it answers %d", status)
+			}
+			return nil
+		})
 	})
-	testbug.Known(t, "new-empty-peer-hides-takedown", fault)
 }

@@ -21,6 +21,8 @@ type memberProgress struct {
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
 	// Replaces says that it can replace an order, which release 0.4.0 can't.
 	Replaces bool `json:"replaces,omitempty"`
+	// Proven says that its disk is known to be current.
+	Proven bool `json:"proven,omitempty"`
 	// LacksOrders says that a mirror has shown it orders that it doesn't have.
 	LacksOrders bool `json:"lacks_orders,omitempty"`
 }
@@ -36,7 +38,7 @@ func (p *memberProbe) serveProgress(context.Context, control.Caller, control.Non
 	posted := p.replica.board.State()
 	return memberProgress{
 		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true,
-		LacksOrders: p.replica.checkOrdersNotLost() != nil,
+		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
 	}, nil
 }
 

@@ -7,7 +7,7 @@
 //     the log entry which names it. So an acknowledged version is whole on a majority.
 //   - Publishes are checked and copied to a majority side by side, and while they
 //     are uploaded. Only the last step, against the head, is taken one at a time.
-//   - A node that is not proven offers no version, and takes no publish.
+//   - A node votes, publishes and answers only as package standing allows.
 //
 // A node is made of parts that each have one job. [newNode] connects them, and
 // routes.go says which of them answers each call. From the bottom up:
@@ -56,6 +56,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -73,6 +74,7 @@ type node struct {
 	peers   *peer.Clients
 
 	replica     *replica
+	standing    *standing.Standing
 	fence       *fence
 	gateway     *gateway
 	activity    *activity
@@ -204,12 +206,14 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
 		replicator: replicator,
 	}
-	n.orders = &orderWatcher{probe: probe, replica: r, members: members, fence: n.fence, mirrors: n.leadership.mirrorsToSurvey, asked: make(chan struct{})}
+	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, fence: n.fence, mirrors: n.leadership.mirrorsToSurvey, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
+	n.standing = n.newStanding()
+	n.gateway.standing = n.standing
 
 	n.public = serve.New(serve.Config{
-		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Forked: func() bool { return members.Status().Forked },
-		Withholds: r.checkNoFileExposed, Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
+		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
+		Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, UploadLimit: c.UploadLimit, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

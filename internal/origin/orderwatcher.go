@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ const (
 
 // An orderWatcher takes takedown orders from any member of this history that has them.
 type orderWatcher struct {
+	raft    *consensus.Node
 	probe   *memberProbe
 	replica *replica
 	members *peer.Membership
@@ -34,8 +36,21 @@ type orderWatcher struct {
 	// asked is closed once the mirrors have been asked, and a round has left the node with every
 	// order that the members have. Until then it may have been down during an order.
 	asked chan struct{}
+	// heard says that the node has the orders of someone who could know: a quorum, a proven voter or a mirror.
+	heard atomic.Bool
 	// versions has, by address, the newest version that each member held when it last answered.
 	versions sync.Map
+}
+
+var errJustStarted = errors.New("this origin node has just started, and has yet to hear from another node or a mirror which takedowns it missed")
+
+// checkInformed fails while the node may not know of an order that was given while it was stopped.
+func (w *orderWatcher) checkInformed() error {
+	missedNone := w.members.SoleVoter() && w.members.Status().Proven
+	if w.hasAsked() && (w.heard.Load() || missedNone) {
+		return nil
+	}
+	return errJustStarted
 }
 
 func (w *orderWatcher) hasAsked() bool {
@@ -55,6 +70,11 @@ func (w *orderWatcher) run(ctx context.Context) {
 	askedMirrors := make(chan struct{})
 	var inDoubt atomic.Bool
 	rounds.Go(func() {
+		if w.raft.ReadBarrier(ctx) == nil {
+			w.heard.Store(true)
+		}
+	})
+	rounds.Go(func() {
 		w.askMirrors(ctx) // even a proven majority may just have started on old disks
 		close(askedMirrors)
 		for delay.For(ctx, askMirrorsEvery) {
@@ -67,9 +87,10 @@ func (w *orderWatcher) run(ctx context.Context) {
 	// which hangs on one order doesn't keep the next from doing so.
 	every(ctx, askForOrdersEvery, func() {
 		rounds.Go(func() {
-			newest, sure := w.askMembers(ctx)
+			newest, heard, sure := w.askMembers(ctx)
 			inDoubt.Store(!sure)
 			if w.replica.fetcher.RequireTakedowns(ctx, newest) == nil {
+				w.heard.CompareAndSwap(false, heard)
 				<-askedMirrors
 				inform()
 			}
@@ -79,19 +100,22 @@ func (w *orderWatcher) run(ctx context.Context) {
 
 func (w *orderWatcher) held() trust.Takedowns { return w.replica.board.State().Takedowns.Takedowns }
 
-// askMembers returns the newest serial that a member of this history has. It is sure of that if a proven majority
+// askMembers returns the newest serial that a member of this history has, and whether another voter that is proven answered.
+// It is sure of that if a proven majority
 // answered, and none has seen other orders on a mirror. A sole voter is no majority, since nobody else has checked its disk.
 // Orders are known only by their serial, so one from a fork would stand in for the cluster's next.
-func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, sure bool) {
+func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, heard, sure bool) {
 	sure = true
+	proven := map[uint64]bool{}
 	serials := map[uint64]uint64{} // by ID
 	// At a start, one with later versions may know that this node has since run on another machine.
 	ahead := map[uint64]bool{}
 	for _, m := range w.probe.askAll(ctx) {
 		if m.answered {
 			serials[m.id] = max(m.Serial, m.Erased) // release 0.4.0 gives only Erased
+			proven[m.id] = m.Proven
 			w.versions.Store(m.address, m.Whole)
-			ahead[m.id] = !w.hasAsked() && m.Whole > w.replica.board.State().Whole
+			ahead[m.id] = w.checkInformed() != nil && m.Whole > w.replica.board.State().Whole
 			sure = sure && !m.LacksOrders
 		}
 	}
@@ -106,12 +130,13 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, sure bool
 	for _, m := range status.Members {
 		if serial, answered := serials[m.ID]; answered && !m.Forked {
 			newest = max(newest, serial)
+			heard = heard || (m.Voter && m.ID != w.members.Self && (m.Proven || proven[m.ID]))
 			if m.Voter && m.Proven {
 				voters++
 			}
 		}
 	}
-	return newest, sure && voters >= max(2, w.members.Majority())
+	return newest, heard, sure && voters >= max(2, w.members.Majority())
 }
 
 // askMirrors looks for orders that this node lacks.
@@ -121,8 +146,10 @@ func (w *orderWatcher) askMirrors(ctx context.Context) {
 	client := w.replica.peers.Public(w.fence.memberURLs())
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
+	var answered atomic.Bool
 	for _, url := range w.mirrors() {
-		asking.Go(func() { w.replica.compareOrders(ctx, wire.NewClient(url, client)) })
+		asking.Go(func() { answered.CompareAndSwap(false, w.replica.compareOrders(ctx, wire.NewClient(url, client))) })
 	}
 	asking.Wait()
+	w.heard.CompareAndSwap(false, answered.Load())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -49,7 +50,7 @@ func (n *node) routes() http.Handler {
 	port := http.NewServeMux()
 	port.Handle("/", n.orProxy(mux))
 	n.peerRoutes(port, mux)
-	port.Handle("POST "+consensus.Path, n.fence.guard(n.raft.Handler(peerID)))
+	port.Handle("POST "+consensus.Path, guardMessages(n.gate(standing.Vote), n.raft.Handler(peerID)))
 	return port
 }
 

@@ -1,37 +1,23 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-var errJustStarted = errors.New("this origin node has just started, and is asking the others for takedowns")
-
 const keysSuspended = `publishers' and mirrors' keys suspended since the recovery: %d; "slipway grants" lists them, and "slipway grant resume" or "slipway revoke" ends that`
 
 // Ready says why the node may not answer readers.
 func (n *node) Ready() error {
-	if err := n.fence.check(); err != nil {
-		return fail.As(fail.ErrUnavailable, "%v", err)
-	}
-	status := n.members.Status()
-	switch {
-	case status.Removed:
-		return fail.As(fail.ErrUnavailable, "this node is no longer a member of the origin")
-	case !status.Proven:
-		return fail.As(fail.ErrUnavailable, "this origin node is not yet proven current: %s", cmp.Or(status.Waiting, "starting"))
-	case !n.orders.hasAsked():
-		return fail.As(fail.ErrUnavailable, "%v", errJustStarted)
-	}
-	if err := n.replica.checkNoFileExposed(); err != nil {
+	if err := n.standing.Check(standing.ServeVersions); err != nil {
 		return fail.As(fail.ErrUnavailable, "%v", err)
 	}
 	return nil
@@ -44,8 +30,8 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 		if err := n.gateway.confirm(ctx); err != nil {
 			return 0, fail.As(fail.ErrUnavailable, "%v", err)
 		}
-		if halt := n.replica.haltReason(); halt != "" {
-			return 0, fail.As(fail.ErrUnavailable, "%s", halt)
+		if err := n.standing.Check(standing.ConfirmHead); err != nil {
+			return 0, fail.As(fail.ErrUnavailable, "%v", err)
 		}
 		head := n.replica.head().Version
 		if n.replica.board.State().Whole < head {
@@ -68,6 +54,9 @@ func (n *node) Status() wire.Status {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)
 		}
+	}
+	if err := n.orders.checkInformed(); err != nil && cluster.Proven {
+		status.Problems = append(status.Problems, err.Error())
 	}
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
@@ -96,7 +85,7 @@ func (n *node) Status() wire.Status {
 			member.State = "unreachable"
 		case !m.Voter:
 			member.State = "joining"
-		case !m.Proven, m.CatchingUp, self && !n.orders.hasAsked():
+		case !m.Proven, m.CatchingUp, self && n.orders.checkInformed() != nil:
 			member.State = "catching up"
 		}
 		member.Healthy = member.State == ""

@@ -77,10 +77,8 @@ type Config struct {
 	// Informed, if set, is closed once the node has asked for the takedowns that were
 	// ordered while it was stopped. Requests for objects and patches wait for that.
 	Informed <-chan struct{}
-	// Forked, if set, reports whether the node has another history than its cluster. Its
-	// roots and orders are well signed, so it must then tell nobody of them. It gets none of
-	// the cluster's orders either, so it gives no objects.
-	Forked func() bool
+	// Silenced, if set, says why the node must tell nobody of its roots and orders, or returns nil.
+	Silenced func() error
 	// Withholds, if set, says why the node gives no objects or patches for now, or returns nil.
 	Withholds func() error
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
@@ -284,8 +282,11 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return wrongMethod{allow: strings.Replace(rt.method, "GET", "GET, HEAD", 1)}
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
-	case s.forked() && (rt.class == announcing || byHash):
-		return unavailable{errors.New("this origin node has another history than its cluster")}
+	}
+	if rt.class == announcing {
+		if err := s.silenced(); err != nil {
+			return unavailable{err}
+		}
 	}
 	if s.Informed != nil && byHash {
 		select {
@@ -305,7 +306,12 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 	return rt.handle(s, w, r, rest)
 }
 
-func (s *Server) forked() bool { return s.Forked != nil && s.Forked() }
+func (s *Server) silenced() error {
+	if s.Silenced == nil {
+		return nil
+	}
+	return s.Silenced()
+}
 
 // untilStopping returns a context for a long poll.
 func (s *Server) untilStopping(r *http.Request) (context.Context, context.CancelFunc) {

@@ -25,7 +25,7 @@ func (s *Server) takedowns(w *reply, r *http.Request, _ string) error {
 // mentionTakedowns tells every client of the orders, since one with a file in its
 // own cache would never ask for the bytes.
 func (s *Server) mentionTakedowns(h http.Header) {
-	if serial := s.Board.State().Takedowns.Serial; serial > 0 && !s.forked() {
+	if serial := s.Board.State().Takedowns.Serial; serial > 0 && s.silenced() == nil {
 		h.Set(wire.HeaderTakedowns, strconv.FormatUint(serial, 10))
 	}
 }

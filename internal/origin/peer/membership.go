@@ -74,6 +74,16 @@ func (m *Membership) Majority() int {
 	return voters/2 + 1
 }
 
+// SoleVoter reports whether no other node has a vote.
+func (m *Membership) SoleVoter() bool {
+	for _, member := range m.Status().Members {
+		if member.Voter && member.ID != m.Self {
+			return false
+		}
+	}
+	return true
+}
+
 // Until returns a context that ends with ctx, or once the log's status meets a condition.
 func (m *Membership) Until(ctx context.Context, met func(consensus.Status) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
