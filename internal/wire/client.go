@@ -211,10 +211,14 @@ func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) err
 	}
 }
 
-func (c *Client) document(ctx context.Context, path string) (doc []byte, err error) {
+func (c *Client) document(ctx context.Context, path string) ([]byte, error) {
+	return c.documentWithin(ctx, path, MaxDocument)
+}
+
+func (c *Client) documentWithin(ctx context.Context, path string, limit int) (doc []byte, err error) {
 	err = c.do(ctx, request{path: path}, func(body io.Reader) (err error) {
-		doc, err = io.ReadAll(io.LimitReader(body, MaxDocument+1))
-		if len(doc) > MaxDocument {
+		doc, err = io.ReadAll(io.LimitReader(body, int64(limit)+1))
+		if len(doc) > limit {
 			return errors.New("the document is too long")
 		}
 		return err

@@ -1,0 +1,122 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A Draft is the next checkpoint, as changes to the last. Its work follows those changes.
+type Draft struct {
+	base    *Checkpoint
+	head    Version
+	changes map[string]string
+}
+
+// Next begins the checkpoint that follows c. If c is nil, it is the first.
+func (c *Checkpoint) Next() *Draft {
+	signed := c.Signed()
+	return &Draft{base: c, head: Version{signed.Version, signed.Root}, changes: map[string]string{}}
+}
+
+func (d *Draft) get(key string) string {
+	if value, changed := d.changes[key]; changed {
+		return value
+	}
+	return d.base.table().get(key)
+}
+
+func (d *Draft) set(key string, value []byte) {
+	if d.get(key) != string(value) {
+		d.changes[key] = string(value)
+	}
+}
+
+func (d *Draft) setNumber(key string, n uint64) { d.set(key, binary.AppendUvarint(nil, n)) }
+
+// push adds a value to a ring: a section whose nth value takes the place of the one [Recent]
+// before it, so that nothing need be deleted. It returns that one, if any.
+func (d *Draft) push(ring section, value []byte) (dropped string) {
+	count := asNumber(d.get(ring.key()))
+	slot := ring.numbered(count % Recent)
+	dropped = d.get(slot)
+	d.set(slot, value)
+	d.setNumber(ring.key(), count+1)
+	return dropped
+}
+
+// Add adds all the contents, in their order.
+func (d *Draft) Add(all Contents) {
+	for _, v := range all.Versions {
+		d.AddVersion(v)
+	}
+	d.raiseIDsFrom(all.IDsFrom)
+	for _, id := range all.IDs {
+		d.AddID(id)
+	}
+	for _, g := range all.Grants {
+		d.SetGrant(g)
+	}
+	d.SetCluster(all.Cluster)
+	d.SetTakedowns(all.Takedowns)
+	for _, r := range all.Recoveries {
+		d.setNumber(recoveries.numbered(r.Epoch), uint64(r.Stamp))
+	}
+}
+
+// AddVersion makes a version the head.
+func (d *Draft) AddVersion(v Version) {
+	d.head = v
+	d.push(versions, v.encode())
+}
+
+// AddID adds a publish that has landed.
+func (d *Draft) AddID(id ID) {
+	if dropped := d.push(ids, id.encode()); dropped != "" {
+		d.raiseIDsFrom(readID(&reader{data: []byte(dropped)}).Version + 1)
+	}
+}
+
+func (d *Draft) raiseIDsFrom(version uint64) {
+	d.setNumber(idsFrom.key(), max(version, asNumber(d.get(idsFrom.key()))))
+}
+
+// SetGrant adds a grant, or replaces the one for its key.
+func (d *Draft) SetGrant(g Grant) { d.set(grants.key()+string(g.Key[:]), g.encode()) }
+
+// SetCluster replaces the members.
+func (d *Draft) SetCluster(c Cluster) { d.set(members.key(), c.encode()) }
+
+// SetTakedowns replaces the orders. They stay a note of their own, which is what readers fetch.
+func (d *Draft) SetTakedowns(orders trust.SignedTakedowns) { d.set(takedowns.key(), orders.Note) }
+
+// Sign returns the next checkpoint, under the chain's current key. If neither that key nor
+// any record has changed, it returns the last one.
+func (d *Draft) Sign(chain *trust.Chain, signer trust.Signer) (*Checkpoint, error) {
+	last := d.base.Position()
+	if len(d.changes) == 0 && last.KeySeq == chain.Seq() {
+		return d.base, nil
+	}
+	if d.base != nil {
+		d.changes[ancestorKey(last)] = ancestorValue(last)
+	}
+	changes := make([]record, 0, len(d.changes))
+	for key, value := range d.changes {
+		changes = append(changes, newRecord(key, last.Seq+1, value))
+	}
+	slices.SortFunc(changes, compareRecords)
+	records := d.base.table().with(changes)
+	if records.bytes() > MaxSize-2*trust.MaxCheckpointNote {
+		return nil, fmt.Errorf("the checkpoint would have %d bytes; the limit is %d", records.bytes(), MaxSize)
+	}
+	signed, err := signer.SignCheckpoint(trust.Checkpoint{
+		Repository: chain.Repository(), KeySeq: chain.Seq(), Seq: last.Seq + 1,
+		Version: d.head.Number, Root: d.head.Root, Records: records.digest(), Size: records.bytes(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newCheckpoint(signed, records), nil
+}
