@@ -191,21 +191,21 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 				a.wantPatchApplies("mirror")
 			}
 
+			a.wantLatestWithheld("mirror", head)
+			a.wantLatestWithheld("stale", 1)
 			if filepath.Base(path) >= "0.5.0" { // these folders know that they have been unpacked
-				a.wantCopyNoticed("mirror", head)
-				a.wantCopyNoticed("stale", 1)
 				a.sh("rm origin/log/original") // as in an upgrade
 			}
 
 			// With no origin to mend them, the mirrors have only their own disks.
-			a.startMirror()
+			a.serve("slipway mirror --config mirror.toml --repo here.toml --listen %s --trust-own-disk", a.mirrorAddr)
 			a.awaitLatest(a.mirrorAddr, head)
 			a.wantVersions(a.mirrorAddr)
 			if hasPatch {
 				a.wantTakedownAndPatch(a.mirrorAddr)
 			}
 			stale := testport.Addr(t, "127.0.0.3")
-			stopStale := a.serve("slipway mirror --data stale --listen %s", stale)
+			stopStale := a.serve("slipway mirror --data stale --listen %s --trust-own-disk", stale)
 			a.awaitLatest(stale, 1)
 			a.want("exit 6", "slipway pin --mirror http://%s", stale) // the client's floor
 			stopStale()
@@ -228,15 +228,13 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 	}
 }
 
-// wantCopyNoticed checks that an unpacked mirror knows its folder for a copy.
-// It then makes the folder pass for the original, as in an upgrade.
-func (a archive) wantCopyNoticed(data string, head int) {
+// wantLatestWithheld checks that an unpacked mirror, which has no mark, serves only by number.
+func (a archive) wantLatestWithheld(data string, head int) {
 	a.t.Helper()
 	addr := testport.Addr(a.t, "127.0.0.4")
 	stop := a.serve("slipway mirror --data %s --listen %s", data, addr)
 	a.awaitOutput("200 503", `for path in v/%d/index latest; do curl -so /dev/null -w '%%{http_code} ' http://%s/$path || true; done`, head, addr)
 	stop()
-	a.sh("rm %s/store/original", data)
 }
 
 // moveRecord follows the working copy to its new path, which names its record.

@@ -85,6 +85,7 @@ func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, to clients and mirrors together")
 	flags.Var(&c.DiskLimit, "disk-limit", "stop syncing, and keep serving, at this size, such as 600GB")
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
+	flags.BoolVar(&c.TrustOwnDisk, "trust-own-disk", c.TrustOwnDisk, "after a reboot, give /latest and unpinned URLs without asking anyone; on a restored disk they then go back")
 	flags.BoolVar(&c.Once, "once", c.Once, "sync, print the version and exit, without serving")
 }
 

@@ -27,6 +27,7 @@ type Config struct {
 	DiskLimit     units.Bytes `toml:"disk_limit"`
 	Seed          string      `toml:"seed"`
 	Once          bool        `toml:"once"`
+	TrustOwnDisk  bool        `toml:"trust_own_disk"`
 	serve.Settings
 }
 

@@ -12,40 +12,34 @@ import (
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/store/disk"
 )
-
-// identityFile, in the store's folder, is replaced at each switch: see [disk.IsCopy].
-const identityFile = "original"
 
 // floor is the highest version that a mirror is known to have offered. A disk
 // that holds less has been restored from a backup, and can't say so itself. So
 // the floor is kept elsewhere: in a mark, which lasts until the host reboots,
-// and by the origin. A folder that is seen to be a copy needs neither: it may have
-// offered any version up to the origin's newest.
+// and by the origin.
+//
+// A mirror that starts with no mark is in doubt: it may have offered any version that
+// exists. It writes a mark only once it has learnt which is the newest, and holds that.
 type floor struct {
 	version atomic.Uint64
-	// unknown says that the folder is a copy, and that the origin has yet to give its newest version.
+	// unknown says that the mirror is in doubt, and has yet to learn the newest version.
 	unknown atomic.Bool
 	// possible is that version. Nothing says that it was offered, so it stays out of the mark.
 	possible atomic.Uint64
-	identity string // the path of the identityFile
+	// asked is closed after the first attempt to learn it.
+	asked chan struct{}
 
-	log  *slog.Logger
-	mu   sync.Mutex // held while the floor rises
-	mark string     // the file's path; empty if there can be none
+	log     *slog.Logger
+	mu      sync.Mutex // held while the floor rises
+	mark    string     // the file's path; empty if there can be none
+	settled bool       // any doubt is over, so the mark is kept
 }
 
 // openFloor reads the mark of the copy of that repository in that folder.
 func openFloor(rootKey, data string, log *slog.Logger) *floor {
-	f := &floor{log: log, identity: filepath.Join(data, store.DirName, identityFile)}
-	copied, err := disk.IsCopy(f.identity)
-	if err != nil {
-		log.Warn("this mirror's folder is taken for a copy", "cause", err)
-	}
-	f.unknown.Store(copied)
-
+	f := &floor{log: log, asked: make(chan struct{})}
+	f.unknown.Store(true)
 	dir, err := durable.MarkDir("")
 	if err == nil {
 		data, err = filepath.Abs(data)
@@ -57,8 +51,12 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q", rootKey, data))
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
-	version, _ := strconv.ParseUint(string(text), 10, 64)
+	version, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		return f
+	}
 	f.version.Store(version)
+	f.unknown.Store(false)
 	return f
 }
 
@@ -69,10 +67,24 @@ func (f *floor) raise(version uint64) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.save(version)
+}
+
+// noteHeld raises the floor to the disk's newest version, which may end the doubt.
+func (f *floor) noteHeld(version uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.settled = f.settled || f.doubt(version) == nil
+	f.save(version)
+}
+
+// save raises the floor and writes the mark. The caller holds mu.
+func (f *floor) save(version uint64) {
 	version = max(version, f.version.Load())
-	if f.mark != "" {
+	if f.settled && f.mark != "" {
 		if err := durable.WriteFile(f.mark, strconv.AppendUint(nil, version, 10), 0o600); err != nil {
 			f.warn(err)
+			_ = os.Remove(f.mark) // an old one would vouch for an old disk
 			f.mark = ""
 		}
 	}
@@ -89,19 +101,23 @@ func (f *floor) admit(newest func() uint64) (uint64, error) {
 		return 0, nil
 	case version < floor:
 		return 0, fail.As(fail.ErrUnavailable, "this mirror's disk has gone back to version %d from %d; it offers no current version until it has caught up", version, floor)
-	case f.inDoubt(version):
-		return 0, fail.As(fail.ErrUnavailable, "this mirror's folder is a copy, which may be older than what the mirror has offered; "+
-			"it offers no current version until it has caught up with the origin, or is started without the file %s/%s in that folder", store.DirName, identityFile)
 	}
 	return version, nil
 }
 
-// inDoubt reports whether the folder is a copy that may have offered more than that version.
-func (f *floor) inDoubt(version uint64) bool {
-	return f.unknown.Load() || version < f.possible.Load()
+// doubt says why the mirror may have offered more than that version, or returns nil.
+func (f *floor) doubt(version uint64) error {
+	const withheld = "this mirror can't tell a reboot from a restored disk, so it withholds /latest and unpinned URLs until %s, or it is started with --trust-own-disk"
+	if f.unknown.Load() {
+		return fail.As(fail.ErrUnavailable, withheld, "the origin or another mirror has answered")
+	}
+	if possible := f.possible.Load(); version < possible {
+		return fail.As(fail.ErrUnavailable, withheld, fmt.Sprint("it has version ", possible))
+	}
+	return nil
 }
 
-// bound takes the origin's newest version, as asked for since the start.
+// bound takes the newest version that the mirror can have offered before it started.
 func (f *floor) bound(newest uint64) {
 	if f.unknown.Load() {
 		f.possible.Store(newest)
@@ -109,18 +125,6 @@ func (f *floor) bound(newest uint64) {
 	}
 }
 
-// markOriginal notes that a folder with that version is no copy, or has caught up.
-func (f *floor) markOriginal(version uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.inDoubt(version) || version < f.version.Load() {
-		return
-	}
-	if err := disk.WriteIdentity(f.identity); err != nil {
-		f.log.Debug("the folder can't be marked as the original", "cause", err) // the next switch tries again
-	}
-}
-
 func (f *floor) warn(err error) {
-	f.log.Warn("only the origin will notice if this mirror's disk is restored from a backup", "cause", err)
+	f.log.Warn("this mirror can keep no mark, so each restart counts as a reboot", "cause", err)
 }

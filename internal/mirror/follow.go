@@ -156,7 +156,7 @@ func (f *follower) fetchTarget(parent context.Context, job *syncJob) error {
 func (f *follower) switched(job *syncJob) {
 	f.health.setProgress(nil)
 	f.board.PostWhole(job.target)
-	f.floor.markOriginal(job.target.Version)
+	f.floor.noteHeld(job.target.Version)
 	f.expirer.switched(job.target)
 	if f.fleet != nil {
 		f.fleet.noteSwitch(job.target.Version)

@@ -28,7 +28,17 @@ func (m *Mirror) probeRelays(ctx context.Context) {
 	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(probeEveryCutOff)) {
 		if m.cutOff() || (m.fleet == nil && time.Since(last) > probeEvery) {
 			last = time.Now()
-			m.probeOneRelay(ctx)
+			m.probeOneOf(ctx, m.otherRelays())
+		}
+	}
+}
+
+// probeConfigured is probeRelays for the mirrors in repo.toml, while this one is cut off.
+// They may be all that it can reach, whatever the signed list says.
+func (m *Mirror) probeConfigured(ctx context.Context) {
+	for delay.For(ctx, jitter(probeEveryCutOff)) {
+		if m.cutOff() {
+			m.probeOneOf(ctx, m.configuredMirrors())
 		}
 	}
 }
@@ -74,12 +84,12 @@ func (m *Mirror) cutOff() bool {
 	return m.health.failing(listening, syncing, checkingIn) || slices.ContainsFunc(m.sources.pool.Stats(), originFails)
 }
 
-// probeOneRelay makes a source of one relay, if that holds something worth having.
-func (m *Mirror) probeOneRelay(ctx context.Context) {
+// probeOneOf makes a source of one relay, if that holds something worth having.
+func (m *Mirror) probeOneOf(ctx context.Context, relays []trust.Mirror) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	known := m.board.State()
-	for _, url := range trust.Draw(m.otherRelays(), 1, rand.ExpFloat64) {
+	for _, url := range trust.Draw(relays, 1, rand.ExpFloat64) {
 		root, err := askHead(ctx, wire.NewClient(url, m.sources.relayHTTP), m.board, false)
 		if err == nil && (root.Version > known.Newest.Version || (root.Version > m.version() && m.health.failing(syncing))) {
 			m.sources.setFound(url)

@@ -66,6 +66,9 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	m := &Mirror{config: c, log: log, health: &health{log: log}, listOffers: make(chan listOffer, 1)}
 	m.informed = make(chan struct{})
 	m.floor = openFloor(repo.RootKey, c.Data, log)
+	if c.TrustOwnDisk {
+		m.floor.bound(0)
+	}
 	m.sources = newSources(repo, c.DownloadLimit, log)
 	if c.Key != "" && !c.Once {
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
@@ -117,7 +120,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		}
 		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Share)
 	}
-	m.floor.markOriginal(m.version())
+	m.floor.noteHeld(m.version())
 	m.reviewSources()
 	return m.checkSeed()
 }
@@ -150,11 +153,13 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	m.sources.pool.SetRelays(m.config.relays())
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
+		m.learnNewest,
 		m.follow,
 		m.followMirrorList,
 		m.watch,
 		m.followOffers,
 		m.probeRelays,
+		m.probeConfigured,
 		m.pollOrigin,
 		m.askOriginIfSilent,
 		m.patches.Run,
@@ -216,6 +221,11 @@ func (n node) Status() wire.Status {
 	}
 	if _, err := n.offer(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
+	}
+	if held := n.version(); held > 0 {
+		if err := n.floor.doubt(held); err != nil {
+			status.Problems = append(status.Problems, err.Error())
+		}
 	}
 	return status
 }

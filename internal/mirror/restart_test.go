@@ -3,12 +3,10 @@ package mirror
 import (
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -58,7 +56,7 @@ func TestACopyThatHasHeardTheOriginCanStillBeAccepted(t *testing.T) {
 		u.publish(files{"file": noise(2, 1<<20)})
 
 		u.refuseContent()
-		for range 2 { // a restart alone doesn't make it an original
+		for range 2 { // a restart alone doesn't end the doubt
 			m = start(t, moved)
 			eventually(t, "the origin's answer", func() bool { return !m.floor.unknown.Load() })
 			m.expect("/latest", http.StatusServiceUnavailable, nil)
@@ -66,7 +64,7 @@ func TestACopyThatHasHeardTheOriginCanStillBeAccepted(t *testing.T) {
 		}
 
 		u.refuse()
-		check(t, os.Remove(filepath.Join(moved.Data, store.DirName, identityFile)))
+		moved.TrustOwnDisk = true
 		start(t, moved).expect("/latest", http.StatusOK, []byte("1\n"))
 	})
 }

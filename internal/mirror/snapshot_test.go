@@ -1,37 +1,83 @@
 package mirror
 
 import (
-	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
-	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/store/disk"
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/wire"
 )
+
+// snapshotAtOne runs a mirror up to version 2, and returns the config of its disk as it was at
+// version 1. Under another path that has no mark, as after a reboot.
+func snapshotAtOne(t *testing.T, u *upstream) Config {
+	c := u.config()
+	m := start(t, c)
+	m.await(u.publish(files{"file": {1}}))
+	m.stop()
+	snapshot := copyOf(t, c)
+	m = start(t, c)
+	m.await(u.publish(files{"file": noise(2, 1<<20)}))
+	m.expect("/latest", http.StatusOK, []byte("2\n"))
+	m.stop()
+	return snapshot
+}
+
+func copyOf(t *testing.T, c Config) Config {
+	data := t.TempDir()
+	check(t, os.CopyFS(data, os.DirFS(c.Data)))
+	c.Data = data
+	return c
+}
 
 func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
-		c := u.config()
-		m := start(t, c)
-		m.await(u.publish(files{"file": {1}}))
-		m.stop()
-		// A snapshot passes for the original, and under another path it has no mark, as after a reboot.
-		snapshot := u.config()
-		check(t, os.CopyFS(snapshot.Data, os.DirFS(c.Data)))
-		check(t, disk.WriteIdentity(filepath.Join(snapshot.Data, store.DirName, identityFile)))
-		m = start(t, c)
-		m.await(u.publish(files{"file": noise(2, 1<<20)}))
-		m.expect("/latest", http.StatusOK, []byte("2\n"))
-		m.stop()
-
+		snapshot := snapshotAtOne(t, u)
+		snapshot.Unpinned = make([]serve.Alias, 1)
+		check(t, snapshot.Unpinned[0].UnmarshalText([]byte("/debian=/")))
 		u.refuseContent()
-		var fault error
-		if status, body := start(t, snapshot).get("/latest"); status == http.StatusOK {
-			fault = fmt.Errorf("it had offered version 2, and offers %q", body)
+		m := start(t, snapshot)
+		for _, path := range []string{"/latest", "/latest/file", "/debian/file"} {
+			m.expect(path, http.StatusServiceUnavailable, nil)
 		}
-		testbug.Known(t, "050-restored-mirror-goes-back", fault)
+		m.expect("/v/1/file", http.StatusOK, []byte{1})
+		m.expect(wire.PathHead, http.StatusOK, nil)
+		if status := m.status(); status.Version != 1 || !strings.Contains(strings.Join(status.Problems, "\n"), "until it has version 2") {
+			t.Errorf("its status is %+v", status)
+		}
+
+		u.intercept.Store(nil)
+		m.await(2)
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.expect("/debian/file", http.StatusOK, nil)
+	})
+}
+
+func TestWithTheOriginDownARebootedMirrorGoesByItsBestInformedPeer(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		snapshot := snapshotAtOne(t, u)
+		informed := start(t, u.config())
+		informed.await(2)
+		informed.stop()
+		current := copyOf(t, informed.config)
+		informed = start(t, informed.config)
+		u.refuse()
+
+		empty := start(t, u.config())
+		behind := start(t, copyOf(t, snapshot), empty.url)
+		behind.expect("/latest", http.StatusServiceUnavailable, nil)
+		distant := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(2 * time.Second)
+			if r.URL.Path != wire.PathWatch {
+				http.NotFound(w, r)
+				return
+			}
+			proxyTo(informed.url).ServeHTTP(w, r)
+		}))
+		start(t, snapshot, behind.url, distant.URL).expect("/latest", http.StatusServiceUnavailable, nil)
+		start(t, current, informed.url).expect("/latest", http.StatusOK, []byte("2\n"))
 	})
 }

@@ -164,14 +164,21 @@ func (m *Mirror) reviewSources() {
 // otherRelays returns the relays in the signed list. Until there is one, the mirrors in repo.toml stand in.
 func (m *Mirror) otherRelays() []trust.Mirror {
 	list := m.board.State().Mirrors
-	relays := slices.Clone(list.Mirrors)
 	if list.Time.IsZero() {
-		for _, url := range m.sources.repo.Mirrors {
-			relays = append(relays, trust.Mirror{URL: strings.TrimRight(url, "/"), Relay: true})
-		}
+		return m.configuredMirrors()
 	}
-	return slices.DeleteFunc(relays, func(r trust.Mirror) bool { return !r.Relay || r.URL == string(m.config.Advertise) })
+	return slices.DeleteFunc(slices.Clone(list.Mirrors), func(r trust.Mirror) bool { return !r.Relay || m.isSelf(r) })
 }
+
+// configuredMirrors returns the other mirrors in repo.toml.
+func (m *Mirror) configuredMirrors() (mirrors []trust.Mirror) {
+	for _, url := range m.sources.repo.Mirrors {
+		mirrors = append(mirrors, trust.Mirror{URL: strings.TrimRight(url, "/"), Relay: true})
+	}
+	return slices.DeleteFunc(mirrors, m.isSelf)
+}
+
+func (m *Mirror) isSelf(other trust.Mirror) bool { return other.URL == string(m.config.Advertise) }
 
 // rest passes over the peers that have let the mirror down.
 func (s *sources) rest(now time.Time) {

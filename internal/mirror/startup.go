@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -18,27 +17,18 @@ const (
 )
 
 // askWhatWasMissed closes informed once the mirror has the takedowns that were ordered
-// while it was stopped, or can't get them. For a folder that is a copy, it goes on
-// until the origin has given its newest version or ctx ends.
+// while it was stopped, or can't get them.
 func (m *Mirror) askWhatWasMissed(ctx context.Context) {
-	inform := sync.OnceFunc(func() { close(m.informed) })
-	defer inform()
+	defer close(m.informed)
 	// Even with no version yet, it gives the objects of an unfinished first copy.
 	asking, cancel := context.WithTimeout(ctx, startupWait)
 	defer cancel()
-	if m.takeOrders(asking) && m.floor.unknown.Load() {
-		m.askForFloor(asking, othersWait) // which usually spares readers a 503
-	}
-	inform()
-	for m.floor.unknown.Load() && ctx.Err() == nil {
-		m.askForFloor(ctx, time.Hour)
-		delay.For(ctx, othersWait)
-	}
+	m.takeOrders(asking)
 }
 
-// takeOrders asks the origin's nodes and the peers for their takedowns, all at once, and reports
-// whether an origin node answered. A peer's answer hurries nobody, since it may have missed them too.
-func (m *Mirror) takeOrders(ctx context.Context) bool {
+// takeOrders asks the origin's nodes and the peers for their takedowns, all at once.
+// A peer's answer hurries nobody, since it may have missed them too.
+func (m *Mirror) takeOrders(ctx context.Context) {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answered atomic.Bool
@@ -62,7 +52,6 @@ func (m *Mirror) takeOrders(ctx context.Context) bool {
 		})
 	}
 	requests.Wait()
-	return answered.Load()
 }
 
 // serialInHead is for an origin node, which gives no head until it has asked the others for orders.
@@ -75,16 +64,4 @@ func serialInHead(ctx context.Context, origin *wire.Client) (uint64, error) {
 func serialAnnounced(ctx context.Context, relay *wire.Client) (uint64, error) {
 	news, err := relay.Watch(ctx, wire.Watch{Wait: time.Millisecond})
 	return news.Takedowns, err
-}
-
-func (m *Mirror) askForFloor(ctx context.Context, timeout time.Duration) {
-	if head, err := m.Head(ctx, timeout); err == nil {
-		m.boundFloor(head.Version)
-	}
-}
-
-// boundFloor takes the origin's newest version for the floor, if the folder is a copy.
-func (m *Mirror) boundFloor(newest uint64) {
-	m.floor.bound(newest)
-	m.floor.markOriginal(m.version())
 }

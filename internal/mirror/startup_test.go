@@ -3,7 +3,6 @@ package mirror
 import (
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -80,12 +79,9 @@ func TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp(t *testing.T) {
 		m.expect("/latest", http.StatusOK, []byte("2\n"))
 		m.stop()
 
-		// Now it is an original, even under another name.
-		moved := restored
-		moved.Data = filepath.Join(t.TempDir(), "moved")
-		check(t, os.Rename(restored.Data, moved.Data))
+		// Now it has a mark.
 		u.refuse()
-		start(t, moved).expect("/latest", http.StatusOK, []byte("2\n"))
+		start(t, restored).expect("/latest", http.StatusOK, []byte("2\n"))
 	})
 }
 

@@ -111,7 +111,7 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 	if err := checkPathLength(path); err != nil {
 		return err
 	}
-	newest, release, err := s.acquireLatest(r.Context(), false)
+	newest, release, err := s.acquireForStockClient(r.Context())
 	if err != nil {
 		return err
 	}

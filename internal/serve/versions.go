@@ -78,6 +78,22 @@ func (s *Server) acquireNamed(number string) (root trust.SignedRoot, release fun
 	return root, release, err
 }
 
+// Restorable is a [Node] that serves before it knows whether its disk is from a backup, as a mirror does.
+type Restorable interface {
+	// MayGoBack says why the node may once have offered a higher version than its latest, or returns nil.
+	MayGoBack(context.Context) error
+}
+
+// acquireForStockClient is acquireLatest for a reader that doesn't remember what it has seen.
+func (s *Server) acquireForStockClient(ctx context.Context) (root trust.SignedRoot, release func(), err error) {
+	if node, ok := s.Node.(Restorable); ok {
+		if err := node.MayGoBack(ctx); err != nil {
+			return root, nil, unavailable{err}
+		}
+	}
+	return s.acquireLatest(ctx, false)
+}
+
 // acquireLatest is acquire for the newest version on offer.
 func (s *Server) acquireLatest(ctx context.Context, fresh bool) (root trust.SignedRoot, release func(), err error) {
 	if err := s.Node.Ready(); err != nil {
@@ -160,7 +176,7 @@ func redirect(w *reply, status int, location string) error {
 }
 
 func (s *Server) latest(w *reply, r *http.Request, _ string) error {
-	root, release, err := s.acquireLatest(r.Context(), false)
+	root, release, err := s.acquireForStockClient(r.Context())
 	if err != nil {
 		return err
 	}
@@ -172,7 +188,7 @@ func (s *Server) latest(w *reply, r *http.Request, _ string) error {
 // latestPath answers /latest/PATH. Redirecting a download would let it mix
 // versions unnoticed, so only a person looking at a folder is sent on.
 func (s *Server) latestPath(w *reply, r *http.Request, path string) error {
-	root, release, err := s.acquireLatest(r.Context(), false)
+	root, release, err := s.acquireForStockClient(r.Context())
 	if err != nil {
 		return err
 	}

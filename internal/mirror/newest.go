@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+var errKnowsNoVersion = errors.New("it knows of no version")
+
+// learnNewest asks which version is the newest, if the mirror is in doubt, until
+// someone says or ctx ends. See [floor].
+func (m *Mirror) learnNewest(ctx context.Context) {
+	asked := sync.OnceFunc(func() { close(m.floor.asked) })
+	defer asked()
+	for retry := (backoff{longest: 2 * time.Second}); m.floor.unknown.Load() && ctx.Err() == nil; retry.pause(ctx) {
+		newest, answered := m.askForNewest(ctx)
+		if answered && ctx.Err() == nil { // a stop may have cut off the best answer
+			m.boundFloor(newest)
+			return
+		}
+		asked()
+	}
+}
+
+// boundFloor takes the newest version as the most that a mirror in doubt can have offered.
+func (m *Mirror) boundFloor(newest uint64) {
+	m.floor.bound(newest)
+	m.floor.noteHeld(m.version())
+}
+
+var _ serve.Restorable = node{}
+
+func (n node) MayGoBack(ctx context.Context) error {
+	root, _ := n.store.Newest()
+	if root.Version == 0 {
+		return fail.As(fail.ErrUnavailable, "this mirror holds no version yet")
+	}
+	select {
+	case <-n.floor.asked: // which usually spares readers a 503
+	case <-ctx.Done():
+	}
+	return n.floor.doubt(max(root.Version, n.version()))
+}
+
+// askForNewest returns the origin's head, as a quorum confirms it. Failing that it returns the
+// highest version that any origin node or peer has heard of, once each has had time to answer.
+func (m *Mirror) askForNewest(ctx context.Context) (newest uint64, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, startupWait)
+	defer cancel()
+	newest = m.board.State().Newest.Version
+	var mu sync.Mutex
+	note := func(version uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		newest = max(newest, version)
+		answered = true
+	}
+
+	var requests sync.WaitGroup
+	for _, origin := range m.sources.origins() {
+		requests.Go(func() {
+			if version, err := m.confirmedVersion(ctx, origin); err == nil {
+				note(version)
+				cancel()
+			}
+		})
+	}
+	for _, source := range m.witnesses() {
+		requests.Go(func() {
+			if version, err := m.announcedVersion(ctx, source); err == nil {
+				note(version)
+			}
+		})
+	}
+	requests.Wait()
+	return newest, answered
+}
+
+// witnesses returns the origin's nodes, the peers and the mirrors in repo.toml.
+func (m *Mirror) witnesses() []*wire.Client {
+	all := slices.Concat(m.sources.origins(), m.sources.relays())
+	for _, other := range m.configuredMirrors() {
+		if !slices.ContainsFunc(all, named(other.URL)) {
+			all = append(all, wire.NewClient(other.URL, m.sources.relayHTTP))
+		}
+	}
+	return all
+}
+
+func (m *Mirror) confirmedVersion(ctx context.Context, origin *wire.Client) (uint64, error) {
+	head, err := origin.Head(ctx, true)
+	if err != nil {
+		return 0, err
+	}
+	return m.verifiedVersion(ctx, origin, head.Root, head.KeySeq)
+}
+
+func (m *Mirror) announcedVersion(ctx context.Context, source *wire.Client) (uint64, error) {
+	news, err := source.Watch(ctx, wire.Watch{Wait: time.Millisecond})
+	switch {
+	case err != nil:
+		return 0, err
+	case len(news.Root) > 0:
+		return m.verifiedVersion(ctx, source, news.Root, news.KeySeq)
+	case m.version() == 0 && m.sources.isOrigin(source.String()):
+		return 0, nil // nothing has been published yet
+	}
+	return 0, errKnowsNoVersion
+}
+
+func (m *Mirror) verifiedVersion(ctx context.Context, source *wire.Client, note []byte, keySeq uint64) (uint64, error) {
+	if err := m.board.FetchKeyLists(ctx, keySeq, source.KeyList); err != nil {
+		return 0, err
+	}
+	root, err := m.board.Chain().OpenRoot(note)
+	return root.Version, err
+}
