@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestTheUnitsRestartACrashButNotAMistakeInTheConfig(t *testing.T) {
+	t.Parallel()
+	for _, server := range []string{"origin", "mirror", "mount"} {
+		t.Run(server, func(t *testing.T) {
+			unit, err := os.ReadFile("../../packaging/systemd/slipway-" + server + ".service")
+			if err != nil {
+				t.Fatal(err)
+			}
+			setting := func(name string) (values []string) {
+				for _, match := range regexp.MustCompile(`(?m)^`+name+`=(.*)`).FindAllSubmatch(unit, -1) {
+					values = append(values, strings.Fields(string(match[1]))...)
+				}
+				return values
+			}
+			for _, crash := range []bool{false, true} {
+				status := endWhileReadingConfig(t, setting("Environment"), crash)
+				if restarts := !slices.Contains(setting("RestartPreventExitStatus"), fmt.Sprint(status.ExitCode())); restarts != crash {
+					t.Errorf("crashed: %v, ended with %v, restarted: %v", crash, status, restarts)
+				}
+			}
+			if !slices.Equal(setting("LimitCORE"), []string{"0"}) {
+				t.Error("a crash would leave a core file")
+			}
+		})
+	}
+}
+
+// endWhileReadingConfig has the program read its config from a pipe. That is either closed, or the
+// program gets a signal which Go's runtime treats as a fatal error.
+func endWhileReadingConfig(t *testing.T, environment []string, crash bool) *os.ProcessState {
+	pipe := filepath.Join(t.TempDir(), "config")
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -c 0; exec slipway mirror --config "$0"`, pipe)
+	cmd.Env = append(environment, "PATH="+os.Getenv("PATH"), "GORACE="+promptExit)
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	config, err := os.OpenFile(pipe, os.O_WRONLY, 0) // waits for the program
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer config.Close()
+	if crash {
+		err = cmd.Process.Signal(syscall.SIGSEGV)
+	} else {
+		err = config.Close()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = cmd.Wait() // it fails either way
+	return cmd.ProcessState
+}
