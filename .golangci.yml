@@ -14,7 +14,7 @@ linters:
       # those below. One that is not listed here can be imported only by programs.
       rules:
         base:
-          files: ["**/internal/{fail,delay,release,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{fail,redact,delay,release,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: &upward [{ pkg: github.com/harborline/slipway, desc: "imports point down the layers" }]
           allow:
@@ -47,6 +47,7 @@ linters:
           allow:
             [
               *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule,
+              github.com/harborline/slipway/internal/redact,
               &config github.com/harborline/slipway/internal/config,
               &credential github.com/harborline/slipway/internal/credential,
               &pathlist github.com/harborline/slipway/internal/pathlist,

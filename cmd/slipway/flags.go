@@ -94,7 +94,7 @@ func printResult(cmd *cobra.Command, value any, text string) error {
 // newLogger returns a server's log, which goes to standard error.
 func newLogger() *slog.Logger {
 	if shared.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		return slog.New(slog.NewJSONHandler(stderr, nil))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, nil))
+	return slog.New(slog.NewTextHandler(stderr, nil))
 }

@@ -43,6 +43,11 @@ func run(args []string) int {
 	// A copy that lost its owner's executable bits to the umask would publish that as an edit.
 	syscall.Umask(syscall.Umask(0o077) &^ 0o100)
 
+	if err := guardSecrets(args); err != nil {
+		fmt.Fprintln(stderr, "slipway:", err)
+		return exitCode(err)
+	}
+
 	argsValid := false
 	root := &cobra.Command{
 		Use:           "slipway",
@@ -71,9 +76,9 @@ func run(args []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "slipway:", err)
+	fmt.Fprintln(stderr, "slipway:", err)
 	if !argsValid {
-		fmt.Fprintf(os.Stderr, "Run \"%s --help\" for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(stderr, "Run \"%s --help\" for usage.\n", cmd.CommandPath())
 		err = fail.ErrUsage
 	}
 	return exitCode(err)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/redact"
 )
 
 // MaxSize is the largest config or key file that is read.
@@ -30,8 +31,11 @@ func Text(r io.Reader) io.Reader {
 }
 
 // ReadFile returns the [Text] of a file of at most [MaxSize] bytes. A file that
-// can't be read is a [fail.ErrUsage].
+// can't be read is a [fail.ErrUsage]. The file's secrets are kept out of the program's messages from then on.
 func ReadFile(path string) ([]byte, error) {
+	if redact.HoldsKey(path) {
+		return nil, fail.As(fail.ErrUsage, "a secret key was given in place of a file's name; save it in a file, and give that file's path")
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fail.As(fail.ErrUsage, "%w", err)
@@ -46,6 +50,7 @@ func ReadFile(path string) ([]byte, error) {
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, fail.As(fail.ErrUsage, "%s holds NUL bytes: save it as UTF-8 text", path)
 	}
+	redact.Learn(string(text))
 	return text, nil
 }
 
