@@ -14,7 +14,8 @@ import (
 // The mirror logs its requests to upstream.log.
 func (s *site) addMirrorBehindCache() string {
 	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
-	yours := strings.NewReplacer("/var/cache/nginx/slipway", "$W/cache", "127.0.0.1:8080", back, "listen 80", "listen "+front)
+	s.sh("mkdir cache") // empty, as /var/cache may be
+	yours := strings.NewReplacer("/var/cache/", "$W/cache/", "127.0.0.1:8080", back, "listen 80", "listen "+front)
 	s.write("nginx.conf", fmt.Sprintf(`
 		daemon off; master_process off; pid $W/nginx.pid; events {}
 		http {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -153,4 +154,20 @@ func TestARecipeGetsPastWhatAnEarlierRunLeft(t *testing.T) {
 	s.sh("slipway pin --for urls --path repo --write urls >version")
 	s.sh("%s\ncmp tree/repo/big.iso big.iso", recipe("curl"))
 	s.sh("%s\ndiff -r tree/repo copy", recipe("rclone"))
+}
+
+// newerTool returns the command for a tool that few systems have yet. A variable may name it.
+func newerTool(variable, name string) string { return cmp.Or(os.Getenv(variable), name) }
+
+func TestTheWgetRecipeWorksWithWget2(t *testing.T) {
+	wget2 := newerTool("WGET2", "wget2")
+	need(t, wget2)
+	s := newLoneSite(t, time.Hour)
+	for _, name := range []string{"index", "index.html", "pool/g++_1~rc1.deb", "pool/deep/a b"} {
+		s.write("tree/repo/"+name, name)
+	}
+	s.sh("mkdir tree/repo/void")
+	s.publish()
+	s.sh("slipway pin --for urls --path repo --write urls >version; mkdir bin; ln -s $(command -v %s) bin/wget", wget2)
+	s.sh("PATH=$W/bin:$PATH; %s\ndiff -r tree/repo copy", recipe("wget"))
 }

@@ -35,6 +35,13 @@ func NewHTTPClient() *http.Client { return NewLimitedHTTPClient(0) }
 // limit, unless that is zero. The kernel fills each connection's window however
 // slowly it is read, so windows start at only a moment's worth of the limit.
 func NewLimitedHTTPClient(limit units.Rate) *http.Client {
+	return newHTTPClient(limit, http.ProxyFromEnvironment)
+}
+
+// NewProxiedHTTPClient is [NewHTTPClient] for a caller that chooses the proxy.
+func NewProxiedHTTPClient(proxy proxyFunc) *http.Client { return newHTTPClient(0, proxy) }
+
+func newHTTPClient(limit units.Rate, proxy proxyFunc) *http.Client {
 	window := units.Rate(wideWindow)
 	if limit > 0 {
 		window = min(window, limit/50)
@@ -46,7 +53,7 @@ func NewLimitedHTTPClient(limit units.Rate) *http.Client {
 	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart
 	t.DialContext = coalescing(quietly(t.DialContext), uint64(window))
 	t.DialContext = confining(t)
-	t.Proxy = notingDirect(t.Proxy)
+	t.Proxy = notingDirect(proxy)
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
 	t.TLSClientConfig = nil // the clone may offer HTTP/2
