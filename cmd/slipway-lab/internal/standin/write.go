@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/pathlist"
 )
 
 // batches groups files into units of work of a few megabytes.
@@ -179,7 +181,10 @@ func CheckDir(ctx context.Context, dir string) (files int, err error) {
 		return 0, err
 	}
 	found := 0
-	err = fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == pathlist.TokenDir {
+			return fs.SkipDir
+		}
 		if err == nil && !entry.IsDir() {
 			found++
 		}

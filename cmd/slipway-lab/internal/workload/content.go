@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/internal/pathlist"
 )
 
 // The run's folder holds an index, the packages in pool that it names, and the
@@ -63,6 +64,9 @@ func (t tree) tar() (archive []byte, flags []string) {
 func readTree(dir, under string) (history.Files, error) {
 	files := history.Files{}
 	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == pathlist.TokenDir {
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}
