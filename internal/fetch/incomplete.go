@@ -13,8 +13,9 @@ import (
 
 // trouble is how one source has let one job down.
 type trouble struct {
-	refused map[object.ID]error // objects that it lacked or spoiled
-	lastErr error
+	refused     map[object.ID]error // objects that it lacked or spoiled
+	lastErr     error
+	interrupted bool // lastErr is a silence, or came in the middle of a reply
 }
 
 // shortfall describes what a job is missing, or is nil if nothing is.
@@ -25,7 +26,9 @@ func (j *job) shortfall() *IncompleteError {
 	ids := j.Missing()
 	kind := fail.ErrUnavailable
 	var reasons, refusers []string
+	interrupted := false
 	for name, t := range j.troubles {
+		interrupted = interrupted || t.interrupted
 		if slices.ContainsFunc(ids, func(id object.ID) bool { return t.refused[id] != nil }) {
 			refusers = append(refusers, name)
 		}
@@ -44,11 +47,13 @@ func (j *job) shortfall() *IncompleteError {
 		reasons = append(reasons[:shown], fmt.Sprintf("and %d more", len(reasons)-shown))
 	}
 	return &IncompleteError{
-		IDs:      ids,
-		Refusals: j.fewestRefusals(ids),
-		Refusers: refusers,
-		kind:     kind,
-		reasons:  cmp.Or(strings.Join(reasons, "; "), "none is known"),
+		IDs:         ids,
+		Refusals:    j.fewestRefusals(ids),
+		Refusers:    refusers,
+		Gained:      len(ids) < len(j.Wants()),
+		Interrupted: interrupted,
+		kind:        kind,
+		reasons:     cmp.Or(strings.Join(reasons, "; "), "none is known"),
 	}
 }
 
@@ -76,6 +81,10 @@ type IncompleteError struct {
 	Refusals int
 	// Refusers names the sources that answered so for any of them.
 	Refusers []string
+	// Gained says that other objects did arrive.
+	Gained bool
+	// Interrupted says that a source went silent or broke off a reply, and so may yet give them.
+	Interrupted bool
 
 	kind    error
 	reasons string // what each source did
@@ -101,6 +110,8 @@ func (e *IncompleteError) merge(other *IncompleteError) *IncompleteError {
 	}
 	e.IDs = append(e.IDs, other.IDs...)
 	e.Refusers = append(e.Refusers, other.Refusers...)
+	e.Gained = e.Gained || other.Gained
+	e.Interrupted = e.Interrupted || other.Interrupted
 	e.Refusals = min(e.Refusals, other.Refusals)
 	return e
 }

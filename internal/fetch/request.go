@@ -149,7 +149,9 @@ func (r *request) end(ctx context.Context, err error, now time.Time) {
 		err = errIdle
 	}
 	if r.Idle || outcome == schedule.Failed || outcome == schedule.Busy || outcome == schedule.Lied {
-		r.job.trouble(r.Source.Name).lastErr = err
+		trouble := r.job.trouble(r.Source.Name)
+		trouble.lastErr = err
+		trouble.interrupted = r.Idle || errors.Is(err, wire.ErrInterrupted)
 		p.log.Debug("a request failed", "source", r.Source.Name, "error", err)
 	}
 	if outcome == schedule.Lied && !r.Source.BackedOff(now) {

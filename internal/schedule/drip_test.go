@@ -1,11 +1,9 @@
 package schedule
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // fetchBeside plays a peer that shares a rate among its requests, and an origin that answers
@@ -47,10 +45,33 @@ func TestADrippingPeerDoesNotSetItsOwnDeadline(t *testing.T) {
 	}
 }
 
-func TestKnownAReadLeavesASlowMirrorThatPassesForASlowLink(t *testing.T) {
-	var fault error
-	if took := fetchBeside(t, 10_000, 0); took > 10*time.Second {
-		fault = errors.New("it took " + took.String())
+func TestAReadLeavesASlowMirrorThatPassesForASlowLink(t *testing.T) {
+	for _, rate := range []float64{5000, 10_000, 30_000} {
+		if took := fetchBeside(t, rate, 0); took > 10*time.Second {
+			t.Errorf("at %v bytes a second, a read took %v", rate, took)
+		}
 	}
-	testbug.Known(t, "new-dripping-mirror-sets-its-own-deadline", fault)
+}
+
+func TestASlowLinkCostsTheOriginOnlyItsTrials(t *testing.T) {
+	const rate, step = 20_000, 100 * ms
+	b := onLink(t, rate)
+	b.peer("mirror", near)
+	origin := b.origin(near)
+	job := b.want(100, 30_000)
+	asked, began := 0, b.now
+	for !job.Done() {
+		b.now = b.now.Add(step)
+		running := slices.Clone(b.requests)
+		for _, r := range running {
+			if b.bring(r, int(rate*step.Seconds())/len(running)); r.owed() == 0 {
+				b.answer(r)
+			}
+		}
+		plan := b.Next(b.now)
+		b.end(Cancelled, plan.Cancel...)
+		asked += len(to(origin, plan.Start))
+	}
+	took := b.now.Sub(began)
+	b.expect(asked <= 5 && took < 160*time.Second, "150 s of bytes took %v, and %d requests to the origin", took, asked)
 }

@@ -74,6 +74,7 @@ type Want struct {
 	place float64 // on the ring
 	open  bool    // it is in job.open
 	whole bool    // its parts didn't fit together, so one source must send it all
+	cut   bool    // a reply broke off before it, so it is asked for in parts
 	done  bool
 
 	got   partSet

@@ -53,6 +53,9 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		want.reopen()
 	}
 
+	if r.answered > r.lacked && outcome != Lied {
+		r.Job.strikes[source] = strikes{through: r.Job.strikes[source].through}
+	}
 	switch {
 	case r.Idle:
 		source.Failed(now)
@@ -72,6 +75,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		r.strike()
 	case outcome != Cancelled:
 		source.Failed(now)
+		r.noteCut()
 		r.strike()
 	}
 }
@@ -100,6 +104,9 @@ func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 	if r.probe {
 		source.ahead = job.Version
 	}
+	if r.trialOf > 0 {
+		s.judgeTrial(r, now)
+	}
 	source.lastAnswered = now
 	source.stalledUntil = time.Time{}
 	slowness := s.slownessOf(r, now)
@@ -127,7 +134,17 @@ func (s *Source) busy(now time.Time) bool {
 	return s.refusals <= maxRefusals
 }
 
-// strikes is how often a source has failed a job.
+// noteCut has the objects of a reply that broke off asked for in parts, each of which is kept.
+func (r *Request) noteCut() {
+	if r.received == 0 {
+		return
+	}
+	for _, want := range r.Wants {
+		want.cut = true
+	}
+}
+
+// strikes is how often a source has failed a job since it last brought it anything.
 type strikes struct {
 	count int
 	// through is the job's last request at the latest failure. Those up to it

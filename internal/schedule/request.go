@@ -40,6 +40,7 @@ type Request struct {
 	probe  bool // the source hasn't offered them
 	quiet  bool // the link was idle, so the reply's delay is not of this receiver's making
 
+	trialOf float64       // if it is a trial, the rate that it puts to the test
 	nominal time.Duration // its source's, when it was made
 
 	state     state

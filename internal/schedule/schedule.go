@@ -16,6 +16,7 @@
 //  6. The origin holds everything and would win every race. So it is asked only
 //     for this mirror's share, which widens while the others starve it (supply.go).
 //     The origin may refuse if many are starved, unless the peers are gone.
+//  7. A very slow read tries an idle source, to see whether its link is to blame (trial.go).
 //
 // journal/mesh.md has what each rule gains.
 package schedule
@@ -66,6 +67,7 @@ type Scheduler struct {
 	awaited  map[object.Hint][]*Want // what peers' offers are matched against
 	window   window
 	supply   supply
+	trials   trials
 	paused   bool
 }
 
@@ -115,6 +117,9 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	plan.Start = s.ask(choice, now)
 	if s.releaseOldest(now) || s.releaseOutclassed(choice) {
 		plan.Start = append(plan.Start, s.ask(choice, now)...)
+	}
+	if trial := s.startTrial(now); trial != nil {
+		plan.Start = append(plan.Start, trial)
 	}
 	for _, job := range s.jobs {
 		if job.hopeless(choice) {
@@ -201,7 +206,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 	// A rationed copy must reach one receiver whole, since nobody can pass parts on.
 	scarce := r.Refusable && choice.now.Before(source.rationedUntil.Add(maxBackoff))
 	tooLarge := first.size > size && !scarce
-	if (tooLarge || first.begun()) && first.divisible() && !source.wholeOnly(choice.now) {
+	if (tooLarge || first.begun() || first.cut) && first.divisible() && !source.wholeOnly(choice.now) {
 		// The parts that remain are spread evenly, which leaves no runt.
 		unasked := first.unasked()
 		r.From = bits.TrailingZeros64(unasked)

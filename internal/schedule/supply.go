@@ -65,6 +65,8 @@ type supply struct {
 	heard  bool // since the receiver last had no job
 	// flowing says that a peer has given an object or a part since then.
 	flowing bool
+	// outrun, unless zero, is a rate that a trial has shown the link to carry and the ordinary sources not to give.
+	outrun float64
 }
 
 // SetShare sets the objects for which the origin is as good a source as a peer.
@@ -97,7 +99,7 @@ func (s *supply) advance(now time.Time, waiting bool) {
 
 // fed counts bytes from an ordinary source, on a link that carries rate.
 func (s *supply) fed(bytes int, rate float64) {
-	fedRate := min(max(rate/16, leastFedRate), mostFedRate)
+	fedRate := min(max(rate/16, leastFedRate, s.outrun), mostFedRate)
 	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
 	s.hear()
 }

@@ -152,9 +152,13 @@ func (w *window) sample(now time.Time) {
 	}
 	rate := float64(w.sampleBytes) / span.Seconds()
 	if (w.sampleSaturated && rate > 0) || rate > w.rate() {
-		w.rates = append(w.rates[max(0, len(w.rates)+1-rateSamples):], rate)
+		w.addRate(rate)
 	}
 	w.beginSample(now)
+}
+
+func (w *window) addRate(rate float64) {
+	w.rates = append(w.rates[max(0, len(w.rates)+1-rateSamples):], rate)
 }
 
 // pause drops the sample, since nothing is wanted.

@@ -69,7 +69,7 @@ func (s *Session) Download(ctx context.Context, dir string, items iter.Seq2[mani
 	d := &download{session: s, top: top, hooks: hooks}
 	defer d.discardPartials()
 
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(s.reader.timed(ctx))
 	group.SetLimit(batchesInFlight + 1)
 	started := make(chan *batch, 2*batchesInFlight)
 	group.Go(func() error { return d.report(ctx, started) })

@@ -105,7 +105,9 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 }
 
 func (f *File) newStream(behind uint64) *stream {
-	return &stream{File: f, abandon: func() {}, limit: f.MaxAhead, behind: behind}
+	clock := f.session.reader.newSilence()
+	clock.pause()
+	return &stream{File: f, clock: clock, abandon: func() {}, limit: f.MaxAhead, behind: behind}
 }
 
 // join picks the stream for a read: one that is at that place, or else an idle

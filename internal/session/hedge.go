@@ -45,6 +45,11 @@ type reply[T any] struct {
 //
 // Every server asked has a reply in the result, in order of arrival.
 func hedge[T any](ctx context.Context, waves [][]server, ask question[T], enough func(T) bool, linger time.Duration) []reply[T] {
+	if clock := silenceOf(ctx); clock != nil {
+		var done func()
+		ctx, done = clock.wait(ctx)
+		defer done()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var replies []reply[T]

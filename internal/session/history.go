@@ -25,7 +25,7 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 		}
 		keys := s.reader.state.chain().Latest()
 		oldest := sync.OnceValues(func() (uint64, error) {
-			return retry(ctx, s.reader, true, func() (uint64, error) { return s.oldestRetained(ctx) })
+			return retry(ctx, s.reader, true, func(ctx context.Context) (uint64, error) { return s.oldestRetained(ctx) })
 		})
 		for next := keys.Before(s.root.Version); next > 0; {
 			var versions []uint64
@@ -65,7 +65,7 @@ func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2
 		asking.Wait()
 		for i, r := range replies {
 			if r.err != nil {
-				r.value, r.err = retry(ctx, s.reader, true, func() (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
+				r.value, r.err = retry(ctx, s.reader, true, func(ctx context.Context) (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
 			}
 			if (r.err != nil || r.value.Version != 0) && !yield(r.value, r.err) {
 				return

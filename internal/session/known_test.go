@@ -3,9 +3,7 @@ package session
 import (
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -38,25 +36,4 @@ func TestKnownANewClientGetsTheNewestVersion(t *testing.T) {
 		}
 	})
 	testbug.Known(t, "limit-each-client-has-its-own-floor", fault)
-}
-
-func TestKnownAReadFromAFrozenMirrorEndsAtItsTimeout(t *testing.T) {
-	var fault error
-	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
-		mirror := repo.NewMirror()
-		repo.Publish(files{"f": testrepo.Binary(1, 1<<20)}, mirror)
-		o := options(t, repo)
-		o.Mirrors = []string{mirror.URL}
-		o.Timeout = 3 * time.Second
-		r := must(Open(o))
-		defer r.Close()
-		s := pin(t, r, 1)
-		mirror.Break(hang)
-		began := time.Now()
-		wantKind(t, second(read(t, s, "f")), fail.ErrUnavailable)
-		if took := time.Since(began); took > 4*o.Timeout {
-			fault = fmt.Errorf("it took %v", took)
-		}
-	})
-	testbug.Known(t, "new-frozen-server-outlasts-timeout", fault)
 }

@@ -68,6 +68,7 @@ func (s *Session) lstat(ctx context.Context, path string) (manifest.Entry, error
 // Prefetch brings the named files into memory, as far as they fit, in one or two
 // exchanges. Paths that are absent or are not files are ignored.
 func (s *Session) Prefetch(ctx context.Context, paths []string) error {
+	ctx = s.reader.timed(ctx)
 	var files []manifest.Entry
 	room := uint64(recentBytes / 2)
 	for batch := range slices.Chunk(paths, pathsAtOnce) {
@@ -119,6 +120,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 	if err := s.hold.touch(ctx); err != nil {
 		return err
 	}
+	ctx = s.reader.timed(ctx)
 	if early := s.early.Swap(nil); early != nil {
 		// Any other failure may be for its many connections, or for Pin's context.
 		if err := s.await(ctx, early); errors.Is(err, errSilent) {
@@ -152,7 +154,7 @@ func (s *Session) SaveTop(ctx context.Context) {
 	if s.root.Tree.IsZero() || s.reader.cache.get(s.root.Tree) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	ctx, cancel := context.WithTimeout(s.reader.timed(ctx), s.patience)
 	defer cancel()
 	_ = s.locate(ctx, nil, wire.Content) // waits for any early lookup, which may bring it
 	if !s.recent.has(s.root.Tree) {
@@ -221,6 +223,8 @@ func same(a, b server) bool { return a != nil && b != nil && a.String() == b.Str
 
 // await waits for a lookup, and notes the connections that it leaves open.
 func (s *Session) await(ctx context.Context, q *lookupCall) error {
+	ctx, done := silenceOf(ctx).wait(ctx)
+	defer done()
 	err := q.await(ctx, s.patience)
 	if err == nil && same(q.server, s.reader.pool.Sources()[0].(server)) {
 		s.conns.Store(max(s.conns.Load(), int32(q.conns)))

@@ -128,7 +128,7 @@ func (r *Reader) listAged() bool {
 
 // OriginsList returns the mirror list that the origin offers now.
 func (r *Reader) OriginsList(ctx context.Context) (trust.MirrorList, error) {
-	return retry(ctx, r, true, func() (trust.MirrorList, error) {
+	return retry(ctx, r, true, func(ctx context.Context) (trust.MirrorList, error) {
 		err := r.refreshList(ctx, growing(r.servers(r.known().originURLs), 1))
 		list, _ := r.mirrorList()
 		return list.MirrorList, err

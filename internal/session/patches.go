@@ -104,6 +104,8 @@ func (s *Session) askForChain(ctx context.Context, after uint64) (chain []trust.
 }
 
 func (s *Session) fetchPatches(ctx context.Context, chain []trust.SignedPatch) ([][]byte, error) {
+	ctx, done := silenceOf(s.reader.timed(ctx)).wait(ctx)
+	defer done()
 	patches := make([][]byte, len(chain))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, p := range chain {

@@ -54,7 +54,7 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 // Paths that the caller expects to read are asked for meanwhile, which saves a
 // round trip or more and has no bearing on the version chosen.
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
-	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (*Session, error) {
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (*Session, error) {
 		set := r.chooseServers(ctx)
 		if set.named() {
 			return r.pin(ctx, set, [][]server{set.mirrors}, false, lingerNamed, expected)
@@ -93,7 +93,7 @@ func someBehind(err error) bool {
 // PinOrigin opens a session on the origin's head: no version acknowledged
 // before the call is newer. Content still comes from mirrors where they have it.
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
-	return retry(ctx, r, true, func() (*Session, error) {
+	return retry(ctx, r, true, func(ctx context.Context) (*Session, error) {
 		set := r.known()
 		origins := set.origins
 		if set.named() {
@@ -119,13 +119,14 @@ func (r *Reader) newestElsewhere(ctx context.Context, set serverSet) uint64 {
 }
 
 // retry repeats an attempt that needs the origin through a start or an election.
-func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func() (T, error)) (result T, err error) {
+func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func(context.Context) (T, error)) (result T, err error) {
 	if err := r.state.reloadKeys(); err != nil {
 		return result, err
 	}
+	ctx = r.timed(ctx)
 	for deadline := time.Now().Add(r.opts.Timeout); ; {
-		result, err = attempt()
-		if !needsOrigin || !mayPass(err) || time.Now().After(deadline) {
+		result, err = attempt(ctx)
+		if !needsOrigin || !mayPass(err) || !time.Now().Before(deadline) {
 			return result, err
 		}
 		if !delay.For(ctx, retryPause) {
@@ -261,7 +262,7 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	if version == 0 {
 		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
-	return retry(ctx, r, len(r.opts.Mirrors) == 0, func() (_ *Session, err error) {
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (_ *Session, err error) {
 		set := r.chooseServers(ctx)
 		early := r.startEarlyLookup(ctx, set.waves()[0][0], version, expected)
 		defer early.cancelIf(&err)

@@ -55,7 +55,7 @@ type Options struct {
 	// such servers out of [Session.Holders].
 	HTTPSOnly  bool
 	HTTPClient *http.Client
-	// Timeout is how long to keep trying an origin that can't answer; by default 30 s.
+	// Timeout is how long a read goes on with no byte from any server; by default 30 s.
 	Timeout time.Duration
 	// Logger gets warnings, such as of a stale heartbeat. Nil discards them.
 	Logger *slog.Logger
@@ -73,6 +73,7 @@ type Reader struct {
 	cache     *diskCache
 	takedowns *takedowns
 	pool      *fetch.Pool
+	lastByte  *lastByte
 	confined  *http.Client                       // for addresses that mirrors may have chosen
 	named     map[string]*http.Client            // likewise, for each of opts.Mirrors
 	trusting  func(named ...string) *http.Client // makes those
@@ -106,7 +107,8 @@ func Open(o Options) (*Reader, error) {
 	o.Timeout = cmp.Or(o.Timeout, defaultTimeout)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	metered := *cmp.Or(o.HTTPClient, sharedHTTPClient())
-	metered.Transport = fetch.Transport(cmp.Or(metered.Transport, http.DefaultTransport), 0)
+	lastByte := newLastByte(cmp.Or(metered.Transport, http.DefaultTransport))
+	metered.Transport = fetch.Transport(lastByte, 0)
 	o.HTTPClient = &metered
 	state, err := openState(o.StateDir, o.Repo)
 	if err != nil {
@@ -119,6 +121,7 @@ func Open(o Options) (*Reader, error) {
 	metered.Transport = takedowns
 	r := &Reader{
 		opts:      o,
+		lastByte:  lastByte,
 		state:     state,
 		takedowns: takedowns,
 		floor:     state.floor(),

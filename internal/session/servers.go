@@ -198,6 +198,8 @@ func (r *Reader) chooseServers(ctx context.Context) serverSet {
 	if _, have := r.mirrorList(); have || set.named() {
 		return set
 	}
+	ctx, cancel := context.WithTimeout(ctx, r.silenceLimit()/2) // the spares may do without a list
+	defer cancel()
 	n := min(len(set.spares), listWave)
 	_ = r.refreshList(ctx, slices.Concat(growing(set.spares[:n], n), growing(set.origins, 1), growing(set.spares[n:], widestWave)))
 	return r.known()

@@ -3,12 +3,10 @@ package session
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -102,67 +100,6 @@ func (s *Session) Get(ctx context.Context, id object.ID) (got object.Object, err
 		return nil
 	})
 	return got, err
-}
-
-// fetch calls each once for every distinct item, never concurrently. It is the
-// only way by which a session gets content that it must have.
-func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
-	if err := s.hold.begin(ctx); err != nil {
-		return err
-	}
-	defer s.hold.end()
-	var remote []fetch.Item
-	wanted := make(map[object.ID]fetch.Item, len(items))
-	for _, item := range items {
-		if _, repeat := wanted[item.ID]; repeat {
-			continue
-		}
-		wanted[item.ID] = item
-		if o, ok := s.recent.get(item.ID); !ok {
-			remote = append(remote, item)
-		} else if err := each(o); err != nil {
-			return err
-		}
-	}
-	if len(remote) == 0 {
-		return nil
-	}
-
-	err := s.reader.pool.FetchItems(ctx, remote, each)
-	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
-	if !ok {
-		return err
-	}
-	if err := s.findAnotherHolder(ctx, err); err != nil {
-		return fmt.Errorf("version %d: %w", s.root.Version, err)
-	}
-	var left []fetch.Item
-	for _, id := range incomplete.IDs {
-		left = append(left, wanted[id])
-	}
-	err = s.reader.pool.FetchItems(ctx, left, each)
-	if _, ok := errors.AsType[*fetch.IncompleteError](err); ok {
-		return fmt.Errorf("version %d: %w", s.root.Version, err)
-	}
-	return err
-}
-
-// findAnotherHolder follows a fetch that fell short. It looks for a server that still
-// holds the version, among other mirrors and through an origin's restart, and
-// otherwise returns the most telling error.
-func (s *Session) findAnotherHolder(ctx context.Context, cause error) error {
-	_, err := retry(ctx, s.reader, !s.servers.named(), func() (struct{}, error) {
-		set := s.reader.known()
-		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
-		if err == nil && !set.named() {
-			set.preferring(holders...).feed(s.reader.pool)
-		}
-		return struct{}{}, err
-	})
-	if err == nil || errors.Is(err, fail.ErrExpired) || ctx.Err() != nil {
-		return err
-	}
-	return cause
 }
 
 // keep fetches objects into memory.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sort"
 	"sync"
@@ -29,6 +30,7 @@ var cachedAhead = uint64(min(max(runtime.NumCPU(), 8), 16)) * object.MaxSize
 // stream reads ahead of one place in a file.
 type stream struct {
 	*File
+	clock *silence // paused unless a reader is waiting
 	// Under File.mu:
 	from, to uint64 // about what the window holds, or is about to
 	readers  int
@@ -87,10 +89,7 @@ func (a *arrival) release() {
 // read passes on the bytes in [offset, end), in order.
 func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	for offset < end {
-		if st.failedAt(offset) { // before it was needed, so a server may be back by now
-			st.reset()
-		}
-		a, err := st.await(offset, end-offset)
+		a, err := st.obtain(offset, end-offset)
 		if err != nil {
 			st.reset() // the next read starts afresh
 			return err
@@ -104,18 +103,21 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	return nil
 }
 
-// failedAt reports whether the read-ahead has already failed to bring an offset.
-func (st *stream) failedAt(offset uint64) bool {
-	i := st.indexOf(offset)
-	if i == len(st.window) {
-		return false
+// obtain is await with the clock running. What was read ahead in vain is asked for again,
+// since a server may be back by now.
+func (st *stream) obtain(offset, length uint64) (*arrival, error) {
+	st.clock.resume()
+	defer st.clock.pause()
+	readAhead := st.indexOf(offset) < len(st.window)
+	a, err := st.await(offset, length)
+	if err == nil {
+		return a, nil
 	}
-	select {
-	case <-st.window[i].ready:
-		return st.window[i].err != nil
-	default:
-		return false
+	if !readAhead || errors.Is(err, errTimedOut) {
+		return nil, err
 	}
+	st.reset()
+	return st.await(offset, length)
 }
 
 // indexOf returns the place in the window of the first arrival that ends after an offset.
@@ -137,12 +139,12 @@ func (st *stream) reset() {
 func (st *stream) await(offset, length uint64) (*arrival, error) {
 	if len(st.window) == 0 || offset < st.window[0].offset || offset > st.next+keptBehind {
 		st.reset()
-		st.fetching, st.abandon = context.WithCancel(st.ctx)
+		st.fetching, st.abandon = context.WithCancel(st.clock.attach(st.ctx))
 		st.next = offset
 		st.listed = 0
 		st.ahead = min(length, st.limit)
 		if offset == 0 {
-			st.session.rebuild(st.ctx, st.item)
+			st.session.rebuild(st.fetching, st.item)
 			st.ahead = max(st.ahead, minAhead)
 			if cacheable(st.item.Entry) && len(st.session.reader.cachedList(st.item.Path)) > 0 {
 				st.ahead = st.limit // it was read before, so all its changes are asked for at once

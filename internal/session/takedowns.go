@@ -174,7 +174,10 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 // noServerGave reports whether a read failed for want of a sound copy, as after an erasure.
 // If no server answered at all, the bytes may have been published again.
 func noServerGave(err error) bool {
-	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok && incomplete.Refusals == 0 {
+	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok {
+		return incomplete.Refusals > 0
+	}
+	if errors.Is(err, errTimedOut) {
 		return false
 	}
 	return errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt)

@@ -17,8 +17,10 @@ import (
 // withPrefetch runs a traversal with a prefetcher that starts from the pending nodes.
 func withPrefetch[T any](ctx context.Context, s *Session, recursive bool, pending []pendingNode, traverse func(manifest.Loader) iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := context.WithCancel(s.reader.timed(ctx))
 		defer cancel()
+		silenceOf(ctx).pause() // except while the traversal waits for a node
+		defer silenceOf(ctx).resume()
 		traverse(s.startPrefetcher(ctx, recursive, append([]pendingNode(nil), pending...)...))(yield)
 	}
 }
@@ -27,6 +29,7 @@ func withPrefetch[T any](ctx context.Context, s *Session, recursive bool, pendin
 // another in tree order gets them fetched ahead.
 func (s *Session) List(ctx context.Context, dir manifest.Item) iter.Seq2[manifest.Entry, error] {
 	return func(yield func(manifest.Entry, error) bool) {
+		ctx := s.reader.timed(ctx)
 		s.prefetchListings(ctx, dir)
 		withPrefetch(ctx, s, false, []pendingNode{topNode(dir, false)}, func(nodes manifest.Loader) iter.Seq2[manifest.Entry, error] {
 			return manifest.Tree{Nodes: nodes}.List(ctx, dir.Entry, "")

@@ -101,7 +101,7 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 			return parent.Err()
 		}
 		if cause := context.Cause(ctx); cause != nil {
-			kind = fail.ErrUnavailable
+			kind = ErrInterrupted
 			err = cause
 		}
 		if urlErr, ok := errors.AsType[*url.Error](err); ok {
@@ -111,6 +111,9 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 	}
 
 	resp, err := c.sendPatiently(ctx, req)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return broken(ErrInterrupted, err)
+	}
 	if err != nil {
 		return broken(fail.ErrUnavailable, err)
 	}
@@ -130,9 +133,9 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 	case err == nil:
 		return nil
 	case body.err != nil:
-		return broken(fail.ErrUnavailable, body.err)
+		return broken(ErrInterrupted, body.err)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return broken(fail.ErrUnavailable, errors.New("the reply was cut short"))
+		return broken(ErrInterrupted, errors.New("the reply was cut short"))
 	}
 	return broken(fail.ErrCorrupt, err)
 }

@@ -68,3 +68,7 @@ var ErrNotHeld = fail.As(fail.ErrUnavailable, "this server doesn't hold that ver
 // ErrBusy is a server's 429 or 503: it may answer if asked less, or later. It Is
 // fail.ErrUnavailable.
 var ErrBusy = fail.As(fail.ErrUnavailable, "the server is busy")
+
+// ErrInterrupted is a reply that broke off, or a server that went silent. It Is
+// fail.ErrUnavailable.
+var ErrInterrupted = fail.As(fail.ErrUnavailable, "the reply was interrupted")

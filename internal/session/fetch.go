@@ -1,0 +1,132 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// fetch calls each once for every distinct item, never concurrently. It is the
+// only way by which a session gets content that it must have.
+func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
+	if err := s.hold.begin(ctx); err != nil {
+		return err
+	}
+	defer s.hold.end()
+	var remote []fetch.Item
+	seen := make(map[object.ID]bool, len(items))
+	for _, item := range items {
+		if seen[item.ID] {
+			continue
+		}
+		seen[item.ID] = true
+		if o, ok := s.recent.get(item.ID); !ok {
+			remote = append(remote, item)
+		} else if err := each(o); err != nil {
+			return err
+		}
+	}
+	if len(remote) == 0 {
+		return nil
+	}
+	return s.fetchInTime(s.reader.timed(ctx), remote, each)
+}
+
+// fetchInTime fetches under the read's clock.
+func (s *Session) fetchInTime(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
+	clock := silenceOf(ctx)
+	ctx, done := clock.wait(ctx)
+	defer done()
+	err := s.fetchInRounds(ctx, items, func(o object.Object) error {
+		clock.pause()
+		defer clock.resume()
+		return each(o)
+	})
+	if err == nil {
+		return nil
+	}
+	if errors.Is(context.Cause(ctx), errTimedOut) {
+		if errors.Is(err, context.Canceled) {
+			err = fail.As(fail.ErrUnavailable, "nothing came from %s or any other server", s.holder)
+		}
+		return fmt.Errorf("version %d: %w after %v: %w", s.root.Version, errTimedOut, clock.limit, err)
+	}
+	if _, ok := errors.AsType[*fetch.IncompleteError](err); ok {
+		return fmt.Errorf("version %d: %w", s.root.Version, err)
+	}
+	return err
+}
+
+// fetchInRounds asks again for what the pool leaves, once it has looked for other servers.
+// It goes on while a server is silent or breaks off its replies, unless the rounds have gained
+// nothing for the timeout: bytes that add up to nothing mustn't keep a read going for ever.
+func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
+	var last *fetch.IncompleteError
+	for gainedAt := time.Now(); ; {
+		err := s.reader.pool.FetchItems(ctx, items, each)
+		left, ok := errors.AsType[*fetch.IncompleteError](err)
+		if !ok {
+			return mostTelling(ctx, err, last)
+		}
+		if left.Gained {
+			gainedAt = time.Now()
+		}
+		hopeful := left.Interrupted && time.Since(gainedAt) < s.reader.opts.Timeout
+		if last != nil && !hopeful {
+			return left
+		}
+		if last != nil && !left.Gained {
+			delay.For(ctx, retryPause)
+		}
+		last = left
+
+		err = s.findAnotherHolder(ctx)
+		switch {
+		case errors.Is(err, fail.ErrExpired):
+			return fmt.Errorf("version %d: %w", s.root.Version, err)
+		case ctx.Err() != nil:
+			return mostTelling(ctx, ctx.Err(), left)
+		case err != nil && !hopeful:
+			return left
+		}
+		items = among(items, left.IDs)
+	}
+}
+
+// mostTelling returns what the servers last said, if err only means that the clock ran out.
+func mostTelling(ctx context.Context, err error, said *fetch.IncompleteError) error {
+	if said != nil && errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errTimedOut) {
+		return said
+	}
+	return err
+}
+
+// among keeps the items that have one of the ids.
+func among(items []fetch.Item, ids []object.ID) []fetch.Item {
+	kept := make(map[object.ID]bool, len(ids))
+	for _, id := range ids {
+		kept[id] = true
+	}
+	return slices.DeleteFunc(items, func(item fetch.Item) bool { return !kept[item.ID] })
+}
+
+// findAnotherHolder looks for a server that still holds the version, among other
+// mirrors and through an origin's restart.
+func (s *Session) findAnotherHolder(ctx context.Context) error {
+	_, err := retry(ctx, s.reader, !s.servers.named(), func(ctx context.Context) (struct{}, error) {
+		set := s.reader.known()
+		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
+		if err == nil && !set.named() {
+			set.preferring(holders...).feed(s.reader.pool)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
