@@ -24,6 +24,7 @@ type checkpointState struct {
 	Damaged    int
 	Scrubbed   uint32
 	Miscounted bool `json:"Forgetting"`
+	Lost       lostNodes
 
 	Withdrawals withdrawals `json:",omitempty"`
 	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
@@ -96,6 +97,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,
 		Miscounted: s.miscounted,
+		Lost:       s.spares.lost.clone(),
 
 		Withdrawals: s.withdrawals(),
 		Overcounted: slices.Collect(maps.Keys(s.overcounted)),

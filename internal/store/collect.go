@@ -40,7 +40,7 @@ import (
 // A collection has four steps:
 //
 //  1. Count any held tree that is not yet counted, as after a restart. If one can't
-//     be, because it has lost objects, the counts are too low and nothing is freed.
+//     be, because it has lost objects, find what it needs, and spare that (incomplete.go).
 //  2. Take the reference from each root that is no longer held.
 //  3. Free the objects whose count is zero. Freeing a node lowers its children's
 //     counts, which may free them in turn. Then search the packs for objects that were
@@ -89,13 +89,8 @@ func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
 	defer s.refs.BeginFreeing()()
 	defer s.mergeIndex()
 	err := errors.Join(s.countHeld(ctx), s.relistDamage(), s.applyWithdrawals(ctx))
-	// Until every held tree is counted, a count of zero doesn't prove that an object is
-	// garbage.
-	if err == nil && len(s.uncounted()) == 0 && !s.index.Damaged() {
-		err = s.uncountReleased()
-		if err == nil {
-			err = s.sweep(ctx, quietSince)
-		}
+	if err == nil && !s.index.Damaged() {
+		err = s.freeUnneeded(ctx, quietSince)
 	}
 	err = errors.Join(err, s.compact(ctx))
 	if s.full.Load() {
@@ -105,6 +100,16 @@ func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
 		_ = s.fillReserve() // before another program takes the room; the next Put reports a failure
 	}
 	return err
+}
+
+func (s *Store) freeUnneeded(ctx context.Context, quietSince uint32) error {
+	if err := s.findSpares(ctx); err != nil {
+		return err
+	}
+	if err := s.uncountReleased(); err != nil {
+		return err
+	}
+	return s.sweep(ctx, quietSince)
 }
 
 // uncountReleased takes the reference away from each tree that is no longer held.
@@ -144,8 +149,7 @@ func (s *Store) uncountTree(tree object.ID) error {
 func (s *Store) dropRef(item index.Item) {
 	if item.Refs == 0 {
 		s.log.Warn("the store has miscounted an object's references", "object", item.ID)
-		s.miscounted = true
-		s.wakeMaintenance()
+		s.noteUndercount()
 		return
 	}
 	e := item.Entry
@@ -181,6 +185,9 @@ func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 		s.garbage = s.garbage[:last]
 		s.mu.Unlock()
 		if banned[id] {
+			if s.Holds(id) {
+				deferred = append(deferred, id) // its order may be lifted before an erasure takes it
+			}
 			continue
 		}
 
@@ -203,7 +210,7 @@ func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 	return ctx.Err()
 }
 
-// free deletes an object's index entry, unless it is referenced or protected. If it is a sealed
+// free deletes an object's index entry, unless it is referenced, spared or protected. If it is a sealed
 // node, its children's counts fall in the same step.
 //
 // The node is read without the lock, so everything is checked again once the lock is held.
@@ -212,12 +219,15 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
+	s.mu.Lock()
+	spared, protected := s.isSpared(found.Item), s.isProtected(found.Item)
+	s.mu.Unlock()
+	if spared {
+		return false, nil // its pack is searched again when that ends
+	}
 	var children []child
 	wasSealed := found.Sealed
 	if wasSealed {
-		s.mu.Lock()
-		protected = s.isProtected(found.Item)
-		s.mu.Unlock()
 		if protected {
 			return true, nil // not worth reading yet
 		}
@@ -307,7 +317,7 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 		allIdle := p.seen < idleBelow
 		// A full store can't wait for the last of a pack's objects to fall idle.
 		someIdle := s.full.Load() && p.sweptBelow < idleBelow
-		due := p.Loose > 0 && !p.swept && (allIdle || someIdle)
+		due := p.Loose > p.spared && !p.Quarantined && !p.swept && (allIdle || someIdle)
 		if due {
 			p.swept = allIdle
 			p.sweptBelow = idleBelow
@@ -322,9 +332,11 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 				return err
 			}
 			s.mu.Lock()
-			s.garbage = append(s.garbage, item.ID)
-			p.Scraps = true // even if a lease keeps it for now
-			s.mu.Unlock()
+			defer s.mu.Unlock()
+			if !s.isSpared(found.Item) {
+				s.garbage = append(s.garbage, item.ID)
+				p.Scraps = true // even if a lease keeps it for now
+			}
 			return nil
 		})
 		if err != nil {

@@ -209,7 +209,7 @@ func (s *Store) inspect(ctx context.Context, packs ...*packFile) (sound int, _ e
 		if err == nil {
 			sound++
 		} else if lost(item.Entry) {
-			s.distrustCounts()
+			s.distrustSeals()
 		}
 		return ctx.Err()
 	})

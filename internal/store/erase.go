@@ -161,7 +161,7 @@ func (s *Store) isRotten(item index.Item) bool {
 
 // Shred is RemoveRef for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
-func (s *Store) Shred(ref refs.Ref) error { return s.removeAndFree(ref, (*packFile).markToErase) }
+func (s *Store) Shred(ref refs.Ref) error { return s.removeAndFree(ref, forTakedown) }
 
 // ShredLoose is [Store.Shred] for objects that were put and may be in no tree. It spares those that a held tree needs.
 func (s *Store) ShredLoose(ids []object.ID) error {
@@ -172,7 +172,7 @@ func (s *Store) ShredLoose(ids []object.ID) error {
 	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
-	return s.asCollector(func() error { return s.shred(context.Background(), loose, (*packFile).markToErase) })
+	return s.asCollector(func() error { return s.shred(context.Background(), loose, forTakedown) })
 }
 
 // shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
@@ -198,10 +198,10 @@ func (s *Store) shredLoosePatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.shred(ctx, patches, (*packFile).markToErase)
+	return s.shred(ctx, patches, forTakedown)
 }
 
-func (s *Store) removeAndFree(ref refs.Ref, mark func(*packFile)) error {
+func (s *Store) removeAndFree(ref refs.Ref, why shredReason) error {
 	if err := s.settleCounts(context.Background()); err != nil {
 		return err
 	}
@@ -209,6 +209,11 @@ func (s *Store) removeAndFree(ref refs.Ref, mark func(*packFile)) error {
 		// Only the ref tells what its objects are, so it stays for as long as shred would have to wait.
 		if err := s.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
 			return err
+		}
+		if why == forSpace {
+			if err := s.findSpares(context.Background()); err != nil {
+				return err
+			}
 		}
 		if err := s.refs.RemoveDurably(ref); err != nil {
 			return err
@@ -219,7 +224,7 @@ func (s *Store) removeAndFree(ref refs.Ref, mark func(*packFile)) error {
 		if err != nil {
 			return err
 		}
-		return s.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, mark)
+		return s.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, why)
 	})
 }
 
@@ -283,7 +288,7 @@ func (s *Store) shredWithdrawn(ctx context.Context) error {
 	if err := s.noteParts(ctx, fresh); err != nil {
 		return err
 	}
-	if err := s.shred(ctx, append(roots, fresh...), (*packFile).markToErase); err != nil {
+	if err := s.shred(ctx, append(roots, fresh...), forTakedown); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -308,17 +313,30 @@ func (s *Store) noteParts(ctx context.Context, content []manifest.Ref) error {
 	return err
 }
 
+// A shredReason says why objects are freed ahead of the collector.
+type shredReason int
+
+const (
+	// forTakedown has their packs rewritten, and doesn't wait to learn what a lost node needs.
+	forTakedown shredReason = iota
+	// forSpace leaves their bytes to the next takedown, and spares what the collector would.
+	forSpace
+)
+
 // shred frees those of the roots that no held tree needs, and whatever that lets go, and marks
 // their packs. It heeds no lease: a writer that relied on one of them finds it
 // missing when it seals. The collector must be kept out.
-func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*packFile)) error {
+func (s *Store) shred(ctx context.Context, roots []manifest.Ref, why shredReason) error {
 	s.checkpointing.Lock() // so that no restart finds it half done
 	defer s.checkpointing.Unlock()
 	doomed := map[object.ID]bool{}
+	banned := s.withdrawals().contents()
 	_, err := s.walk(ctx, roots, func(c child) bool {
 		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && slices.Contains(roots, c.ref)
 		if c.Exists() && !shared {
-			doomed[c.ID] = true
+			s.mu.Lock()
+			doomed[c.ID] = why == forTakedown || (!s.isSpared(c.Item) && !banned[c.ID])
+			s.mu.Unlock()
 		}
 		return !shared
 	})
@@ -328,6 +346,10 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*pack
 	if err != nil {
 		return err
 	}
+	mark := (*packFile).markToErase
+	if why == forSpace {
+		mark = (*packFile).markScrap
+	}
 	for _, root := range roots {
 		if err := s.shredDoomed(ctx, root, doomed, mark); err != nil {
 			return err
@@ -336,7 +358,10 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, mark func(*pack
 	// One that is put again is a scrap, and must be found as such.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.garbage = slices.DeleteFunc(s.garbage, func(id object.ID) bool { return doomed[id] })
+	s.garbage = slices.DeleteFunc(s.garbage, func(id object.ID) bool {
+		_, met := doomed[id]
+		return met
+	})
 	return nil
 }
 
@@ -350,11 +375,7 @@ func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) e
 	nodes := slices.AppendSeq(slices.Clone(s.uncountedLocked()), maps.Keys(uncensused))
 	unread := slices.ContainsFunc(s.packs.all(), s.keptForRereading)
 	s.mu.Unlock()
-	var roots []manifest.Ref
-	for _, id := range nodes {
-		roots = append(roots, manifest.Ref{ID: id, Node: true})
-	}
-	unseen, err := s.walk(ctx, roots, func(c child) bool {
+	unseen, err := s.walk(ctx, asNodes(nodes), func(c child) bool {
 		delete(doomed, c.ID)
 		return (!c.Sealed || uncensused[c.ID]) && len(doomed) > 0
 	})
@@ -418,7 +439,8 @@ func (s *Store) freeNow(id object.ID, wasSealed bool, children []child, mark fun
 
 // walk calls descend for references, and for those beneath each node for which it returns true.
 // It reads a node once, and returns the errors of those that are lost or damaged.
-func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(child) bool) (unseen []error, err error) {
+func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(child) bool) (unseen map[object.ID]error, err error) {
+	unseen = map[object.ID]error{}
 	var stack []child
 	for _, ref := range roots {
 		found, err := s.index.Get(ref.ID)
@@ -440,7 +462,7 @@ func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(chi
 		case s.index.Damaged():
 			return nil, ErrIndexDamaged
 		case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
-			unseen = append(unseen, err)
+			unseen[c.ID] = err
 		case err != nil:
 			return nil, err
 		}

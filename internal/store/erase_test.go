@@ -134,6 +134,20 @@ func TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused(t *testing.T) {
 	}
 }
 
+func TestAFileWhoseOrderIsLiftedBeforeItsErasureIsFreed(t *testing.T) {
+	t.Parallel()
+	s, file := open(t, onePack()), noise(1, 3000)
+	defer kill(s)
+	kept := build(t, files{"ballast": noise(2, 50_000)})
+	publish(t, s, 1, kept)
+	overtaken, order := entryRef("publish", putLater(t, s, "copy", file)), orderAgainst(t, file)
+	check(t, errors.Join(s.AddRefs(overtaken), s.Withdraw([]trust.Order{order}), s.Erase(ctx)))
+	check(t, errors.Join(s.RemoveRef(overtaken), s.Collect(ctx)))
+	order.Lifted = true
+	check(t, errors.Join(s.Withdraw([]trust.Order{order}), s.Collect(ctx)))
+	wantOnly(t, s, kept)
+}
+
 // A patch holds a file's new bytes among others, under an ID that no order names.
 func TestPatchesThatWereLetGoAreErased(t *testing.T) {
 	t.Parallel()

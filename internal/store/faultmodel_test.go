@@ -36,6 +36,7 @@ type faultModel struct {
 	store    *Store
 
 	stamp    int64
+	churned  int
 	head     object.ID
 	versions map[uint64]object.ID
 	others   map[refs.Kind]object.ID // one ref of each other kind
@@ -275,8 +276,11 @@ func (m *faultModel) Abandon(t *rapid.T) {
 		t.Skip("only versions")
 	}
 	ref := rapid.SampledFrom(m.store.Refs(otherKinds...)).Draw(t, "ref")
-	drop := rapid.SampledFrom([]func(*Store, refs.Ref) error{(*Store).RemoveRef, (*Store).Shred}).Draw(t, "how")
-	maps.Copy(m.doomed, setOf(m.needs(t, ref.Tree)))
+	drop := (*Store).RemoveRef
+	if rapid.Bool().Draw(t, "shred") {
+		drop = (*Store).Shred
+		maps.Copy(m.doomed, setOf(m.needs(t, ref.Tree)))
+	}
 	m.attempt(t, func() error { return drop(m.store, ref) })
 	m.settle(t)
 	if !slices.Contains(m.store.Refs(), ref) {
@@ -368,6 +372,22 @@ func (m *faultModel) hideBeneath(id object.ID) {
 func (m *faultModel) erasedBlindly(id object.ID) bool { return m.hidden[id] && m.doomed[id] }
 
 func (m *faultModel) CleanUp(t *rapid.T) { m.attempt(t, m.cleanUp) }
+
+// Churn wants a tree's space back however damaged the other refs are.
+func (m *faultModel) Churn(t *rapid.T) {
+	if m.store.Sync() != nil {
+		t.Skip("a failed sync has met destroyed objects, and nothing can be added")
+	}
+	m.churned++
+	check(t, m.store.Release("upload"))
+	for range m.destroyed { // a collection ends at each damaged node that it is the first to read
+		if m.store.Collect(ctx) == nil {
+			break
+		}
+	}
+	wantCleanUp(t, m.store, m.everyone, rapid.SampledFrom(otherKinds).Draw(t, "kind"), m.churned)
+	m.settle(t) // or a power cut may bring the ref back
+}
 
 func (m *faultModel) Recount(t *rapid.T) {
 	m.store.distrustCounts()

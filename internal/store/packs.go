@@ -35,6 +35,8 @@ type packState struct {
 	Suspect bool `json:",omitempty"`
 	// Unread says that bad sectors have kept frames of it out of the index.
 	Unread bool `json:",omitempty"`
+	// Quarantined says that any of its objects may lie beneath a lost node: see incomplete.go.
+	Quarantined bool `json:",omitempty"`
 }
 
 // waste is the bytes of its dead frames.
@@ -54,6 +56,13 @@ type packFile struct {
 	seen       uint32 // the last epoch in which a writer used an unreferenced object in it
 	swept      bool   // it has gained no loose object since it was last searched for them
 	sweptBelow uint32 // the last search freed only those that were last used before this epoch
+	spared     int64  // its unreferenced objects that an incomplete tree is known to need
+}
+
+// sweepAgain has the collector search the pack for unreferenced objects once more.
+func (p *packFile) sweepAgain() {
+	p.swept = false
+	p.sweptBelow = 0
 }
 
 // packTable lists the packs. Only get may be called without [Store.mu].

@@ -109,11 +109,25 @@ func (s *Store) giveUpUnreadableNode(quietSince uint32) {
 	}
 }
 
-// distrustCounts calls for a recount.
-func (s *Store) distrustCounts() {
+// distrustSeals calls for a recount, though every count is true.
+func (s *Store) distrustSeals() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.miscounted = true
+	s.wakeMaintenance()
+}
+
+// distrustCounts calls for a recount that takes nothing from the old counts.
+func (s *Store) distrustCounts() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteUndercount()
+}
+
+// noteUndercount is distrustCounts for a caller that holds mu.
+func (s *Store) noteUndercount() {
+	s.miscounted = true
+	s.undercounted = true
 	s.wakeMaintenance()
 }
 
@@ -151,7 +165,7 @@ func (s *Store) recountIfNeeded(ctx context.Context) error {
 	s.index.Supersede(false)
 	s.checkpointing.Unlock()
 	defer s.postponed.Store(false)
-	if err := s.clearCounts(); err != nil {
+	if err := s.clearCounts(ctx); err != nil {
 		return err
 	}
 	s.index.Supersede(cramped)
@@ -161,8 +175,16 @@ func (s *Store) recountIfNeeded(ctx context.Context) error {
 // clearCounts sets every count to zero, unseals every node, and forgets the objects that are
 // lost. The caller holds the gate exclusively. Until it finishes the counts are inconsistent, so
 // checkpoints record that the store is miscounted, and a restart does it again.
-func (s *Store) clearCounts() error {
+func (s *Store) clearCounts(ctx context.Context) error {
 	s.log.Info("counting the store's references again; writes wait for that")
+	s.mu.Lock()
+	exact := !s.undercounted && len(s.overcounted) == 0 && len(s.uncensused) == 0
+	damaged := s.damage.flagged > 0
+	s.undercounted = true
+	s.mu.Unlock()
+	if exact && damaged {
+		_ = s.findLostChildren(ctx) // without them, the packs are quarantined
+	}
 	lost := s.lostFrames(s.packs.all())
 	s.mu.Lock()
 	s.counted = map[object.ID]bool{}
@@ -200,5 +222,6 @@ func (s *Store) clearCounts() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.miscounted = false
+	s.undercounted = false
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -92,6 +91,8 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	s.counted = setOf(state.Counted)
 	s.garbage = nil
 	s.miscounted = state.Miscounted
+	s.undercounted = state.Miscounted
+	s.spares = spares{lost: state.Lost.clone()}
 	s.overcounted = map[object.ID]int{}
 	for _, id := range slices.AppendSeq(state.Overcounted, maps.Keys(state.OldWithdrawals)) {
 		s.overcounted[id]++
@@ -108,6 +109,7 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	s.setWithdrawals(withdrawn)
 	if len(state.Packs) == 0 {
 		s.miscounted = false // the index is empty
+		s.undercounted = false
 	}
 	s.recheckHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
@@ -153,6 +155,10 @@ func setOf(ids []object.ID) map[object.ID]bool {
 // of an object the later wins, since it was written to heal or move the other.
 func (s *Store) replay(p *packFile, size int64) error {
 	p.file.DropCache(p.Size)
+	// Since the checkpoint, a lost node may have been repaired with its subtree, and lost again.
+	s.mu.Lock()
+	p.Quarantined = p.Quarantined || len(s.spares.lost.Covered) > 0
+	s.mu.Unlock()
 	var stuck error
 	intact, err := pack.Scan(p.file, p.Number, p.Size, size, func(item pack.Item) error {
 		found, err := s.index.Get(item.ID)
@@ -221,12 +227,8 @@ func (s *Store) reread() error {
 
 // lackedBlobs returns all that the held trees lack, or nil if a node that can't be read may hide more.
 func (s *Store) lackedBlobs() map[object.ID]bool {
-	var roots []manifest.Ref
-	for _, tree := range s.uncounted() {
-		roots = append(roots, manifest.Ref{ID: tree, Node: true})
-	}
 	lacked := map[object.ID]bool{}
-	unseen, err := s.walk(context.Background(), roots, func(c child) bool {
+	unseen, err := s.walk(context.Background(), asNodes(s.uncounted()), func(c child) bool {
 		if !c.Exists() {
 			lacked[c.ID] = true
 		}

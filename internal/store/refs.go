@@ -34,7 +34,7 @@ func (s *Store) AddRefs(added ...refs.Ref) error {
 // of a disposable one leave the packs when any file is next taken down, if not before.
 func (s *Store) RemoveRef(ref refs.Ref) error {
 	if ref.Kind.Lifetime() == refs.Disposable {
-		return s.removeAndFree(ref, (*packFile).markScrap)
+		return s.removeAndFree(ref, forSpace)
 	}
 	return s.change(func() error { return s.refs.Remove(ref) })
 }

@@ -16,7 +16,7 @@
 //   - A sealed node's children are all present, and it counts each of them once. An entry that
 //     has been taken down has no child.
 //   - A tree is sealed and its packs are synced before the catalog names it.
-//   - An object is freed only when nothing counts it and no open lease protects it.
+//   - An object is freed only when nothing counts it, no open lease protects it, and no incomplete tree may need it.
 //   - A checkpoint is saved only after the packs and the catalog that it relies on.
 //   - A pack is deleted only when no checkpoint on disk points into it.
 //
@@ -142,6 +142,7 @@ type Store struct {
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
 	miscounted     bool               // the counts and seals may be untrue; see recount.go
+	undercounted   bool               // and a count may be too low
 	overcounted    map[object.ID]int  // the changes to each withdrawal that no census has covered
 	census         *census            // nil unless one is under way
 	uncensused     map[object.ID]bool // the sealed nodes that a census couldn't read
@@ -152,6 +153,7 @@ type Store struct {
 	erasure    erasure
 	recovering bool
 	damage     damage
+	spares     spares
 	arrivals   map[object.ID]*arrival
 	onArrival  func(object.ID) // nil until OnArrival
 }

@@ -96,7 +96,7 @@ func (s *Store) rescue() error {
 		if err == nil && left > 0 {
 			if !p.recounted { // only seals keep those that no held tree needs
 				p.recounted = true
-				s.distrustCounts()
+				s.distrustSeals()
 			}
 			err = fmt.Errorf("%d objects in %s were lost, and must be put again", left, pack.Name(p.Number))
 		}

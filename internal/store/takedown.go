@@ -172,7 +172,10 @@ func (w withdrawals) restores(before withdrawals) bool {
 // setWithdrawals puts a set into force, and notes the work that it brings. The caller holds mu.
 func (s *Store) setWithdrawals(next withdrawals) {
 	previous := s.withdrawals()
-	s.miscounted = s.miscounted || next.restores(previous)
+	if next.restores(previous) {
+		s.noteUndercount()
+		clear(s.spares.lost.Covered) // those nodes may need more than they counted
+	}
 	for file, w := range next {
 		was, known := previous[file]
 		if !known || w.Through != was.Through || (was.Lifted && !w.Lifted) {

@@ -58,6 +58,8 @@ type takedownModel struct {
 	others   map[refs.Kind]edition // one ref of each other kind
 	orders   []trust.Order
 	mayLack  bool
+	lost     map[object.ID]bool // what faults have taken from the refs since the last repair
+	churned  int
 }
 
 func (m *takedownModel) open(t *rapid.T) {
@@ -151,6 +153,7 @@ func (m *takedownModel) LiftOrDrop(t *rapid.T) {
 		m.orders[len(m.orders)-1].Lifted = true
 	}
 	check(t, m.store.Withdraw(m.orders))
+	m.noteLost()
 }
 
 func (m *takedownModel) ToggleLease(t *rapid.T) {
@@ -176,15 +179,37 @@ func (m *takedownModel) Restart(t *rapid.T) {
 		}
 	}
 	m.open(t)
+	m.noteLost()
+}
+
+func (m *takedownModel) noteLost() {
+	for _, e := range m.held() {
+		for _, o := range m.needs(e) {
+			m.lost[o.ID] = m.lost[o.ID] || !m.store.Holds(o.ID)
+		}
+	}
 }
 
 func (m *takedownModel) Repair(t *rapid.T) {
 	check(t, m.store.Recheck(ctx))
 	heal(t, m.store, m.everyone)
 	m.mayLack = false
+	clear(m.lost)
 }
 
 func (m *takedownModel) Collect(t *rapid.T) { check(t, m.store.Collect(ctx)) }
+
+// Churn wants a tree's space back however damaged the other refs are, and all that is left of those kept.
+func (m *takedownModel) Churn(t *rapid.T) {
+	check(t, errors.Join(m.store.Release("upload"), m.store.asCollector(func() error { return m.store.applyWithdrawals(ctx) })))
+	left := &tree{}
+	for _, e := range m.held() {
+		left.objects = append(left.objects, slices.DeleteFunc(m.needs(e), func(o object.Object) bool { return m.lost[o.ID] || !m.store.Holds(o.ID) })...)
+	}
+	m.churned++
+	wantCleanUp(t, m.store, m.everyone, rapid.SampledFrom(otherKinds).Draw(t, "kind"), m.churned)
+	wantReadable(t, m.store, left)
+}
 
 // Erase wants a small file gone that no held tree needs. Which of a large one's
 // chunks may stay depends on what else had them when it was taken down.
@@ -243,6 +268,7 @@ func TestTakedownsAgainstModel(t *testing.T) {
 	all := samples(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &takedownModel{samples: all, fs: vfs.NewCrashableMem(), versions: map[uint64]edition{}, everyone: &tree{byID: map[object.ID]object.Object{}}}
+		m.lost = map[object.ID]bool{}
 		m.others = map[refs.Kind]edition{}
 		m.open(t)
 		defer func() { kill(m.store) }()

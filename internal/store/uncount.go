@@ -109,7 +109,7 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 			e.Refs++
 		}
 		if e.Refs > 0 && (!e.Exists() || (c.asNode[id] && !e.Sealed)) {
-			s.miscounted = true // release 0.4.0 has freed it from under a seal
+			s.noteUndercount() // release 0.4.0 has freed it from under a seal
 		} else if e.Exists() {
 			s.set(found.Item, e)
 			s.garbage = append(s.garbage, id)
@@ -167,8 +167,9 @@ func (s *Store) checkUncensused(ctx context.Context) error {
 		content := s.withdrawals().contents()
 		s.mu.Lock()
 		for _, c := range children {
-			_, named := content[c.ID]
-			s.miscounted = s.miscounted || named
+			if _, named := content[c.ID]; named {
+				s.noteUndercount()
+			}
 		}
 		delete(s.uncensused, id)
 		s.mu.Unlock()
