@@ -171,6 +171,8 @@ func (r *request) outcome(ctx context.Context, err error) schedule.Outcome {
 		return schedule.Cancelled
 	case errors.Is(err, wire.ErrRationed) && r.Refusable:
 		return schedule.Rationed
+	case errors.Is(err, wire.ErrGetOnly):
+		return schedule.NoBatches
 	case errors.Is(err, wire.ErrBusy):
 		return schedule.Busy
 	case errors.Is(err, fail.ErrNotFound) && r.To > 0:

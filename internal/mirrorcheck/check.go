@@ -41,7 +41,7 @@ type Checker struct {
 	Origins func() []string
 }
 
-// Check makes two small requests at most.
+// Check makes five small requests at most.
 func (c Checker) Check(ctx context.Context, check fleet.Check) fleet.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -75,20 +75,40 @@ func (c Checker) check(ctx context.Context, client *http.Client, check fleet.Che
 		return fleet.Outcome{}, fmt.Errorf("%s offers version %d, though the mirror reports %d", check.URL, offered.Version, check.Version)
 	}
 
-	own, release, err := c.Store.Acquire(offered.Version)
+	compared, err := c.compareSample(ctx, client, check.URL, offered.Version)
 	if err != nil {
-		return fleet.Outcome{Offered: offered.Version}, nil // there is nothing to compare it with
+		return fleet.Outcome{}, err
+	}
+	passed := fleet.Outcome{Offered: offered.Version, Compared: compared}
+	if offered.Tree.IsZero() {
+		return passed, nil
+	}
+	err = readByHash(ctx, mirror, offered.Tree)
+	if errors.Is(err, wire.ErrBusy) {
+		return passed, nil // a client would wait its turn
+	}
+	if err != nil {
+		return fleet.Outcome{}, fmt.Errorf("no Slipway client can read from it: %w", err)
+	}
+	return passed, nil
+}
+
+// compareSample reads some of a file as a stock client would, unless the origin no longer has the version.
+func (c Checker) compareSample(ctx context.Context, client *http.Client, mirror string, version uint64) (compared bool, err error) {
+	own, release, err := c.Store.Acquire(version)
+	if err != nil {
+		return false, nil
 	}
 	defer release()
-	// An error here is the origin's own, such as damage that awaits repair.
-	if file, err := pickSample(ctx, c.Store, own.Tree); err == nil {
-		err := compare(ctx, client, check.URL+"/v/"+strconv.FormatUint(own.Version, 10), file)
-		excused := c.TakenDown != nil && c.TakenDown(file.sum)
-		if err != nil && !excused {
-			return fleet.Outcome{}, err
-		}
+	file, err := pickSample(ctx, c.Store, own.Tree)
+	if err != nil {
+		return true, nil // the error is the origin's own, such as damage that awaits repair
 	}
-	return fleet.Outcome{Offered: offered.Version, Compared: true}, nil
+	err = compare(ctx, client, mirror+"/v/"+strconv.FormatUint(version, 10), file)
+	if c.TakenDown != nil && c.TakenDown(file.sum) {
+		return true, nil
+	}
+	return true, err
 }
 
 // knowsOf requires a mirror that holds no version to announce that one, or a later.

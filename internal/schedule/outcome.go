@@ -26,6 +26,8 @@ const (
 	Rationed
 	// NoParts says that the server doesn't give parts of objects.
 	NoParts
+	// NoBatches says that the server gives only one object for each request.
+	NoBatches
 	// Failed requests met an error.
 	Failed
 	// Lied says that the source sent wrong bytes, or broke the protocol.
@@ -67,6 +69,8 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		source.sawSlowness(2*s.slownessOf(r, now), now)
 	case outcome == NoParts:
 		source.AvoidParts(now)
+	case outcome == NoBatches:
+		source.singlyUntil = now.Add(maxBackoff)
 	case outcome == Rationed:
 		source.rationedUntil = now.Add(scale(rationPause, 1+s.random.Float64()))
 	case outcome == Busy && source.busy(now):

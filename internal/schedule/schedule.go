@@ -217,6 +217,9 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 		return r
 	}
 
+	if choice.now.Before(source.singlyUntil) {
+		return r
+	}
 	for _, want := range wants[1:] {
 		if want.unasked() == 0 || want.begun() || !choice.allows(want, source, probe) {
 			continue

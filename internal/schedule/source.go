@@ -109,6 +109,7 @@ type Source struct {
 	backoffUntil   time.Time // it is asked only after even the last resorts
 	bannedUntil    time.Time // its backoff is for lying, and nothing ends it early
 	wholeOnlyUntil time.Time // it is not asked for parts
+	singlyUntil    time.Time // it is asked for one object at a time
 	failedAt       time.Time
 	failures       int // in a row
 	refusals       int // answers of "busy" in a row

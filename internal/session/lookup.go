@@ -210,7 +210,7 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 			open = maxConns
 		}
 		err := s.await(ctx, s.reader.startLookup(ctx, c, s.memory, l, connsFor(len(paths)*pathBytes, open)))
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, wire.ErrGetOnly) {
 			break
 		}
 		s.backOff(c, err)

@@ -32,6 +32,8 @@ type Client struct {
 	stall  time.Duration
 	mirror bool
 	moved  atomic.Pointer[string] // where base redirects to for good, if anywhere
+
+	getOnlyUntil atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client for the server at baseURL, path prefix included.
@@ -127,13 +129,19 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 // Codec is object.Missing. The record's data is valid only during the call.
 // Without wait they come in order. With it, the server sends what it has, then the others as they reach
 // it, and gives up on the rest when none has come for that long.
+//
+// From a server that takes only GET it gives the first id, and ErrGetOnly if there are more.
 func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	for batch := range slices.Chunk(ids, MaxBatch) {
 		req := request{path: PathObjects, query: c.relayQuery(ctx), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true, once: true}
 		if wait > 0 {
 			req.query.Set("wait", wait.String())
 		}
-		if err := c.do(ctx, req, func(body io.Reader) error { return readBatch(body, batch, each) }); err != nil {
+		err := c.do(ctx, req, func(body io.Reader) error { return readBatch(body, batch, each) })
+		if errors.Is(err, ErrGetOnly) {
+			err = c.getFirst(ctx, batch, each)
+		}
+		if err != nil {
 			return err
 		}
 	}

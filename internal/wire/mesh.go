@@ -123,11 +123,5 @@ func NewMirrorClient(baseURL string, hc *http.Client) *Client {
 // Ping makes the smallest request that there is, which opens a connection or
 // keeps one open.
 func (c *Client) Ping(ctx context.Context) error {
-	return c.do(ctx, request{path: PathObjects, query: c.relayQuery(ctx), body: make([]byte, IDSize), versioned: true, once: true}, func(body io.Reader) error {
-		_, err := io.CopyN(io.Discard, body, int64(object.MaxHeaderSize))
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	})
+	return c.Objects(ctx, []object.ID{{}}, 0, func(object.Record) error { return nil })
 }

@@ -90,6 +90,9 @@ type callerError struct{ error }
 
 // do sends req, hands a 200's body to read, and classifies any failure.
 func (c *Client) do(parent context.Context, req request, read func(io.Reader) error) error {
+	if req.body != nil && c.getOnly() {
+		return ErrGetOnly
+	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	body := &watchedBody{patience: req.silence + c.stall}
@@ -189,8 +192,13 @@ func refusal(resp *http.Response) error {
 		text = []byte(resp.Header.Get(HeaderReason))
 	}
 	kind := fail.ErrUnavailable
-	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable {
+	switch {
+	case resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable:
 		kind = ErrBusy
+	case resp.StatusCode == http.StatusUnavailableForLegalReasons:
+		kind = errWithheld
+	case refusesPost(resp):
+		kind = ErrGetOnly
 	}
 	if len(text) == 0 {
 		return fail.As(kind, "%s", status)

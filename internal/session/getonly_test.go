@@ -1,0 +1,51 @@
+package session
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+func TestAMirrorThatTakesOnlyGETIsRead(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		const roundTrip = 20 * time.Millisecond
+		tree := files{"d/e/big": testrepo.Binary(1, 3<<20), "index": testrepo.Text(1, 1<<20)}
+		for i := range 1000 {
+			tree[fmt.Sprintf("pool/%d/%d", i%30, i)] = fmt.Sprint("package ", i)
+		}
+		mirror := repo.NewMirror()
+		repo.Publish(tree, mirror)
+		repo.List(mirror)
+		for _, status := range []int{http.StatusForbidden, http.StatusMethodNotAllowed} {
+			mirror.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				time.Sleep(roundTrip)
+				if r.Method == http.MethodPost {
+					w.WriteHeader(status)
+					return
+				}
+				honest.ServeHTTP(w, r)
+			})
+			began, dir := time.Now(), t.TempDir()
+			s := pin(t, open(t, repo), 1, "d/e/big")
+			wantFile(t, s, "d/e/big", tree["d/e/big"])
+			must(dir, s.Download(t.Context(), dir, s.Walk(t.Context(), ""), Hooks{}))
+			for path, want := range tree {
+				if got := must(os.ReadFile(dir + "/" + path)); string(got) != want {
+					t.Errorf("%s differs", path)
+				}
+			}
+			took := time.Since(began) / roundTrip
+			if n := repo.Origin.Requests(wire.PathObjects) + repo.Origin.Requests(wire.PathParts); n > 0 || took > 150 {
+				t.Errorf("it took %d round trips, and %d requests to the origin", took, n)
+			}
+		}
+
+		repo.Publish(files{"news": "only at the origin"})
+		wantFile(t, pin(t, open(t, repo, mirror, repo.Origin), 2), "news", "only at the origin")
+	})
+}
