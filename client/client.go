@@ -45,7 +45,7 @@ type Options struct {
 	// HTTPClient makes the requests. It should have no Timeout: a transfer is
 	// given up when it stops moving, not for running long.
 	HTTPClient *http.Client
-	// Timeout is how long to keep trying when not even the origin answers. It
+	// Timeout is how long a read goes on with no byte from any server. It
 	// defaults to 30 s.
 	Timeout time.Duration
 	// Logger is warned of lying servers, and of a version that may be stale.

@@ -9,8 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 func TestADeadAddressDoesNotHideAHost(t *testing.T) {
@@ -38,7 +39,7 @@ func TestADeadAddressDoesNotHideAHost(t *testing.T) {
 		{"2001:db8::3 2001:db8::4 2001:db8::5 192.0.2.1", headStart, nil},
 		{"2001:db8::3 192.0.2.2", connectTimeout, syscall.ECONNREFUSED},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			n := network{dial: dial, lookUp: func(context.Context, string, string) (addresses []netip.Addr, _ error) {
 				for text := range strings.FieldsSeq(c.addresses) {
 					addresses = append(addresses, netip.MustParseAddr(text))
@@ -55,7 +56,7 @@ func TestADeadAddressDoesNotHideAHost(t *testing.T) {
 }
 
 func TestAConnectionThatLosesTheRaceIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		winner, _ := net.Pipe()
 		loser, farEnd := net.Pipe()
 		dial := func(_ context.Context, _, address string) (net.Conn, error) {
