@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ type publishOptions struct {
 	nul                    bool
 	base                   uint64
 	delete, exclude        []string
+	depends                []string
 	checkCommand           string
 }
 
@@ -40,7 +42,8 @@ may be someone else's change. With --json, "made" is then false.
 
 A tar, or TREE with --base, is a change with no working copy. It may overwrite
 and delete only paths unchanged since version --base, and otherwise only adds.
-With --sync it also deletes whatever the source lacks.
+With --sync it also deletes whatever the source lacks. An index that was made
+from a folder of that version should name the folder with --depends.
 
 A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 		Example: `  slipway publish tree -m "curl 8.9"
@@ -57,6 +60,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags.StringVar(&o.tar, "tar", "", "publish this tar `file` (- is standard input)")
 	flags.Uint64Var(&o.base, "base", 0, "the `version` that the change was made against")
 	flags.StringArrayVar(&o.delete, "delete", nil, "delete this `path`, in a change with no working copy (repeatable)")
+	flags.StringArrayVar(&o.depends, "depends", nil, "make it a conflict if anything that --base has at or beneath this `path` has changed or gone; /PATH is from the root (repeatable)")
 	flags.BoolVar(&o.request.Sync, "sync", false, "make the prefix equal to the source, with no working copy (needs --base)")
 	flags.StringArrayVar(&o.exclude, "exclude", nil, "leave out the paths that match this gitignore `pattern` (repeatable)")
 	flags.BoolVar(&o.request.KeepTimes, "keep-times", false, "keep the source's modification times, in folders that are new to the repository")
@@ -84,6 +88,8 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 		return fail.As(fail.ErrUsage, "-0 needs --paths-from")
 	case o.request.Sync && !given("base"):
 		return fail.As(fail.ErrUsage, "--sync needs --base N, the version that the source is to replace")
+	case given("depends") && !given("base"):
+		return fail.As(fail.ErrUsage, "--depends needs --base N, the version in which you read the path")
 	case deletes && hasTree && !given("base"):
 		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or leave TREE out and give --prefix and --base N")
 	case deletes && !given("base") && !o.request.Overwrite:
@@ -106,6 +112,10 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	if slices.Contains(deletions, "") && (prefix == nil || *prefix == "") {
 		return fail.As(fail.ErrUsage, "--delete cannot name the root; to replace all of it, give --sync")
+	}
+	depends, err := parseDependencies(o.depends)
+	if err != nil {
+		return err
 	}
 	exclude, err := pathlist.NewRules(o.exclude)
 	if err != nil {
@@ -142,6 +152,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
 		p.Delete = deletions
+		p.Depends = depends
 		p.Exclude = exclude
 		p.Check = check
 		switch {
@@ -154,6 +165,21 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		return p.Tree(ctx, args[0], paths)
 	})
+}
+
+func parseDependencies(values []string) (dependencies []publish.Dependency, _ error) {
+	for _, value := range values {
+		fromRoot := strings.HasPrefix(value, "/")
+		if fromRoot {
+			value = "." + value
+		}
+		clean, err := cleanArgs("--depends", []string{value})
+		if err != nil {
+			return nil, err
+		}
+		dependencies = append(dependencies, publish.Dependency{Path: clean[0], FromRoot: fromRoot})
+	}
+	return dependencies, nil
 }
 
 // checkStateOutside refuses a state folder inside the tree. It must run before that folder is

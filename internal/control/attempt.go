@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -30,11 +32,15 @@ type attempt struct {
 	route
 	ctx          context.Context
 	http         *http.Transport
+	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
 
 	answered, timedOut bool
 }
+
+// A streamedReply reads a successful reply of any length.
+type streamedReply func(io.Reader) error
 
 var errSilent = errors.New("the node stopped answering")
 
@@ -67,12 +73,40 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	if a.via != "" {
 		request.Header.Set(proxyHeader, a.node)
 	}
-	status, reply, err := a.exchange(request, silent)
-	if err != nil {
+	unanswered := func(err error) error {
 		a.timedOut = errors.Is(context.Cause(ctx), errSilent)
 		return &RetryError{Reason: err.Error(), Proposed: connected.Load()}
 	}
+	response, err := a.http.RoundTrip(request)
+	if err != nil {
+		return unanswered(err)
+	}
+	defer response.Body.Close()
+	a.ids.Store(cmp.Or(a.via, a.node), credential.Peer(*response.TLS).Name)
+	silent.Reset(5 * a.replyTimeout)
+	if read, streamed := out.(streamedReply); streamed && response.StatusCode == http.StatusOK {
+		return read(io.TeeReader(response.Body, onWrite(func() {
+			silent.Reset(5 * a.replyTimeout)
+			a.advanced()
+		})))
+	}
+	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReply+1))
+	if err != nil {
+		return unanswered(err)
+	}
 	a.answered = true
+	return a.decode(path, response.StatusCode, reply, out)
+}
+
+// onWrite calls a function for each write.
+type onWrite func()
+
+func (f onWrite) Write(p []byte) (int, error) {
+	f()
+	return len(p), nil
+}
+
+func (a *attempt) decode(path string, status int, reply []byte, out any) error {
 	if len(reply) > maxReply {
 		return fmt.Errorf("the reply of %s to %s is over the limit of %d bytes", a.node, path, maxReply)
 	}
@@ -90,15 +124,4 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 		return fmt.Errorf("origin node %s: %w", a.node, failure.Err())
 	}
 	return failure.Err()
-}
-
-func (a *attempt) exchange(request *http.Request, silent *time.Timer) (status int, reply []byte, err error) {
-	response, err := a.http.RoundTrip(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	silent.Reset(5 * a.replyTimeout)
-	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply+1))
-	return response.StatusCode, reply, err
 }

@@ -23,6 +23,8 @@ type Client struct {
 	leader        atomic.Pointer[route] // nil until one is found
 	peer          bool                  // leader is one node for good, whether or not it leads
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
+	ids           sync.Map              // see idOf
+	leaderChecks  sync.Map              // by the id of a request that has begun
 	connected     sync.Once             // see connectAhead
 }
 

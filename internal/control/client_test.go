@@ -52,11 +52,11 @@ func (f fixture) listen() (address string, l net.Listener) {
 // node starts a server that leads unless it has a leader to name.
 func (f fixture) node(leader string, publish publishFunc) string {
 	mux := http.NewServeMux()
-	Leads.Handle(mux, func(context.Context, Caller, None) (None, error) {
+	Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) {
 		if leader != "" {
-			return None{}, &RetryError{Reason: "follower", Leader: leader}
+			return Leadership{}, &RetryError{Reason: "follower", Leader: leader}
 		}
-		return None{}, nil
+		return Leadership{}, nil
 	})
 	HandlePublish(mux, func(ctx context.Context, from Caller, r Request, body io.Reader) (Outcome, error) {
 		if _, err := io.Copy(io.Discard, body); err != nil {

@@ -6,46 +6,102 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // A removed node keeps a credential that an old repo.toml accepts, and whoever has its disk can
 // have it say that it leads. It can't have the other nodes say so.
+
+// Leadership is the leader's reply to [Leads].
+type Leadership struct {
+	// Recovered says that a recovery has left this node as the only voter. The other
+	// nodes of a repo.toml from before that will never name it.
+	Recovered bool `json:"recovered,omitempty"`
+}
+
+// A confirmation is a leader that half of a client's origins name.
+type confirmation struct {
+	// They agree on its address, or its ID, or both. A client may know a node by another address than its peers do.
+	address, id string
+	witnesses   []string
+	// recovered says that there was only the leader's own [Leadership.Recovered] to go by.
+	recovered bool
+}
+
+// votes are the leader that each node last named.
+type votes map[string]confirmation
+
+// count returns the leader that half of the origins name, or nil.
+func (v votes) count(origins []string) *confirmation {
+	byAddress := map[string][]string{}
+	byID := map[string][]string{}
+	for _, node := range origins {
+		byAddress[v[node].address] = append(byAddress[v[node].address], node)
+		byID[v[node].id] = append(byID[v[node].id], node)
+	}
+	var leader confirmation
+	for address, nodes := range byAddress {
+		if address != "" && 2*len(nodes) >= len(origins) {
+			leader.address = address
+			leader.witnesses = nodes
+		}
+	}
+	for id, nodes := range byID {
+		if id != "" && 2*len(nodes) >= len(origins) {
+			leader.id = id
+			leader.witnesses = nodes
+		}
+	}
+	if leader.witnesses == nil {
+		return nil
+	}
+	return &leader
+}
 
 // ConfirmLeader waits until half of the client's origins name one leader. Until release is
 // called, the client then turns only to those nodes and to the leaders that they name. Two
 // confirmations must not overlap.
 func (c *Client) ConfirmLeader(ctx context.Context) (release func(), err error) {
 	origins := *c.origins.Load()
-	witnesses, err := c.confirmLeader(ctx)
+	leader, err := c.poll(ctx, false)
 	if err != nil {
 		return nil, err
 	}
-	c.SetOrigins(witnesses)
+	c.turnTo(leader)
+	c.SetOrigins(leader.witnesses)
 	return func() { c.SetOrigins(origins) }, nil
 }
 
-// confirmLeader turns the client to a leader that half of its origins name, and returns those.
-func (c *Client) confirmLeader(parent context.Context) (witnesses []string, _ error) {
+// turnTo sends the client's next call to a leader, or has it look for one.
+func (c *Client) turnTo(leader *confirmation) {
+	if leader.address == "" {
+		c.leader.Store(nil)
+		return
+	}
+	c.leader.Store(&route{node: leader.address})
+}
+
+// poll asks all the origins at once, and returns as soon as half of them agree. So a silent one costs nothing.
+func (c *Client) poll(parent context.Context, believeRecovered bool) (*confirmation, error) {
 	origins := *c.origins.Load()
 	ctx, done := context.WithTimeout(parent, c.scaled(c.timeout))
 	defer done()
 	search := c.newLeaderSearch(string(Leads))
 	var mu sync.Mutex
-	named := map[string]string{} // the leader that each node last named
-	var leader string
-	note := func(node, names string) {
+	named := votes{}
+	var leader *confirmation
+	note := func(node string, vote confirmation) {
 		mu.Lock()
 		defer mu.Unlock()
-		named[node] = names
-		var agreeing []string
-		for _, other := range origins {
-			if names != "" && named[other] == names {
-				agreeing = append(agreeing, other)
-			}
+		if leader != nil {
+			return
 		}
-		if leader == "" && 2*len(agreeing) >= len(origins) {
-			leader = names
-			witnesses = agreeing
+		named[node] = vote
+		leader = named.count(origins)
+		if leader == nil && vote.recovered && believeRecovered {
+			leader = &vote
+		}
+		if leader != nil {
 			done()
 		}
 	}
@@ -53,25 +109,101 @@ func (c *Client) confirmLeader(parent context.Context) (witnesses []string, _ er
 	for _, node := range origins {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; search.pause(ctx) {
-				try := search.attempt(ctx, route{node: node})
-				err := try.post(string(Leads), noFields(), &None{})
-				if retry, elsewhere := errors.AsType[*RetryError](err); elsewhere && ctx.Err() == nil {
-					search.noteFailure(try, err)
-					note(node, retry.Leader)
-				} else if err == nil {
-					note(node, node)
-				}
+				note(node, search.askWhoLeads(ctx, node))
 			}
 		})
 	}
 	asking.Wait()
-	switch {
-	case parent.Err() != nil:
+	if cause := context.Cause(parent); cause != nil && !errors.Is(cause, errStalled) {
 		return nil, parent.Err()
-	case leader == "":
+	}
+	if leader == nil {
 		return nil, fail.As(fail.ErrUnavailable, "fewer than half of the %d origin nodes in repo.toml name one leader (%v): "+
 			"start the others or, if the members have changed, use today's repo.toml", len(origins), search.reason)
 	}
-	c.leader.Store(&route{node: leader})
-	return witnesses, nil
+	return leader, nil
+}
+
+// askWhoLeads returns a node's vote, which is empty if it gives none.
+func (s *leaderSearch) askWhoLeads(ctx context.Context, node string) confirmation {
+	try := s.attempt(ctx, route{node: node})
+	var reply Leadership
+	err := try.post(string(Leads), noFields(), &reply)
+	if err == nil {
+		return confirmation{address: node, id: s.client.idOf(node), recovered: reply.Recovered}
+	}
+	retry, elsewhere := errors.AsType[*RetryError](err)
+	if !elsewhere || ctx.Err() != nil {
+		return confirmation{}
+	}
+	s.noteFailure(try, err)
+	return confirmation{address: retry.Leader, id: retry.LeaderID}
+}
+
+// idOf returns the name in the credential that last answered at an address, or "".
+func (c *Client) idOf(node string) string {
+	id, _ := c.ids.Load(node)
+	name, _ := id.(string)
+	return name
+}
+
+// A leaderCheck keeps one publish from going to a leader that nobody has confirmed.
+type leaderCheck struct {
+	client *Client
+	early  chan *confirmation // nil unless an early poll's result has yet to be taken
+	leader *confirmation
+}
+
+// checkLeaderEarly polls in the background, so that the answer comes during the upload.
+func (c *Client) checkLeaderEarly(ctx context.Context) *leaderCheck {
+	if len(*c.origins.Load()) == 1 {
+		return &leaderCheck{client: c}
+	}
+	early := make(chan *confirmation, 1)
+	go func() {
+		leader, _ := c.poll(ctx, true) // require polls again, and reports that
+		early <- leader
+	}()
+	return &leaderCheck{client: c, early: early}
+}
+
+// require returns a [RetryError] if the confirmed leader is another node than the attempt's.
+func (l *leaderCheck) require(try *attempt) (err error) {
+	c := l.client
+	if len(*c.origins.Load()) == 1 { // that node has named this one, or is it
+		return nil
+	}
+	if l.early != nil {
+		select {
+		case l.leader = <-l.early:
+		case <-try.ctx.Done():
+		}
+		l.early = nil
+	}
+	if l.confirms(try.node) {
+		return nil
+	}
+	if l.leader, err = c.poll(try.ctx, true); err != nil {
+		return err
+	}
+	if l.confirms(try.node) {
+		return nil
+	}
+	c.turnTo(l.leader)
+	return &RetryError{Reason: "the other origin nodes name another leader"}
+}
+
+func (l *leaderCheck) confirms(node string) bool {
+	if l.leader == nil {
+		return false
+	}
+	return node == l.leader.address || (l.leader.id != "" && l.leader.id == l.client.idOf(node))
+}
+
+// checkOutcome holds a leader that has spoken of a recovery to a number that only a recovery's key can sign.
+func (l *leaderCheck) checkOutcome(outcome Outcome) error {
+	if l.leader != nil && l.leader.recovered && !outcome.Repeated && trust.Epoch(outcome.Version) == 0 {
+		return fail.As(fail.ErrCorrupt, "%s says that it has been recovered, yet it gave version %d; use today's repo.toml", l.leader.address, outcome.Version)
+	}
+	return nil
 }

@@ -30,6 +30,8 @@ var (
 type RetryError struct {
 	Reason string
 	Leader string // the leader's public HOST:PORT, if known
+	// LeaderID is the name in the leader's credential. Only a reply to [Leads] has it.
+	LeaderID string
 	// Proposed is set if the request reached the log, so that it may yet land.
 	Proposed bool
 }
@@ -70,6 +72,7 @@ type Failure struct {
 	Kind      string `json:"kind,omitempty"`
 	Message   string `json:"message"`
 	Leader    string `json:"leader,omitempty"`
+	LeaderID  string `json:"leader_id,omitempty"`
 	Proposed  bool   `json:"proposed,omitempty"`
 	Decided   bool   `json:"decided,omitempty"`
 	Conflicts []Path `json:"conflicts,omitempty"`
@@ -83,6 +86,7 @@ func Describe(err error) (Failure, int) {
 	if retry, ok := errors.AsType[*RetryError](err); ok {
 		f.Kind = kindRetry
 		f.Leader = retry.Leader
+		f.LeaderID = retry.LeaderID
 		f.Proposed = retry.Proposed
 		return f, http.StatusServiceUnavailable
 	}
@@ -108,7 +112,7 @@ func (f Failure) Err() error {
 		return Decided{f.Err()}
 	}
 	if f.Kind == kindRetry {
-		return &RetryError{Reason: f.Message, Leader: f.Leader, Proposed: f.Proposed}
+		return &RetryError{Reason: f.Message, Leader: f.Leader, LeaderID: f.LeaderID, Proposed: f.Proposed}
 	}
 	if len(f.Conflicts) > 0 {
 		conflict := &manifest.ConflictError{Total: f.Total}

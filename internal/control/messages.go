@@ -38,6 +38,11 @@ func (p *Path) UnmarshalText(text []byte) error {
 	return err
 }
 
+// An Opening asks for a [Ticket].
+type Opening struct {
+	Name string `json:"name,omitempty"` // that the request will have
+}
+
 // A Ticket opens one publish.
 type Ticket struct {
 	// ID names the request. The origin issues it so that it can tell a request
@@ -48,8 +53,12 @@ type Ticket struct {
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	Doubt     *Doubt `json:"doubt,omitempty"`
-	// Unfolds says that the origin takes a request's Folding. Release 0.3.0 doesn't.
+	// Unfolds says that the origin takes a request's Folding.
 	Unfolds bool `json:"unfolds,omitempty"`
+	// Judges says that the origin takes a request's Intent.
+	Judges bool `json:"judges,omitempty"`
+	// NameUsed says that the opening's name has landed, so that the request will change nothing.
+	NameUsed bool `json:"name_used,omitempty"`
 	// Alone says that the origin knows of no other node, present or past, and of no recovery.
 	Alone bool `json:"alone,omitempty"`
 }
@@ -69,9 +78,14 @@ type Request struct {
 	// is deleted. They must begin with Scope itself, unless that is the root.
 	Sync bool `json:"sync,omitempty"`
 	// Expect, if set, is the node that Scope must be in the head, or zero for an empty or absent
-	// folder. It may differ at and beneath the paths of Except, which are relative to Scope.
+	// folder. It may differ at excluded paths.
 	Expect *object.ID `json:"expect,omitempty"`
-	Except []Path     `json:"except,omitempty"`
+	// Intact requires that the head still has all that Base has beneath Scope, but for excluded paths.
+	Intact bool `json:"intact,omitempty"`
+	// Intent is the rest of what the user meant. Without one, the changes are taken literally.
+	// It is sent after the request, in IntentSize bytes. [Client.Publish] sets that.
+	Intent     *Intent `json:"-"`
+	IntentSize int     `json:"intent_size,omitempty"`
 	// KeepTimes lets entries take the stamps in their changes, inside folders that
 	// no version has had anything in.
 	KeepTimes bool `json:"keep_times,omitempty"`
@@ -81,11 +95,17 @@ type Request struct {
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
 	// Undoes marks a revert that the publisher worked out, for the record: "of 7" or "to 7".
 	Undoes string `json:"undoes,omitempty"`
+	// Restores, unless 0, is the version whose content such a revert names.
+	Restores uint64 `json:"restores,omitempty"`
 	// Revert, unless 0, has the origin work out the changes that undo that version.
 	Revert          uint64 `json:"revert,omitempty"`
 	Overwrite       bool   `json:"overwrite,omitempty"`
 	AllowMassDelete bool   `json:"allow_mass_delete,omitempty"`
 	DryRun          bool   `json:"dry_run,omitempty"`
+	// Effects, if set, takes a dry run's. A client calls it afresh for each node that it tries.
+	// [Client.Publish] sets ListEffects to ask for them.
+	Effects     Effects `json:"-"`
+	ListEffects bool    `json:"list_effects,omitempty"`
 	// Seen is the newest signed root that the publisher knows.
 	Seen []byte `json:"seen,omitempty"`
 	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
@@ -106,6 +126,8 @@ type Outcome struct {
 	Added    uint64 `json:"added"`
 	Changed  uint64 `json:"changed"`
 	Deleted  uint64 `json:"deleted"`
+	// Notes are only in the first reply, since the log doesn't keep them.
+	Notes *Notes `json:"notes,omitempty"`
 }
 
 // A Settlement is the final word on a request.
@@ -164,6 +186,7 @@ type Call[In, Out any] string
 // The calls. The three that carry binary data are in objects.go and publish.go.
 const (
 	Begin        Call[None, Ticket]       = "/v1/begin"
+	BeginNamed   Call[Opening, Ticket]    = "/v1/begin"
 	Settle       Call[string, Settlement] = "/v1/settle"
 	AddGrant     Call[Grant, None]        = "/v1/grant"
 	Revoke       Call[string, None]       = "/v1/revoke"

@@ -2,12 +2,14 @@ package control
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -16,13 +18,9 @@ import (
 )
 
 const (
-	publishPath = "/v1/publish"
-	// publish2Path is the same call. Release 0.3.0 would ignore a request's Sync,
-	// KeepTimes and Folding and report success, but it refuses this path.
-	publish2Path = "/v1/publish2"
-	// publish3Path does the same for Expect, which release 0.4.0 would ignore.
-	publish3Path = "/v1/publish3"
-	maxRequest   = 64 << 10 // bytes of the line that holds a Request
+	// publishPath refuses a request with a field that it doesn't know.
+	publishPath = "/v1/publish4"
+	maxRequest  = 64 << 10 // bytes of the line that holds a Request
 
 	// A new connection takes two round trips. That is worth overlapping once an
 	// answer has taken connectAfter, which is longer than a nearby origin needs.
@@ -30,32 +28,45 @@ const (
 	earlyConnections = 6
 )
 
-// Begin opens a publish. A node that has no version is believed only if others
-// say that it leads: it may be a removed one that was started on an empty disk.
-func (c *Client) Begin(ctx context.Context) (Ticket, error) {
-	ticket, err := c.begin(ctx)
-	if err != nil || ticket.Version > 0 || len(*c.origins.Load()) <= 2 {
-		return ticket, err
-	}
-	if _, err := c.confirmLeader(ctx); err != nil {
+// Begin is BeginNamed for a request with no name.
+func (c *Client) Begin(ctx context.Context) (Ticket, error) { return c.BeginNamed(ctx, "") }
+
+// BeginNamed opens a publish. While ctx lasts, the other nodes are asked to confirm the leader.
+func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
+	check := c.checkLeaderEarly(ctx)
+	ticket, err := c.begin(ctx, Opening{Name: name})
+	if err != nil {
 		return Ticket{}, err
 	}
-	return c.begin(ctx)
+	c.leaderChecks.Store(ticket.ID, check)
+	context.AfterFunc(ctx, func() { c.leaderChecks.Delete(ticket.ID) })
+	return ticket, nil
+}
+
+// leaderCheck returns the check that began with a request, or else a new one.
+func (c *Client) leaderCheck(request string) *leaderCheck {
+	if check, begun := c.leaderChecks.LoadAndDelete(request); begun {
+		return check.(*leaderCheck)
+	}
+	return &leaderCheck{client: c}
 }
 
 // begin looks for the leader, if it must, with the call itself. It opens the
 // uploads' first connections while it waits.
-func (c *Client) begin(ctx context.Context) (ticket Ticket, err error) {
+func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, err error) {
 	connect := time.AfterFunc(connectAfter, func() {
 		c.connected.Do(func() { c.connectAhead(ctx) })
 	})
 	defer connect.Stop()
 	s := c.newLeaderSearch(string(Begin))
+	if s.fields, err = json.Marshal(opening); err != nil {
+		return Ticket{}, err
+	}
 	err = s.retry(ctx, func(try *attempt) error {
 		if s.reply != nil {
 			return json.Unmarshal(s.reply, &ticket)
 		}
-		return try.post(string(Begin), noFields(), &ticket)
+		return try.post(string(Begin), bytes.NewReader(s.fields), &ticket)
 	})
 	if err == nil {
 		err = c.RefuseLoneFounder(ticket)
@@ -88,7 +99,18 @@ func (c *Client) connectAhead(ctx context.Context) {
 // Settle decides a request for good: it returns the outcome if the request
 // landed, and otherwise makes sure that it never will.
 func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, error) {
-	settled, err := Settle.Do(ctx, c, request)
+	body, err := json.Marshal(request)
+	if err != nil {
+		return Outcome{}, false, err
+	}
+	check := c.leaderCheck(request)
+	var settled Settlement
+	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		if err := check.require(try); err != nil {
+			return err
+		}
+		return try.post(string(Settle), bytes.NewReader(body), &settled)
+	})
 	return settled.Outcome, settled.Landed, err
 }
 
@@ -100,15 +122,22 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	if !utf8.ValidString(request.Name) { // JSON would make different names equal
 		return Outcome{}, fail.As(fail.ErrUsage, "the publish's id %q is not UTF-8 text", request.Name)
 	}
-	path := publishPath
-	if request.Sync || request.KeepTimes || request.Folding != nil {
-		path = publish2Path
+	intent, err := request.Intent.encode()
+	if err != nil {
+		return Outcome{}, err
 	}
-	if request.Expect != nil {
-		path = publish3Path
-	}
+	request.IntentSize = len(intent)
 	var outcome Outcome
-	err := c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+	var reply any = &outcome
+	request.ListEffects = request.DryRun && request.Effects != nil
+	if request.ListEffects {
+		reply = receiveEffects(&outcome, request.Effects)
+	}
+	check := c.leaderCheck(request.ID)
+	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		if err := check.require(try); err != nil {
+			return err
+		}
 		request.Sent = time.Now().UTC()
 		line, err := json.Marshal(request)
 		if err != nil {
@@ -117,11 +146,11 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		r, w := io.Pipe()
 		written := make(chan error, 1)
 		go func() {
-			err := writeChanges(w, line, changes)
+			err := writeChanges(w, slices.Concat(line, []byte("\n"), intent), changes)
 			written <- err
 			w.CloseWithError(err)
 		}()
-		err = try.post(path, r, &outcome)
+		err = try.post(publishPath, r, reply)
 		r.Close()
 		writeErr := <-written
 		if source, ok := errors.AsType[sourceError](writeErr); ok {
@@ -132,6 +161,9 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		}
 		return err
 	})
+	if err == nil {
+		err = check.checkOutcome(outcome)
+	}
 	if _, decided := errors.AsType[Decided](err); err == nil || decided {
 		c.inDoubt.Delete(request.ID)
 	} else if _, doubt := c.inDoubt.Load(request.ID); doubt && !errors.Is(err, ErrIncomplete) {
@@ -143,11 +175,11 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 // A sourceError came from the changes, not from the connection.
 type sourceError struct{ error }
 
-// writeChanges writes the request's line and the changes. A stream that fails
+// writeChanges writes a header and the changes. A stream that fails
 // midway never gets HTTP's closing chunk, so the origin can't take it for whole.
-func writeChanges(to io.Writer, line []byte, changes iter.Seq2[manifest.Change, error]) error {
+func writeChanges(to io.Writer, header []byte, changes iter.Seq2[manifest.Change, error]) error {
 	w := bufio.NewWriterSize(to, 64<<10)
-	_, _ = w.Write(append(line, '\n')) // Flush reports it
+	_, _ = w.Write(header) // Flush reports it
 	if changes == nil {
 		return w.Flush()
 	}
@@ -162,22 +194,27 @@ func writeChanges(to io.Writer, line []byte, changes iter.Seq2[manifest.Change, 
 	return w.Flush()
 }
 
-// HandlePublish serves [Client.Publish]. The function gets the changes still
-// encoded, for [manifest.ReadChange].
-func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request Request, changes io.Reader) (Outcome, error)) {
-	publish := func(r *http.Request, from Caller) (any, error) {
-		body := bufio.NewReaderSize(r.Body, maxRequest)
-		var request Request
-		line, err := body.ReadSlice('\n')
-		if err == nil {
-			err = json.Unmarshal(line, &request)
-		}
-		if err != nil {
-			return nil, malformed(err)
-		}
-		return serve(r.Context(), from, request, body)
+// HandlePublish serves [Client.Publish]. The function gets the rest of the body still
+// encoded, for [Request.ReadIntent] and then [manifest.ReadChange].
+func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request Request, body io.Reader) (Outcome, error)) {
+	for path, unmarshal := range map[string]func([]byte, any) error{
+		"/v1/publish": json.Unmarshal, "/v1/publish2": json.Unmarshal, "/v1/publish3": json.Unmarshal,
+		publishPath: unmarshalStrictly,
+	} {
+		handle(mux, path, func(r *http.Request, from Caller) (any, error) {
+			body := bufio.NewReaderSize(r.Body, maxRequest)
+			line, err := body.ReadSlice('\n')
+			if err != nil {
+				return nil, malformed(err)
+			}
+			var request Request
+			if err := unmarshal(line, &request); err != nil {
+				return nil, malformed(err)
+			}
+			if request.ListEffects {
+				request.Effects = sendEffects(from)
+			}
+			return serve(r.Context(), from, request, body)
+		})
 	}
-	handle(mux, publishPath, publish)
-	handle(mux, publish2Path, publish)
-	handle(mux, publish3Path, publish)
 }

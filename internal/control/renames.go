@@ -11,6 +11,9 @@ import (
 // hashInName matches a digest of MD5's length or more.
 var hashInName = regexp.MustCompile(`[0-9a-f]{32}`)
 
+// NamedByHash reports whether a file's name has a hash in it.
+func NamedByHash(file string) bool { return hashInName.MatchString(path.Base(file)) }
+
 // HashRenames counts the deletions that the mass-delete guard excuses. An index
 // that is named by its hash, as in createrepo's repodata and apt's by-hash, gets
 // a new name whenever it is regenerated, and nothing is lost with the old one.
@@ -28,7 +31,7 @@ func (h *HashRenames) Note(c manifest.Change) {
 	default:
 		return
 	}
-	if hashInName.MatchString(path.Base(c.Path)) {
+	if NamedByHash(c.Path) {
 		count.Add(1)
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -18,7 +19,7 @@ import (
 )
 
 // Leads succeeds only on the leader.
-const Leads Call[None, None] = "/v1/leads"
+const Leads Call[None, Leadership] = "/v1/leads"
 
 const (
 	// firstReplyTimeout is how long a node may say nothing before it is given up on.
@@ -28,11 +29,14 @@ const (
 	longestPause      = 2 * time.Second
 )
 
+var errStalled = errors.New("no progress")
+
 // A leaderSearch holds the state of one call's retries, while it looks for the leader.
 type leaderSearch struct {
 	client *Client
 	began  time.Time
-	probe  string          // the call that finds the leader, which takes no fields
+	probe  string          // the call that finds the leader
+	fields []byte          // its request
 	reply  json.RawMessage // the leader's reply to the probe, if that succeeded
 
 	mu       sync.Mutex
@@ -42,7 +46,7 @@ type leaderSearch struct {
 }
 
 func (c *Client) newLeaderSearch(probe string) *leaderSearch {
-	return &leaderSearch{client: c, probe: probe, began: time.Now(), reason: errors.New("no answer")}
+	return &leaderSearch{client: c, probe: probe, fields: []byte("{}"), began: time.Now(), reason: errors.New("no answer")}
 }
 
 // Stretch multiplies the timeouts of later calls. It is for a caller that saturates its own
@@ -60,9 +64,9 @@ func noFields() io.Reader { return strings.NewReader("{}") }
 func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) error {
 	c := s.client
 	timeout := s.client.scaled(s.client.timeout)
-	ctx, cancel := context.WithCancel(parent)
-	defer cancel()
-	stalled := time.AfterFunc(timeout, cancel)
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	stalled := time.AfterFunc(timeout, func() { cancel(errStalled) })
 	defer stalled.Stop()
 	refusedSince := map[string]time.Time{} // by node
 	for ctx.Err() == nil {
@@ -118,7 +122,7 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 			for ; ctx.Err() == nil; s.pause(ctx) {
 				try := s.attempt(ctx, to)
 				var reply json.RawMessage
-				err := try.post(s.probe, noFields(), &reply)
+				err := try.post(s.probe, bytes.NewReader(s.fields), &reply)
 				retry, elsewhere := errors.AsType[*RetryError](err)
 				// Only the leader gets as far as refusing a call, and it never refuses Leads.
 				if err == nil || (!elsewhere && s.probe != string(Leads)) {
@@ -156,7 +160,7 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
-	return &attempt{ctx: ctx, http: s.client.http, route: to, replyTimeout: silence, advanced: func() {}}
+	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, route: to, replyTimeout: silence, advanced: func() {}}
 }
 
 func (s *leaderSearch) noteFailure(try *attempt, err error) {

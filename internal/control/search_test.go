@@ -27,7 +27,7 @@ func (q queued) Write(p []byte) (int, error) {
 func TestAStretchedCallGetsThroughAFullLink(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
 		mux := http.NewServeMux()
-		Leads.Handle(mux, func(context.Context, Caller, None) (None, error) { return None{}, nil })
+		Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) { return Leadership{}, nil })
 		CheckIn.Handle(mux, func(context.Context, Caller, fleet.Report) (fleet.Advice, error) { return fleet.Advice{Told: 7}, nil })
 		client := f.client(5*time.Second, f.frozen(), f.serve(mux))
 		client.http.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Caller struct {
 
 	term *atomic.Pointer[context.Context]
 	body *watchedBody
+	// startReply begins a successful reply that the call writes itself. If the call then fails, the connection is cut.
+	startReply func() io.Writer
 }
 
 // SendsOnlyWhile asks allowed every askAgainEvery for as long as the body goes on, and ends
@@ -78,9 +81,22 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		from.body = &watchedBody{ReadCloser: r.Body, conn: http.NewResponseController(w), progress: from.Progress}
 		r.Body = from.body
-		stop := startKeepAlives(w, from)
+		stop := sync.OnceFunc(startKeepAlives(w, from))
+		started := false
+		from.startReply = func() io.Writer {
+			stop()
+			started = true
+			w.Header().Set("Content-Type", "application/json") // or a follower wouldn't pass it on
+			return watchedReply{w}
+		}
 		reply, err := serve(r, from)
 		stop()
+		if started {
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
+			return
+		}
 		if refusal := from.body.refusal.Load(); err != nil && refusal != nil {
 			err = *refusal // whatever the body's reader has made of it
 		} else if err != nil && r.Context().Err() != nil {
@@ -120,6 +136,16 @@ func startKeepAlives(w http.ResponseWriter, to Caller) (stop func()) {
 		}
 	}()
 	return func() { quit <- struct{}{} }
+}
+
+// A watchedReply fails if its reader stops taking it.
+type watchedReply struct{ http.ResponseWriter }
+
+func (w watchedReply) Write(p []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(bodyStall)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
 }
 
 // A watchedBody fails if it stops arriving, however long it has run, or its sender is no longer allowed.

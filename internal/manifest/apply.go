@@ -22,18 +22,31 @@ type ApplyOptions struct {
 	// Replace, if set, is a folder of which the changes name every entry that is
 	// to stay. The others are deleted, or are conflicts if they differ from Base.
 	Replace *string
+	// Spare, if set, decides the fate of each entry that would be deleted unseen: by Replace, or
+	// by a change whose Old and New are both absent, and that has no changes beneath it.
+	Spare func(Item) (Fate, error)
 	// KeepTimes, if set, is asked about each empty folder that gains entries. If
 	// it agrees, they take the stamps that their changes bring, up to Stamp.
 	KeepTimes func(dir string) (bool, error)
-	// Put takes each new node after its children. Nil is for a dry run.
+	// Put, if set, takes each new node after its children.
 	Put func(object.Object) error
 	// Admit, if set, sees and may refuse each change that takes effect, with Old
 	// as what it really replaces. Parents made on the way are not shown.
 	Admit func(Change) error
 	// Deleted, if set, sees each file and symlink that goes and leaves nothing in its
 	// place, once: by itself, or within a directory that goes whole.
-	Deleted func(Entry) error
+	Deleted func(Item) error
 }
+
+// A Fate is what [ApplyOptions.Spare] does with an entry.
+type Fate uint8
+
+// The fates.
+const (
+	Delete  Fate = iota // with all that lies beneath it
+	Keep                // likewise
+	Descend             // ask about each of a directory's entries, and keep it if any stays
+)
 
 // Result is the tree after a set of changes, and how many entries they touched.
 type Result struct {
@@ -72,6 +85,7 @@ type applier struct {
 	nodes     Loader
 	pull      func() (Change, error, bool)
 	pending   Change // its Path is empty after the last one
+	unseen    bool   // pending came as a deletion with no Old
 	result    Result
 	conflicts ConflictError
 }
@@ -80,6 +94,7 @@ type applier struct {
 type policy struct {
 	force     bool // there are no conflicts
 	prune     bool // entries that no change names are deleted
+	spare     bool // unless Spare keeps them
 	keepTimes bool // entries take the stamps of their changes
 }
 
@@ -99,6 +114,7 @@ func (a *applier) advance(ctx context.Context) error {
 	if err := c.New.checkContent(); err != nil {
 		return fmt.Errorf("%q: %w", c.Path, err)
 	}
+	a.unseen = c.DeletesUnseen()
 	if a.Base != nil {
 		c.Old, err = a.inBase(ctx, c.Path)
 	}
@@ -135,6 +151,7 @@ func (a *applier) put(node object.Object) error {
 func (a *applier) rewriteDir(ctx context.Context, path string, dir Entry, how policy) (_ Entry, err error) {
 	if a.Replace != nil && *a.Replace == path {
 		how.prune = true
+		how.spare = true
 	}
 	changed := a.pendingIn(path) != ""
 	prunes := how.prune && !dir.Tree.IsZero()
@@ -210,9 +227,7 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 	for r.out.err == nil {
 		name, changed := r.pendingBefore(end)
 		for len(entries) > 0 && (!changed || entries[0].Name < name) {
-			if !r.how.prune {
-				r.out.addEntry(&entries[0])
-			} else if err := r.prune(ctx, Join(r.dir, entries[0].Name), entries[0], r.how.force); err != nil {
+			if err := r.unnamed(ctx, &entries[0]); err != nil {
 				return err
 			}
 			entries = entries[1:]
@@ -225,7 +240,7 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 			held = entries[0]
 			entries = entries[1:]
 		}
-		e, err := r.rewriteEntry(ctx, Join(r.dir, name), held, r.how)
+		e, err := r.applyAt(ctx, Join(r.dir, name), held, r.how)
 		if err != nil {
 			return err
 		}
@@ -237,20 +252,47 @@ func (r *rewriter) leaf(ctx context.Context, entries []Entry, end string) error 
 	return r.out.err
 }
 
-// rewriteEntry applies the pending changes at and beneath path, which now holds held, and
-// returns what it holds afterwards. It works in three steps: rewrite whatever is beneath the
-// path, decide what the path itself becomes, and check that against what the change expected to
-// find.
-func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how policy) (Entry, error) {
-	var c Change
-	named := a.pending.Path == path // or else it is only a parent of changes
-	if named {
-		c = a.pending
-		if err := a.advance(ctx); err != nil {
+// unnamed copies or prunes an entry that has no changes at or beneath it.
+func (r *rewriter) unnamed(ctx context.Context, held *Entry) error {
+	if !r.how.prune {
+		r.out.addEntry(held)
+		return nil
+	}
+	rest, err := r.prune(ctx, Item{Join(r.dir, held.Name), *held}, r.how)
+	if rest.Kind != Absent {
+		r.out.addEntry(&rest)
+	}
+	return err
+}
+
+// applyAt applies the pending changes at and beneath path, which now holds held, and
+// returns what it holds afterwards.
+func (a *applier) applyAt(ctx context.Context, path string, held Entry, how policy) (Entry, error) {
+	if a.pending.Path != path {
+		return a.rewriteEntry(ctx, path, held, Change{}, how)
+	}
+	c := a.pending
+	unseen := a.unseen
+	if err := a.advance(ctx); err != nil {
+		return Entry{}, err
+	}
+	if unseen && a.Spare != nil && held.Kind != Absent && a.pendingIn(path) == "" {
+		fate, err := a.Spare(Item{path, held})
+		if err != nil {
 			return Entry{}, err
 		}
+		if fate != Delete {
+			return a.remove(ctx, Item{path, held}, fate, how.force)
+		}
 	}
+	return a.rewriteEntry(ctx, path, held, c, how)
+}
 
+// rewriteEntry is applyAt once the path's own change has been taken, which is zero if the path is only
+// a parent of changes. It works in three steps: rewrite whatever is beneath the path, decide what
+// the path itself becomes, and check that against what the change expected to find.
+func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, c Change, how policy) (Entry, error) {
+	named := c.Path != ""
 	removesDir := named && held.Kind == Dir && c.New.Kind != Dir
 	asExpected := c.Old.Kind == Dir && c.Old.Tree == held.Tree
 	cleared := removesDir && (how.force || asExpected)
@@ -262,6 +304,7 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 	if cleared {
 		inside.force = true
 		inside.prune = true
+		inside.spare = false
 	}
 	dir, err := a.rewriteDir(ctx, path, dir, inside)
 	if err != nil {
@@ -275,14 +318,14 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 	occupied := dir.Count > 0
 	switch {
 	case occupied && removesDir && !cleared:
-		a.conflicts.add(path)
+		a.conflicts.Add(path)
 		return held, nil
 	case occupied && (after.Kind == File || after.Kind == Symlink):
 		return Entry{}, fmt.Errorf("%q is given both as a %s and as a directory", path, after.Kind)
 	case !occupied && !named && how.prune && held.Kind == Dir:
-		return Entry{}, a.prune(ctx, path, dir, true) // each of its entries has been judged
+		return a.prune(ctx, Item{path, dir}, policy{force: true, spare: how.spare}) // each of its entries has been judged
 	case !occupied && !named && how.prune && held.Kind != Absent:
-		return Entry{}, a.prune(ctx, path, held, how.force)
+		return a.prune(ctx, Item{path, held}, how)
 	case occupied || after.Kind == Dir || (!named && held.Kind == Dir):
 		after = dir
 	case !named:
@@ -305,16 +348,16 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 			return Entry{}, err
 		}
 		if held.Kind != Absent && !a.stillHolds(held, c.Old) {
-			a.conflicts.add(path)
+			a.conflicts.Add(path)
 			return held, nil
 		}
 	case !cleared && !how.force && !a.stillHolds(held, c.Old):
-		a.conflicts.add(path)
+		a.conflicts.Add(path)
 		return held, nil
 	}
 	a.result.count(held, after)
 	if after.Kind == Absent && held.Kind != Dir && a.Deleted != nil {
-		if err := a.Deleted(held); err != nil {
+		if err := a.Deleted(Item{path, held}); err != nil {
 			return Entry{}, err
 		}
 	}
@@ -324,28 +367,55 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, how
 	return after, err
 }
 
-// prune deletes an entry that no change names, with all that lies beneath it.
-func (a *applier) prune(ctx context.Context, path string, held Entry, force bool) error {
+// prune deletes an entry that no change names, and returns what is spared of it.
+func (a *applier) prune(ctx context.Context, held Item, how policy) (_ Entry, err error) {
+	fate := Delete
+	if how.spare && a.Spare != nil {
+		if fate, err = a.Spare(held); err != nil {
+			return Entry{}, err
+		}
+	}
+	return a.remove(ctx, held, fate, how.force)
+}
+
+// remove returns what an entry's fate leaves of it. What goes must be as the base has it.
+func (a *applier) remove(ctx context.Context, held Item, fate Fate, force bool) (Entry, error) {
+	if fate == Keep {
+		return held.Entry, nil
+	}
 	if !force {
-		expected, err := a.inBase(ctx, path)
+		expected, err := a.inBase(ctx, held.Path)
 		if err != nil {
-			return err
+			return Entry{}, err
 		}
-		if !a.stillHolds(held, expected) { // a directory's stamp covers all beneath it
-			a.conflicts.add(path)
-			return nil
+		force = a.stillHolds(held.Entry, expected) // a directory's stamp covers all beneath it
+	}
+	if fate == Descend && held.Kind == Dir {
+		conflicts := a.conflicts
+		rest, err := a.rewriteDir(ctx, held.Path, held.Entry, policy{force: force, prune: true, spare: true})
+		if err != nil {
+			return Entry{}, err
 		}
+		if rest.Count > 0 {
+			return rest, nil
+		}
+		held.Entry = rest
+		a.conflicts = conflicts // the directory's own conflict stands for those beneath it
+	}
+	if !force {
+		a.conflicts.Add(held.Path)
+		return Entry{}, nil
 	}
 	a.result.Deleted += 1 + held.Count
 	if a.Deleted != nil {
 		if err := a.Deleted(held); err != nil {
-			return err
+			return Entry{}, err
 		}
 	}
 	if a.Admit == nil {
-		return nil
+		return Entry{}, nil
 	}
-	return a.Admit(Change{Path: path, Old: held})
+	return Entry{}, a.Admit(Change{Path: held.Path, Old: held.Entry})
 }
 
 func (a *applier) stillHolds(held, expected Entry) bool {
@@ -372,7 +442,8 @@ type ConflictError struct {
 	Total int
 }
 
-func (e *ConflictError) add(path string) {
+// Add counts a path, and names it if there is room.
+func (e *ConflictError) Add(path string) {
 	e.Total++
 	if len(e.Paths) < maxConflictPaths {
 		e.Paths = append(e.Paths, path)

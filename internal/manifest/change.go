@@ -16,6 +16,9 @@ type Change struct {
 	Old, New Entry
 }
 
+// DeletesUnseen reports whether c is a deletion that doesn't say what it deletes.
+func (c Change) DeletesUnseen() bool { return c.Old.Kind == Absent && c.New.Kind == Absent }
+
 // maxChangeSize allows for a path and two symlink targets at their limit.
 const maxChangeSize = 4 * MaxPath
 

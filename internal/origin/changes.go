@@ -12,6 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -21,14 +23,32 @@ type changeSeq = iter.Seq2[manifest.Change, error]
 // openChanges finds the request's changes and its base.
 func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if p.Revert != 0 {
+		p.judge = p.newJudge(nil)
 		return p.openRevert(ctx)
 	}
+	// A mirror may have kept it for longer, but the origin needs its content.
+	if _, err := p.acquire(ctx, p.Restores); err != nil {
+		return fmt.Errorf("nothing can be restored: %w", err)
+	}
+	var base *object.ID
 	if p.Base != 0 {
-		base, err := p.acquire(ctx, p.Base)
+		root, err := p.acquire(ctx, p.Base)
 		if err != nil {
 			return fmt.Errorf("base: %w", err)
 		}
-		p.base = &base.Tree
+		base = &root.Tree
+	}
+	if err := p.receiveChanges(ctx, body); err != nil {
+		return err
+	}
+	p.judge = p.newJudge(base)
+	return nil
+}
+
+// receiveChanges reads the request's intent, and starts to take in its changes.
+func (p *publication) receiveChanges(ctx context.Context, body io.Reader) error {
+	if err := p.ReadIntent(body); err != nil {
+		return err
 	}
 	spool, err := openSpool(p.spoolDir, body, func(bytes int) error {
 		p.replica.leases.Charge(p.upload.name, bytes)
@@ -66,13 +86,16 @@ func (p *publication) openRevert(ctx context.Context) error {
 		}
 	}
 	p.changes = func(ctx context.Context) changeSeq {
-		return manifest.Diff(ctx, retainedLoader{p.replica.store.Nodes()}, undone.Tree, before.Tree)
+		return commit.Undo(ctx, p.replica.store.Nodes(), p.grant, undone.Tree, before.Tree)
 	}
 	return nil
 }
 
-// acquire keeps a version until the publish ends.
+// acquire keeps a version until the publish ends. Version 0 is the empty tree.
 func (p *publication) acquire(ctx context.Context, version uint64) (trust.SignedRoot, error) {
+	if version == 0 {
+		return trust.SignedRoot{}, nil
+	}
 	if version > p.replica.head().Version {
 		if err := p.gateway.confirm(ctx); err != nil {
 			return trust.SignedRoot{}, err

@@ -8,8 +8,43 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
 )
+
+// NeverFilled reports whether no version has had anything in a folder. Only
+// then can its files keep their source's times, which may be older than those of
+// whatever a client last fetched from the same paths.
+func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err error) {
+	roots := view(s.replica, (*state.State).Roots)
+	for _, root := range roots {
+		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost
+			return false, nil
+		}
+		tree := manifest.Tree{Nodes: commit.Retained(s.replica.store.Nodes()), Root: root.Tree}
+		_, entry, err := tree.Resolve(ctx, dir)
+		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+			continue
+		}
+		if err != nil {
+			return false, err
+		}
+		if entry.Kind == manifest.Dir && !entry.Tree.IsZero() {
+			return false, nil
+		}
+	}
+	if len(roots) == 0 || roots[0].Parent.IsZero() { // none has expired
+		return true, nil
+	}
+	if s.histories == nil {
+		if s.histories, err = s.readFolderHistories(ctx); err != nil {
+			return false, err
+		}
+	}
+	return s.histories.neverFilled(dir), nil
+}
 
 // maxFolderHistories bounds the folders of one request whose past is looked up, in about 30 MB.
 const maxFolderHistories = 1 << 19

@@ -99,7 +99,7 @@ func TestAPublishersKeyListHaltsAnOriginThatLostTheRotation(t *testing.T) {
 		check(t, err)
 		publishNothing := func() error {
 			origin := publish.Fenced(c.Client(c.AdminKey), chain)
-			ticket, err := origin.Begin(ctx)
+			ticket, err := origin.BeginNamed(ctx, "")
 			check(t, err)
 			_, err = origin.Publish(ctx, control.Request{ID: ticket.ID}, testcluster.Sequence(nil))
 			return err

@@ -23,15 +23,19 @@ type nodeWriter struct {
 	workers     *errgroup.Group
 	run         []object.Object
 	compressors *sync.Pool
+	charge      func(object.Object) error // asks for room
 }
 
-func newNodeWriter(ctx context.Context, s *store.Store, compressors *sync.Pool) *nodeWriter {
+func newNodeWriter(ctx context.Context, s *store.Store, compressors *sync.Pool, charge func(object.Object) error) *nodeWriter {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), 16))
-	return &nodeWriter{store: s, compressors: compressors, ctx: ctx, workers: workers}
+	return &nodeWriter{store: s, compressors: compressors, ctx: ctx, workers: workers, charge: charge}
 }
 
-func (s *nodeWriter) put(node object.Object) error {
+func (s *nodeWriter) Put(node object.Object) error {
+	if err := cmp.Or(context.Cause(s.ctx), s.charge(node)); err != nil {
+		return err
+	}
 	s.run = append(s.run, node)
 	if len(s.run) == nodesPerRun {
 		s.dispatch()
@@ -59,8 +63,8 @@ func (s *nodeWriter) dispatch() {
 	})
 }
 
-// finish returns once every node is stored.
-func (s *nodeWriter) finish() error {
+// Close returns once every node is stored.
+func (s *nodeWriter) Close() error {
 	s.dispatch()
 	return s.workers.Wait()
 }

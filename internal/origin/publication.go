@@ -11,7 +11,9 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -31,36 +33,48 @@ type publication struct {
 
 	// openChanges sets these two.
 	changes func(context.Context) changeSeq // each call starts from the first change
-	base    *object.ID                      // the tree of Request.Base, if there is one
+	judge   *commit.Commit
 
 	// buildTree sets these two.
-	newBytes uint64      // the size of the new files
+	result   commit.Result
 	newNodes []object.ID // the first manifest nodes that it made
 
-	// otherDateFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
-	otherDateFell bool
-	// datesReadAt is the stamp of the last head that it was worked out for. A refresh holds
-	// up other publishes, so it reads only the files that have changed since.
-	datesReadAt int64
-
-	// exitless are the folders in which [relinked.followExits] has found nothing. A refresh doesn't read them again.
-	exitless map[object.ID]bool
-
-	histories folderHistories // nil until neverFilled needs them
+	histories folderHistories // nil until NeverFilled needs them
 
 	mu      sync.Mutex
 	cleanup []func()
 }
 
-// run takes a publish through its two phases. prepare does the slow work beside
-// other publishes, and commit does the rest one publish at a time.
+// run returns the outcome of the request, or of an earlier one that it repeats.
 func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
-	if result, decided := p.earlierResult(); decided {
-		if errors.Is(result.Err, control.ErrForgotten) && p.Name != "" {
-			return p.recall(ctx, result)
-		}
+	result, decided := p.earlierResult()
+	if !decided {
+		result = p.runNew(ctx, body)
+	} else if errors.Is(result.Err, control.ErrForgotten) && p.Name != "" {
+		result = p.recall(ctx, result)
+	}
+	if !result.Outcome.Repeated {
+		result.Outcome.Notes = p.notes()
 		return result
 	}
+	if err := p.checkRepeat(ctx, body, result.Outcome); err != nil {
+		return state.Result{Err: err}
+	}
+	return result
+}
+
+// notes returns those of the last tree that was built, or nil.
+func (p *publication) notes() *control.Notes {
+	notes := p.result.Notes
+	if notes.Absent.Total+notes.StillPublic.Total == 0 && !notes.Unsearched {
+		return nil
+	}
+	return &notes
+}
+
+// runNew takes a publish through its two phases. prepare does the slow work beside
+// other publishes, and commit does the rest one publish at a time.
+func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
 		return state.Result{Err: err}
 	}
@@ -87,27 +101,6 @@ func (p *publication) earlierResult() (state.Result, bool) {
 	return p.replica.state.Decision(p.by, p.ID, p.Name)
 }
 
-// recall looks in the permanent record for a named request that the state has forgotten.
-func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
-	defer p.activity.begin()()
-	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
-	for {
-		page, err := p.replica.searchRecord(ctx, query)
-		switch {
-		case err != nil:
-			return state.Result{Err: err}
-		case len(page.Acts) > 0:
-			version := page.Acts[0].Version
-			root, _ := p.replica.root(version)
-			outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
-			return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
-		case page.Next == 0:
-			return forgotten
-		}
-		query.Next = page.Next
-	}
-}
-
 // prepare checks the files' hashes. Meanwhile it builds the tree on the present
 // head, and has that made durable on this node and on a majority. Unless the verdict
 // is a refusal, every change has then arrived and passed the check.
@@ -117,7 +110,7 @@ func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err e
 		group.Go(func() error {
 			defer p.activity.begin()()
 			p.upload.prehasher.Stop()
-			return p.checker.CheckFiles(groupCtx, p.changesToCheck(groupCtx))
+			return p.checker.CheckFiles(groupCtx, p.changes(groupCtx))
 		})
 	}
 	group.Go(func() (err error) {
@@ -158,7 +151,7 @@ func (p *publication) fetchMissing(ctx context.Context) bool {
 	if err != nil || verdict.Next == nil {
 		return false
 	}
-	return p.replica.fetcher.InterruptedUpload(ctx, p.members, verdict.Next.Tree, p.newBytes) == nil
+	return p.replica.fetcher.InterruptedUpload(ctx, p.members, verdict.Next.Tree, p.result.NewBytes) == nil
 }
 
 // commit proposes the verdict, as of the head at its turn.
@@ -227,10 +220,17 @@ func (p *publication) dryRun(ctx context.Context) state.Result {
 	}
 	head := p.replica.head()
 	verdict, err := p.decide(ctx, head)
+	if err != nil {
+		return state.Result{Err: err}
+	}
 	if verdict.Refusal != nil {
-		err = verdict.Refusal.Err()
+		return state.Result{Err: verdict.Refusal.Err()}
 	}
 	outcome := verdict.Counts.Outcome(head)
+	outcome.Notes = p.notes()
+	if p.Effects != nil {
+		err = p.Effects(outcome, manifest.Diff(ctx, p.replica.store.Nodes(), head.Tree, p.result.Root.Tree))
+	}
 	return state.Result{Err: err, Settlement: control.Settlement{Outcome: outcome}}
 }
 

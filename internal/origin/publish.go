@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"sync"
 	"time"
 
@@ -36,19 +37,37 @@ type publishService struct {
 	calls       perPublisher
 }
 
-// begin serves [control.Begin]. It gives the publisher a request ID and the head.
-func (s *publishService) begin(ctx context.Context, from control.Caller, _ control.None) (control.Ticket, error) {
+// leads serves [control.Leads], with what a publisher needs to confirm its leader.
+func (s *publishService) leads(ctx context.Context, from control.Caller, none control.None) (control.Leadership, error) {
+	_, err := s.gateway.leads(ctx, from, none)
+	status := s.gateway.raft.Status()
+	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(status.Leader).Address {
+		retry.LeaderID = strconv.FormatUint(status.Leader.ID, 10)
+	}
+	voters := 0
+	for _, member := range status.Members {
+		if member.Voter {
+			voters++
+		}
+	}
+	return control.Leadership{Recovered: voters == 1 && s.replica.keys().Latest().Epoch() > 0}, err
+}
+
+// begin serves [control.BeginNamed]. It gives the publisher a request ID and the head.
+func (s *publishService) begin(ctx context.Context, from control.Caller, opening control.Opening) (control.Ticket, error) {
 	grant, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher)
 	if err != nil {
 		return control.Ticket{}, err
 	}
-	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Alone: s.hasAlwaysBeenAlone()}
+	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	s.replica.mu.RLock()
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state
 	ticket.ID = current.NewRequestID()
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
+	// The request is new, so only its name can have been decided.
+	_, ticket.NameUsed = current.Decision(from.Identity, ticket.ID, opening.Name)
 	return ticket, current.MayPublish(from.Identity)
 }
 
@@ -82,6 +101,9 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	defer pause()
 	defer leader.uploads.remove(upload)
 
+	if request.Revert != 0 {
+		request.Undoes = fmt.Sprint("of ", request.Revert)
+	}
 	p := &publication{
 		publishService: s, Request: request, by: from.Identity, grant: grant,
 		upload: leader.uploads.get(upload), leader: leader, sent: sent,

@@ -156,7 +156,7 @@ func TestAPublisherFencesOffNodesThatWereLeftBehind(t *testing.T) {
 		first, err := repo.Chain()
 		check(t, err)
 		origin := publish.Fenced(client, first)
-		ticket, err := origin.Begin(ctx)
+		ticket, err := origin.BeginNamed(ctx, "")
 		if err != nil || ticket.Version != 1 {
 			t.Fatalf("the old cluster gave %+v, %v", ticket, err)
 		}

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // stealRemovedNode removes the first node, stops the others, and starts it as an origin of its own.
@@ -79,11 +77,10 @@ func TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml(t *testin
 		_, thief := stealRemovedNode(t, c)
 		_, err := change{Files: files{"g": "its own"}}.Send(t.Context(), thief)
 		check(t, err)
-		var fault error
-		if outcome, err := (change{Files: files{"h": "lost"}}).Send(t.Context(), c.Client(c.AdminKey)); err == nil {
-			fault = fmt.Errorf("it acknowledged version %d", outcome.Version)
-		}
-		testbug.Known(t, "070-removed-node-is-trusted", fault)
+		_, err = change{Files: files{"h": "lost"}}.Send(t.Context(), c.Client(c.AdminKey))
+		wantRefusal(t, err, "fewer than half")
+		_, _, err = c.Client(c.AdminKey).Settle(t.Context(), "0.interrupted")
+		wantRefusal(t, err, "fewer than half")
 	})
 }
 

@@ -19,8 +19,8 @@ import (
 // routes is everything on the TLS port.
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	control.Leads.Handle(mux, n.gateway.leads)
-	control.Begin.Handle(mux, n.publishes.begin)
+	control.Leads.Handle(mux, n.publishes.leads)
+	control.BeginNamed.Handle(mux, n.publishes.begin)
 	control.HandleMissing(mux, n.uploads.has)
 	control.HandleUpload(mux, n.uploads.upload)
 	control.Rebuild.Handle(mux, n.uploads.rebuild)

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -116,7 +117,7 @@ func (s *adminService) findFile(ctx context.Context, path string, version uint64
 		return "", file, err
 	}
 	defer release()
-	resolved, file, err = manifest.Tree{Nodes: retainedLoader{s.replica.store.Nodes()}, Root: root.Tree}.Resolve(ctx, path)
+	resolved, file, err = manifest.Tree{Nodes: commit.Retained(s.replica.store.Nodes()), Root: root.Tree}.Resolve(ctx, path)
 	switch {
 	case err != nil:
 		err = fmt.Errorf("version %d: %w", version, err)

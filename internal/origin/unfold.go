@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/commit"
 )
 
 // unfold lists the changes beneath the directories that the request renames or copies,
@@ -20,7 +21,7 @@ func (p *publication) unfold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	head := manifest.Tree{Nodes: retainedLoader{p.replica.store.Nodes()}, Root: root.Tree}
+	head := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: root.Tree}
 	listed := p.changes
 	p.changes = func(ctx context.Context) changeSeq { return p.Folding.Unfold(ctx, head, listed(ctx)) }
 

@@ -30,6 +30,8 @@ const volumeDebris = "/lost+found/"
 type Rules struct {
 	patterns, overrides []pattern
 	lenient             bool
+	transcript          *Transcript // or nil
+	cost                cost        // zero unless a [Budget] made them
 }
 
 // NewRules returns the rules that hold before any ignore file is read.
@@ -57,7 +59,9 @@ func (r *Rules) Lenient() *Rules {
 	if r == nil {
 		return nil
 	}
-	return &Rules{patterns: r.patterns, overrides: r.overrides, lenient: true}
+	lenient := *r
+	lenient.lenient = true
+	return &lenient
 }
 
 // LenientRules returns the rules of an empty command line, which take what they can of a
@@ -90,7 +94,8 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, fail.As(fail.ErrUsage, "%q holds a NUL byte: save it as UTF-8", name)
 	}
-	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides, lenient: r.lenient}
+	r.transcript.note(dir, string(text))
+	inside := &Rules{patterns: slices.Clone(r.patterns), overrides: r.overrides, lenient: r.lenient, transcript: r.transcript}
 	for i, line := range splitIgnoreFile(string(text)) {
 		comment := strings.HasPrefix(line, "#") && !strings.Contains(line, "\r") // which may hide a pattern
 		if strings.TrimSpace(line) == "" || comment {
@@ -150,6 +155,8 @@ type Filter struct {
 	Rules *Rules
 	// Enter, if set, adds dir's ignore file, if it has one, to the rules.
 	Enter func(dir string, rules *Rules) (*Rules, error)
+	// Budget, if set, must have made all the rules.
+	Budget *Budget
 
 	trail []level // from the root to the last path's directory
 }
@@ -170,10 +177,19 @@ func (f *Filter) Excludes(p string, isDir bool) (bool, error) {
 func (f *Filter) Outermost(p string, isDir bool) (string, error) {
 	dir, name := path.Split(p)
 	parent, err := f.level(strings.TrimSuffix(dir, "/"))
-	if parent.excluded == "" && parent.rules.Excludes(parent.dir, name, isDir) {
-		return p, err
+	if err != nil {
+		return "", err
 	}
-	return parent.excluded, err
+	if parent.excluded != "" {
+		return parent.excluded, nil
+	}
+	if err := f.Budget.match(parent.rules, p, name); err != nil {
+		return "", err
+	}
+	if parent.rules.Excludes(parent.dir, name, isDir) {
+		return p, nil
+	}
+	return "", nil
 }
 
 // level makes the trail end at dir, and returns that end.

@@ -12,6 +12,7 @@ import (
 
 // A pattern is one line in gitignore's syntax.
 type pattern struct {
+	text       string
 	expression *regexp.Regexp
 	dir        string // that it is relative to
 	anchored   bool   // it matches a path from dir, and not a name at any depth
@@ -48,6 +49,7 @@ func bytesAsRunes(name string) string {
 // compilePattern reads a pattern that is relative to dir. Git passes over a
 // malformed one. Here that would publish what was meant to stay out, so it is an error.
 func compilePattern(dir, text string) (p pattern, err error) {
+	p.text = text
 	text = trimSpaces(text)
 	text, p.negated = strings.CutPrefix(text, "!")
 	text, p.dirsOnly = strings.CutSuffix(text, "/")

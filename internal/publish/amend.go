@@ -14,9 +14,9 @@ import (
 )
 
 // amend checks out the result of a revert in a temporary folder, runs the user's
-// command there, and adds the revert and what the command changed to the input. Of two
+// command there, and adds the revert and what the command changed to the draft. Of two
 // changes to a path, the first counts.
-func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, in input) error {
+func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, d *draft) error {
 	result := &unpublished{Session: head, nodes: map[object.ID][]byte{}}
 	applied, err := head.Tree().Apply(ctx, reverse.Changes(u.prefix), manifest.ApplyOptions{
 		Stamp: time.Now().Unix(), Overwrite: u.overwrite, Put: result.put,
@@ -52,19 +52,19 @@ func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *wor
 	}
 	amendments := wc.NewEdits()
 	defer amendments.Close()
-	scan := u.newScan(ctx, in.newSink, amendments)
+	scan := u.newScan(ctx, d.newSink, amendments)
 	scan.Exclude = nil // the ignore files are for the trees that they came from
 	if err := wc.Scan(ctx, scan); err != nil {
 		return err
 	}
-	if err := addAll(in.edits, u.AmendIn, amendments.Changes("")); err != nil {
+	if err := addAll(d.edits, u.AmendIn, amendments.Changes("")); err != nil {
 		return err
 	}
-	if err := addAll(in.edits, "", reverse.Changes("")); err != nil {
+	if err := addAll(d.edits, "", reverse.Changes("")); err != nil {
 		return err
 	}
 	// A folder that the command has made again no longer takes with it what it had gained.
-	return u.diff(ctx, result, head.Root().Tree, result.top, in.edits)
+	return u.diff(ctx, result, head.Root().Tree, result.top, d.edits)
 }
 
 // unpublished is a [workcopy.Version] that differs from a session's by some

@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -24,7 +22,7 @@ func (p *Publisher) check(ctx context.Context, dir string) error {
 }
 
 // checkTree runs the check in a tree that has been scanned into edits, and scans it again.
-func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workcopy.Edits) error {
+func (p *Publisher) checkTree(ctx context.Context, tree *treeSource, edits *workcopy.Edits) error {
 	if err := p.check(ctx, tree.dir); err != nil {
 		return err
 	}
@@ -44,7 +42,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree treeSource, edits *workc
 }
 
 // refuseUnlisted names the paths that a list leaves out, and at which the head differs from the tree.
-func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in input) error {
+func (p *Publisher) refuseUnlisted(ctx context.Context, tree *treeSource, d *draft, version uint64) error {
 	whole := workcopy.NewEdits(p.StateDir)
 	defer whole.Close()
 	scan := p.newScan(ctx, discard, whole)
@@ -52,49 +50,35 @@ func (p *Publisher) refuseUnlisted(ctx context.Context, tree treeSource, in inpu
 	if err := tree.scan(ctx, scan); err != nil {
 		return err
 	}
-	refuse := func(head manifest.Tree) error {
-		return lookUpAll(ctx, head, whole.Without(in.edits), func(c manifest.Change) error {
+	return p.withScope(ctx, version, func(head manifest.Tree) error {
+		return lookUpAll(ctx, head, whole.Without(d.edits), func(c manifest.Change) error {
 			if c.Old.Same(c.New) {
 				return nil
 			}
 			return fmt.Errorf("nothing was published, because --check saw a change to %q, which the list leaves out; list it, or exclude it", c.Path)
 		})
-	}
-	if ticket, err := in.ticket(); err != nil {
-		return err
-	} else if ticket.Version == 0 {
-		return refuse(manifest.Tree{})
-	}
-	return p.withScope(ctx, in, func(_ *session.Session, scope manifest.Tree) error { return refuse(scope) })
+	})
 }
 
 // expectChecked refuses a head that differs from the checked working copy by more than its edits,
 // and has the origin refuse one that changes from now on.
-func (s *copySource) expectChecked(ctx context.Context, in input) error {
-	if repeated, err := s.idHasLanded(ctx); repeated || err != nil {
-		return err
-	}
-	now, err := s.Origin.Begin(ctx) // the ticket's head is from before the check
+func (s *copySource) expectChecked(ctx context.Context, d *draft) error {
+	now, err := s.Origin.BeginNamed(ctx, "") // the ticket's head is from before the check
 	if err != nil {
 		return err
 	}
-	s.Request.Expect = new(object.ID)
-	if now.Version != 0 {
-		head, err := s.Reader.At(ctx, now.Version)
-		if err != nil {
-			return err
-		}
-		defer head.Close()
-		if *s.Request.Expect, err = head.Tree().Folder(ctx, *s.Prefix); err != nil {
-			return err
-		}
+	err = s.withScope(ctx, now.Version, func(scope manifest.Tree) error {
+		d.request.Expect = &scope.Root
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	drift, err := s.drift(ctx, s.outbox.Copy, now.Version)
 	if err != nil {
 		return err
 	}
 	defer drift.Close()
-	s.Request.Except = drift.Excluded
-	return workcopy.Refuse(drift.Without(in.edits), anyChange,
+	return workcopy.Refuse(drift.Without(d.edits), anyChange,
 		"nothing was published, because --check has not seen other people's changes to these paths; run checkout, or exclude them")
 }

@@ -22,7 +22,11 @@ type copyOutbox struct {
 	comparedWith uint64
 }
 
-func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
+	return box.saveEdits(ticket, d.edits)
+}
+
+func (box *copyOutbox) saveEdits(ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
 	box.saved = !edits.Empty() || !box.Remembered() // even an empty tree has a prefix to keep too
 	if box.saved {
 		if err := box.Sending(ticket, edits, box.listed || !edits.Changed()); err != nil {

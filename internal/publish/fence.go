@@ -43,8 +43,8 @@ type fenced struct {
 	answered chan struct{} // closed once they have, or that time is up
 }
 
-func (f *fenced) Begin(ctx context.Context) (control.Ticket, error) {
-	ticket, err := f.Origin.Begin(ctx)
+func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
+	ticket, err := f.Origin.BeginNamed(ctx, name)
 	if err == nil && ticket.Doubt != nil {
 		// This runs beside the upload, and may outlast it and its context.
 		f.ask(context.WithoutCancel(ctx), *ticket.Doubt)

@@ -24,7 +24,7 @@ type doubtingOrigin struct {
 	shown []byte // the last request's key list
 }
 
-func (o *doubtingOrigin) Begin(context.Context) (control.Ticket, error) {
+func (o *doubtingOrigin) BeginNamed(context.Context, string) (control.Ticket, error) {
 	return control.Ticket{Doubt: new(o.doubt)}, nil
 }
 
@@ -54,7 +54,7 @@ func TestAPublishThatBeginsAgainDoesNotWaitTwiceForAnAbsentMember(t *testing.T) 
 	} {
 		asked.Store(false)
 		leader.doubt = control.Doubt{KeySeq: try.keySeq, Absent: []string{absent.URL}, Recent: try.recent}
-		testrepo.Must(origin.Begin(t.Context()))
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
 		_, _ = origin.Publish(t.Context(), control.Request{}, nil)
 		if asked.Load() != try.asks {
 			t.Errorf("try %d: asked is %v", i+1, asked.Load())
@@ -84,7 +84,7 @@ func TestADoubtThatStopsBeingRecentWaitsOnlyForTheRestOfTheFullTime(t *testing.T
 	origin := Fenced(leader, first)
 	publish := func(recent bool) {
 		leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{absent.URL}, Recent: recent}
-		testrepo.Must(origin.Begin(t.Context()))
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
 		_, _ = origin.Publish(t.Context(), control.Request{}, nil)
 	}
 	publish(true)

@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -29,30 +28,14 @@ func hasListing(h *tar.Header) bool {
 
 // refuseUnmetListings names the paths at which publishing an incremental tar's members would
 // give something other than restoring it does.
-func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, in input) error {
-	ticket, err := in.ticket()
-	if err != nil {
-		return err
-	}
-	if repeated, err := p.idHasLanded(ctx); repeated || err != nil {
-		return err
-	}
-	var head manifest.Tree
-	if ticket.Version != 0 && !p.Request.Sync { // a sync keeps nothing that the tar lacks
-		var s *session.Session
-		if s, err = p.Reader.At(ctx, ticket.Version); err != nil {
-			return err
-		}
-		defer s.Close()
-		head = s.Tree()
-	}
+func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, head manifest.Tree) error {
 	listed := workcopy.NewEdits(p.StateDir)
 	defer listed.Close()
 	earlier := workcopy.NewEdits(p.StateDir)
 	defer earlier.Close()
 	held := workcopy.NewEdits(p.StateDir)
 	defer held.Close()
-	err = walkTar(ctx, a.reader(), func(header *tar.Header, _ uint64, content io.Reader) error {
+	err := walkTar(ctx, a.reader(), func(header *tar.Header, _ uint64, content io.Reader) error {
 		m, err := describe(header)
 		if err != nil || !hasListing(header) {
 			return skipContent(content, m.Size)
@@ -63,7 +46,7 @@ func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, in inpu
 		if err := addListing(listed, earlier, m.path, content); err != nil {
 			return err
 		}
-		return p.addHeld(ctx, held, head, m.path)
+		return addHeld(ctx, held, head, m.path)
 	})
 	if err != nil {
 		return err
@@ -111,8 +94,8 @@ func addListing(listed, earlier *workcopy.Edits, dir string, listing io.Reader) 
 }
 
 // addHeld adds what the head has in one of the tar's directories.
-func (p *Publisher) addHeld(ctx context.Context, into *workcopy.Edits, head manifest.Tree, dir string) error {
-	folder, err := head.Find(ctx, manifest.Join(string(p.Request.Scope), dir))
+func addHeld(ctx context.Context, into *workcopy.Edits, head manifest.Tree, dir string) error {
+	folder, err := head.Find(ctx, dir)
 	if err != nil {
 		return err
 	}

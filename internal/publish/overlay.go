@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -55,86 +54,72 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		place = wc.Place
 	}
 	p.Prefix = &place.Prefix
-	o.tree = treeSource{name: tree, dir: place.Tree, only: only, deleted: workcopy.NewEdits(p.StateDir)}
-	defer o.tree.deleted.Close()
-	o.tree.scan = func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) }
+	o.tree = p.newTreeSource(tree, place.Tree, only, func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) })
+	defer o.tree.close()
 	defer o.dropRecordEdits()
-	return p.runSync(ctx, o.read, o)
+	return p.run(ctx, source{o.read, o.compare}, o)
 }
 
 // An overlay is both the source and the outbox of [Publisher.Overlay].
 type overlay struct {
 	*receiptOutbox
-	tree treeSource
+	tree *treeSource
 	// These are nil for a tree with no record.
 	copy        *copyOutbox
 	recordEdits *workcopy.Edits
 }
 
-func (o *overlay) read(ctx context.Context, in input) error {
-	err := o.readTree(ctx, o.tree, nil, in)
-	if err == nil {
-		err = o.checkDeletions(ctx, in)
+func (o *overlay) read(ctx context.Context, d *draft) (err error) {
+	if err := o.readTree(ctx, o.tree, nil, d); err != nil {
+		return err
 	}
+	if o.copy == nil {
+		return nil
+	}
+	filter := workcopy.Filter(o.tree.dir, o.Exclude)
+	o.dropRecordEdits()
+	o.recordEdits, err = o.copy.AfterOverlay(d.edits, func(path string, isDir bool) (bool, error) {
+		if !o.Request.Sync {
+			return o.deletes(path), nil
+		}
+		excluded, err := filter.Excludes(path, isDir)
+		return !excluded, err
+	})
 	if err != nil {
 		return err
 	}
-	newFilter := func() *pathlist.Filter { return workcopy.Filter(o.tree.dir, o.Exclude) }
-	if err := o.refuseReplacingExcluded(ctx, in, newFilter); err != nil {
+	return d.noteUnlinked(o.recordEdits)
+}
+
+func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) error {
+	if err := o.compareList(ctx, o.tree, d, ticket.Version); err != nil {
 		return err
 	}
-	if o.copy != nil {
-		filter := newFilter()
-		if err := o.refuseRollback(ctx, in); err != nil {
-			return err
-		}
-		o.dropRecordEdits()
-		o.recordEdits, err = o.copy.AfterOverlay(in.edits, func(path string, isDir bool) (bool, error) {
-			if !o.Request.Sync {
-				return o.deletes(path), nil
-			}
-			excluded, err := filter.Excludes(path, isDir)
-			return !excluded, err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if err := o.refuseLinkedFolders(ctx, in, o.recordEdits); err != nil {
-		return err
-	}
-	return o.completeSync(ctx, in, newFilter)
+	return o.refuseRollback(ctx, d, ticket.Version)
 }
 
 // refuseRollback is for a working copy that is given a base so as to delete a
 // path. Its other files would go over whatever others have published.
-func (o *overlay) refuseRollback(ctx context.Context, in input) error {
-	if len(o.Delete) == 0 || o.tree.only != nil {
+func (o *overlay) refuseRollback(ctx context.Context, d *draft, version uint64) error {
+	if o.copy == nil || len(o.Delete) == 0 || o.tree.only != nil {
 		return nil
 	}
-	ticket, err := in.ticket()
-	if err != nil {
-		return err
-	}
-	if repeated, err := o.idHasLanded(ctx); repeated || err != nil {
-		return err
-	}
-	drift, err := o.drift(ctx, o.copy.Copy, ticket.Version)
+	drift, err := o.drift(ctx, o.copy.Copy, version)
 	if err != nil {
 		return err
 	}
 	defer drift.Close()
-	return workcopy.Refuse(drift.Shared(in.edits), func(c manifest.Change) bool { return !o.deletes(c.Path) },
+	return workcopy.Refuse(drift.Shared(d.edits), func(c manifest.Change) bool { return !o.deletes(c.Path) },
 		"nothing was published, because --base publishes every file of this working copy, which would undo other people's changes to these paths; "+
 			"to delete and do no more, leave the tree out and give --prefix")
 }
 
-func (o *overlay) save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	earlier, err := o.receiptOutbox.save(ctx, ticket, edits)
+func (o *overlay) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
+	earlier, err := o.receiptOutbox.save(ctx, ticket, d)
 	if earlier != nil || err != nil || o.copy == nil {
 		return earlier, err
 	}
-	return o.copy.save(ctx, ticket, o.recordEdits)
+	return o.copy.saveEdits(ticket, o.recordEdits)
 }
 
 func (o *overlay) remove(edits *workcopy.Edits, applied bool) error {

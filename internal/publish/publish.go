@@ -9,11 +9,13 @@
 //   - A request's id is on disk before the request is sent, and stays there
 //     until its outcome has been reported. The next run settles it first, so a
 //     change applies once however often it is retried.
+//   - The origin judges. A request says all that the user meant, and a source reads nothing of the repository.
 //   - One id only ever carries one set of changes.
 //   - The client's floor has reached a version before that version is reported.
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -38,6 +40,7 @@ import (
 //  1. Begin: the origin issues a request id. This overlaps the next step.
 //  2. Read the source: a working copy (copy.go), a tar (tar.go) or a revert
 //     (revert.go). Its objects are uploaded as they are found (upload.go).
+//     The request also gets the user's exclusions and dependencies (intent.go).
 //  3. Save the request on disk, with the working copy or as a receipt (receipt.go).
 //  4. Send the changes. If a new leader lacks the objects, start again at step 1.
 //  5. Raise the floor, report the version, and delete the saved request.
@@ -47,7 +50,7 @@ const maxAttempts = 10
 
 // Origin is the part of [control.Client] that a publisher uses.
 type Origin interface {
-	Begin(ctx context.Context) (control.Ticket, error)
+	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
@@ -73,6 +76,8 @@ type Publisher struct {
 	Prefix *string
 	// Delete names paths to delete, in a publish with no working copy.
 	Delete []string
+	// Depends names paths that must still have all that the request's base has.
+	Depends []Dependency
 	// Exclude, unless nil, leaves paths out, and so do the source's ignore files.
 	Exclude *pathlist.Rules
 	// AllowKeys names files of the source that may hold a Slipway key.
@@ -89,37 +94,48 @@ type Publisher struct {
 
 	Progress Progress
 
-	// intent, if set, is how a retry recognises this request. Other requests are
+	// revertKey, if set, is how a retry recognises this request. Other requests are
 	// known by their changes, but a revert's differ once it has landed.
-	intent   string
-	reversal *Reversal // nil unless this is a revert
-	// syncsOverHead says that a request with Sync is to win conflicts.
-	syncsOverHead bool
+	revertKey string
+	reversal  *Reversal // nil unless this is a revert
+	// obeyed has the text of Exclude, and of the ignore files that have been read.
+	obeyed *pathlist.Transcript
 	// Of the attempt under way.
-	kept *workcopy.Edits // the base's excluded entries, which Sync must name
-	// gone are the listed paths that the source lacks. What is deleted for a folder among them depends on the head.
-	gone   *workcopy.Edits
 	bases  *baseCache
 	opaque *opaqueIndexes
+}
+
+// A Dependency is a path that a change was worked out from.
+type Dependency struct {
+	Path     string
+	FromRoot bool // or else it is relative to the prefix
 }
 
 // A Command is something that the user wants run in a directory.
 type Command func(ctx context.Context, dir string) error
 
-type (
-	changes = iter.Seq2[manifest.Change, error]
-	// A source reads everything that is to be published. It is called again
-	// when the leader changes.
-	source func(ctx context.Context, in input) error
-)
+type changes = iter.Seq2[manifest.Change, error]
 
-// An input takes what a source reads.
-type input struct {
-	edits *workcopy.Edits
+// A source fills a draft, in two steps, of which either may be nil. It does so again when the leader changes.
+type source struct {
+	// read finds the changes, and never looks at the repository.
+	read func(ctx context.Context, d *draft) error
+	// compare holds what only this machine has, such as a working copy's record, against the
+	// ticket's version. If a later version could undo what it concludes, it sets a condition for the origin to check.
+	// It is skipped if the request's name has landed, since it would meet that request's own changes.
+	compare func(ctx context.Context, d *draft, ticket control.Ticket) error
+}
+
+// A draft is one attempt's request.
+type draft struct {
+	request control.Request
+	edits   *workcopy.Edits
 	// newSink makes a place for the objects that one goroutine reads.
 	newSink func() manifest.Sink
-	// ticket waits for the origin's answer to Begin: the request's id, and the head.
-	ticket func() (control.Ticket, error)
+	// deletesListed says that the edits delete listed paths of which no record knows.
+	deletesListed bool
+	// exclusionsChanged is for [control.Exclusions].
+	exclusionsChanged bool
 }
 
 func discard() manifest.Sink { return manifest.Discard }
@@ -129,7 +145,7 @@ func discard() manifest.Sink { return manifest.Discard }
 type outbox interface {
 	// save saves a request. It returns the outcome of an earlier run
 	// instead, if that run has already made these changes.
-	save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error)
+	save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error)
 	// remove drops the saved request, which has or hasn't had its effect.
 	remove(edits *workcopy.Edits, applied bool) error
 	// repeated is remove for a request whose name an earlier one has used, in making a version.
@@ -138,16 +154,11 @@ type outbox interface {
 
 // DeleteOnly publishes a change that brings no files.
 func (p *Publisher) DeleteOnly(ctx context.Context) error {
-	return p.runOnce(ctx, func(ctx context.Context, in input) error {
-		if err := p.checkDeletions(ctx, in); err != nil {
-			return err
-		}
-		return p.check(ctx, ".")
-	})
+	return p.runOnce(ctx, source{read: func(ctx context.Context, _ *draft) error { return p.check(ctx, ".") }})
 }
 
 // run publishes what a source reads, and starts again if a new leader lacks the upload.
-func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
+func (p *Publisher) run(ctx context.Context, from source, box outbox) error {
 	if p.Prefix != nil {
 		p.Request.Scope = control.Path(*p.Prefix)
 	}
@@ -156,12 +167,15 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 		return err
 	}
 	p.Request.Seen = seen.Note
+	if p.obeyed == nil {
+		p.Exclude, p.obeyed = p.Exclude.Transcribed()
+	}
 	renewed := false
 	for range maxAttempts {
-		err = p.attempt(ctx, read, box)
+		err = p.attempt(ctx, from, box)
 		if errors.Is(err, control.ErrHeadMoved) {
 			err = fail.As(workcopy.ErrRefused, "conflict: nothing was published, because %v", err)
-			if p.reversal == nil { // the path may be an excluded one, which the next comparison will see
+			if p.reversal == nil { // the next comparison names all the paths, or finds an ignore file that excludes them
 				continue
 			}
 		}
@@ -183,41 +197,35 @@ func (p *Publisher) run(ctx context.Context, read source, box outbox) error {
 }
 
 // attempt fails with [control.ErrIncomplete] only once its request cannot land.
-func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error {
+func (p *Publisher) attempt(ctx context.Context, from source, box outbox) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	edits := workcopy.NewEdits(p.StateDir)
-	defer edits.Close()
-	p.kept = workcopy.NewEdits(p.StateDir)
-	defer p.kept.Close()
-	p.gone = workcopy.NewEdits(p.StateDir)
-	defer p.gone.Close()
+	d := p.newDraft()
+	defer d.edits.Close()
 	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()
-	ticket, outcome, err := p.prepare(ctx, read, box, edits)
+	ticket, outcome, err := p.prepare(ctx, from, box, d)
 	if err == nil && outcome == nil {
-		err = p.refuseVoidDeletion(ctx, ticket, edits)
+		if p.Request.DryRun {
+			return p.dryRun(ctx, ticket, d)
+		}
+		outcome, err = p.send(ctx, ticket, d)
 	}
-	if err == nil && outcome == nil {
-		outcome, err = p.send(ctx, ticket, edits)
-	}
-	switch {
-	case errors.Is(err, fail.ErrUnknownOutcome):
+	if errors.Is(err, fail.ErrUnknownOutcome) {
 		return err
-	case err != nil:
-		return errors.Join(err, box.remove(edits, false))
-	case p.Request.DryRun:
-		return p.preview(ctx, *outcome, p.changes(edits))
+	}
+	if err != nil {
+		return errors.Join(err, box.remove(d.edits, false))
 	}
 	if err := p.report(ctx, *outcome, ticket); err != nil {
 		return err
 	}
 	p.noteOpaque(*outcome)
 	if outcome.Repeated {
-		err = box.repeated(ctx, edits, outcome.Version)
+		err = box.repeated(ctx, d.edits, outcome.Version)
 	} else {
-		err = box.remove(edits, true)
+		err = box.remove(d.edits, true)
 	}
 	if err != nil {
 		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
@@ -227,29 +235,32 @@ func (p *Publisher) attempt(ctx context.Context, read source, box outbox) error 
 
 // prepare reads the source, uploads it and saves the request, each step
 // overlapping the next. An outcome means that there is nothing left to send.
-func (p *Publisher) prepare(attempt context.Context, read source, box outbox, edits *workcopy.Edits) (ticket control.Ticket, earlier *control.Outcome, _ error) {
+func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d *draft) (ticket control.Ticket, earlier *control.Outcome, _ error) {
 	p.Progress.restart()
 	work, ctx := errgroup.WithContext(attempt)
-	begin := sync.OnceValues(func() (control.Ticket, error) { return p.Origin.Begin(ctx) })
+	begin := p.begin(attempt, ctx)
 	work.Go(func() (err error) {
 		ticket, err = begin()
 		return err
 	})
 	work.Go(func() error {
 		if p.Request.DryRun {
-			return read(ctx, input{edits, discard, begin})
+			dates := newIndexDates()
+			d.request.Intent.Dates = dates.bySum
+			d.newSink = func() manifest.Sink { return dates }
+			return p.fill(ctx, from, d, begin)
 		}
 		save := func() error {
 			ticket, err := begin()
 			if err != nil {
 				return err
 			}
-			earlier, err = box.save(ctx, ticket, edits)
+			earlier, err = box.save(ctx, ticket, d)
 			return err
 		}
 		// Most requests are recognised by their changes, and so are saved once those have
 		// been read. A revert must learn that it is a retry before it reads.
-		saveFirst := p.intent != ""
+		saveFirst := p.reversal != nil
 		if saveFirst {
 			if err := save(); err != nil {
 				return err
@@ -259,7 +270,8 @@ func (p *Publisher) prepare(attempt context.Context, read source, box outbox, ed
 			}
 		}
 		uploads := p.newUploader(ctx, attempt, work, begin)
-		if err := read(ctx, input{edits, uploads.newBatcher, begin}); err != nil {
+		d.newSink = uploads.newBatcher
+		if err := p.fill(ctx, from, d, begin); err != nil {
 			return err
 		}
 		if err := uploads.flush(); err != nil {
@@ -274,23 +286,69 @@ func (p *Publisher) prepare(attempt context.Context, read source, box outbox, ed
 	return ticket, earlier, err
 }
 
+var errOldLeader = errors.New("nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; " +
+	"finish upgrading the origin, or publish with its release")
+
+// begin asks for a ticket, and returns a function that waits for it while ctx lasts. The call
+// has the attempt's context, since the leader is still being confirmed when the upload ends.
+func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, error) {
+	var ticket control.Ticket
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		ticket, err = p.Origin.BeginNamed(attempt, p.Request.Name)
+		answered <- err
+	}()
+	return sync.OnceValues(func() (control.Ticket, error) {
+		failure, _, err := receive(ctx, answered)
+		if err := cmp.Or(err, failure); err != nil {
+			return control.Ticket{}, err
+		}
+		if !ticket.Judges {
+			return control.Ticket{}, errOldLeader
+		}
+		return ticket, nil
+	})
+}
+
+// fill takes a source through its steps.
+func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func() (control.Ticket, error)) error {
+	if from.read != nil {
+		if err := from.read(ctx, d); err != nil {
+			return err
+		}
+	}
+	ticket, err := begin()
+	if err != nil {
+		return err
+	}
+	if from.compare != nil && !ticket.NameUsed {
+		if err := from.compare(ctx, d, ticket); err != nil {
+			return err
+		}
+	}
+	if d.request.Sync && d.request.Scope != "" { // which must name its folder
+		if err := d.edits.Add(manifest.Change{New: manifest.Entry{Kind: manifest.Dir}}); err != nil {
+			return err
+		}
+	}
+	return d.noteExclusions(p.obeyed)
+}
+
 // send asks the origin to apply the changes, whose objects have been uploaded.
-func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
+func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
 	p.Progress.committing.Store(true)
 	p.reserveRoom()
-	request := p.Request
+	request := d.request
 	request.ID = ticket.ID
-	if (request.Sync || request.KeepTimes) && !ticket.Unfolds { // all three came with one release
-		return nil, errors.New("nothing was published: --sync and --keep-times need an origin of release 0.4.0 or later")
-	}
 	var body changes
-	request.Folding, body = edits.Folded(string(request.Scope))
-	if request.Folding == nil && request.Revert == 0 {
-		body = p.changes(edits)
+	request.Folding, body = d.edits.Folded(string(request.Scope))
+	if request.Folding == nil {
+		body = p.changes(d.edits)
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)
-	if errors.Is(err, control.ErrNoSuchCall) && request.Expect != nil {
-		return nil, errors.New("nothing was published: revert --to, and --check in a working copy, need an origin of a release later than 0.4.0")
+	if errors.Is(err, control.ErrNoSuchCall) { // the leader has changed since the ticket
+		return nil, errOldLeader
 	}
 	if errors.Is(err, control.ErrIncomplete) {
 		// The leader before this one may have taken the request.
@@ -309,6 +367,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, edits *work
 	if outcome.Repeated {
 		p.Logger.Warn("this --id was used before, so nothing new was published", "version", outcome.Version)
 	}
+	p.showNotes(outcome.Notes)
 	return &outcome, nil
 }
 

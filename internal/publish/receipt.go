@@ -51,21 +51,21 @@ type receiptOutbox struct {
 }
 
 // runOnce publishes a source that has no record.
-func (p *Publisher) runOnce(ctx context.Context, read source) error {
+func (p *Publisher) runOnce(ctx context.Context, from source) error {
 	box, err := p.newReceiptOutbox()
 	if err != nil {
 		return err
 	}
 	defer box.unlock()
-	return p.runSync(ctx, read, box)
+	return p.run(ctx, from, box)
 }
 
 func (p *Publisher) newReceiptOutbox() (*receiptOutbox, error) {
 	return &receiptOutbox{Publisher: p}, durable.MkdirAll(p.StateDir, 0o700)
 }
 
-func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {
-	digests, err := box.digests(edits)
+func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
+	digests, err := box.digests(d)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits
 	}
 	if earlier.Landed != nil {
 		sameTerms := earlier.Terms.IsZero() || earlier.Terms == digests.terms
-		return earlier.Landed, box.checkRetry(ctx, ticket, edits, *earlier.Landed, sameTerms)
+		return earlier.Landed, box.checkRetry(ctx, ticket, d, *earlier.Landed, sameTerms)
 	}
 	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
 	r := receipt{
@@ -101,26 +101,25 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, edits
 
 // requestDigests are what the receipts of one request may hold.
 type requestDigests struct {
-	own object.ID
-	// withKept is of all that is sent, as release 0.4.0 wrote it, and unnamed is own for a request with no id.
-	withKept, unnamed object.ID
-	// terms is withKept, and also covers a revert's command.
-	terms object.ID
+	own     object.ID
+	unnamed object.ID // own, if the request had no id
+	terms   object.ID // own, and the exclusions or the revert's command that the result depends on
 }
 
-func (d requestDigests) match(r receipt) bool { return r.Changes == d.own || r.Changes == d.withKept }
+func (d requestDigests) match(r receipt) bool { return r.Changes == d.own }
 
-func (box *receiptOutbox) digests(edits *workcopy.Edits) (d requestDigests, err error) {
-	d.own, err = box.digest(box.Request.Name, box.ownChanges(edits))
-	d.withKept = d.own
+func (box *receiptOutbox) digests(sent *draft) (d requestDigests, err error) {
+	if d.own, err = box.digest(box.Request.Name, box.changes(sent.edits)); err != nil {
+		return d, err
+	}
 	d.unnamed = d.own
-	if err == nil && (!box.kept.Empty() || !box.gone.Empty()) {
-		d.withKept, err = box.digest(box.Request.Name, box.changes(edits))
+	if box.Request.Name != "" {
+		d.unnamed, err = box.digest("", box.changes(sent.edits))
 	}
-	if err == nil && box.Request.Name != "" {
-		d.unnamed, err = box.digest("", box.ownChanges(edits))
+	d.terms = d.own
+	if x := sent.request.Intent.Exclusions; x != nil && sent.dependsOnExclusions() {
+		d.terms = object.Sum(fmt.Appendf(nil, "%s %q %q", d.own, x.Patterns, x.Files))
 	}
-	d.terms = d.withKept
 	if r := box.reversal; r != nil && r.Amend != nil {
 		d.terms = object.Sum(fmt.Appendf(nil, "%s %q %q", d.own, r.AmendIn, r.AmendText))
 	}
@@ -131,7 +130,7 @@ func (box *receiptOutbox) digests(edits *workcopy.Edits) (d requestDigests, err 
 // works out afresh when it retries.
 func (box *receiptOutbox) digest(name string, all changes) (object.ID, error) {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.intent, "0"), name)
+	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.revertKey, "0"), name)
 	if box.Request.Sync {
 		fmt.Fprintf(hash, "sync %q\n", box.Request.Scope)
 	}

@@ -17,14 +17,13 @@ import (
 
 // checkRetry refuses to answer a request with an earlier run's outcome, unless that is the right answer either way.
 // On other terms, a sync or a listed deletion keeps other paths than that run did, or a revert runs another command.
-func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits *workcopy.Edits, earlier control.Outcome, sameTerms bool) error {
+func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, d *draft, earlier control.Outcome, sameTerms bool) error {
 	if !sameTerms && p.reversal != nil && p.Request.Name == "" {
 		return fmt.Errorf("nothing was published: an interrupted run had already made this revert, as version %d, "+
 			"with another --run or --run-in; to revert anew, give a new --id", earlier.Version)
 	}
 	// A base from before that outcome shows a request that was made without knowing of it.
-	forced := p.Request.Overwrite || p.syncsOverHead
-	olderBase := p.reversal == nil && !forced && p.Request.Base != 0 && p.Request.Base < earlier.Version
+	olderBase := p.reversal == nil && !p.Request.Overwrite && p.Request.Base != 0 && p.Request.Base < earlier.Version
 	stillHead := earlier.Version >= ticket.Version
 	stands := p.Request.Name != "" || (sameTerms && (olderBase || stillHead))
 	var err error
@@ -33,7 +32,7 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits
 	case p.reversal != nil:
 		stands, err = p.revertStands(ctx, earlier, ticket.Version)
 	default:
-		stands, err = p.headHas(ctx, edits)
+		stands, err = p.headHas(ctx, d)
 	}
 	if err != nil {
 		return err
@@ -49,32 +48,22 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, edits
 	return nil
 }
 
-// headHas reports whether the changes would change nothing, even if they won every conflict.
-func (p *Publisher) headHas(ctx context.Context, edits *workcopy.Edits) (bool, error) {
-	request := control.Request{Scope: p.Request.Scope, Sync: p.Request.Sync, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true}
-	outcome, err := p.ask(ctx, request, p.changes(edits))
-	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err
-}
-
-// idHasLanded asks whether an earlier request with this one's name has landed.
-// Working that one out again would only meet its own changes as conflicts.
-func (p *Publisher) idHasLanded(ctx context.Context) (bool, error) {
-	if p.Request.Name == "" {
-		return false, nil
-	}
-	outcome, err := p.ask(ctx, control.Request{Name: p.Request.Name}, nil)
-	return outcome.Repeated, err
-}
-
-// ask makes a dry run. It takes an id of its own, since the origin then drops that id's uploads.
-func (p *Publisher) ask(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
-	ticket, err := p.Origin.Begin(ctx)
+// headHas reports whether a request would change nothing, even if it won every conflict. Its
+// dry run takes an id of its own, since the origin then drops that id's uploads.
+func (p *Publisher) headHas(ctx context.Context, d *draft) (bool, error) {
+	ticket, err := p.Origin.BeginNamed(ctx, "")
 	if err != nil {
-		return control.Outcome{}, err
+		return false, err
 	}
-	request.ID = ticket.ID
-	request.DryRun = true
-	return p.Origin.Publish(ctx, request, all)
+	var intent *control.Intent
+	if d.dependsOnExclusions() {
+		intent = d.request.Intent
+	}
+	outcome, err := p.Origin.Publish(ctx, control.Request{
+		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent,
+		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true,
+	}, p.changes(d.edits))
+	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err
 }
 
 // revertStands reports whether the head still has what an earlier run's revert restored. A revert

@@ -178,7 +178,7 @@ func TestASyncsIDOutlivesItsBase(t *testing.T) {
 	_, err := u.tar(makeTar(t, "a=2"), options...)
 	check(t, err)
 	testcluster.Eventually(t, func() error {
-		if _, err := (&Publisher{Origin: u.origin}).ask(t.Context(), control.Request{Base: 1}, nil); !errors.Is(err, fail.ErrExpired) {
+		if _, err := (testcluster.Change{Request: control.Request{Base: 1, DryRun: true}}).Send(t.Context(), u.origin); !errors.Is(err, fail.ErrExpired) {
 			return errors.Join(errors.New("version 1 has yet to expire"), err)
 		}
 		return nil

@@ -2,8 +2,8 @@ package publish
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 
@@ -33,20 +33,20 @@ type Reversal struct {
 
 // Revert undoes changes in a new version.
 func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
-	p.Request.AllowMassDelete = true // a revert names what it undoes, so it is no accident
+	p.Exclude = nil // a revert undoes whatever was published
 	r.overwrite = p.Request.Overwrite
 	p.reversal = &r
-	p.intent = strconv.FormatUint(r.Version, 10)
-	p.Request.Undoes = "of " + p.intent
+	p.revertKey = strconv.FormatUint(r.Version, 10)
+	p.Request.Undoes = "of " + p.revertKey
 	if r.Since {
-		p.Request.Undoes = "to " + p.intent
+		p.Request.Undoes = "to " + p.revertKey
 	}
 	prefix := ""
 	if p.Prefix != nil {
 		prefix = *p.Prefix
 	}
 	if r.Since || prefix != "" {
-		p.intent += fmt.Sprintf(" %v %q", r.Since, prefix)
+		p.revertKey += fmt.Sprintf(" %v %q", r.Since, prefix)
 	}
 	box, err := p.newReceiptOutbox()
 	if err != nil {
@@ -57,23 +57,17 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix}
 	if r.Since || r.Amend != nil {
 		p.Request.Overwrite = false // at the origin, a conflict is a publish that came meanwhile and went unseen
-		return p.run(ctx, p.basedOnHead(undo.read), box)
+		return p.run(ctx, source{compare: undo.compare}, box)
 	}
-	plain := func(ctx context.Context, in input) error {
-		if prefix == "" {
-			p.Request.Revert = r.Version // the origin works out the changes
-		}
-		if prefix == "" && !p.Request.DryRun {
+	plain := source{compare: undo.compare}
+	if prefix == "" {
+		plain = source{read: func(_ context.Context, d *draft) error {
+			d.request.Revert = r.Version // the origin works out the changes
 			return nil
-		}
-		return undo.read(ctx, in)
+		}}
 	}
-	overwriting := func(ctx context.Context, in input) error {
-		p.Request.Revert = 0
-		undo.checkRest = true
-		return undo.read(ctx, in)
-	}
-	return p.overwriteSafely(ctx, plain, overwriting, box)
+	overwriting := &undoing{Publisher: p, Reversal: r, prefix: prefix, checkRest: true}
+	return p.overwriteSafely(ctx, plain, source{compare: overwriting.compare}, box)
 }
 
 // An undoing works out a revert's changes on the publisher's side.
@@ -85,14 +79,7 @@ type undoing struct {
 	checkRest bool
 }
 
-func (u *undoing) read(ctx context.Context, in input) error {
-	ticket, err := in.ticket()
-	if err != nil {
-		return err
-	}
-	if repeated, err := u.idHasLanded(ctx); repeated || err != nil {
-		return err // the request will get the earlier one's outcome
-	}
+func (u *undoing) compare(ctx context.Context, d *draft, ticket control.Ticket) error {
 	named, err := u.Reader.At(ctx, u.Version)
 	if err != nil {
 		return err
@@ -117,11 +104,12 @@ func (u *undoing) read(ctx context.Context, in input) error {
 		if err != nil {
 			return err
 		}
-		u.Request.Expect = &folder
+		d.request.Expect = &folder
 	}
-	if err := u.checkRetained(ctx, to.Version); err != nil {
-		return err
+	if u.Since || u.Amend != nil {
+		d.request.Base = ticket.Version
 	}
+	d.request.Restores = to.Version
 	reverse, err := u.reverse(ctx, named, from, to.Tree, ticket.Prefixes)
 	if err != nil {
 		return err
@@ -138,9 +126,9 @@ func (u *undoing) read(ctx context.Context, in input) error {
 		}
 	}
 	if u.Amend != nil {
-		return u.amend(ctx, head, reverse, in)
+		return u.amend(ctx, head, reverse, d)
 	}
-	return addAll(in.edits, "", reverse.Changes(""))
+	return addAll(d.edits, "", reverse.Changes(""))
 }
 
 // checkPrefix refuses a mistyped prefix, under which a revert would succeed and undo nothing.
@@ -151,15 +139,6 @@ func (u *undoing) checkPrefix(ctx context.Context, trees ...manifest.Tree) error
 		}
 	}
 	return fail.As(fail.ErrNotFound, "nothing was published: neither the head nor the versions to be compared have a folder %q", u.prefix)
-}
-
-// checkRetained asks the origin whether it still has what the revert restores. A mirror may have it for longer.
-func (u *undoing) checkRetained(ctx context.Context, version uint64) error {
-	_, err := u.ask(ctx, control.Request{Base: version}, nil)
-	if errors.Is(err, fail.ErrExpired) {
-		return fail.As(fail.ErrExpired, "nothing can be restored from version %d, which has expired", version)
-	}
-	return err
 }
 
 // reverse returns the changes between two trees, but leaves in place the folders
@@ -205,6 +184,19 @@ func (p *Publisher) diff(ctx context.Context, s workcopy.Version, from, to objec
 		folders[i] = entry.Tree
 	}
 	return addAll(into, "", s.DiffTrees(ctx, folders[0], folders[1]))
+}
+
+func refuseSymlinkAbove(ctx context.Context, tree manifest.Tree, name string) error {
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		e, err := tree.Find(ctx, dir)
+		if err != nil {
+			return err
+		}
+		if e.Kind == manifest.Symlink {
+			return fail.As(fail.ErrUsage, "%q leads through %q, which is a symlink to %q; give the real path", name, dir, e.Target)
+		}
+	}
+	return nil
 }
 
 func (u *undoing) refuseMixture(ctx context.Context, undone, head *session.Session, reverse *workcopy.Edits) error {

@@ -26,10 +26,16 @@ var windows = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, search
 // builder returns [buildPublic], but for the files that the user has exempted.
 func (p *Publisher) builder(ctx context.Context) workcopy.Builder {
 	return func(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
-		if slices.Contains(p.AllowKeys, path) {
-			return manifest.StreamFile(content, sink)
+		build := func(sink manifest.Sink) (manifest.Entry, error) {
+			if slices.Contains(p.AllowKeys, path) {
+				return manifest.StreamFile(content, sink)
+			}
+			return buildPublic(ctx, path, content, sink)
 		}
-		return buildPublic(ctx, path, content, sink)
+		if dates, dryRun := sink.(*indexDates); dryRun {
+			return dates.note(build)
+		}
+		return build(sink)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -96,7 +95,7 @@ type pruned struct{ Origin }
 
 func (o pruned) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
 	switch {
-	case request.Base == 1:
+	case request.Restores == 1:
 		return control.Outcome{}, fail.ErrExpired
 	case request.DryRun:
 		return o.Origin.Publish(ctx, request, all)
@@ -193,22 +192,31 @@ func TestAFoldersOwnIgnoreFileStillGuardsItsPathsOnceItIsGone(t *testing.T) {
 	}
 }
 
-// outdated is an origin of release 0.4.0.
-type outdated struct{ Origin }
-
-func (o outdated) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
-	if request.Expect != nil {
-		return control.Outcome{}, control.ErrNoSuchCall
-	}
-	return o.Origin.Publish(ctx, request, all)
+// outdated is a leader of release 0.5.0. If it took over late, the ticket is still another's.
+type outdated struct {
+	Origin
+	late bool
 }
 
-func TestAnOriginThatCannotExpectIsRefused(t *testing.T) {
+func (o outdated) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
+	ticket, err := o.Origin.BeginNamed(ctx, name)
+	ticket.Judges = o.late
+	return ticket, err
+}
+
+func (outdated) Publish(context.Context, control.Request, changes) (control.Outcome, error) {
+	return control.Outcome{}, control.ErrNoSuchCall
+}
+
+func TestALeaderThatCannotJudgeIsRefused(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
-	u.write("f", "")
-	_, err := u.publish(nil, checking(passes), func(p *Publisher) { p.Origin = outdated{p.Origin} })
-	if err == nil || !strings.Contains(err.Error(), "later than 0.4.0") {
-		t.Errorf("got %v", err)
+	u.write("f", "content")
+	for _, late := range []bool{false, true} {
+		var m meter
+		_, err := u.publish(nil, m.option, func(p *Publisher) { p.Origin = outdated{p.Origin, late} })
+		if !errors.Is(err, errOldLeader) || (m.uploaded > 0) != late {
+			t.Errorf("late %v: got %v after %d uploads", late, err, m.uploaded)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
@@ -32,37 +33,31 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 			a.close()
 		}
 	}()
-	return p.runOnce(ctx, func(ctx context.Context, in input) (err error) {
+	read := func(ctx context.Context, d *draft) (err error) {
 		if a == nil {
 			if a, err = p.openArchive(ctx, stream); err != nil {
 				return err
 			}
 		}
-		if a.incremental {
-			if err := p.refuseUnmetListings(ctx, a, in); err != nil {
-				return err
-			}
-		}
-		if err := p.unpack(ctx, a, in.newSink, in.edits); err != nil {
+		if err := p.unpack(ctx, a, d.newSink, d.edits); err != nil {
 			return err
 		}
-		if err := p.refuseRewritten(ctx, a, stream, in.edits); err != nil {
+		if err := p.refuseRewritten(ctx, a, stream, d.edits); err != nil {
 			return err
 		}
-		if err := p.checkDeletions(ctx, in); err != nil {
-			return err
+		return p.check(ctx, ".")
+	}
+	compare := func(ctx context.Context, _ *draft, ticket control.Ticket) error {
+		if !a.incremental {
+			return nil
 		}
-		if err := p.refuseLinkedFolders(ctx, in, nil); err != nil {
-			return err
+		kept := ticket.Version
+		if p.Request.Sync { // which keeps nothing that the tar lacks
+			kept = 0
 		}
-		if err := p.refuseReplacingExcluded(ctx, in, a.filter); err != nil {
-			return err
-		}
-		if err := p.check(ctx, "."); err != nil {
-			return err
-		}
-		return p.completeSync(ctx, in, a.filter)
-	})
+		return p.withScope(ctx, kept, func(scope manifest.Tree) error { return p.refuseUnmetListings(ctx, a, scope) })
+	}
+	return p.runOnce(ctx, source{read, compare})
 }
 
 // unpack adds a tar's members to a set.

@@ -3,14 +3,11 @@ package publish
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -41,16 +38,23 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if box.earlier, err = wc.ResumedOutcome(); err != nil {
 		return err
 	}
-	source := treeSource{name: tree, dir: wc.Tree, only: only, scan: wc.Scan, recorded: true, deleted: wc.NewEdits(), retry: box.earlier != nil}
-	defer source.deleted.Close()
-	if err := wc.ResumedDeletions(source.deleted); err != nil {
+	s := &copySource{Publisher: p, outbox: box, tree: p.newTreeSource(tree, wc.Tree, only, wc.Scan)}
+	defer s.tree.close()
+	s.tree.retry = box.earlier != nil
+	if err := wc.ResumedDeletions(s.tree.deleted); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, outbox: box, tree: source}
+	from := source{s.read, s.compare}
 	if wc.Recorded() {
-		return p.overwriteSafely(ctx, s.read, s.readToOverwrite, box)
+		err = p.overwriteSafely(ctx, from, source{s.read, s.compareToOverwrite}, box)
+	} else {
+		err = p.run(ctx, from, box)
 	}
-	return p.run(ctx, s.readUnrecorded, box)
+	if err != nil {
+		return err
+	}
+	s.rememberExclusions()
+	return nil
 }
 
 // Settle decides an earlier run's request, and reports whether its changes applied. The
@@ -60,7 +64,7 @@ func (p *Publisher) Settle(ctx context.Context, request, publisher string) (cont
 	if err == nil && !landed && publisher != "" {
 		// The origin has looked only among this publisher's requests.
 		var ticket control.Ticket
-		ticket, err = p.Origin.Begin(ctx)
+		ticket, err = p.Origin.BeginNamed(ctx, "")
 		if err == nil && ticket.Publisher != publisher {
 			p.Logger.Warn("an interrupted publish used another key, so this one can't learn whether it was saved", "publisher", publisher)
 			return outcome, false, control.ErrForgotten
@@ -83,14 +87,24 @@ func (p *Publisher) Settle(ctx context.Context, request, publisher string) (cont
 
 // A treeSource is a directory to scan.
 type treeSource struct {
-	name     string          // as the user gave it
-	dir      string          // its real path, which is resolved once
-	only     *workcopy.Edits // the listed paths, or nil
-	scan     func(context.Context, workcopy.Scan) error
-	recorded bool // scan compares it with a record
+	name string          // as the user gave it
+	dir  string          // its real path, which is resolved once
+	only *workcopy.Edits // the listed paths, or nil
+	scan func(context.Context, workcopy.Scan) error
+	// unknown are the listed paths that the last scan found neither on disk nor in a record.
+	unknown *workcopy.Edits
 	// deleted has what interrupted runs of a working copy have deleted already.
 	deleted *workcopy.Edits
 	retry   bool // the last change to the record was an interrupted run's, with the same list
+}
+
+func (p *Publisher) newTreeSource(name, dir string, only *workcopy.Edits, scan func(context.Context, workcopy.Scan) error) *treeSource {
+	return &treeSource{name: name, dir: dir, only: only, scan: scan, unknown: workcopy.NewEdits(p.StateDir), deleted: workcopy.NewEdits(p.StateDir)}
+}
+
+func (t *treeSource) close() {
+	t.unknown.Close()
+	t.deleted.Close()
 }
 
 func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
@@ -100,47 +114,26 @@ func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, i
 	}
 }
 
-// readTree scans a tree into the input, and has it checked. Copies may be nil.
-func (p *Publisher) readTree(ctx context.Context, tree treeSource, copies *workcopy.Copies, in input) error {
-	unknown := workcopy.NewEdits(p.StateDir)
-	defer unknown.Close()
-	scan := p.newScan(ctx, in.newSink, in.edits)
+// readTree scans a tree into the draft, and has it checked. Copies may be nil.
+func (p *Publisher) readTree(ctx context.Context, tree *treeSource, copies *workcopy.Copies, d *draft) error {
+	tree.unknown.Close()
+	tree.unknown = workcopy.NewEdits(p.StateDir)
+	scan := p.newScan(ctx, d.newSink, d.edits)
 	scan.Only = tree.only
 	scan.Copies = copies
-	var example atomic.Pointer[string]
-	scan.Unknown = func(path string) error {
-		example.CompareAndSwap(nil, &path)
-		return unknown.Add(manifest.Change{Path: path})
-	}
+	scan.Unknown = func(path string) error { return tree.unknown.Add(manifest.Change{Path: path}) }
 	if err := tree.scan(ctx, scan); err != nil {
 		return err
 	}
-	for c, err := range unknown.Without(tree.deleted) {
-		if err != nil {
-			return err
-		}
-		if err := pathlist.CheckSpelling(tree.name, c.Path); err != nil {
-			return fmt.Errorf("the list has %w", err)
-		}
+	if err := tree.checkSpellings(d); err != nil {
+		return err
 	}
 	if p.Check != nil {
-		if err := p.checkTree(ctx, tree, in.edits); err != nil {
+		if err := p.checkTree(ctx, tree, d.edits); err != nil {
 			return err
 		}
 	}
-	if err := p.addUnknown(ctx, in, tree, unknown); err != nil {
-		return err
-	}
-	if err := p.refuseGuardedDeletions(ctx, in, workcopy.Filter(tree.dir, p.Exclude)); err != nil {
-		return err
-	}
-	if path := example.Load(); path != nil && tree.recorded {
-		p.Logger.Warn("listed paths are neither in the tree nor in its record", "example", *path)
-	}
-	if p.Check == nil || tree.only == nil {
-		return nil
-	}
-	return p.refuseUnlisted(ctx, tree, in)
+	return tree.deleteUnknown(d)
 }
 
 func (p *Publisher) copyAt(tree string) workcopy.Options {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -18,15 +17,10 @@ import (
 // deleted with something in it counts only through that, and one that a checkout has spared not at all.
 type Drift struct {
 	*Edits
-	// Excluded has the first few of the outermost excluded paths at which there were changes.
-	Excluded []control.Path
 	// ExcludedOwn says that the record has one of the changed and excluded paths, or has published its deletion.
 	// One that an earlier checkout spared doesn't count.
 	ExcludedOwn bool
 }
-
-// maxExcludedBytes keeps [Drift.Excluded] small enough for a request, even percent-encoded.
-const maxExcludedBytes = 8 << 10
 
 // Drift compares the record with a version.
 func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*Drift, error) {
@@ -57,8 +51,6 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (e
 	defer func() { err = errors.Join(err, marks.close()) }()
 	all := newQueue(incoming)
 	defer all.stop()
-	last := ""
-	room := maxExcludedBytes
 	for all.more {
 		e := all.take()
 		excluded, err := filter.Outermost(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
@@ -73,11 +65,6 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (e
 		}
 		if excluded != "" && !spared && !d.ExcludedOwn {
 			d.ExcludedOwn = e.Old.Kind != manifest.Absent || marks.marked(e.Path)
-		}
-		if excluded != "" && excluded != last && len(excluded) < room {
-			d.Excluded = append(d.Excluded, control.Path(excluded))
-			last = excluded
-			room -= len(excluded) + 1
 		}
 	}
 	return all.err

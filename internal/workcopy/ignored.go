@@ -49,7 +49,7 @@ func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, erro
 		p.ignored.paths[string(spared)] = true
 	}
 	onDisk := Filter(p.Tree, pathlist.LenientRules())
-	inVersion := VersionFilter(ctx, p.version, p.Prefix, p.top)
+	inVersion := versionFilter(ctx, p.version, p.Prefix, p.top)
 	for pair, err := range pairs {
 		if err != nil {
 			return err
@@ -82,8 +82,8 @@ func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, erro
 	return nil
 }
 
-// VersionFilter returns what a version's own ignore files leave out of one of its folders, whose node is top.
-func VersionFilter(ctx context.Context, v Version, folder string, top object.ID) *pathlist.Filter {
+// versionFilter returns what a version's own ignore files leave out of one of its folders, whose node is top.
+func versionFilter(ctx context.Context, v Version, folder string, top object.ID) *pathlist.Filter {
 	tree := manifest.Tree{Nodes: v.Tree().Nodes, Root: top}
 	return &pathlist.Filter{Rules: pathlist.LenientRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
 		name := manifest.Join(dir, pathlist.IgnoreFile)

@@ -1,4 +1,4 @@
-package origin
+package commit
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"path"
 	"strings"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
@@ -27,37 +26,34 @@ func relinks(c manifest.Change) bool {
 	return isLink && c.Old.Kind != manifest.Absent && c.New.Kind != manifest.Absent
 }
 
-// checkRelinkedDates is [publication.checkIndexDate] for the files that readers reach
+// checkRelinkedDates is [trial.checkIndexDate] for the files that readers reach
 // through a symlink, if the publish changes that or what it leads to.
-func (p *publication) checkRelinkedDates(ctx context.Context, before manifest.Tree, after object.ID) error {
-	r := relinked{publication: p, before: before, after: manifest.Tree{Nodes: before.Nodes, Root: after}}
-	r.compared = map[[2]object.ID]bool{}
-	r.followed = map[[2]string]bool{}
-	if p.exitless == nil {
-		p.exitless = map[object.ID]bool{}
+func (t *trial) checkRelinkedDates(ctx context.Context) error {
+	r := relinked{trial: t, compared: map[[2]object.ID]bool{}, followed: map[[2]string]bool{}}
+	if t.dates.exitless == nil {
+		t.dates.exitless = map[object.ID]bool{}
 	}
-	if err := r.compare(ctx, "", before.Root, after); err != nil {
+	if err := r.compare(ctx, "", t.before.Root, t.after.Root); err != nil {
 		return err
 	}
-	if p.otherDateFell {
-		r.toSearch = append(r.toSearch, manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: after}})
+	if t.dates.otherFell {
+		r.toSearch = append(r.toSearch, manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: t.after.Root}})
 	}
 	return r.search(ctx)
 }
 
 type relinked struct {
-	*publication
-	before, after manifest.Tree
-	compared      map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
-	followed      map[[2]string]bool    // the same, by their real paths
-	paths         int
-	toSearch      []manifest.Item // folders, by the paths that readers use
+	*trial
+	compared map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
+	followed map[[2]string]bool    // the same, by their real paths
+	paths    int
+	toSearch []manifest.Item // folders, by the paths that readers use
 }
 
 func (r *relinked) count() error {
 	r.paths++
 	if r.paths > maxRelinked {
-		return fail.As(errOlderIndex, "nothing was published: there are too many paths to check the dates of apt's indexes through symlinks; add --allow-older-index")
+		return refuse(errOlderIndex, "nothing was published: there are too many paths to check the dates of apt's indexes through symlinks; add --allow-older-index")
 	}
 	return nil
 }
@@ -95,7 +91,7 @@ func (r *relinked) compare(ctx context.Context, dir string, from, to object.ID) 
 }
 
 func (r *relinked) follow(ctx context.Context, link string) error {
-	c, places, err := r.resolve(ctx, link)
+	c, places, err := r.resolveBoth(ctx, link)
 	if err != nil {
 		return err
 	}
@@ -125,7 +121,7 @@ func sameParent(a, b string) bool {
 // followExits reads all that lies beneath a folder, for symlinks that may lead out of it.
 // The folder that it replaces may have the same ones, and from there they lead elsewhere.
 func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
-	if r.exitless[dir.Tree] {
+	if r.dates.exitless[dir.Tree] {
 		return nil
 	}
 	exitless := true
@@ -137,7 +133,7 @@ func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
 		case err != nil:
 		case e.Kind == manifest.Dir:
 			err = r.followExits(ctx, manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e})
-			exitless = exitless && r.exitless[e.Tree]
+			exitless = exitless && r.dates.exitless[e.Tree]
 		case e.Kind == manifest.Symlink && (isRelease(e.Name) || strings.Contains(e.Target, "..")):
 			err = r.followIfDifferent(ctx, manifest.Join(dir.Path, e.Name))
 			exitless = false
@@ -146,12 +142,12 @@ func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
 			return err
 		}
 	}
-	r.exitless[dir.Tree] = exitless
+	r.dates.exitless[dir.Tree] = exitless
 	return nil
 }
 
 func (r *relinked) followIfDifferent(ctx context.Context, link string) error {
-	c, _, err := r.resolve(ctx, link)
+	c, _, err := r.resolveBoth(ctx, link)
 	if err != nil || (c.New.Kind == manifest.File && c.Old.Same(c.New)) {
 		return err
 	}
@@ -188,7 +184,7 @@ func (r *relinked) search(ctx context.Context) error {
 // spelled alike are no difference between two folders, and yet may lead to different files.
 func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
 	for _, name := range releaseNames {
-		c, _, err := r.resolve(ctx, manifest.Join(folder, name))
+		c, _, err := r.resolveBoth(ctx, manifest.Join(folder, name))
 		if err == nil {
 			err = r.checkIndexDate(ctx, c)
 		}
@@ -199,21 +195,9 @@ func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
 	return nil
 }
 
-// resolve returns what a path leads to before and after, and their real paths.
-func (r *relinked) resolve(ctx context.Context, path string) (_ manifest.Change, places [2]string, _ error) {
-	before, oldErr := resolveOwn(ctx, r.before, path)
-	after, newErr := resolveOwn(ctx, r.after, path)
+// resolveBoth returns what a path leads to before and after, and their real paths.
+func (r *relinked) resolveBoth(ctx context.Context, path string) (_ manifest.Change, places [2]string, _ error) {
+	before, oldErr := resolve(ctx, r.before, path)
+	after, newErr := resolve(ctx, r.after, path)
 	return manifest.Change{Path: path, Old: before.Entry, New: after.Entry}, [2]string{before.Path, after.Path}, errors.Join(oldErr, newErr)
-}
-
-// resolveOwn returns what a path leads to, with its own stamp, or else an absent entry.
-func resolveOwn(ctx context.Context, tree manifest.Tree, path string) (manifest.Item, error) {
-	resolved, _, err := tree.Resolve(ctx, path)
-	if _, nowhere := errors.AsType[*manifest.NoPathError](err); nowhere {
-		return manifest.Item{}, nil
-	} else if err != nil {
-		return manifest.Item{}, err
-	}
-	entry, err := tree.Find(ctx, resolved)
-	return manifest.Item{Path: resolved, Entry: entry}, err
 }

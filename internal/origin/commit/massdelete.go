@@ -1,4 +1,4 @@
-package origin
+package commit
 
 import (
 	"context"
@@ -6,12 +6,27 @@ import (
 	"math"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
-// A massDeleteGuard refuses a publish that deletes over half of the entries that it
+// noMassDelete refuses a publish that deletes over half of the entries that it
 // covers, or of the files. Entries alone would let folders that stay outweigh files that go.
+func noMassDelete(t *trial) rule {
+	if t.AllowMassDelete || t.Undoes != "" { // a revert names what it undoes, so it is no accident
+		return rule{}
+	}
+	g := massDeleteGuard{head: t.before, count: t.Count, covers: covered(t.Grant, t.Scope)}
+	var renames control.HashRenames
+	return rule{
+		changed: func(_ context.Context, c manifest.Change) error {
+			renames.Note(c)
+			return nil
+		},
+		deleted: g.note,
+		last:    func(ctx context.Context) error { return g.check(ctx, t.result.Deleted, renames.Count()) },
+	}
+}
+
 type massDeleteGuard struct {
 	head   manifest.Tree
 	count  uint64 // of the head's entries
@@ -20,9 +35,8 @@ type massDeleteGuard struct {
 	files uint64 // deleted so far, symlinks included
 }
 
-// note is a [manifest.ApplyOptions.Deleted].
-func (g *massDeleteGuard) note(ctx context.Context, e manifest.Entry) error {
-	files, err := g.countFiles(ctx, e, math.MaxUint64)
+func (g *massDeleteGuard) note(ctx context.Context, deleted manifest.Item) error {
+	files, err := g.countFiles(ctx, deleted.Entry, math.MaxUint64)
 	g.files += files
 	return err
 }
@@ -62,7 +76,7 @@ func (g *massDeleteGuard) check(ctx context.Context, entries, excused uint64) er
 }
 
 func massDelete(deleted, covered uint64, what string) error {
-	return fail.As(control.ErrMassDelete, "this would delete %d of the %d %s that it covers; if that is meant, add --allow-mass-delete", deleted, covered, what)
+	return refuse(control.ErrMassDelete, "this would delete %d of the %d %s that it covers; if that is meant, add --allow-mass-delete", deleted, covered, what)
 }
 
 // countFiles counts the files and symlinks at or beneath an entry, up to a limit.

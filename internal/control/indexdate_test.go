@@ -1,4 +1,4 @@
-package origin
+package control
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ func TestEveryFormOfDateThatAptReadsIsRead(t *testing.T) {
 		"Mon, 04 Jan 2027 10:00:00 UTC", "Mon, 4 Jan 2027 10:00:00 +0000", "Mon, 04 Jan 2027 10:00:00 Z",
 		"Monday, 04-Jan-27 10:00:00 GMT", "Mon Jan  4 10:00:00 2027",
 	} {
-		if got := parseReleaseDate([]byte("Suite: stable\nDate: " + date + "\n")); !got.Equal(want) {
+		if got := ParseIndexDate([]byte("Suite: stable\nDate: " + date + "\n")); got == nil || got.Unix != want.Unix() {
 			t.Errorf("%q is read as %v", date, got)
 		}
 	}

@@ -1,0 +1,222 @@
+// Package commit judges a publish. Given a head and a request, it makes the next tree or refuses.
+//
+// Every rule that looks at the repository is in [rules], and runs against the head that the
+// result would replace: for every kind of source, for reverts and for dry runs. The package
+// knows nothing of the log or the network. Its caller chooses the head, and asks again if that moves.
+//
+// The work follows the change. No rule reads what the request leaves alone, but for the folder
+// of a changed ignore file, and a folder that a symlink is repointed to.
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Changes come in tree order.
+type Changes = iter.Seq2[manifest.Change, error]
+
+// A Request is a publisher's, with what the origin has looked up for it.
+type Request struct {
+	control.Request
+	Grant control.Grant
+	// BaseTree is the tree of version Base, or nil if there is none.
+	BaseTree *object.ID
+	// Changes starts from the first change at each call.
+	Changes func(context.Context) Changes
+	// Admit, if set, is one more rule. It sees each change that takes effect, and its error is a refusal.
+	Admit func(manifest.Change) error
+}
+
+// A Head is what a request is applied to. It need not be a version.
+type Head struct {
+	Tree      object.ID
+	Count     uint64 // of the tree's entries
+	Stamp     int64  // no entry has a later one
+	Takedowns trust.Takedowns
+}
+
+// A Store holds the head, the base and the request's uploads.
+type Store interface {
+	// Nodes loads directories' nodes.
+	Nodes() manifest.Loader
+	// Files loads chunk lists and chunks. Its errors are [control.ErrIncomplete] or [fail.ErrNotFound] for those that it lacks.
+	Files() Files
+	// NewWriter returns a place for one new tree's nodes.
+	NewWriter(ctx context.Context) Writer
+	// Holds reports whether all of a file's content is there, and Withdrawn whether a takedown has ever erased it.
+	Holds(file manifest.Entry) (bool, error)
+	Withdrawn(file manifest.Entry) bool
+	// NeverFilled reports whether no version has had anything in a folder.
+	NeverFilled(ctx context.Context, dir string) (bool, error)
+}
+
+// Files loads the content of files.
+type Files interface {
+	manifest.Loader
+	object.Getter
+}
+
+// A Writer stores nodes. They can be loaded once Close has returned.
+type Writer interface {
+	Put(object.Object) error
+	Close() error
+}
+
+// A Result is a request's effect on a head. Its tree is the head's if there was nothing to change.
+type Result struct {
+	manifest.Result
+	NewBytes uint64 // the size of the added and changed files
+	Notes    control.Notes
+}
+
+// A Refusal is a verdict on a request. Any other error says only that none was reached.
+type Refusal struct{ Err error }
+
+func (r Refusal) Error() string { return r.Err.Error() }
+func (r Refusal) Unwrap() error { return r.Err }
+
+func refuse(kind error, format string, args ...any) error {
+	return Refusal{fail.As(kind, format, args...)}
+}
+
+// errDamaged marks what the store should have and can't read. That is no fault of the publisher's.
+var errDamaged = errors.New("the store is damaged")
+
+// Damaged asks the publisher to try again, by when the damage may have been repaired.
+func Damaged(cause error) error {
+	return fail.As(errDamaged, "%w", &control.RetryError{Reason: fmt.Sprint("the leader is repairing its store: ", cause)})
+}
+
+// A Commit is one request, which may be applied to one head after another. It is not safe for concurrent use.
+type Commit struct {
+	Request
+	store  Store
+	nodes  manifest.Loader
+	intent control.Intent // zero if the request has none
+	// deletes are the paths that the user named for deletion.
+	deletes pathSet
+
+	// What earlier heads have shown. A later try holds up other publishes, so it reads only what has changed.
+	dates  dateMemo
+	survey surveyMemo
+}
+
+// New prepares a request.
+func New(store Store, request Request) *Commit {
+	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes())}
+	if request.Intent != nil {
+		c.intent = *request.Intent
+	}
+	c.deletes = newPathSet(c.intent.Delete)
+	return c
+}
+
+// Apply returns what the request makes of a head, or a [Refusal]. Whatever changes gets the stamp.
+// It stores the new tree's nodes, but doesn't check that the store has its files.
+func (c *Commit) Apply(ctx context.Context, head Head, stamp int64) (Result, error) {
+	t := &trial{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
+	t.exclusions.trial = t
+	for _, newRule := range rules {
+		t.rules = append(t.rules, newRule(t))
+	}
+	err := t.run(ctx, stamp)
+	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
+		return Result{}, Refusal{conflict}
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return t.result, nil
+}
+
+// A trial is one application of a request to one head.
+type trial struct {
+	*Commit
+	Head
+	before, after manifest.Tree // after is set once all the changes are in
+	rules         []rule
+	exclusions    exclusions
+	result        Result
+}
+
+func (t *trial) run(ctx context.Context, stamp int64) (err error) {
+	for _, r := range t.rules {
+		if r.first == nil {
+			continue
+		}
+		if err := r.first(ctx); err != nil {
+			return err
+		}
+	}
+	if t.result.Result, err = t.build(ctx, stamp); err != nil {
+		return err
+	}
+	t.after = manifest.Tree{Nodes: t.nodes, Root: t.result.Root.Tree}
+	for _, r := range t.rules {
+		if r.last == nil {
+			continue
+		}
+		if err := r.last(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// build merges the changes into the head, and shows each step to the rules.
+func (t *trial) build(ctx context.Context, stamp int64) (manifest.Result, error) {
+	writer := t.store.NewWriter(ctx)
+	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.changed })
+	options := manifest.ApplyOptions{
+		Stamp: stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,
+		Admit: func(c manifest.Change) error {
+			t.result.NewBytes += c.New.Size
+			return changed(c)
+		},
+		Deleted: each(ctx, t.rules, func(r rule) hook[manifest.Item] { return r.deleted }),
+		Spare:   func(held manifest.Item) (manifest.Fate, error) { return t.exclusions.fate(ctx, held) },
+	}
+	if t.Sync {
+		options.Replace = new(string(t.Scope))
+	}
+	if t.KeepTimes {
+		options.KeepTimes = func(dir string) (bool, error) { return t.store.NeverFilled(ctx, dir) }
+	}
+	asked := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.asked })
+	result, err := t.before.Apply(ctx, func(yield func(manifest.Change, error) bool) {
+		for c, err := range t.Changes(ctx) {
+			if err == nil {
+				err = asked(c)
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}, options)
+	if err := writer.Close(); err != nil {
+		return result, fmt.Errorf("store the new tree: %w", err)
+	}
+	return result, err
+}
+
+// Retained returns a loader for nodes that must be there. It fails with [Damaged] for one that can't be read.
+func Retained(nodes manifest.Loader) manifest.Loader { return retained{nodes} }
+
+type retained struct{ manifest.Loader }
+
+func (r retained) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := r.Loader.Load(ctx, id)
+	if errors.Is(err, fail.ErrNotFound) || errors.Is(err, fail.ErrCorrupt) {
+		return nil, Damaged(err)
+	}
+	return node, err
+}

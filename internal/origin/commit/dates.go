@@ -1,0 +1,106 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+var errOlderIndex = errors.New("older index")
+
+// indexDatesAdvance refuses to replace an apt Release file by one with an earlier Date, directly or through a symlink.
+// apt would silently keep the index that it has, and then get 404 for the packages that only that index names.
+func indexDatesAdvance(t *trial) rule {
+	if t.AllowOlderIndex {
+		return rule{}
+	}
+	relinked := false
+	return rule{
+		changed: func(ctx context.Context, c manifest.Change) error {
+			relinked = relinked || relinks(c)
+			if c.Old.Stamp <= t.dates.readAt && !isRelease(c.Path) {
+				return nil
+			}
+			return t.checkIndexDate(ctx, c)
+		},
+		last: func(ctx context.Context) error {
+			if relinked || t.dates.otherFell {
+				if err := t.checkRelinkedDates(ctx); err != nil {
+					return err
+				}
+			}
+			t.dates.readAt = t.Stamp
+			return nil
+		},
+	}
+}
+
+// A dateMemo is what earlier trials have learned of dates.
+type dateMemo struct {
+	// readAt is the stamp of the last head whose replaced files were read.
+	readAt int64
+	// otherFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
+	otherFell bool
+	// exitless are the folders in which [relinked.followExits] has found nothing.
+	exitless map[object.ID]bool
+}
+
+var releaseNames = []string{"InRelease", "Release"}
+
+func isRelease(file string) bool { return slices.Contains(releaseNames, path.Base(file)) }
+
+// checkIndexDate judges one replaced file. A symlink anywhere may give a file an index's name,
+// so one with an index's fields counts under any.
+func (t *trial) checkIndexDate(ctx context.Context, c manifest.Change) error {
+	if c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
+		return nil
+	}
+	next, err := t.dateOf(ctx, c.New)
+	if err != nil {
+		return t.unreadIndex(c.Path, err)
+	}
+	if next == nil || t.store.Withdrawn(c.Old) { // whose date went with its bytes
+		return nil
+	}
+	current, err := t.dateOf(ctx, c.Old)
+	if !isRelease(c.Path) && !next.Release {
+		t.dates.otherFell = t.dates.otherFell || current == nil || next.Unix < current.Unix // one that can't be read counts as later
+		return nil
+	}
+	if err != nil {
+		return Damaged(err)
+	}
+	if current == nil || next.Unix >= current.Unix {
+		return nil
+	}
+	return refuse(errOlderIndex, "nothing was published: the date of %q would go back from %s to %s, so apt would ignore it and fail to install; "+
+		"sign the index again (in a revert, with --run COMMAND), or add --allow-older-index", c.Path, current, next)
+}
+
+// unreadIndex says what follows if a new file can't be read.
+func (t *trial) unreadIndex(path string, cause error) error {
+	switch {
+	case t.DryRun: // which gives the dates of those that have one
+		return nil
+	case !isRelease(path): // the check of its hash will fail
+		return nil
+	case errors.Is(cause, fail.ErrNotFound):
+		return fail.As(control.ErrIncomplete, "the leader lacks %q: %v", path, cause)
+	}
+	return cause
+}
+
+// dateOf returns the Date in a file's first chunk, or nil.
+func (t *trial) dateOf(ctx context.Context, file manifest.Entry) (*control.IndexDate, error) {
+	if date, given := t.intent.Dates[file.Sum]; given && t.DryRun {
+		return &date, nil
+	}
+	text, err := readStart(ctx, t.store.Files(), file, 1)
+	return control.ParseIndexDate(text), err
+}

@@ -1,0 +1,73 @@
+package commit
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// deletionsTakeEffect keeps a user who meant to withdraw a file from being told that all went well while it stays.
+// A path that is simply not there gets only a note, since a job that is run again names what it has deleted.
+func deletionsTakeEffect(t *trial) rule {
+	return rule{first: t.refuseMisspelt, asked: func(ctx context.Context, c manifest.Change) error {
+		switch {
+		case c.DeletesUnseen() && !t.deletes.covers(parentOf(c.Path)):
+			return t.checkPresent(ctx, c.Path)
+		case isLeaf(c.New) && t.deletes[c.Path]:
+			return t.refusePutBack(ctx, c)
+		}
+		return nil
+	}}
+}
+
+func (t *trial) checkPresent(ctx context.Context, path string) error {
+	found, err := descend(ctx, t.before, path)
+	switch {
+	case err != nil:
+		return err
+	case found.Path != path && found.Kind == manifest.Symlink:
+		return refuseThroughSymlink(path, found)
+	case found.Path != path || found.Kind == manifest.Absent:
+		t.result.Notes.Absent.Add(path)
+	}
+	return nil
+}
+
+func refuseThroughSymlink(path string, link manifest.Item) error {
+	return refuse(fail.ErrUsage, "%q leads through %q, which is a symlink to %q; give the real path", path, link.Path, link.Target)
+}
+
+// refusePutBack refuses to delete a file or symlink that the source puts back just as the base has it.
+func (t *trial) refusePutBack(ctx context.Context, c manifest.Change) error {
+	seen := t.before
+	if t.BaseTree != nil {
+		seen.Root = *t.BaseTree
+	}
+	held, err := seen.Find(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	if held.Same(c.New) {
+		return refuse(fail.ErrUsage, "nothing was published: %q is to be deleted, but the source still has it; remove it there, or leave out its --delete", c.Path)
+	}
+	return nil
+}
+
+// refuseMisspelt refuses a listed deletion that names nothing, and is plainly a mistake for a path that the head has.
+func (t *trial) refuseMisspelt(ctx context.Context) error {
+	for _, spelling := range t.intent.Spellings {
+		listed, err := t.before.Find(ctx, string(spelling.Listed))
+		if err != nil {
+			return err
+		}
+		meant, err := t.before.Find(ctx, string(spelling.Meant))
+		if err != nil {
+			return err
+		}
+		if listed.Kind == manifest.Absent && meant.Kind != manifest.Absent {
+			return refuse(fail.ErrUsage, "the list has %q, which is neither in the tree nor in the repository; did it mean %q?", spelling.Listed, spelling.Meant)
+		}
+	}
+	return nil
+}

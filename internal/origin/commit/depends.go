@@ -1,0 +1,151 @@
+package commit
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// Conflicts guard the paths that a request writes. These rules guard the paths that its publisher read.
+
+// scopeAsExpected refuses a request whose scope has changed at all since its publisher looked, but for excluded paths.
+func scopeAsExpected(t *trial) rule {
+	if t.Expect == nil {
+		return rule{}
+	}
+	return rule{first: func(ctx context.Context) error {
+		moved := func(path string) error {
+			return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
+		}
+		folder, err := t.before.Folder(ctx, string(t.Scope))
+		if err != nil {
+			return err
+		}
+		for c, err := range manifest.Diff(ctx, t.nodes, *t.Expect, folder) {
+			if errors.Is(err, errDamaged) { // the expected folder may have expired
+				return moved("/" + string(t.Scope))
+			}
+			if err != nil {
+				return err
+			}
+			c.Path = manifest.Join(string(t.Scope), c.Path)
+			matters, err := t.mattersToSource(ctx, c)
+			if err != nil {
+				return err
+			}
+			if matters {
+				return moved(c.Path)
+			}
+		}
+		return nil
+	}}
+}
+
+// mattersToSource reports whether someone else's change is to a path that the source speaks for.
+// A folder that comes or goes with something in it counts only through that.
+func (t *trial) mattersToSource(ctx context.Context, c manifest.Change) (bool, error) {
+	if !isLeaf(c.Old) && !isLeaf(c.New) && c.Old.Count+c.New.Count > 0 {
+		return false, nil
+	}
+	isDir := c.Old.Kind == manifest.Dir || c.New.Kind == manifest.Dir
+	excluded, err := t.exclusions.bySource(ctx, c.Path, isDir)
+	return excluded == "", err
+}
+
+// dependenciesIntact makes it a conflict if something that the request depends on has changed
+// or gone since the base. Additions are none.
+func dependenciesIntact(t *trial) rule {
+	if t.BaseTree == nil {
+		return rule{}
+	}
+	d := &dependencies{trial: t, base: manifest.Tree{Nodes: t.nodes, Root: *t.BaseTree}, compared: map[[2]object.ID]bool{}}
+	return rule{first: d.check, last: d.refuseMistyped}
+}
+
+type dependencies struct {
+	*trial
+	base      manifest.Tree
+	compared  map[[2]object.ID]bool // pairs of folders, so that naming one many times costs no more
+	conflicts manifest.ConflictError
+	absent    []string // from the base
+}
+
+func (d *dependencies) check(ctx context.Context) error {
+	for _, path := range d.intent.Depends {
+		if err := d.compare(ctx, string(path), func(context.Context, manifest.Change) (bool, error) { return true, nil }); err != nil {
+			return err
+		}
+	}
+	if d.Intact {
+		absent := d.absent // the scope may be new
+		if err := d.compare(ctx, string(d.Scope), d.mattersToSource); err != nil {
+			return err
+		}
+		d.absent = absent
+	}
+	if d.conflicts.Total > 0 {
+		return &d.conflicts
+	}
+	return nil
+}
+
+// compare looks at what a reader finds at a path, through any symlinks, in the base and in the head.
+func (d *dependencies) compare(ctx context.Context, path string, matters func(context.Context, manifest.Change) (bool, error)) error {
+	then, err := resolve(ctx, d.base, path)
+	if err != nil {
+		return err
+	}
+	if then.Kind == manifest.Absent {
+		d.absent = append(d.absent, path)
+		return nil
+	}
+	now, err := resolve(ctx, d.before, path)
+	if err != nil {
+		return err
+	}
+	if !then.Same(now.Entry) {
+		d.conflicts.Add(path)
+		return nil
+	}
+	pair := [2]object.ID{then.Tree, now.Tree}
+	if then.Kind != manifest.Dir || d.compared[pair] {
+		return nil
+	}
+	d.compared[pair] = true
+	for c, err := range manifest.Diff(ctx, d.nodes, then.Tree, now.Tree) {
+		if err != nil {
+			return err
+		}
+		if c.Old.Kind == manifest.Absent {
+			continue
+		}
+		c.Path = manifest.Join(path, c.Path)
+		conflict, err := matters(ctx, c)
+		if err != nil {
+			return err
+		}
+		if conflict {
+			d.conflicts.Add(c.Path)
+		}
+	}
+	return nil
+}
+
+// refuseMistyped refuses a dependency that guards nothing, unless this is the job that first fills it.
+func (d *dependencies) refuseMistyped(ctx context.Context) error {
+	for _, path := range d.absent {
+		now, err := resolve(ctx, d.after, path)
+		if err != nil {
+			return err
+		}
+		if now.Kind == manifest.Absent {
+			return refuse(fail.ErrNotFound, "nothing was published: it depends on %q, which version %d lacks; "+
+				`--depends is relative to the prefix, unless it starts with "/"`, path, d.Base)
+		}
+	}
+	return nil
+}

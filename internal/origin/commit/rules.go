@@ -1,0 +1,67 @@
+package commit
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// rules is all that a request must pass, besides having no conflicts. At each step
+// they run in this order, and the first refusal counts.
+var rules = []func(*trial) rule{
+	withinGrant,
+	callersRule,
+	nothingTakenDown,
+	scopeAsExpected,
+	dependenciesIntact,
+	deletionsTakeEffect,
+	symlinkedFoldersStay,
+	indexDatesAdvance,
+	excludedPathsStay,
+	newlyExcludedPathsAreNamed,
+	noMassDelete,
+}
+
+// A rule has a function for each step of a trial at which it has something to check.
+type rule struct {
+	first func(context.Context) error
+	// asked sees each change as the request has it, before any conflict is found.
+	asked hook[manifest.Change]
+	// changed and deleted are as [manifest.ApplyOptions.Admit] and [manifest.ApplyOptions.Deleted].
+	changed hook[manifest.Change]
+	deleted hook[manifest.Item]
+	// last may read the new tree.
+	last func(context.Context) error
+}
+
+type hook[T any] func(context.Context, T) error
+
+// each joins the rules' hooks for one step.
+func each[T any](ctx context.Context, rules []rule, step func(rule) hook[T]) func(T) error {
+	var hooks []hook[T]
+	for _, r := range rules {
+		if h := step(r); h != nil {
+			hooks = append(hooks, h)
+		}
+	}
+	return func(value T) error {
+		for _, h := range hooks {
+			if err := h(ctx, value); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	}
+}
+
+func callersRule(t *trial) rule {
+	if t.Admit == nil {
+		return rule{}
+	}
+	return rule{changed: func(_ context.Context, c manifest.Change) error {
+		if err := t.Admit(c); err != nil {
+			return Refusal{err}
+		}
+		return nil
+	}}
+}

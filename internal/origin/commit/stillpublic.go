@@ -1,0 +1,165 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// newlyExcludedPathsAreNamed is for a user who excludes a published file, and may think it withdrawn.
+// It notes each path that stays public though the source excludes it, unless a published ignore file already did.
+//
+// A sync says that the scope is to equal the source. So it is refused if the
+// ignore file that it brings would keep a path that it would otherwise delete.
+func newlyExcludedPathsAreNamed(t *trial) rule {
+	if t.intent.Exclusions == nil {
+		return rule{}
+	}
+	s := &survey{trial: t, given: *t.intent.Exclusions, edited: pathSet{}}
+	s.already = t.newFilter(&s.budget, control.Exclusions{}, t.before)
+	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
+	if t.Sync { // which comes to every excluded path anyway
+		t.exclusions.kept = s.note
+		return rule{changed: s.noteEdit, last: s.refuseSync}
+	}
+	return rule{changed: s.noteEdit, last: s.search}
+}
+
+// A survey looks for the published paths that a source has newly excluded.
+type survey struct {
+	*trial
+	given                control.Exclusions
+	budget               pathlist.Budget
+	already, commandLine *filter
+	// edited are the folders whose ignore file the request adds or changes.
+	edited pathSet
+	// byFiles are the noted paths that the command line doesn't exclude.
+	byFiles control.PathList
+}
+
+// A surveyMemo is what the last search found.
+type surveyMemo struct {
+	folders []string
+	head    object.ID
+	found   control.PathList
+	gaveUp  bool
+}
+
+func (s *survey) noteEdit(_ context.Context, c manifest.Change) error {
+	// The source has no more files than it gives, which bounds the set.
+	if c.New.Kind == manifest.File && path.Base(c.Path) == pathlist.IgnoreFile && len(s.edited) < len(s.given.Files) {
+		s.edited[parentOf(c.Path)] = true
+	}
+	return nil
+}
+
+// note takes an outermost excluded path that stays.
+func (s *survey) note(ctx context.Context, item manifest.Item) error {
+	isDir := item.Kind == manifest.Dir
+	excluded, err := s.already.outermost(ctx, item.Path, isDir)
+	if err != nil {
+		return err
+	}
+	if excluded != "" {
+		return nil
+	}
+	s.result.Notes.StillPublic.Add(item.Path)
+	if excluded, err = s.commandLine.outermost(ctx, item.Path, isDir); err != nil {
+		return err
+	}
+	if excluded == "" {
+		s.byFiles.Add(item.Path)
+	}
+	return nil
+}
+
+func (s *survey) refuseSync(context.Context) error {
+	paths := slices.DeleteFunc(s.byFiles.Paths, func(path control.Path) bool { return !s.edited.covers(string(path)) })
+	if len(paths) == 0 {
+		return nil
+	}
+	const shown = 100 // a log entry has room for so many of the longest
+	return refuse(fail.ErrUsage, "nothing was published: the source's ignore files newly exclude published paths, which would stay public: %q; "+
+		"remove each with publish --delete PATH --base N and no tree or, to keep it, name it with --exclude this once", paths[:min(len(paths), shown)])
+}
+
+// search goes through the folders whose rules have changed. Of a later head it reads only what is new.
+func (s *survey) search(ctx context.Context) error {
+	if s.given.Changed {
+		s.edited[string(s.Scope)] = true
+	}
+	folders := slices.SortedFunc(maps.Keys(s.edited), manifest.ComparePaths)
+	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(parentOf(dir)) })
+	last := s.Commit.survey
+	if !slices.Equal(folders, last.folders) {
+		last = surveyMemo{}
+	}
+	notes := &s.result.Notes
+	notes.StillPublic = last.found
+	notes.Unsearched = last.gaveUp
+	if last.gaveUp {
+		return nil
+	}
+	source := s.newFilter(&s.budget, s.given, s.before)
+	for _, dir := range folders {
+		err := s.searchFolder(ctx, source, dir, last.head)
+		if errors.Is(err, pathlist.ErrTooCostly) { // which is no reason to refuse a publish that deletes nothing
+			notes.Unsearched = true
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.Commit.survey = surveyMemo{folders, s.before.Root, notes.StillPublic, notes.Unsearched}
+	return nil
+}
+
+func (s *survey) searchFolder(ctx context.Context, source *filter, dir string, searched object.ID) error {
+	from, err := manifest.Tree{Nodes: s.nodes, Root: searched}.Folder(ctx, dir)
+	if err != nil {
+		return err
+	}
+	to, err := s.before.Folder(ctx, dir)
+	if err != nil {
+		return err
+	}
+	for c, err := range manifest.Diff(ctx, s.nodes, from, to) {
+		if err != nil {
+			return err
+		}
+		if c.Old.Kind != manifest.Absent {
+			continue
+		}
+		if err := s.visit(ctx, source, manifest.Item{Path: manifest.Join(dir, c.Path), Entry: c.New}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *survey) visit(ctx context.Context, source *filter, item manifest.Item) error {
+	excluded, err := source.outermost(ctx, item.Path, item.Kind == manifest.Dir)
+	if err != nil {
+		return err
+	}
+	if excluded != item.Path {
+		return nil
+	}
+	stays, err := s.after.Find(ctx, item.Path)
+	if err != nil {
+		return err
+	}
+	if !stays.Same(item.Entry) {
+		return nil
+	}
+	return s.note(ctx, item)
+}

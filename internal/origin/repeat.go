@@ -1,0 +1,95 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// This file is for a request whose name an earlier one has used.
+
+// recall looks in the permanent record for a named request that the state has forgotten.
+func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
+	defer p.activity.begin()()
+	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
+	for {
+		page, err := p.replica.searchRecord(ctx, query)
+		switch {
+		case err != nil:
+			return state.Result{Err: err}
+		case len(page.Acts) > 0:
+			version := page.Acts[0].Version
+			root, _ := p.replica.root(version)
+			outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
+			return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
+		case page.Next == 0:
+			return forgotten
+		}
+		query.Next = page.Next
+	}
+}
+
+// checkRepeat refuses to give an earlier request's outcome to plainly another change.
+func (p *publication) checkRepeat(ctx context.Context, body io.Reader, outcome control.Outcome) error {
+	defer p.activity.begin()()
+	if p.changes == nil {
+		if err := p.receiveChanges(ctx, body); err != nil {
+			return err
+		}
+	}
+	earlier, known, err := p.findEarlier(ctx, outcome)
+	if errors.Is(err, fail.ErrCorrupt) {
+		return awaitRepair(err)
+	}
+	if err != nil {
+		return err
+	}
+	if !known {
+		return nil
+	}
+	err = p.newJudge(nil).CheckRepeat(ctx, earlier)
+	if refusal, refused := errors.AsType[commit.Refusal](err); refused {
+		return control.Decided{Err: refusal} // no request with that name can land
+	}
+	return err
+}
+
+// findEarlier looks up what an earlier request did. That isn't known if the record has lost it.
+func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) (_ commit.Earlier, known bool, _ error) {
+	earlier := commit.Earlier{Version: outcome.Version, Made: outcome.Made, Paths: func(func(control.Path, error) bool) {}}
+	root, err := p.acquire(ctx, outcome.Version)
+	if errors.Is(err, fail.ErrExpired) {
+		earlier.Expired = true
+		root, err = p.acquire(ctx, p.replica.head().Version)
+	}
+	if err != nil {
+		return earlier, false, err
+	}
+	earlier.Tree = root.Tree
+	if !outcome.Made {
+		return earlier, true, nil
+	}
+	current := p.replica.record()
+	release, err := p.replica.recordPins.pin(current.Tree)
+	p.onClose(release)
+	if err != nil {
+		return earlier, false, err
+	}
+	found, err := record.FindVersion(ctx, p.replica.store, current, outcome.Version)
+	if err != nil {
+		return earlier, false, err
+	}
+	if found == nil || found.PathsUnknown {
+		return earlier, false, nil
+	}
+	earlier.Paths = found.AllPaths
+	earlier.Undoes = found.Subject
+	// A version that a recovery took from mirrors has no name in the record, which then can't say whether it was a revert.
+	return earlier, found.ID != "" || p.Undoes == "", nil
+}

@@ -1,0 +1,104 @@
+package publish
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// This file has the tools of a [source]'s compare step.
+
+// withScope calls use with a version's folder for the prefix. Version 0 is empty.
+func (p *Publisher) withScope(ctx context.Context, version uint64, use func(manifest.Tree) error) error {
+	if version == 0 {
+		return use(manifest.Tree{})
+	}
+	s, err := p.Reader.At(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	top, err := s.Tree().Folder(ctx, string(p.Request.Scope))
+	if err != nil {
+		return err
+	}
+	return use(manifest.Tree{Nodes: s, Root: top})
+}
+
+// drift returns the changes from a copy's record to a version.
+func (p *Publisher) drift(ctx context.Context, wc *workcopy.Copy, version uint64) (*workcopy.Drift, error) {
+	if version == 0 {
+		return &workcopy.Drift{Edits: wc.NewEdits()}, nil
+	}
+	head, err := p.Reader.At(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer head.Close()
+	return wc.Drift(ctx, head, p.Exclude)
+}
+
+// addAll adds changes whose paths are relative to dir.
+func addAll(into *workcopy.Edits, dir string, all changes) error {
+	for c, err := range all {
+		if err != nil {
+			return err
+		}
+		c.Path = manifest.Join(dir, c.Path)
+		if err := into.Add(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Each node that a lookup lacks costs a round trip. Neighbours share theirs, so
+// a goroutine takes a run of them.
+const (
+	lookupsAtOnce = 32
+	lookupWindow  = 4096
+)
+
+// lookUpAll visits each change in turn, with Old set to what the tree holds.
+func lookUpAll(ctx context.Context, tree manifest.Tree, all changes, visit func(manifest.Change) error) error {
+	window := make([]manifest.Change, 0, lookupWindow)
+	flush := func() error {
+		if err := lookUpOld(ctx, tree, window); err != nil {
+			return err
+		}
+		for _, c := range window {
+			if err := visit(c); err != nil {
+				return err
+			}
+		}
+		window = window[:0]
+		return nil
+	}
+	for c, err := range all {
+		window = append(window, c)
+		if err == nil && len(window) == lookupWindow {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+func lookUpOld(ctx context.Context, tree manifest.Tree, changes []manifest.Change) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	for run := range slices.Chunk(changes, len(changes)/lookupsAtOnce+1) {
+		lookups.Go(func() (err error) {
+			for i := 0; i < len(run) && err == nil; i++ {
+				run[i].Old, err = tree.Find(ctx, run[i].Path)
+			}
+			return err
+		})
+	}
+	return lookups.Wait()
+}

@@ -1,0 +1,70 @@
+package publish
+
+import (
+	"context"
+	"sync"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// dryRun has the origin judge a request, and shows what "slipway diff" would show if it landed.
+func (p *Publisher) dryRun(ctx context.Context, ticket control.Ticket, d *draft) error {
+	// The effects are all taken in first, so that a pager doesn't hold up the origin.
+	effects := workcopy.NewEdits(p.StateDir)
+	defer func() { effects.Close() }()
+	d.request.Effects = func(_ control.Outcome, all changes) error {
+		effects.Close()
+		effects = workcopy.NewEdits(p.StateDir)
+		return addAll(effects, "", all)
+	}
+	outcome, err := p.send(ctx, ticket, d)
+	if err != nil {
+		return err
+	}
+	if outcome.Repeated { // its id has landed, so it would change nothing
+		return p.Report(control.Outcome{Version: outcome.Version, Repeated: true})
+	}
+	if err := p.Preview(effects.Changes("")); err != nil {
+		return err
+	}
+	return p.Report(*outcome)
+}
+
+// maxDates keeps the dates of each kind of file within 1 MB of a request.
+const maxDates = 10_000
+
+// indexDates is the sink of a dry run. That uploads nothing, so it tells the origin the dates that would be read from its files.
+type indexDates struct {
+	manifest.Sink
+
+	mu     sync.Mutex
+	bySum  map[object.ID]control.IndexDate
+	counts map[bool]int // by [control.IndexDate.Release], so that mail and patches crowd out no index
+}
+
+func newIndexDates() *indexDates {
+	return &indexDates{Sink: manifest.Discard, bySum: map[object.ID]control.IndexDate{}, counts: map[bool]int{}}
+}
+
+// note builds one file, and keeps its date if it has one.
+func (x *indexDates) note(build func(manifest.Sink) (manifest.Entry, error)) (manifest.Entry, error) {
+	var first sync.Once
+	var date *control.IndexDate
+	file, err := build(manifest.PutFunc(func(o object.Object) error {
+		first.Do(func() { date = control.ParseIndexDate(o.Plain) })
+		return nil
+	}))
+	if err != nil {
+		return file, err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if date != nil && x.counts[date.Release] < maxDates {
+		x.counts[date.Release]++
+		x.bySum[file.Sum] = *date
+	}
+	return file, nil
+}
