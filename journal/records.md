@@ -18,6 +18,8 @@ The name's note in `links/` lists where it led under each prefix. A note from 0.
 The name is resolved under its own lock, or a run that had waited could carry the record back to an earlier snapshot.
 
 ## A refilled directory
+This was 0.5.0's answer. [A token](copy-tokens.md) has replaced it.
+
 A directory that is filled from another keeps its own record, so the other's published changes look like edits. The disk is the same as if they had been made by hand.
 
 | Option | Why not |

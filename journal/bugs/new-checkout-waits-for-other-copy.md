@@ -15,3 +15,5 @@ State: fixed
 **Cost** None. Release 0.4.0 doesn't take that lock, so a checkout that reads a record just as 0.4.0 updates it may have to be run again.
 
 **For the changelog** Nothing: no release had this.
+
+**Since 0.6.0** [A token](../copy-tokens.md) has replaced the search for refills, and this fix went with it. The test remains.

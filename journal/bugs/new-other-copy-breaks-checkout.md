@@ -1,6 +1,6 @@
 # Using another working copy makes a checkout fail
 
-State: partly fixed (edits by hand that equal a refill are refused)
+State: fixed
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -9,7 +9,7 @@ that the other copy never had, and `publish --check` said to run `checkout`.
 
 **Cause** The search for a refill, added in 124f421, scanned the whole tree as strictly as a publish, and took every path that the other record lacks as copied.
 
-**Fix** The strict scan covers only what the checkout touches, and the search passes over special files and unreadable paths. Nothing counts as copied unless some edit
+**Fix in 0.5.0** The strict scan covers only what the checkout touches, and the search passes over special files and unreadable paths. Nothing counts as copied unless some edit
 repeats a change that the other record has taken: it brings the same file, or deletes a path that this record has had. A record whose directory is gone still counts: it
 may have been moved here. The refusal says that one's own edits can be published without `--check`.
 
@@ -20,7 +20,5 @@ may have been moved here. The refusal says that one's own edits can be published
 **What failed** The first fix judged a deletion by the two records' bases, and by what the disk had yet to fetch. It still refused the plain deletion if the other copy
 had been checked out more recently.
 
-**What remains** Someone may repeat another copy's change by hand, and also delete a file that it never had. The disk and the records are then as after a refill, and keeping
-that deletion could drop an acknowledged file. So it is refused, as `TestKnownCheckoutKeepsADeletionThatAnotherCopyMatches` shows.
-
-**For the changelog** Nothing: no release had this.
+**Fix in 0.6.0** That still refused someone who repeated another copy's change by hand, and also deleted a file that it never had. A checked-out tree now has
+[a token](../copy-tokens.md), and reads no other copy's record. `matching_deletion.txt`, which showed the bug, passes.

@@ -15,3 +15,5 @@ State: fixed
 **Cost** A refill from a copy whose record is damaged goes unnoticed.
 
 **For the changelog** None: no release had it.
+
+**Since 0.6.0** [A token](../copy-tokens.md) has replaced the search for refills, and this fix went with it. The test remains.

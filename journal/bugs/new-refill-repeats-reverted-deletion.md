@@ -16,3 +16,5 @@ its next publish deleted the file again.
 **Cost** A field in the label, which 0.4.0 ignores, and one more synced write for each publish of a working copy. A copy whose last publish 0.4.0 made has no such note, so until its next command it falls under [what remains of refills](new-slot-checked-out-before-flip.md).
 
 **For the changelog** Nothing beyond the earlier pages on refills.
+
+**Since 0.6.0** [A token](../copy-tokens.md) has replaced the search for refills, and this fix went with it. The test remains.

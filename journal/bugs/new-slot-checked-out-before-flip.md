@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: partly fixed (a refill that no later record in the state folder shows)
+State: fixed, but for a refill that leaves the token as it was
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -9,7 +9,7 @@ edit, and the next publish sent it again.
 
 **Cause** A refill outdates a directory's record, and a checkout looked for one only through the name that it was given.
 
-**Fix** If a local edit repeats a change that a later record under the same prefix has taken, a checkout names every edit that this record has too.
+**Fix in 0.5.0** If a local edit repeats a change that a later record under the same prefix has taken, a checkout names every edit that this record has too.
 [Records](../records.md#a-refilled-directory) has the options.
 
 **Test** `refill.txt`, `TestARefillDoesNotRepeatARevertedDeletion`, `TestARefillDoesNotDeleteWhatItsSourceNeverHad`, `TestARefusedPublishDoesNotHideARefill`,
@@ -21,15 +21,21 @@ fifth with the earlier ones. The tester's script passes.
 **What failed** The first fix judged "later" by the folder that holds the record. A refused publish changes that too, and so did finishing an interrupted command, so either
 hid a refill. The second fix, for [the edits that the first refused](new-other-copy-breaks-checkout.md), missed a source that had never been checked out.
 
-**What remains** A refill and the same edits made by hand leave the same disk, so only a record can tell them apart. None does if the source:
-- has another state folder (`TestKnownARefillFromAnotherAccountsCopyDoesNotUndoARevert`);
+**What 0.5.0 left** A refill and the same edits made by hand leave the same disk, so only a record can tell them apart. None does if the source:
+- has another state folder (`TestARefillFromAnotherAccountsCopyDoesNotUndoARevert`);
 - was last used before this directory, or brings no change of its own. A file that it lacks then passes for a deletion, and taking that for a refill would refuse
-  every deletion of a file that some copy has yet to fetch (`TestKnownARefillFromAnOlderCopyDeletesNoFile`);
+  every deletion of a file that some copy has yet to fetch (`TestARefillFromAnOlderCopyDeletesNoFile`);
 - has been checked out since the refill, or was interrupted before it had recorded its publish.
 
 Each of these leaves the same files, records and history as an edit by hand, which a checkout must keep. Inodes don't differ either, since rsync leaves unchanged files alone.
 Searching the history for reverts would catch the first only until those versions expire, and would refuse a change that is made again on purpose.
 `checkout --discard .` after a refill is always right.
 
-**For the changelog** `checkout` in a directory that had been refilled from another working copy kept reverted files, which the next publish sent again. It now exits 3.
-Run `checkout --discard .` after a refill.
+A model then showed both on 0.5.0 with exit 0: an acknowledged file deleted after `rsync -a --delete` from an older copy, and a reverted one published again after the
+state folder was copied without its times, by which records were ordered.
+
+**Fix in 0.6.0** The disks were the same only because nothing of the record lay in the tree. A checked-out tree now has [a token](../copy-tokens.md), records are
+ordered by a counter, and the search is gone. `token.txt`, the two tests above and `TestALinkMayBePointedBackOnlyAtALaterRecord` were each seen to fail without their part.
+
+**What remains** A refill that neither brings a token nor removes one is an edit by hand, byte for byte: `cp -a OTHER/* TREE`, or one between trees that have only published.
+0.5.0's `checkout` guessed some of the first kind, and this one doesn't.

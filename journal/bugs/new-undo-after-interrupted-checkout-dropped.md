@@ -1,6 +1,6 @@
 # Undoing what an interrupted checkout did is taken for no edit
 
-State: partly fixed (a step taken just before a power cut)
+State: fixed
 
 **Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
 
@@ -33,7 +33,17 @@ So does one that was about to be placed at a kill, if its temporary file is dele
 **What failed** Syncing the log before each step made a checkout of 65,000 files take 14.6 s for 2.8, on a fast disk. It also only moves the doubt: the log would then keep every
 step that a power cut takes from the tree, each of which looks undone, so no checkout would resume after one. That takes a sync of the tree at each step as well.
 
-**What remains** A step that a power cut keeps out of the log, and that its user then undoes, is taken again, as `TestKnownDeletingAFileThatACheckoutPlacedBeforeAPowerCutIsAConflict`
-shows. So is the making of an empty folder just before a kill.
+**What 0.5.0 left** A step that a power cut kept out of the log, and that its user then undid, passed for no edit. So did the making of an empty folder just before a kill.
 
-**For the changelog** After an interrupted `checkout`, deleting a file that it had fetched, or restoring one that it had removed, was passed over. It is now a conflict.
+**Fix in 0.6.0** A checkout that stops in good order syncs its log and seals it. With no seal the log may lack steps, so `publish` exits 3 until a checkout has finished, or a
+`--sync` has landed. That checkout takes a file for put back if it has its old content and a new change time, and names it. A file that was deleted it fetches again: nothing
+tells that from one that was never reached, no bytes are lost, and the refusal says to check one's edits afterwards.
+
+| Option | Why not |
+|---|---|
+| Note the kernel's boot id, and refuse after another boot | Only Linux has it. It misses a disk that is unplugged or rolled back while the machine runs, and the empty folder |
+| Refuse after every interruption | A full disk or a taken-down file would block the copy |
+| Make every path that wasn't reached a conflict | No checkout would resume after a power cut |
+
+`TestNothingIsPublishedUntilACheckoutThatLostPowerIsFinished` and `TestAFileThatIsPutBackAfterAPowerCutIsNotTakenAwayAgain` were seen to fail without it. They empty the log; no real power was cut.
+The price is that SIGKILL counts as a power cut. A checkout that succeeds pays nothing.
