@@ -19,6 +19,7 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 	s, _ := b.Wait(ctx, func(s *State) bool { return hasNews(s, w) }) // with no news, the answer is the present state
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
 	a.Takedowns = s.Takedowns.Serial
+	announceCheckpoint(&a, s, w)
 	if s.MirrorsNote != nil {
 		a.OriginsSum = s.Mirrors.OriginsSum()
 	}
@@ -57,7 +58,7 @@ func hasNews(s *State, w wire.Watch) bool {
 	newTakedowns := w.Takedowns > 0 && s.Takedowns.Serial >= w.Takedowns
 	whole := w.Whole > 0 && s.Whole >= w.Whole
 	moved := !w.MirrorsAt.IsZero() && s.MirrorsAt().After(w.MirrorsAt) && s.Mirrors.OriginsSum() != w.OriginsSum
-	return newRoot || newKeys || newTakedowns || whole || moved
+	return newRoot || newKeys || newTakedowns || whole || moved || hasNewCheckpoint(s, w)
 }
 
 func (b *Board) treeOf(version uint64) (object.ID, bool) {

@@ -1,5 +1,5 @@
 // Package bulletin holds the signed documents that a server passes on: the key
-// chain, the newest known root, the heartbeat, the mirror list and the takedowns.
+// chain, the newest known root, the heartbeat, the mirror list, the takedowns and the checkpoint.
 //
 // Everything on a Board has been verified against its chain, and is replaced
 // only by something newer, or when a key list voids it. Posting a root waits for no disk, so that it crosses
@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -27,8 +28,10 @@ import (
 
 // Store is the part of a *store.Store that a Board needs.
 type Store interface {
-	Meta(key string) ([]byte, error)
+	Metadata
 	SetMeta(key string, value []byte) error
+	SetMetaLazily(key string, value []byte) error
+	SyncMeta() error
 	Newest() (trust.SignedRoot, bool)
 	Acquire(version uint64) (trust.SignedRoot, func(), error)
 	Nodes() manifest.Loader
@@ -56,6 +59,10 @@ type State struct {
 	MirrorsNote []byte
 	Patches     PatchNotes
 	Takedowns   trust.SignedTakedowns
+	// Checkpoint outlasts its key, until the next key's arrives. Takedowns are at least as new as its own.
+	Checkpoint *checkpoint.Checkpoint
+	// Displaced is the last checkpoint that gave way to one which didn't continue it.
+	Displaced *checkpoint.Checkpoint
 	// Erased is the serial of the last Takedowns whose bytes have left the disk.
 	Erased uint64
 	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
@@ -78,6 +85,7 @@ type Board struct {
 	state    atomic.Pointer[State]
 	nodeSets nodeSetCache
 	arrivals arrivals
+	saved    checkpointLog
 
 	withdrawing sync.Mutex
 	withdrawn   uint64 // the serial of the orders that the store has

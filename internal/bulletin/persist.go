@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -21,7 +24,11 @@ const (
 
 func keyListKey(seq uint64) string { return fmt.Sprintf("bulletin/keys/%d", seq) }
 
-const saveInterval = time.Minute
+const (
+	saveInterval = time.Minute
+	// commitWait is how long a checkpoint waits to share a sync with its version, and after a failed save.
+	commitWait = time.Second
+)
 
 // Open returns the Board saved in s. chain is the one from repo.toml.
 func Open(s Store, chain *trust.Chain) (*Board, error) {
@@ -41,7 +48,10 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 		return nil, err
 	}
 	b := &Board{store: s, changed: make(chan struct{})}
-	b.state.Store(&State{Chain: chain, Changed: b.changed})
+	if err := b.saved.load(s, chain); err != nil {
+		return nil, err
+	}
+	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced, Changed: b.changed})
 	if err := b.loadTakedowns(); err != nil {
 		return nil, err
 	}
@@ -94,10 +104,10 @@ func (b *Board) loadMirrors(note []byte) error {
 	return err
 }
 
-// Save makes the key lists and the newest root, heartbeat and mirror list durable.
+// Save makes the key lists and the newest root, heartbeat, mirror list and checkpoint durable.
 func (b *Board) Save() error {
 	s := b.State()
-	if err := b.SaveKeyLists(); err != nil {
+	if err := b.saveCheckpoint(); err != nil {
 		return err
 	}
 	for key, note := range map[string][]byte{rootKey: s.Newest.Note, heartbeatKey: s.HeartbeatNote, mirrorsKey: s.MirrorsNote} {
@@ -129,9 +139,12 @@ func (b *Board) saveIfChanged(key string, note []byte) error {
 	return nil
 }
 
-// Run saves the Board now and then, at each new mirror list, and when ctx ends, which is when it returns.
+// Run saves the Board now and then, at each new mirror list or checkpoint, and when ctx ends, which is when it returns.
 // Only that last save's failure is reported: losing one costs only time.
 func (b *Board) Run(ctx context.Context) error {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { b.saveCheckpoints(ctx) })
 	for {
 		saved := b.State().MirrorsAt()
 		ended := ctx.Err() != nil
@@ -141,5 +154,25 @@ func (b *Board) Run(ctx context.Context) error {
 		waiting, cancel := context.WithTimeout(ctx, saveInterval)
 		_, _ = b.Wait(waiting, func(s *State) bool { return !s.MirrorsAt().Equal(saved) })
 		cancel()
+	}
+}
+
+// saveCheckpoints makes each new checkpoint durable, until ctx ends.
+func (b *Board) saveCheckpoints(ctx context.Context) {
+	var durable *checkpoint.Checkpoint
+	for {
+		s, err := b.Wait(ctx, func(s *State) bool { return s.Checkpoint != durable })
+		if err != nil {
+			return
+		}
+		head := s.Checkpoint.Signed().Version
+		waiting, cancel := context.WithTimeout(ctx, commitWait)
+		_, _ = b.Wait(waiting, func(s *State) bool { return s.Whole >= head })
+		cancel()
+		if b.saveCheckpoint() == nil {
+			durable = s.Checkpoint
+		} else if !delay.For(ctx, commitWait) {
+			return
+		}
 	}
 }

@@ -13,8 +13,10 @@
 package checkpoint
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
@@ -82,6 +84,19 @@ func (c *Checkpoint) EncodeWithin(after uint64, limit int) (data []byte, fits bo
 		}
 	}
 	return data, true
+}
+
+// Write is Encode to a stream, in little memory.
+func (c *Checkpoint) Write(to io.Writer, after uint64) error {
+	w := bufio.NewWriterSize(to, 16<<10)
+	_, _ = w.Write(appendBytes(nil, c.Signed().Note)) // w keeps its first error
+	for r := range c.table().changedAfter(after) {
+		_, _ = w.Write(r.appendHeader(w.AvailableBuffer()))
+		if _, err := w.WriteString(r.value); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
 }
 
 // Shared returns the number to give Encode for a reader who holds the checkpoint at held.

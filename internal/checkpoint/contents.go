@@ -247,7 +247,9 @@ func (c *Checkpoint) Contents() (Contents, error) {
 
 // SortGrants puts grants in the order of [Contents].
 func SortGrants(list []Grant) {
-	slices.SortFunc(list, func(a, b Grant) int { return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Key[:], b.Key[:])) })
+	slices.SortFunc(list, func(a, b Grant) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.State, b.State))
+	})
 }
 
 // readRing returns what a ring still has, oldest first. See [Draft.push].

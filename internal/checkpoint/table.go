@@ -36,8 +36,10 @@ func compareRecords(a, b record) int {
 	return cmp.Or(cmp.Compare(a.bucket, b.bucket), strings.Compare(a.key, b.key))
 }
 
-func (r record) appendTo(dst []byte) []byte {
-	return appendBytes(binary.AppendUvarint(appendBytes(dst, r.key), r.seq), r.value)
+func (r record) appendTo(dst []byte) []byte { return append(r.appendHeader(dst), r.value...) }
+
+func (r record) appendHeader(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(appendBytes(dst, r.key), r.seq), uint64(len(r.value)))
 }
 
 // child returns the way to the record's bucket from a node at that depth.

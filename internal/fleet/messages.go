@@ -11,6 +11,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -44,6 +45,9 @@ type Report struct {
 	Earlier map[uint64]time.Duration `json:"earlier,omitempty"`
 	// Root is the newest signed root that it has seen.
 	Root []byte `json:"root,omitempty"`
+	// Checkpoint and Displaced are the notes of those checkpoints on its board.
+	Checkpoint []byte `json:"checkpoint,omitempty"`
+	Displaced  []byte `json:"displaced,omitempty"`
 	// Erased is the serial of the last takedown orders that it has carried out.
 	Erased uint64 `json:"erased,omitempty"`
 	// ErasedNote is the hash of their note. Release 0.4.0 gives none.
@@ -86,6 +90,8 @@ type Advice struct {
 	Newest uint64 `json:"newest,omitempty"`
 	// Takedowns is the serial of the origin's takedown orders. The register leaves it to its caller.
 	Takedowns uint64 `json:"takedowns,omitempty"`
+	// Checkpoint is the origin's. The register leaves it to its caller.
+	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
 	// MirrorsAt is the latest time in any mirror list that the leader knows of. The register leaves it to its caller.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
 	// Next is the longest that it should wait before checking in again.

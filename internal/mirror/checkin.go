@@ -121,6 +121,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			}
 			m.applyAdvice(advice)
 			f.newest.Store(advice.Newest)
+			m.checkpoints.advised.Store(&advice.Checkpoint)
 			m.applyPlacement(advice)
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
@@ -160,6 +161,8 @@ func (m *Mirror) report() fleet.Report {
 		Mesh: true, Release: release.Version, Advised: place.advised, Share: place.Share, SourcesSum: fleet.SumOf(place.Sources),
 		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp, owningKey), m.server.LinkProblem()),
 	}
+	report.Checkpoint = state.Checkpoint.Signed().Note
+	report.Displaced = state.Displaced.Signed().Note
 	report.Erased = state.Erased
 	if state.Erased > 0 && state.Erased == state.Takedowns.Serial {
 		report.ErasedNote = object.Sum(state.Takedowns.Note)

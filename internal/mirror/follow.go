@@ -114,7 +114,7 @@ func (f *follower) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.board.SaveKeyLists(); err != nil { // readers need them to verify the version
+	if err := f.board.PrepareCommit(); err != nil {
 		return err
 	}
 	if err := f.store.Commit(job.target); err != nil {
@@ -352,7 +352,7 @@ func (m *Mirror) bestOffer(ctx context.Context) (best trust.SignedRoot) {
 	offers := make(chan trust.SignedRoot)
 	for _, source := range sources {
 		go func() {
-			root, _ := askHead(ctx, source, m.board, false) // one that can't answer offers nothing
+			root, _ := m.askHead(ctx, source, false) // one that can't answer offers nothing
 			offers <- root
 		}()
 	}
@@ -365,17 +365,18 @@ func (m *Mirror) bestOffer(ctx context.Context) (best trust.SignedRoot) {
 }
 
 // askHead returns the newest version that a source holds whole, and posts it.
-func askHead(ctx context.Context, source *wire.Client, board *bulletin.Board, fresh bool) (trust.SignedRoot, error) {
+func (m *Mirror) askHead(ctx context.Context, source *wire.Client, fresh bool) (trust.SignedRoot, error) {
 	head, err := source.Head(ctx, fresh)
 	if err == nil {
-		err = board.FetchKeyLists(ctx, head.KeySeq, source.KeyList)
+		err = m.board.FetchKeyLists(ctx, head.KeySeq, source.KeyList)
 	}
 	if err == nil {
-		err = board.CatchUpTakedowns(ctx, head.Takedowns, source)
+		err = m.board.CatchUpTakedowns(ctx, head.Takedowns, source)
 	}
 	if err != nil {
 		return trust.SignedRoot{}, err
 	}
-	_, _ = board.PostPatch(head.PatchNote) // there is usually none
-	return board.PostRoot(head.Root)
+	m.checkpoints.offer(source, head.Checkpoint)
+	_, _ = m.board.PostPatch(head.PatchNote) // there is usually none
+	return m.board.PostRoot(head.Root)
 }

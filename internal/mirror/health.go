@@ -25,6 +25,7 @@ const (
 	owningKey
 	cleanUp
 	erasing
+	checkpointing
 	activities
 )
 
@@ -34,15 +35,16 @@ var problemTexts = [activities]struct {
 	failing, recovered string
 	grace              time.Duration
 }{
-	listening:   {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
-	syncing:     {"the next version can't be fetched", "syncing again", 5 * time.Second},
-	storing:     {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
-	keepingUp:   {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
-	checkingIn:  {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
-	beingListed: {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
-	owningKey:   {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
-	cleanUp:     {"old versions can't be cleaned up", "cleaning up again", 0},
-	erasing:     {"a file that was taken down can't be erased", "it has been erased", 0},
+	listening:     {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
+	syncing:       {"the next version can't be fetched", "syncing again", 5 * time.Second},
+	storing:       {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
+	keepingUp:     {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
+	checkingIn:    {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
+	beingListed:   {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
+	owningKey:     {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
+	cleanUp:       {"old versions can't be cleaned up", "cleaning up again", 0},
+	erasing:       {"a file that was taken down can't be erased", "it has been erased", 0},
+	checkpointing: {"the newest checkpoint can't be fetched, so a recovery from this mirror would miss changes", "the checkpoint has been fetched", 30 * time.Second},
 }
 
 // health is what a mirror says of itself. It logs each problem once when it

@@ -53,7 +53,7 @@ func (m *Mirror) askOriginIfUnannounced(ctx context.Context) {
 				break
 			}
 			asking, cancel := context.WithTimeout(ctx, announcingTime+3*m.sources.pool.RoundTrip())
-			_, _ = askHead(asking, origin, m.board, false) // the next node may answer
+			_, _ = m.askHead(asking, origin, false) // the next node may answer
 			cancel()
 		}
 	}
@@ -69,7 +69,7 @@ func (m *Mirror) pollOrigin(ctx context.Context) {
 		origins := m.sources.origins()
 		for _, i := range rand.Perm(len(origins)) { // any one may be cut off too
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			_, err := askHead(asking, origins[i], m.board, false)
+			_, err := m.askHead(asking, origins[i], false)
 			cancel()
 			if err == nil {
 				break
@@ -90,7 +90,7 @@ func (m *Mirror) probeOneOf(ctx context.Context, relays []trust.Mirror) {
 	defer cancel()
 	known := m.board.State()
 	for _, url := range trust.Draw(relays, 1, rand.ExpFloat64) {
-		root, err := askHead(ctx, wire.NewClient(url, m.sources.relayHTTP), m.board, false)
+		root, err := m.askHead(ctx, wire.NewClient(url, m.sources.relayHTTP), false)
 		if err == nil && (root.Version > known.Newest.Version || (root.Version > m.version() && m.health.failing(syncing))) {
 			m.sources.setFound(url)
 		}

@@ -53,6 +53,7 @@ type Mirror struct {
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
 
+	checkpoints  *checkpointFetcher
 	listOffers   chan listOffer
 	awaitingNews atomic.Int32 // peers that have spoken of a version which the mirror has yet to hear
 }
@@ -100,6 +101,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.board, err = bulletin.Open(m.store, chain); err != nil {
 		return err
 	}
+	m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
 	if !claimed { // only now, since the board refuses another repository's origin
 		if err := saveMeta(m.store, ownerKey, owner{repo.Name, repo.RootKey}); err != nil {
 			return err
@@ -156,6 +158,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.learnNewest,
 		m.follow,
 		m.followMirrorList,
+		m.fetchCheckpoints,
 		m.watch,
 		m.followOffers,
 		m.probeRelays,

@@ -36,6 +36,9 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	}
 	m.boundFloor(head.Version)
 	m.takeOriginsList(ctx, askTimeout)
+	if err := m.checkpoints.catchUp(ctx); err != nil {
+		return Synced{}, err
+	}
 	if head.Version > m.version() {
 		err = m.syncTo(ctx, head.Version, timeout)
 	} else {
@@ -91,7 +94,7 @@ func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust
 	for retry := (backoff{longest: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
 		for _, origin := range m.sources.origins() {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			root, err = askHead(asking, origin, m.board, true)
+			root, err = m.askHead(asking, origin, true)
 			cancel()
 			if err == nil || errors.Is(err, fail.ErrCorrupt) {
 				return root, err
@@ -119,6 +122,7 @@ func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Durati
 		}
 	})
 	beside.Go(func() { m.followOffers(ctx) })
+	beside.Go(func() { m.fetchCheckpoints(ctx) })
 	// A long run must hear of newer versions, in case its target expires.
 	beside.Go(func() {
 		if delay.For(ctx, planningDelay) {

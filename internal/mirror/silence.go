@@ -27,7 +27,7 @@ func (m *Mirror) askOriginIfSilent(ctx context.Context) {
 		}
 		for _, origin := range m.sources.origins() {
 			asking, cancel := context.WithTimeout(ctx, timeout)
-			_, err := askHead(asking, origin, m.board, false)
+			_, err := m.askHead(asking, origin, false)
 			cancel()
 			if err == nil {
 				break

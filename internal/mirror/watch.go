@@ -25,7 +25,8 @@ func (m *Mirror) watch(ctx context.Context) {
 		done()
 
 		after := m.board.State()
-		news := after.Newest.Version > before.Newest.Version || after.Chain != before.Chain || after.Takedowns.Serial > before.Takedowns.Serial
+		news := after.Newest.Version > before.Newest.Version || after.Chain != before.Chain ||
+			after.Checkpoint != before.Checkpoint || after.Takedowns.Serial > before.Takedowns.Serial
 		switch {
 		case interrupted:
 		case err != nil:
@@ -64,6 +65,7 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 		w.MirrorsAt = known.Mirrors.Time
 		w.OriginsSum = known.Mirrors.OriginsSum()
 	}
+	m.checkpoints.ask(&w, known.Checkpoint)
 	a, err := source.Watch(ctx, w)
 	if err != nil {
 		return err
@@ -71,9 +73,11 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
+	_ = m.board.PostCheckpointChanges(known.Checkpoint, a) // or it is fetched below
 	if err := m.board.CatchUpTakedowns(ctx, a.Takedowns, source); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
+	m.checkpoints.heard(ctx, source, a)
 	m.patches.Heard(source, a.PatchNote)
 	if err := m.postRoot(ctx, a, w.After); err != nil {
 		return fmt.Errorf("%s announced a bad root: %w", source, err)

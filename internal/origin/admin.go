@@ -77,8 +77,7 @@ func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant
 	return control.None{}, s.execute(ctx, from, state.Command{Revoke: meant.Name})
 }
 
-// refuseUnknownOrder keeps the lift of an order that was never given out of the log. The state
-// would refuse it too, but a member that runs 0.3.0 could not get past its entry.
+// refuseUnknownOrder refuses the lift of an order that was never given, or has been replaced.
 func (s *adminService) refuseUnknownOrder(ctx context.Context, id uint64) error {
 	if id == 0 {
 		return nil
@@ -163,6 +162,9 @@ func (s *adminService) changeMembers(ctx context.Context, from control.Caller, c
 		_ = leader.announcer.announce(ctx) // the leader's loop reports a failure
 	}
 	err := change(s.members())
+	if err == nil {
+		_ = s.gateway.recordMembers(s.config.Cluster) // or the leader's loop does, which may be another node's by now
+	}
 	if errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
 		err = s.gateway.redirect(err)
 	}

@@ -55,3 +55,11 @@ func (g *gateway) poolActs(ctx context.Context, probe *memberProbe) error {
 	}
 	return nil
 }
+
+// requireUpgraded pools the acts if the log is from before every member kept them.
+func (g *gateway) requireUpgraded(ctx context.Context, probe *memberProbe) error {
+	if view(g.replica, func(s *state.State) bool { return s.Upgraded || s.ClusterVersion() >= state.Version6 }) {
+		return nil
+	}
+	return g.poolActs(ctx, probe)
+}

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,7 +105,7 @@ func (l *leadership) lead(ctx context.Context) {
 	defer duties.Wait()
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
-	duties.Go(func() { l.awaitUpgrade(ctx) })
+	duties.Go(func() { l.keepClusterCurrent(ctx) })
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
@@ -144,18 +145,12 @@ func (l *leadership) tryInitialize(ctx context.Context) error {
 		return errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")
 	}
 	// A new cluster is not in the middle of an upgrade, so it needn't wait to hear from a member that is down.
-	if l.probe.refuseOldMembers(ctx) == nil {
-		if err := l.gateway.propose(state.Command{Upgrade: true}).Err; err != nil {
-			return err
-		}
+	present := slices.DeleteFunc(l.probe.askAll(ctx), func(m memberAnswer) bool { return !m.answered })
+	if err := l.gateway.raiseClusterVersion(present); err != nil {
+		return err
+	}
+	if err := l.gateway.recordMembers(l.config.Cluster); err != nil {
+		return err
 	}
 	return l.gateway.propose(state.Command{Found: l.config.OnlineKey}).Err
-}
-
-// awaitUpgrade notes in the log when every member can read its second format. The
-// permanent record is archived only from then on.
-func (l *leadership) awaitUpgrade(ctx context.Context) {
-	for ctx.Err() == nil && l.gateway.requireUpgraded(ctx, l.probe) != nil {
-		delay.For(ctx, announceEvery)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // progressCall asks a member how far it has got with the takedowns. Release
@@ -19,6 +20,8 @@ type memberProgress struct {
 	Erased uint64 `json:"erased"`           // see [bulletin.State]
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
+	// Follows is the newest cluster version that it can follow.
+	Follows state.ClusterVersion `json:"follows,omitempty"`
 	// Replaces says that it can replace an order, which release 0.4.0 can't.
 	Replaces bool `json:"replaces,omitempty"`
 	// Proven says that its disk is known to be current.
@@ -37,7 +40,7 @@ type memberProbe struct {
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
 	posted := p.replica.board.State()
 	return memberProgress{
-		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true,
+		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true, Follows: state.NewestVersion,
 		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
 	}, nil
 }

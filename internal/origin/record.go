@@ -97,7 +97,7 @@ func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
 	for {
 		current := a.replica.record()
 		due := view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) })
-		if !due || !a.replica.upgraded() {
+		if !due {
 			return nil
 		}
 		if err := a.archiveSegment(ctx, current); err != nil {

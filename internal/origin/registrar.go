@@ -80,6 +80,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	advice.Newest = r.replica.board.State().Newest.Version
 	advice.MirrorsAt = leader.announcer.noteList(report.Mirrors)
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial
+	advice.Checkpoint = r.replica.board.State().Checkpoint.Position()
 	return advice, err
 }
 

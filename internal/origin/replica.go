@@ -105,8 +105,9 @@ func (r *replica) keys() *trust.Chain { return view(r, (*state.State).Chain) }
 
 func (r *replica) takedowns() trust.SignedTakedowns { return view(r, (*state.State).Takedowns) }
 
-// upgraded reports whether the log may hold entries that release 0.3.0 can't read.
-func (r *replica) upgraded() bool { return view(r, (*state.State).NeedsSecondFormat) }
+func (r *replica) clusterVersion() state.ClusterVersion {
+	return view(r, (*state.State).ClusterVersion)
+}
 
 // haltReason is empty unless publishing has halted because the origin has lost data.
 func (r *replica) haltReason() string {
@@ -174,12 +175,13 @@ func (r *replica) change(index uint64, edit func()) {
 	before := r.state.Roots()
 	keys := r.state.Chain()
 	orders := r.state.Takedowns().Serial
+	signed := r.state.Checkpoint()
 	recordTree := r.state.Record.Tree
 	edit()
 	r.trackRecord(index, recordTree)
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
-	changed := keys != r.state.Chain() || orders != r.state.Takedowns().Serial || len(made) > 0 || len(expired) > 0
+	changed := keys != r.state.Chain() || orders != r.state.Takedowns().Serial || signed != r.state.Checkpoint() || len(made) > 0 || len(expired) > 0
 	head := r.state.Head().Version
 	r.mu.Unlock()
 	// A store that is ahead of the state shows that the log is being replayed. The
@@ -222,6 +224,7 @@ func (r *replica) reconcile() (err error) {
 	roots := r.state.Roots()
 	head := r.state.Head()
 	chain := r.state.Chain()
+	signed := r.state.Checkpoint()
 	r.mu.RUnlock()
 
 	for seq := r.board.Chain().Seq() + 1; seq <= chain.Seq(); seq++ {
@@ -231,6 +234,9 @@ func (r *replica) reconcile() (err error) {
 	}
 	if err := r.board.AdoptTakedowns(view(r, (*state.State).TakedownsNote)); err != nil {
 		return fmt.Errorf("takedowns: %w", err)
+	}
+	if err := r.board.AdoptCheckpoint(signed); err != nil {
+		return err
 	}
 	// The head is durable on a majority, so mirrors needn't wait for this disk.
 	if head.Version > r.board.State().Newest.Version {

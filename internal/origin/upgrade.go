@@ -1,29 +1,62 @@
 package origin
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"slices"
 
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// requireUpgraded returns nil once the log says that every member can read its
-// second format, and has it say so if they all answer now.
-//
-// A member that is silent may start again on release 0.3.0. It would then stop at
-// a takedown's entry, and go on serving the file.
-func (g *gateway) requireUpgraded(ctx context.Context, probe *memberProbe) error {
-	if g.replica.upgraded() {
+// commonVersion returns the newest cluster version that all these members can follow.
+// One that is silent may start again on the release before, which gives no version either.
+func commonVersion(members []memberAnswer) state.ClusterVersion {
+	common := state.NewestVersion
+	for _, m := range members {
+		common = min(common, max(m.Follows, state.Version5))
+	}
+	return common
+}
+
+// raiseClusterVersion has the log say what these members can all follow.
+func (g *gateway) raiseClusterVersion(members []memberAnswer) error {
+	common := commonVersion(members)
+	if common <= g.replica.clusterVersion() {
 		return nil
 	}
-	for _, m := range probe.askAll(ctx) {
-		if !m.answered {
-			return fmt.Errorf("origin node %s may still run release 0.3.0, which knows nothing of takedowns: "+
-				"start it on this release, or run slipway member remove %[1]s", m.address)
+	return g.propose(state.Command{Raise: common}).Err
+}
+
+// recordMembers copies the log's members to the state, and so to the checkpoint.
+func (g *gateway) recordMembers(name string) error {
+	if g.replica.clusterVersion() < state.Version6 {
+		return nil
+	}
+	status := g.raft.Status()
+	cluster := checkpoint.Cluster{Name: name, Removed: slices.Sorted(slices.Values(status.Former))}
+	for _, m := range status.Members {
+		cluster.Members = append(cluster.Members, checkpoint.Member(peer.ToPublic(m.Member)))
+	}
+	slices.SortFunc(cluster.Members, func(a, b checkpoint.Member) int { return cmp.Compare(a.ID, b.ID) })
+	if view(g.replica, func(s *state.State) bool { return s.Cluster.Equal(cluster) }) {
+		return nil
+	}
+	return g.propose(state.Command{Cluster: &cluster}).Err
+}
+
+// keepClusterCurrent keeps the state's cluster version and members up to date, until ctx ends.
+func (l *leadership) keepClusterCurrent(ctx context.Context) {
+	warn := warnOnce(l.replica.log, "can't record the cluster's version or members")
+	every(ctx, announceEvery, func() { warn(ctx, l.updateCluster(ctx)) })
+}
+
+func (l *leadership) updateCluster(ctx context.Context) error {
+	if l.replica.clusterVersion() < state.NewestVersion {
+		if err := l.gateway.raiseClusterVersion(l.probe.askAll(ctx)); err != nil {
+			return err
 		}
 	}
-	if err := g.poolActs(ctx, probe); err != nil {
-		return err
-	}
-	return g.propose(state.Command{Upgrade: true}).Err
+	return l.gateway.recordMembers(l.config.Cluster)
 }

@@ -1,36 +1,27 @@
 package origin
 
 import (
-	"context"
-	"fmt"
-	"log/slog"
-	"net"
-	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/harborline/slipway/internal/consensus"
-	members "github.com/harborline/slipway/internal/consensus/replica"
-	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-type fixedLog struct{ status consensus.Status }
-
-func (l fixedLog) Status() consensus.Status { return l.status }
-func (fixedLog) Changed() <-chan struct{}   { return nil }
-
-func TestASilentMemberCountsAsOldUntilTheLogSaysOtherwise(t *testing.T) {
+func TestTheClusterVersionWaitsForEveryMember(t *testing.T) {
 	t.Parallel()
-	refuse := func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
-	peers := peer.NewClients(1, nil, refuse, slog.New(slog.DiscardHandler))
-	silent := members.MemberStatus{Member: consensus.Member{ID: 2, Addr: "127.0.0.1:2"}, Voter: true}
-	probe := &memberProbe{peers: peers, members: peer.NewMembership(fixedLog{consensus.Status{Members: []members.MemberStatus{silent}}}, peers)}
-	g := &gateway{replica: &replica{state: state.New(nil)}}
-
-	if err := g.requireUpgraded(t.Context(), probe); !strings.Contains(fmt.Sprint(err), "member remove 127.0.0.1:1") {
-		t.Errorf("got %v", err)
+	on := func(v state.ClusterVersion) memberAnswer {
+		return memberAnswer{answered: true, memberProgress: memberProgress{Follows: v}}
 	}
-	g.replica.state.Apply(state.Command{Upgrade: true})
-	check(t, g.requireUpgraded(t.Context(), probe))
+	for name, c := range map[string]struct {
+		other memberAnswer
+		want  state.ClusterVersion
+	}{
+		"upgraded":           {on(state.NewestVersion), state.NewestVersion},
+		"silent":             {memberAnswer{}, state.Version5},
+		"on release 0.5.0":   {on(0), state.Version5},
+		"on a later release": {on(state.NewestVersion + 1), state.NewestVersion},
+	} {
+		if got := commonVersion([]memberAnswer{on(state.NewestVersion), c.other}); got != c.want {
+			t.Errorf("with a member that is %s: version %d, want %d", name, got, c.want)
+		}
+	}
 }

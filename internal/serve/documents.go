@@ -74,6 +74,7 @@ func (s *Server) head(w *reply, r *http.Request, _ string) error {
 	state := s.Board.State()
 	head := wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()}
 	head.Takedowns = state.Takedowns.Serial
+	head.Checkpoint = state.Checkpoint.Position()
 	if fresh {
 		head.PatchNote = s.Board.PatchNote(r.Context(), 0)
 	}

@@ -18,6 +18,16 @@ func (s *Store) SetMeta(key string, value []byte) error {
 	return s.change(func() error { return s.writeCatalog(s.catalog.Set, metaPrefix+key, value) })
 }
 
+// SetMetaLazily is SetMeta, but durable only with the next SetMeta, SyncMeta or Commit.
+func (s *Store) SetMetaLazily(key string, value []byte) error {
+	return s.change(func() error { return s.writeCatalog(s.catalog.SetLazily, metaPrefix+key, value) })
+}
+
+// SyncMeta makes all that SetMetaLazily stored durable. It costs nothing if that is so.
+func (s *Store) SyncMeta() error {
+	return s.change(func() error { return wrapStep("write the catalog", s.withReserve(s.catalog.Sync)) })
+}
+
 // writeCatalog writes a key of the catalog, with Set or SetLazily.
 func (s *Store) writeCatalog(set func(string, []byte) error, key string, value []byte) error {
 	return wrapStep("write the catalog", s.withReserve(func() error { return set(key, value) }))

@@ -20,6 +20,9 @@ const (
 	PathDisplaced = "/checkpoint/displaced/whole"
 )
 
+// MaxAnnouncedChanges bounds the changes to the checkpoint in an announcement: about 250 publishes.
+const MaxAnnouncedChanges = 24 << 10
+
 // CheckpointNote returns the note of the server's checkpoint. A server with none gives fail.ErrNotFound.
 func (c *Client) CheckpointNote(ctx context.Context) ([]byte, error) {
 	return c.document(ctx, PathCheckpointNote)

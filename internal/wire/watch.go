@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -19,7 +20,8 @@ type Head struct {
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
 	// Takedowns is the serial of the server's takedown orders.
-	Takedowns uint64 `json:"takedowns,omitempty"`
+	Takedowns  uint64              `json:"takedowns,omitempty"`
+	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
 	// PatchNote is the newest patch note. Only a fresh head has it.
 	PatchNote Note `json:"patch_note,omitempty"`
 }
@@ -56,6 +58,8 @@ type Watch struct {
 	// list whose origin nodes don't have OriginsSum.
 	MirrorsAt  time.Time
 	OriginsSum uint64
+	// Checkpoint, unless nil, is the follower's. A later one wakes it.
+	Checkpoint *checkpoint.Position
 	// Wait is the longest silence. Zero means MaxWait.
 	Wait time.Duration
 }
@@ -81,6 +85,9 @@ func (w Watch) query() url.Values {
 		q.Set("mirrors", w.MirrorsAt.UTC().Format(time.RFC3339Nano))
 		q.Set("origins", strconv.FormatUint(w.OriginsSum, 10))
 	}
+	if w.Checkpoint != nil {
+		q.Set("checkpoint", w.Checkpoint.String())
+	}
 	if w.Wait > 0 {
 		q.Set("wait", w.Wait.String())
 	}
@@ -95,14 +102,24 @@ func ParseWatch(q url.Values) (Watch, error) {
 	takedowns, errTakedowns := ParseNumber(q, "takedowns")
 	origins, errOrigins := ParseNumber(q, "origins")
 	mirrorsAt, errMirrors := parseTime(q, "mirrors")
+	held, errCheckpoint := parsePosition(q, "checkpoint")
 	wait, errWait := ParseWait(q)
 	if wait == 0 {
 		wait = MaxWait
 	}
 	return Watch{
 		After: after, Nodes: q.Has("nodes"), Patch: q.Has("patch"), KeySeq: keys, Whole: whole, Takedowns: takedowns,
-		MirrorsAt: mirrorsAt, OriginsSum: origins, Wait: wait,
-	}, errors.Join(errAfter, errKeys, errWhole, errTakedowns, errOrigins, errMirrors, errWait)
+		MirrorsAt: mirrorsAt, OriginsSum: origins, Checkpoint: held, Wait: wait,
+	}, errors.Join(errAfter, errKeys, errWhole, errTakedowns, errOrigins, errMirrors, errCheckpoint, errWait)
+}
+
+// parsePosition reads a query's named checkpoint, which is nil when absent.
+func parsePosition(q url.Values, name string) (*checkpoint.Position, error) {
+	if !q.Has(name) {
+		return nil, nil
+	}
+	at := new(checkpoint.Position)
+	return at, at.UnmarshalText([]byte(q.Get(name)))
 }
 
 // parseTime reads a query's named time, which is zero when absent.
@@ -156,7 +173,10 @@ type Announcement struct {
 	// OriginsSum stands for that list's origin nodes. Release 0.4.0 gives none.
 	OriginsSum uint64 `json:"origins_sum,omitempty"`
 	// Takedowns is the serial of the server's takedown orders.
-	Takedowns uint64 `json:"takedowns,omitempty"`
+	Takedowns  uint64              `json:"takedowns,omitempty"`
+	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
+	// CheckpointChanges lead there from Watch.Checkpoint. They are left out if they are large, or none do.
+	CheckpointChanges []byte `json:"checkpoint_changes,omitempty"`
 	// PatchNote is the newest patch note, if that is for a version above Watch.After.
 	PatchNote Note `json:"patch_note,omitempty"`
 	// Nodes are the manifest nodes new in Root since Watch.After, parents

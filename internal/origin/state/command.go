@@ -5,26 +5,16 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// The formats of commands and snapshots. Release 0.3.0 reads only the first, and
-// passes over fields that it doesn't know. So whatever it must not pass over has the
-// second, at which it stops with an error.
-const (
-	firstFormat  = 1
-	secondFormat = 2
-	// thirdFormat is only for what 0.4.0 would ignore: a [Takedown] that replaces an
-	// order, and a snapshot with the changes whose names a recovery lost.
-	thirdFormat = 3
-)
-
 // A Command is one entry of the log. Exactly one of its actions is set.
 type Command struct {
-	Format int `json:"format"`
+	Format ClusterVersion `json:"format"`
 	// By is who asked. Its authority is checked when the command is applied.
 	By credential.Identity `json:"by,omitzero"`
 
@@ -39,15 +29,23 @@ type Command struct {
 	Revoke  string            `json:"revoke,omitempty"` // a grant's name
 	Rotate  *control.Rotation `json:"rotate,omitempty"`
 	Recover *Recover          `json:"recover,omitempty"`
-	Witness []byte            `json:"witness,omitempty"` // a signed root that somebody showed
-	// Acts are for the record of nodes that lack them. Earlier releases pass over them.
-	Acts []Entry `json:"acts,omitempty"`
+	Witness []byte            `json:"witness,omitempty"` // a signed root or checkpoint that somebody showed
 
-	// These need the second format.
 	Takedown *Takedown `json:"takedown,omitempty"`
 	Lift     uint64    `json:"lift,omitempty"` // an order's ID
 	Archive  *Archive  `json:"archive,omitempty"`
-	Upgrade  bool      `json:"upgrade,omitempty"` // every member reads that format
+	// Raise says that every member can follow that version.
+	Raise ClusterVersion `json:"raise,omitempty"`
+
+	// These need [Version6].
+	Cluster   *checkpoint.Cluster `json:"cluster,omitempty"` // the log's members, for the checkpoint
+	LateGrant *LateGrant          `json:"late_grant,omitempty"`
+	// LateKeys comes with an action that rests on a checkpoint of that key list. See late.go.
+	LateKeys uint64 `json:"late_keys,omitempty"`
+
+	// These are only in the logs of earlier releases.
+	Acts    []Entry `json:"acts,omitempty"`
+	Upgrade bool    `json:"upgrade,omitempty"`
 }
 
 // A Publish is the leader's verdict on a request, given the head that it saw.
@@ -95,13 +93,7 @@ type Tick struct {
 
 // Encode returns the command as the log stores it.
 func (c Command) Encode() ([]byte, error) {
-	c.Format = firstFormat
-	if c.Takedown != nil || c.Lift != 0 || c.Archive != nil || c.Upgrade {
-		c.Format = secondFormat
-	}
-	if c.Takedown != nil && c.Takedown.Replaces != 0 {
-		c.Format = thirdFormat
-	}
+	c.Format = max(c.Raise, Version5) // a node that gets past a raise can follow all after it
 	return json.Marshal(c)
 }
 
@@ -124,11 +116,4 @@ func (c Command) Tree() object.ID {
 		return object.ID{}
 	}
 	return c.Publish.Next.Tree
-}
-
-func checkFormat(found int) error {
-	if found < firstFormat || found > thirdFormat {
-		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, thirdFormat)
-	}
-	return nil
 }

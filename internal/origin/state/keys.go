@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
@@ -105,6 +106,7 @@ func (s *State) rotate(by credential.Identity, r control.Rotation) error {
 	if next := chain.Latest(); next.ID() != s.chain.Latest().Rotate(next.Current().Key, head).ID() {
 		return fail.As(fail.ErrUsage, "the key list does not close the old key at version %d", head)
 	}
+	s.Late = late{}
 	return s.adopt(chain, r.Secret)
 }
 
@@ -126,9 +128,29 @@ func (s *State) Lacks(note []byte) (trust.SignedRoot, bool) {
 const haltFormat = "publishing has stopped: the origin was shown a signed version %d that it lacks (its head is %d), " +
 	"so it has lost data or its key is in other hands; run slipway recover"
 
+// LacksCheckpoint reports whether note is a checkpoint that the current key signed, and that is not part of this history.
+func (s *State) LacksCheckpoint(note []byte) (trust.SignedCheckpoint, bool) {
+	if len(note) == 0 || bytes.Equal(note, s.checkpoint.Signed().Note) {
+		return trust.SignedCheckpoint{}, false // the usual case, with no signature to check
+	}
+	shown, err := s.chain.OpenCheckpoint(note)
+	if err != nil {
+		return shown, false
+	}
+	relation := checkpoint.Compare(s.checkpoint, checkpoint.PositionOf(shown.Checkpoint))
+	return shown, relation == checkpoint.Ahead || relation == checkpoint.Forked
+}
+
 func (s *State) witness(note []byte) {
-	if shown, lacks := s.Lacks(note); lacks && s.Halt == "" {
+	if s.Halt != "" {
+		return
+	}
+	if shown, lacks := s.Lacks(note); lacks {
 		s.Halt = fmt.Sprintf(haltFormat, shown.Version, s.Head().Version)
+	}
+	if shown, lacks := s.LacksCheckpoint(note); lacks {
+		s.Halt = fmt.Sprintf("publishing has stopped: the origin was shown a signed checkpoint %d that it lacks, "+
+			"so it has lost data or its key is in other hands; run slipway recover", shown.Seq)
 	}
 }
 

@@ -33,7 +33,7 @@ func TestRelease040CannotReadASnapshotWithNamelessChanges(t *testing.T) {
 	s.Nameless = s.Nameless.with([]uint64{1})
 	data, err := s.Snapshot()
 	var snap snapshot
-	if err = errors.Join(err, json.Unmarshal(data, &snap)); err != nil || snap.Format <= secondFormat {
+	if err = errors.Join(err, json.Unmarshal(data, &snap)); err != nil || snap.Format < Version5 {
 		t.Errorf("format %d, %v", snap.Format, err)
 	}
 }

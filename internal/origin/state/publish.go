@@ -61,7 +61,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	case p.Refusal != nil:
 		err = p.Refusal.Err()
 	case p.Next != nil:
-		err = s.addVersion(by.Name, p.Name, *p.Next)
+		err = s.addVersion(by.Name, *p.Next)
 	}
 	if err != nil {
 		s.Requests.refuse(by.Name, p.ID, err)
@@ -97,8 +97,8 @@ func (s *State) settle(by credential.Identity, id string) Result {
 	return result
 }
 
-// addVersion numbers and signs a draft, and makes it the head. The name is its request's, if that has one.
-func (s *State) addVersion(publisher, name string, d Draft) error {
+// addVersion numbers and signs a draft, and makes it the head.
+func (s *State) addVersion(publisher string, d Draft) error {
 	head := s.Head()
 	key := s.chain.Latest().Current()
 	root := trust.Root{
@@ -117,10 +117,7 @@ func (s *State) addVersion(publisher, name string, d Draft) error {
 	case root.Stamp <= head.Stamp:
 		return errors.New("a version's stamp must be later than its parent's")
 	}
-	if name != "" {
-		name = digest(publisher, "name", name)
-	}
-	signed, err := s.signer.SignRootWith(root, s.Requests.latestNames(root.Version, name))
+	signed, err := s.signer.SignRoot(root)
 	if err != nil {
 		return err
 	}

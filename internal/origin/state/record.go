@@ -44,6 +44,7 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 	keys := s.chain.Seq()
 	orders := s.takedowns
 	grants := s.countGrants(c)
+	signed := s.checkpoint
 	result := s.Apply(c)
 
 	if c.Recover != nil {
@@ -60,6 +61,8 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
 	case s.takedowns.Serial != orders.Serial:
 		s.describeOrder(&entry.Act, c)
+	case c.LateGrant != nil && s.checkpoint != signed:
+		s.describeLateGrant(&entry.Act, c.LateGrant.Grant)
 	case s.countGrants(c) > grants:
 		entry.Action = control.Granted
 		entry.Subject = fmt.Sprint(c.Grant.Role, " ", c.Grant.Name)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -18,9 +19,10 @@ const recoverer = "recover"
 // Recover starts again from what is left after a majority was lost. It is
 // applied while no node runs, and only the snapshot that follows it is stored.
 type Recover struct {
-	Lists  [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
-	Secret string   `json:"secret"`
-	Plan   Plan     `json:"plan"`
+	Lists      [][]byte `json:"lists"` // the key lists that follow the state's; the last opens a fresh range
+	Secret     string   `json:"secret"`
+	Plan       Plan     `json:"plan"`
+	Checkpoint Restart  `json:"checkpoint,omitzero"`
 	// Takedowns are the orders, of the log and of other servers, that are to stand.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// Tree, unless zero, is the plan's content with later stamps on some entries.
@@ -229,11 +231,13 @@ func (s *State) recover(r Recover, now time.Time) error {
 		Stamp: NextStamp(content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
 		Message: fmt.Sprintf("recovered from version %d", content.Version),
 	}
-	if err := s.addVersion(recoverer, "", draft); err != nil {
+	if err := s.addVersion(recoverer, draft); err != nil {
 		return err
 	}
 	s.redirectRequests(r.Plan)
-	s.Requests.restoreNames(r.Named)
+	for _, named := range r.Named {
+		s.Requests.restore([]checkpoint.ID{{Name: named.Digest, Version: named.Version, Made: named.Made}})
+	}
 	return nil
 }
 

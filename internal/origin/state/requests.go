@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -49,7 +49,7 @@ type record struct {
 
 // NewRequestID issues an id. It changes nothing.
 func (s *State) NewRequestID() string {
-	return strconv.FormatUint(s.Requests.Forgotten+uint64(len(s.Requests.Records)), 10) + "." + rand.Text() + s.epochSuffix()
+	return strconv.FormatUint(s.Requests.count(), 10) + "." + rand.Text() + s.epochSuffix()
 }
 
 // epochSuffix ends each id that has been issued since the last recovery.
@@ -80,7 +80,7 @@ func CheckRequestID(id string) error {
 // digest stands for an id or a name, in one publisher's own space.
 func digest(publisher, kind, text string) string {
 	sum := sha256.Sum256([]byte(publisher + "\x00" + kind + "\x00" + text))
-	return base64.RawStdEncoding.EncodeToString(sum[:trust.NameSize])
+	return base64.RawStdEncoding.EncodeToString(sum[:checkpoint.NameSize])
 }
 
 // find returns the record of the request or, failing that, of its name.
@@ -116,6 +116,43 @@ func (q *requests) refuse(publisher, id string, why error) {
 	failure, _ := control.Describe(why)
 	text := strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxRefusal)], "")
 	q.add(&record{ID: digest(publisher, "id", id), Refusal: &control.Failure{Kind: failure.Kind, Message: text}})
+}
+
+// count returns how many requests have ever been decided.
+func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Records)) }
+
+// idsSince returns the named requests that have landed since count returned that number.
+func (q *requests) idsSince(count uint64) (ids []checkpoint.ID) {
+	for _, r := range q.Records[max(count, q.Forgotten)-q.Forgotten:] {
+		name, _ := base64.RawStdEncoding.DecodeString(r.Name) // digest made it
+		if len(name) == checkpoint.NameSize && r.Refusal == nil {
+			ids = append(ids, checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made})
+		}
+	}
+	return ids
+}
+
+// completeFrom returns the version from which no request has been forgotten.
+func (q *requests) completeFrom(head uint64) uint64 {
+	if q.Forgotten == 0 {
+		return 0
+	}
+	for _, r := range q.Records {
+		if r.Refusal == nil {
+			return r.Version + 1
+		}
+	}
+	return head + 1
+}
+
+// restore records those of a checkpoint's ids that it doesn't know.
+func (q *requests) restore(ids []checkpoint.ID) {
+	for _, id := range ids {
+		if name := base64.RawStdEncoding.EncodeToString(id.Name[:]); q.byDigest[name] == nil {
+			// No request has that ID. It must not be the name, since a refusal is found by its ID alone.
+			q.add(&record{ID: digest("", "restored", name), Name: name, Version: id.Version, Made: id.Made})
+		}
+	}
 }
 
 func (q *requests) add(r *record) {

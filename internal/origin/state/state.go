@@ -4,7 +4,7 @@
 // It has no socket, disk or clock. Equal logs give equal states, signatures
 // included. Invariants:
 //   - A version's number is above every earlier one's, and its stamp at least a
-//     second later. A root is signed only here, so only once it is committed.
+//     second later. Roots and checkpoints are signed only here, so only once committed.
 //   - A request is decided once, however often it is sent.
 //   - A command that is refused changes nothing but the record of its request.
 package state
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/trust"
@@ -28,19 +29,24 @@ type State struct {
 	signer trust.Signer
 	roots  []trust.SignedRoot // the retained versions, oldest first
 
-	takedowns trust.SignedTakedowns
+	takedowns  trust.SignedTakedowns
+	checkpoint *checkpoint.Checkpoint
+	unsigned   unsigned // during Apply
 }
 
 // stored is the part of a State that a snapshot holds as it is.
 type stored struct {
-	Secret   string           `json:"secret"`
-	Ledger   retention.Ledger `json:"ledger"`
-	Ticks    uint64           `json:"ticks"`
-	Grants   map[string]grant `json:"grants"` // by key
-	Requests requests         `json:"requests"`
-	Halt     string           `json:"halt,omitempty"` // why publishing has stopped
-	Record   Record           `json:"record,omitzero"`
-	Upgraded bool             `json:"upgraded,omitempty"` // every member has read the second format
+	Secret   string             `json:"secret"`
+	Ledger   retention.Ledger   `json:"ledger"`
+	Ticks    uint64             `json:"ticks"`
+	Grants   map[string]grant   `json:"grants"` // by key
+	Requests requests           `json:"requests"`
+	Halt     string             `json:"halt,omitempty"` // why publishing has stopped
+	Record   Record             `json:"record,omitzero"`
+	Upgraded bool               `json:"upgraded,omitempty"` // only a leader of release 0.5.0 reads it
+	Version  ClusterVersion     `json:"cluster_version,omitempty"`
+	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
+	Late     late               `json:"late,omitzero"`
 	// Suspended are the grants that a recovery took out of force. See suspended.go.
 	Suspended []control.Grant `json:"suspended,omitempty"`
 	// Nameless is for [State.MadeNamelessly]. Only the leader reads it, but any node may pass it on.
@@ -48,10 +54,11 @@ type stored struct {
 }
 
 type snapshot struct {
-	Format    int      `json:"format"`
-	Lists     [][]byte `json:"lists"`
-	Roots     []string `json:"roots,omitempty"` // written by withRoots
-	Takedowns string   `json:"takedowns,omitempty"`
+	Format     ClusterVersion `json:"format"`
+	Lists      [][]byte       `json:"lists"`
+	Roots      []string       `json:"roots,omitempty"` // written by withRoots
+	Takedowns  string         `json:"takedowns,omitempty"`
+	Checkpoint []byte         `json:"checkpoint,omitempty"`
 	stored
 }
 
@@ -63,12 +70,9 @@ func New(chain *trust.Chain) *State {
 
 // Snapshot encodes the state. It holds the online key.
 func (s *State) Snapshot() ([]byte, error) {
-	snap := snapshot{Format: firstFormat, Lists: Lists(s.chain), Takedowns: string(s.takedowns.Note), stored: s.stored}
-	if s.NeedsSecondFormat() {
-		snap.Format = secondFormat
-	}
-	if len(s.Nameless) > 0 {
-		snap.Format = thirdFormat
+	snap := snapshot{
+		Format: s.ClusterVersion(), Lists: Lists(s.chain), Takedowns: string(s.takedowns.Note),
+		Checkpoint: s.checkpoint.Encode(0), stored: s.stored,
 	}
 	rest, err := json.Marshal(&snap)
 	if err != nil {
@@ -96,9 +100,6 @@ func withRoots(rest []byte, roots []trust.SignedRoot) []byte {
 	return append(data, rest[1:]...)
 }
 
-// NeedsSecondFormat reports whether the state holds what release 0.3.0 can't read.
-func (s *State) NeedsSecondFormat() bool { return s.Upgraded || s.takedowns.Serial > 0 }
-
 // Restore undoes Snapshot. The chain holds the first key list. Any roots that the
 // caller has at hand, oldest first, are shared and not parsed again.
 func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*State, error) {
@@ -121,6 +122,11 @@ func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*Stat
 	}
 	if s.takedowns, err = trust.ParseTakedowns([]byte(snap.Takedowns)); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	if len(snap.Checkpoint) > 0 {
+		if s.checkpoint, err = checkpoint.Open(s.chain, nil, snap.Checkpoint); err != nil {
+			return nil, fmt.Errorf("snapshot: %w", err)
+		}
 	}
 	s.Requests.reindex()
 	return s, nil
@@ -156,10 +162,26 @@ type Result struct {
 // request stays undecided.
 var ErrStale = errors.New("the head has moved")
 
-// Apply executes a committed command.
+// Apply executes a committed command, and signs the checkpoint that follows from it.
 func (s *State) Apply(c Command) Result {
+	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
+	result := s.execute(c)
+	if c.Recover != nil && result.Err == nil {
+		return Result{Err: s.restartCheckpoints(c.Recover.Checkpoint)}
+	}
+	if err := s.signChanges(); err != nil {
+		return Result{Err: err}
+	}
+	return result
+}
+
+func (s *State) execute(c Command) Result {
 	var err error
 	switch {
+	case c.LateKeys != 0 && c.LateKeys != s.Late.KeySeq:
+		err = errNotHeeded
+	case c.LateGrant != nil:
+		s.takeLateGrant(*c.LateGrant)
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish)
 	case c.Settle != "":
@@ -182,6 +204,10 @@ func (s *State) Apply(c Command) Result {
 		err = s.lift(c.By, c.Lift)
 	case c.Archive != nil:
 		err = s.archive(*c.Archive)
+	case c.Raise != 0:
+		s.Version = max(s.Version, c.Raise)
+	case c.Cluster != nil:
+		s.Cluster = *c.Cluster
 	case c.Upgrade:
 		s.Upgraded = true
 	case c.Acts != nil:
@@ -205,11 +231,15 @@ func (s *State) Roots() []trust.SignedRoot { return slices.Clip(s.roots) }
 
 // Root returns a retained version.
 func (s *State) Root(version uint64) (trust.SignedRoot, bool) {
-	i, found := slices.BinarySearchFunc(s.roots, version, func(r trust.SignedRoot, v uint64) int { return cmp.Compare(r.Version, v) })
+	i, found := s.findRoot(version)
 	if !found {
 		return trust.SignedRoot{}, false
 	}
 	return s.roots[i], true
+}
+
+func (s *State) findRoot(version uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.roots, version, func(r trust.SignedRoot, v uint64) int { return cmp.Compare(r.Version, v) })
 }
 
 func (s *State) tick(t Tick) {

@@ -60,6 +60,7 @@ func newFixture(t failer) *fixture {
 	chain, err = chain.Extend(list)
 	check(t, err)
 	f := &fixture{New(chain), t, root, chain}
+	f.must(Command{Raise: NewestVersion})
 	f.must(Command{Found: secret})
 	f.must(Command{By: admin, Grant: &control.Grant{Name: builder.Name, Role: builder.Role, Key: builder.Key}})
 	return f
@@ -92,7 +93,7 @@ func (f *fixture) fails(c Command, kind error) {
 // change returns a new request that makes a version on the present head.
 func (f *fixture) change(by credential.Identity, name string) Command {
 	id := f.NewRequestID()
-	return Command{By: by, Publish: &Publish{ID: id, Name: name, Head: f.Head().Version, Counts: Counts{1, 0, 0}, Next: &Draft{
+	return Command{By: by, Publish: &Publish{ID: id, Name: name, Head: f.Head().Version, Takedowns: f.takedowns.Serial, Counts: Counts{1, 0, 0}, Next: &Draft{
 		Tree: object.Sum([]byte(id)), Stamp: NextStamp(f.Head().Root, 1000), Retention: time.Hour,
 	}}}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
@@ -42,7 +43,10 @@ func (s *State) SuspendedGrants() []control.Grant { return append([]control.Gran
 
 // checkSuspended refuses a suspended key. A publisher is told to wait.
 func (s *State) checkSuspended(by credential.Identity) error {
-	if !slices.ContainsFunc(s.Suspended, func(g control.Grant) bool { return g.Key == by.Key }) {
+	sameKey := func(g control.Grant) bool {
+		return g.Name == by.Name && checkpoint.HashKey(g.Key) == checkpoint.HashKey(by.Key)
+	}
+	if !slices.ContainsFunc(s.Suspended, sameKey) {
 		return nil
 	}
 	reason := fmt.Sprintf(`the key of %s %q is suspended since the origin was recovered, until the admin runs "slipway grant resume"`, by.Role, by.Name)

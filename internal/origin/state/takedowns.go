@@ -16,6 +16,8 @@ type Takedown struct {
 	Head  uint64       `json:"head"`
 	// Replaces is the ID of an order in force against the same file, which is lifted in the same step.
 	Replaces uint64 `json:"replaces,omitempty"`
+	// Late is the order of a late checkpoint that this one gives again.
+	Late *LateOrder `json:"late,omitempty"`
 }
 
 // Takedowns returns the orders, signed under the current key.
@@ -36,6 +38,16 @@ func (s *State) TakedownsNote() trust.SignedTakedowns {
 }
 
 func (s *State) takeDown(by credential.Identity, t Takedown) error {
+	if err := s.addOrder(by, t); err != nil {
+		return err
+	}
+	if t.Late != nil {
+		s.Late.Orders = append(s.Late.Orders, *t.Late)
+	}
+	return nil
+}
+
+func (s *State) addOrder(by credential.Identity, t Takedown) error {
 	if _, err := s.Authorize(by, credential.Admin); err != nil {
 		return err
 	}
@@ -73,6 +85,7 @@ func (s *State) lift(by credential.Identity, id uint64) error {
 
 // signOrders replaces the orders, or signs them again under a new key.
 func (s *State) signOrders(orders []trust.Order) error {
+	s.unsigned.takedowns = true
 	if len(orders) == 0 {
 		return nil
 	}

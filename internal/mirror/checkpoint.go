@@ -1,0 +1,169 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// checkpointHeadStart is how long news of a version waits for a checkpoint that must be fetched.
+	checkpointHeadStart = 2 * time.Second
+	// checkpointTimeout is how long one source has to send it, before the origin is asked.
+	checkpointTimeout = time.Minute
+)
+
+// A checkpointOffer is a source's word that it has a checkpoint. A nil source is the origin.
+type checkpointOffer struct {
+	source *wire.Client
+	at     checkpoint.Position
+}
+
+// A checkpointFetcher gets the checkpoints that don't come with an announcement: the first,
+// one after a long absence, and those that the mirror's sources don't pass on.
+type checkpointFetcher struct {
+	board   *bulletin.Board
+	origins func() []*wire.Client
+	offers  chan checkpointOffer // holds one
+	// busy is set from when an offer is taken until the next one can be.
+	busy atomic.Bool
+	// advised is the origin's checkpoint, as of the last check-in.
+	advised atomic.Pointer[checkpoint.Position]
+}
+
+func newCheckpointFetcher(board *bulletin.Board, origins func() []*wire.Client) *checkpointFetcher {
+	return &checkpointFetcher{board: board, origins: origins, offers: make(chan checkpointOffer, 1)}
+}
+
+func (f *checkpointFetcher) lacks(at checkpoint.Position) bool {
+	s := f.board.State()
+	return at.KeySeq >= s.Chain.Seq() && checkpoint.Compare(s.Checkpoint, at) == checkpoint.Ahead
+}
+
+// offer has a checkpoint fetched, unless the mirror has it or is fetching another. It doesn't block.
+func (f *checkpointFetcher) offer(source *wire.Client, at checkpoint.Position) (taken bool) {
+	if !f.lacks(at) || f.busy.Swap(true) {
+		return false
+	}
+	f.offers <- checkpointOffer{source, at}
+	return true
+}
+
+// ask has a watch ask for the changes to the held checkpoint. During a fetch the source would answer
+// that at once, again and again, so the watch is only kept short.
+func (f *checkpointFetcher) ask(w *wire.Watch, held *checkpoint.Checkpoint) {
+	if !f.busy.Load() {
+		w.Checkpoint = new(held.Position())
+	} else if w.Wait == 0 {
+		w.Wait = checkpointHeadStart
+	}
+}
+
+// heard fetches an announcement's checkpoint, if that didn't come with it, ahead of its version.
+func (f *checkpointFetcher) heard(ctx context.Context, source *wire.Client, a wire.Announcement) {
+	if !f.offer(source, a.Checkpoint) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointHeadStart)
+	defer cancel()
+	_, _ = f.board.Wait(ctx, func(*bulletin.State) bool { return !f.lacks(a.Checkpoint) }) // or it comes beside the version
+}
+
+// run fetches what is offered, and reports each outcome, until ctx ends.
+func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
+	retry := backoff{longest: 30 * time.Second}
+	var due checkpoint.Position // as of the last tick, which has left the mesh time to bring it
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case offer := <-f.offers:
+			err := f.fetch(ctx, offer)
+			if ctx.Err() != nil {
+				return
+			}
+			report(err)
+			if f.lacks(offer.at) {
+				retry.pause(ctx)
+			} else {
+				retry.reset()
+			}
+			f.busy.Store(false)
+		case <-tick.C:
+			f.offer(nil, due)
+			due = f.known()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// known returns a position that the origin is known to have reached.
+func (f *checkpointFetcher) known() checkpoint.Position {
+	s := f.board.State()
+	at := s.Checkpoint.Position()
+	if at.Seq > 0 && s.Checkpoint.Signed().Version < s.Newest.Version { // a version came without its checkpoint
+		at.Seq++
+	}
+	if advised := f.advised.Load(); advised != nil && advised.After(at) {
+		return *advised
+	}
+	return at
+}
+
+// fetch asks the source and then the origin's nodes, until the offered checkpoint is held.
+// It fails only if none of them gave any, since the offer may have been a lie.
+func (f *checkpointFetcher) fetch(ctx context.Context, offer checkpointOffer) error {
+	if offer.source != nil && f.lacks(offer.at) {
+		asking, cancel := context.WithTimeout(ctx, checkpointTimeout)
+		_ = f.board.FetchCheckpoint(asking, offer.source) // the origin is asked next
+		cancel()
+	}
+	return f.askOrigins(ctx, func() bool { return f.lacks(offer.at) })
+}
+
+// askOrigins asks the origin's nodes in turn while a checkpoint is wanted. It fails if all of them do.
+func (f *checkpointFetcher) askOrigins(ctx context.Context, wanted func() bool) error {
+	origins := f.origins()
+	var failures []error
+	for _, i := range rand.Perm(len(origins)) {
+		if !wanted() {
+			return nil
+		}
+		if err := f.board.FetchCheckpoint(ctx, origins[i]); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) == 0 || len(failures) < len(origins) {
+		return nil
+	}
+	return fmt.Errorf("fetch the checkpoint: %w", errors.Join(failures...))
+}
+
+// catchUp is run for a mirror that syncs once. It fails unless it gets any checkpoint that has been offered.
+func (f *checkpointFetcher) catchUp(ctx context.Context) error {
+	select {
+	case offer := <-f.offers:
+		defer f.busy.Store(false)
+		if err := f.fetch(ctx, offer); err != nil {
+			return err
+		}
+		if f.lacks(offer.at) {
+			return fail.As(fail.ErrUnavailable, "no origin node gives checkpoint %d", offer.at.Seq)
+		}
+	default:
+	}
+	return nil
+}
+
+func (m *Mirror) fetchCheckpoints(ctx context.Context) {
+	m.checkpoints.run(ctx, func(err error) { m.health.report(checkpointing, err) })
+}

@@ -1,0 +1,126 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Checkpoint returns the state's checkpoint. There is none before [Version6].
+func (s *State) Checkpoint() *checkpoint.Checkpoint { return s.checkpoint }
+
+// Contents returns what the state's checkpoint says, or would say if it had one.
+func (s *State) Contents() (checkpoint.Contents, error) {
+	if s.checkpoint != nil {
+		return s.checkpoint.Contents()
+	}
+	return s.firstContents(s.beforeCheckpoints()), nil
+}
+
+// A Restart is what the first checkpoint after a recovery needs, and the state can't tell.
+type Restart struct {
+	// Versions are earlier ones that led to the head, oldest first. The retained ones are added.
+	Versions []checkpoint.Version `json:"versions,omitempty"`
+	// IDsFrom is the version from which no id has been lost.
+	IDsFrom uint64 `json:"ids_from,omitempty"`
+	// Recoveries are the earlier ones.
+	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
+	// Cluster is the new one. The first leader corrects it.
+	Cluster checkpoint.Cluster `json:"cluster,omitzero"`
+	// Stolen says that nothing more may be believed of the key that the recovery retires. See late.go.
+	Stolen bool `json:"stolen,omitempty"`
+}
+
+// beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
+func (s *State) beforeCheckpoints() Restart {
+	return Restart{IDsFrom: s.chain.Latest().Epoch() * trust.EpochSize}
+}
+
+// restartCheckpoints begins a new series after a recovery, whose nodes all start on this release.
+func (s *State) restartCheckpoints(r Restart) error {
+	s.Version = NewestVersion
+	s.Cluster = r.Cluster
+	s.Late = late{}
+	if !r.Stolen {
+		s.Late.KeySeq = s.chain.Seq() - 1
+	}
+	return s.signFirst(r)
+}
+
+func (s *State) signFirst(r Restart) error {
+	s.checkpoint = nil
+	draft := s.checkpoint.Next()
+	draft.Add(s.firstContents(r))
+	return s.sign(draft)
+}
+
+func (s *State) firstContents(r Restart) checkpoint.Contents {
+	all := checkpoint.Contents{
+		IDs: s.Requests.idsSince(0), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
+		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(),
+	}
+	for _, root := range s.roots {
+		all.Versions = append(all.Versions, checkpoint.Version{Number: root.Version, Root: root.ID()})
+		if epoch := trust.Epoch(root.Version); epoch > trust.Epoch(root.Version-1) {
+			all.Recoveries = append(all.Recoveries, checkpoint.Recovery{Epoch: epoch, Stamp: root.Stamp})
+		}
+	}
+	all.Versions = union(all.Versions, r.Versions, func(v checkpoint.Version) uint64 { return v.Number })
+	all.Recoveries = union(all.Recoveries, r.Recoveries, func(r checkpoint.Recovery) uint64 { return r.Epoch })
+	slices.SortStableFunc(all.IDs, func(a, b checkpoint.ID) int { return cmp.Compare(a.Version, b.Version) })
+	return all
+}
+
+// union returns the items of both lists by key. Where keys are equal, it takes the first list's.
+func union[T any](first, second []T, key func(T) uint64) []T {
+	all := slices.Concat(first, second)
+	slices.SortStableFunc(all, func(a, b T) int { return cmp.Compare(key(a), key(b)) })
+	return slices.CompactFunc(all, func(a, b T) bool { return key(a) == key(b) })
+}
+
+// unsigned says what has changed since the last checkpoint, so that the next costs only that.
+type unsigned struct {
+	requestsFrom uint64 // see [requests.count]
+	grants       bool
+	takedowns    bool
+}
+
+// signChanges signs the next checkpoint, if a command has changed anything that it holds.
+func (s *State) signChanges() error {
+	changed := s.unsigned
+	if s.ClusterVersion() < Version6 || !s.Founded() {
+		return nil
+	}
+	if s.checkpoint == nil {
+		return s.signFirst(s.beforeCheckpoints())
+	}
+	draft := s.checkpoint.Next()
+	first, _ := s.findRoot(s.checkpoint.Signed().Version + 1)
+	for _, root := range s.roots[first:] {
+		draft.AddVersion(checkpoint.Version{Number: root.Version, Root: root.ID()})
+	}
+	for _, id := range s.Requests.idsSince(changed.requestsFrom) {
+		draft.AddID(id)
+	}
+	if changed.grants {
+		for _, g := range s.allGrants() {
+			draft.SetGrant(g)
+		}
+	}
+	if changed.takedowns {
+		draft.SetTakedowns(s.TakedownsNote())
+	}
+	draft.SetCluster(s.Cluster)
+	return s.sign(draft)
+}
+
+func (s *State) sign(draft *checkpoint.Draft) error {
+	signed, err := draft.Sign(s.chain, s.signer)
+	if err != nil {
+		return err
+	}
+	s.checkpoint = signed
+	return nil
+}

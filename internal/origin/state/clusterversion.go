@@ -1,0 +1,31 @@
+package state
+
+import "fmt"
+
+// A ClusterVersion says what the origin's nodes may use, in the log and between them. They may run
+// releases one apart, so the leader raises it only once every member has said that it can follow.
+//
+// It is also the format of commands and snapshots. A node stops at one that is above its
+// release's, and passes over any field that it doesn't know in the others. Versions 1 and 2
+// occur only in what releases 0.3.0 to 0.5.0 have stored.
+type ClusterVersion int
+
+const (
+	// Version5 is what release 0.5.0 can follow.
+	Version5 ClusterVersion = 3
+	// Version6, of release 0.6.0, adds the checkpoint. Every node must sign the same ones,
+	// so any change to what they hold needs a new version.
+	Version6 ClusterVersion = 4
+	// NewestVersion is this release's.
+	NewestVersion = Version6
+)
+
+// ClusterVersion returns what every member can follow. It never falls.
+func (s *State) ClusterVersion() ClusterVersion { return max(s.Version, Version5) }
+
+func checkFormat(found ClusterVersion) error {
+	if found < 1 || found > NewestVersion {
+		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, NewestVersion)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// No source can prove to a recovery that its checkpoint is the newest. So one that turns up
+// afterwards still counts, but only in the ways that can't let a publisher in or a file out:
+//   - Its revocations and takedowns take effect. Its lifts don't.
+//   - Of keys that the origin doesn't know, a mirror's comes into force and a publisher's is
+//     suspended. Either is of use only with a certificate that the admin issued.
+//
+// Whoever has the retired key could thus revoke any key and erase any file. So this holds only
+// for the key that the last recovery retired, only if that was told of no theft, and only until
+// the next rotation.
+
+// late is the state's part in that.
+type late struct {
+	// KeySeq is the key list whose checkpoints still count, or 0.
+	KeySeq uint64 `json:"keys,omitempty"`
+	// Orders have been given again with a new stamp. Once lifted, they must not come back.
+	Orders []LateOrder `json:"orders,omitempty"`
+	// Names are those that the admin has revoked since the recovery. No late grant revives one.
+	Names []string `json:"names,omitempty"`
+}
+
+// A LateOrder tells an order from others, in whichever list it stands.
+type LateOrder struct {
+	File  object.ID `json:"sha256"`
+	Stamp int64     `json:"stamp"`
+	// Repeat counts the earlier orders with that file and stamp, which were lifted with no publish between.
+	Repeat int `json:"repeat,omitempty"`
+}
+
+// A LateGrant is a key's state as a late checkpoint has it.
+type LateGrant struct {
+	control.Grant
+	State checkpoint.GrantState `json:"state"`
+}
+
+var errNotHeeded = errors.New("the checkpoints of that key no longer count")
+
+// Heeds reports whether a checkpoint from before a recovery still counts.
+func (s *State) Heeds(p checkpoint.Position) bool { return p.KeySeq != 0 && p.KeySeq == s.Late.KeySeq }
+
+// LateCommands returns those that take such a checkpoint into force. A takedown among them has
+// the order as it was given, and needs the search of any other.
+func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (commands []Command) {
+	if !s.Heeds(p) {
+		return nil
+	}
+	by := credential.Identity{Role: credential.Admin, Name: recoverer}
+	for _, g := range s.lateGrants(found.Grants) {
+		commands = append(commands, Command{By: by, LateKeys: p.KeySeq, LateGrant: &g})
+	}
+	known := slices.Concat(identify(s.takedowns.Orders), s.Late.Orders)
+	for i, id := range identify(found.Takedowns.Orders) {
+		if order := found.Takedowns.Orders[i]; !order.Lifted && !slices.Contains(known, id) {
+			commands = append(commands, Command{By: by, LateKeys: p.KeySeq, Takedown: &Takedown{Order: order, Late: &id}})
+		}
+	}
+	return commands
+}
+
+// lateGrants puts revocations first, since they free names.
+func (s *State) lateGrants(found []checkpoint.Grant) []LateGrant {
+	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
+	for _, g := range s.allGrants() {
+		states[g.Key] = g.State
+	}
+	var revoked, unknown []LateGrant
+	for _, g := range found {
+		own, known := states[g.Key]
+		switch {
+		case g.State == checkpoint.Revoked && own != checkpoint.Revoked:
+			revoked = append(revoked, LateGrant{fromCheckpoint(g), checkpoint.Revoked})
+		case known:
+		case g.Role == string(credential.Mirror):
+			unknown = append(unknown, LateGrant{fromCheckpoint(g), g.State})
+		default:
+			unknown = append(unknown, LateGrant{fromCheckpoint(g), checkpoint.Suspended})
+		}
+	}
+	return append(revoked, unknown...)
+}
+
+// takeLateGrant leaves alone a key that the admin has granted meanwhile, unless it is to be revoked.
+func (s *State) takeLateGrant(g LateGrant) {
+	restored := toCheckpoint(g.Grant, g.State)
+	all := s.allGrants()
+	if g.State != checkpoint.Revoked && slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Key == restored.Key }) {
+		return
+	}
+	// A name has one key. The admin has given this one another, or has revoked it, since the recovery.
+	if slices.Contains(s.Late.Names, g.Name) || slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Name == g.Name && own.State != checkpoint.Revoked }) {
+		restored.State = checkpoint.Revoked
+	}
+	s.restoreGrant(restored)
+}
+
+func identify(orders []trust.Order) []LateOrder {
+	ids := make([]LateOrder, len(orders))
+	seen := map[LateOrder]int{}
+	for i, order := range orders {
+		first := LateOrder{File: order.File, Stamp: order.Stamp}
+		ids[i] = LateOrder{order.File, order.Stamp, seen[first]}
+		seen[first]++
+	}
+	return ids
+}
+
+func (s *State) describeLateGrant(act *control.Act, g control.Grant) {
+	revoked := func(own checkpoint.Grant) bool {
+		return own.Key == checkpoint.HashKey(g.Key) && own.State == checkpoint.Revoked
+	}
+	if slices.ContainsFunc(s.allGrants(), revoked) {
+		act.Action, act.Subject = control.Revoked, g.Name
+		return
+	}
+	act.Action, act.Subject, act.Paths = control.Granted, string(g.Role)+" "+g.Name, g.Prefixes
+}

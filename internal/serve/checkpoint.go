@@ -1,0 +1,46 @@
+package serve
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+)
+
+var errNoCheckpoint = refusal{http.StatusNotFound, "this server has no such checkpoint"}
+
+func (s *Server) checkpointNote(w *reply, _ *http.Request, _ string) error {
+	return sendCheckpointNote(w, s.Board.State().Checkpoint)
+}
+
+func (s *Server) displacedNote(w *reply, _ *http.Request, _ string) error {
+	return sendCheckpointNote(w, s.Board.State().Displaced)
+}
+
+func (s *Server) checkpointAfter(w *reply, _ *http.Request, number string) error {
+	after, err := strconv.ParseUint(number, 10, 64)
+	if err != nil {
+		return refusal{http.StatusBadRequest, "give a checkpoint's number, or 0 for all of it"}
+	}
+	return sendCheckpoint(w, s.Board.State().Checkpoint, after)
+}
+
+func (s *Server) displaced(w *reply, _ *http.Request, _ string) error {
+	return sendCheckpoint(w, s.Board.State().Displaced, 0)
+}
+
+func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
+	if c == nil {
+		return errNoCheckpoint
+	}
+	return w.send(plainText, c.Signed().Note)
+}
+
+// sendCheckpoint streams, so that a slow reader holds no copy.
+func sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
+	if c == nil {
+		return errNoCheckpoint
+	}
+	w.Header()["Content-Type"] = octetStream
+	return c.Write(w, after)
+}
