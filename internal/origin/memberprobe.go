@@ -2,8 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -12,8 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// progressCall asks a member how far it has got with the takedowns. Release
-// 0.3.0 has no such call, which is how one that runs it is known.
+// progressCall asks a member how far it has got.
 const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedowns"
 
 type memberProgress struct {
@@ -22,8 +19,6 @@ type memberProgress struct {
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
 	// Follows is the newest cluster version that it can follow.
 	Follows state.ClusterVersion `json:"follows,omitempty"`
-	// Replaces says that it can replace an order, which release 0.4.0 can't.
-	Replaces bool `json:"replaces,omitempty"`
 	// Proven says that its disk is known to be current.
 	Proven bool `json:"proven,omitempty"`
 	// LacksOrders says that a mirror has shown it orders that it doesn't have.
@@ -40,7 +35,7 @@ type memberProbe struct {
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
 	posted := p.replica.board.State()
 	return memberProgress{
-		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Replaces: true, Follows: state.NewestVersion,
+		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Follows: state.NewestVersion,
 		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
 	}, nil
 }
@@ -51,7 +46,6 @@ type memberAnswer struct {
 	id       uint64
 	address  string
 	answered bool
-	tooOld   bool
 }
 
 func (p *memberProbe) askAll(ctx context.Context) []memberAnswer {
@@ -76,17 +70,5 @@ func (p *memberProbe) ask(ctx context.Context, m consensus.Member) memberAnswer 
 		answer.memberProgress, err = progressCall.Do(ctx, p.peers.Control(m), control.None{})
 	}
 	answer.answered = err == nil
-	answer.tooOld = errors.Is(err, control.ErrNoSuchCall)
 	return answer
-}
-
-// refuseOldMembers keeps a takedown out of the log while a member can't read it.
-// One that is down now stops at that entry, and says why, until it is upgraded.
-func (p *memberProbe) refuseOldMembers(ctx context.Context) error {
-	for _, m := range p.askAll(ctx) {
-		if m.tooOld {
-			return fmt.Errorf("origin node %s runs release 0.3.0, which knows nothing of takedowns: upgrade it first", m.address)
-		}
-	}
-	return nil
 }

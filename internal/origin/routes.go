@@ -66,7 +66,6 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	reportedCall.Handle(calls, n.registrar.serveReported)
 	roomCall.Handle(calls, n.succession.serveRoom)
 	progressCall.Handle(calls, n.admin.probe.serveProgress)
-	actsCall.Handle(calls, n.replica.serveActs)
 	fitCall.Handle(calls, n.succession.serveFit)
 	fastCall.Handle(calls, n.succession.serveFast)
 	clockCall.Handle(calls, n.gateway.clock.serve)

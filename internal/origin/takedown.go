@@ -31,12 +31,6 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	defer s.activity.reportTo(from)()
 	defer s.activity.begin()()
-	if err := s.probe.refuseOldMembers(ctx); err != nil {
-		return trust.Order{}, err
-	}
-	if err := s.gateway.requireUpgraded(ctx, s.probe); err != nil {
-		return trust.Order{}, err
-	}
 	path, file, err := s.findFile(ctx, string(request.Path), request.Version)
 	if err != nil {
 		return trust.Order{}, err
@@ -79,12 +73,9 @@ func (s *adminService) giveOrder(ctx context.Context, from control.Caller, finde
 }
 
 // replaceEmptyOrders gives again each order that erased nothing, because another file contained
-// its own, if none does now. That waits until no member runs 0.4.0.
+// its own, if none does now.
 func (s *adminService) replaceEmptyOrders(ctx context.Context, from control.Caller) error {
 	empty := slices.DeleteFunc(slices.Clone(s.replica.takedowns().Orders), func(o trust.Order) bool { return o.Lifted || len(o.Objects) > 0 })
-	if len(empty) == 0 || slices.ContainsFunc(s.probe.askAll(ctx), func(m memberAnswer) bool { return !m.Replaces }) {
-		return nil
-	}
 	for _, order := range slices.Backward(empty) { // a container is usually taken down after what it contains
 		// The order doesn't name the file's chunk list, and what contains that can't be seen without it.
 		first := newFileFinder(s.replica.store, order.File)
@@ -155,7 +146,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 	}
 	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version}
 	for _, m := range members {
-		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, m.tooOld, m.Erased)})
+		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, false, m.Erased)})
 	}
 	sum := object.Sum(orders.Note)
 	states := map[string]control.ComplianceState{}

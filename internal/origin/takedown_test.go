@@ -180,7 +180,7 @@ func TestALiftOfNoOrderStaysOutOfTheLog(t *testing.T) {
 		log, err := os.ReadFile(filepath.Join(c.Leader().Dir, origin.LogPath))
 		check(t, err)
 		if bytes.Contains(bytes.ToLower(log), []byte(`"lift"`)) {
-			t.Fatal("the log has an entry that release 0.3.0 can't read")
+			t.Fatal("the log has it")
 		}
 	})
 }

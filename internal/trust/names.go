@@ -9,9 +9,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 )
 
-// A root's text has no room for the --id of its publish, which a recovery from mirrors needs.
-// So the latest ones travel in a line of the note that has the form of a signature. Releases
-// up to 0.4.0 drop it, like any by an unknown key, so every reader must do without it.
+// Release 0.5.0 put the latest ids in a line of each root's note that has the form of a signature.
+// Checkpoints have them now. The line is only read, for a recovery from mirrors that have no checkpoint.
 
 const (
 	namesLine    = "slipway-ids"
@@ -33,28 +32,6 @@ type Named struct {
 	Digest  [NameSize]byte
 	Version uint64
 	Made    bool // or else it changed nothing, and Version was the head
-}
-
-// SignRootWith is SignRoot with a line for the names, if there are any.
-func (s Signer) SignRootWith(r Root, names Names) (SignedRoot, error) {
-	signed, err := s.SignRoot(r)
-	if err != nil || len(names.Landed) == 0 {
-		return signed, err
-	}
-	body := binary.AppendUvarint(nil, r.Version-names.From)
-	for _, named := range names.Landed {
-		place := 2 * (r.Version - named.Version)
-		if named.Made {
-			place++
-		}
-		body = append(binary.AppendUvarint(body, place), named.Digest[:]...)
-	}
-	signature, err := s.key.Sign(namesMessage(encode(&r), body))
-	if err != nil {
-		return SignedRoot{}, err
-	}
-	signed.Note = withNamesLine(signed.Note, slices.Concat(body, signature))
-	return signed, checkSize(signed.Note, r.kind())
 }
 
 // Names returns those that the root's note has, if any.

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -45,4 +46,26 @@ func TestNamesThatTheRootsKeyDidNotSignForItAreDropped(t *testing.T) {
 			t.Errorf("%s: it kept %s", name, opened.Note)
 		}
 	}
+}
+
+// SignRootWith signs as release 0.5.0 did.
+func (s Signer) SignRootWith(r Root, names Names) (SignedRoot, error) {
+	signed, err := s.SignRoot(r)
+	if err != nil || len(names.Landed) == 0 {
+		return signed, err
+	}
+	body := binary.AppendUvarint(nil, r.Version-names.From)
+	for _, named := range names.Landed {
+		place := 2 * (r.Version - named.Version)
+		if named.Made {
+			place++
+		}
+		body = append(binary.AppendUvarint(body, place), named.Digest[:]...)
+	}
+	signature, err := s.key.Sign(namesMessage(encode(&r), body))
+	if err != nil {
+		return SignedRoot{}, err
+	}
+	signed.Note = withNamesLine(signed.Note, slices.Concat(body, signature))
+	return signed, checkSize(signed.Note, r.kind())
 }

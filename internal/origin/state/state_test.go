@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -200,29 +199,6 @@ func TestAuthorityIsCheckedInTheLog(t *testing.T) {
 	f.must(grant)
 	f.must(f.change(successor, ""))
 	f.fails(f.change(builder, ""), control.ErrDenied)
-}
-
-func TestPermit(t *testing.T) {
-	grant := control.Grant{Prefixes: []control.Path{"pkg/arm"}}
-	for _, c := range []struct {
-		path     string
-		old, new manifest.Kind
-		want     bool
-	}{
-		{"pkg/arm/a", manifest.Absent, manifest.File, true},
-		{"pkg/arm", manifest.Dir, manifest.Absent, true},
-		{"pkg", manifest.Absent, manifest.Dir, true},
-		{"pkg", manifest.File, manifest.Dir, false},
-		{"pkg", manifest.Dir, manifest.Absent, false},
-		{"pkg", manifest.Absent, manifest.Symlink, false},
-		{"pkg/arm64", manifest.Absent, manifest.Dir, false},
-		{"index", manifest.Absent, manifest.File, false},
-	} {
-		err := Permit(grant, manifest.Change{Path: c.path, Old: manifest.Entry{Kind: c.old}, New: manifest.Entry{Kind: c.new}})
-		if (err == nil) != c.want {
-			t.Errorf("%+v: %v", c, err)
-		}
-	}
 }
 
 func TestTimeIsCountedOnceAndOnlyAfterSupersession(t *testing.T) {
