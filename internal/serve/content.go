@@ -53,6 +53,9 @@ const tinyFile = 16 << 10
 type content struct {
 	file               manifest.Entry
 	text, compressible bool
+	// modified is the file's stamp, or that of a later recovery. A client may have the file
+	// from a version that the recovery lost, and would keep it unless this one is newer.
+	modified int64
 	// small says that the file is one object, and that plain is its verified bytes.
 	small bool
 	plain []byte
@@ -173,6 +176,7 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 	if err != nil || c.file.Kind != manifest.File {
 		return c, err
 	}
+	c.modified = max(c.file.Stamp, s.Board.State().Checkpoint.RecoveredAt(root.Version))
 	key := keyOf(c.file.Sum, keptFile)
 	kept, ok := s.cache.get(key)
 	if !ok {

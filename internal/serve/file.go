@@ -18,8 +18,8 @@ var (
 func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string) error {
 	h := w.Header()
 	h.Set("Etag", c.etag())
-	h.Set("Last-Modified", time.Unix(c.file.Stamp, 0).UTC().Format(http.TimeFormat))
-	h.Set("Date", responseDate(w.asked, c.file.Stamp).Format(http.TimeFormat))
+	h.Set("Last-Modified", time.Unix(c.modified, 0).UTC().Format(http.TimeFormat))
+	h.Set("Date", responseDate(w.asked, c.modified).Format(http.TimeFormat))
 	h["Accept-Ranges"] = acceptBytes
 	h["Content-Security-Policy"] = sandbox
 	h["Content-Type"] = mediaType

@@ -1,8 +1,11 @@
 package serve
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -24,4 +27,26 @@ func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 	s.want(s.do("/roots/2"), 410)
 	s.wantBody(s.do("/v/1/a"), 200, "good")
 	s.want(s.fresh("/debian/a", "Range: bytes=2-"), 412)
+}
+
+// A client may have any file from a version that the recovery lost, and keeps it unless the server's is newer.
+func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
+	s := newSite(t)
+	kept := s.publish(files{"a": "kept"})
+	s.signer = newSigner()
+	check(s.board.PostKeyList(must(s.root.SignKeyList(s.board.Chain().Latest().Recover(s.signer.Public(), kept.Version)))))
+	s.head.Version = trust.EpochSize
+	recovered := s.publish(files{"b": "new"})
+	draft := (*checkpoint.Checkpoint)(nil).Next()
+	draft.Add(checkpoint.Contents{
+		Versions:   []checkpoint.Version{{Number: recovered.Version, Root: recovered.ID()}},
+		Recoveries: []checkpoint.Recovery{{Epoch: 1, Stamp: recovered.Stamp}},
+	})
+	check(s.board.AdoptCheckpoint(must(draft.Sign(s.board.Chain(), s.signer))))
+
+	at := time.Unix(recovered.Stamp, 0).UTC().Format(http.TimeFormat)
+	s.wantBody(s.do("/v/1000000001/a", "If-Modified-Since: "+date(2)), 200, "kept", "Last-Modified: "+at)
+	s.want(s.do("/v/1000000001/a", "If-Modified-Since: "+at), 304)
+	s.wantBody(s.do("/v/1000000001/a", "Range: bytes=2-", "If-Range: "+at), 206, "pt")
+	s.want(s.do("/v/1/a"), 200, "Last-Modified: "+date(1))
 }

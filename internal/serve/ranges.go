@@ -68,7 +68,7 @@ func parseOffset(digits string) (uint64, bool) {
 // doesn't tell which bytes the client has.
 func (b *fileBody) ranges(r *http.Request, coded bool) (parts []extent, partial bool) {
 	if validator := r.Header["If-Range"]; validator != nil && validator[0] != b.etag() {
-		if date, ok := oneDate(validator); !ok || coded || date.Unix() != b.file.Stamp {
+		if date, ok := oneDate(validator); !ok || coded || date.Unix() != b.modified {
 			return nil, false
 		}
 	}

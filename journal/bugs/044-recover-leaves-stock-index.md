@@ -1,6 +1,6 @@
 # 44. After `recover`, stock tools keep the index of a lost version
 
-State: partly fixed (apt's `Date` without the recipe, and other files that only a version which nobody has replaced)
+State: fixed, but for apt's `Date` with a plain URL, which no server can change
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -31,3 +31,7 @@ conflicts on those files.
 No backup can show that it lost nothing, so every recovery from one would pay that. A tool that goes by time alone keeps the lost version's file until that path is published again.
 
 **For the changelog** `recover` gives a new time to indexes, and to the files that `--up-to` takes back, so that stock tools fetch them again. apt's script drops a lost version's `Release`: install it again. For apt with a plain URL, sign and publish `Release` again if versions were lost.
+
+**After 0.5.0** HTTP sends `Last-Modified` as no earlier than the recovery that began the version's epoch, whose time is in the checkpoint. That covers the files that nobody knows were replaced, and changes no manifest,
+so the restamping, its list of index names and the reading of given-up versions are deleted. The price that was feared above is now paid: a `wget -N` copy fetches everything once after a recovery. A wrong file with exit 0 is worse.
+A mirror on 0.5.0 sends the old times. `TestNoFileIsOlderThanTheRecoveryBeforeIt` was seen to fail without it.
