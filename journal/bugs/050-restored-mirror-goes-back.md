@@ -1,6 +1,6 @@
 # 50. A restored mirror offers an older version
 
-State: partly fixed (a restored snapshot of the whole file system still needs the mark or the origin's record of a keyed mirror)
+State: fixed, except while the origin is down and no peer that answers knows of a newer version
 
 **Found by** the project's own journal, and reproduced by a model.
 
@@ -8,19 +8,12 @@ State: partly fixed (a restored snapshot of the whole file system still needs th
 
 **Cause** Its floor was only in a mark, which a reboot or another path loses, and at the origin, which tells only mirrors that have keys.
 
-**Fix** `store/original` holds its own time of creation and its folder's, and is replaced at each switch. A folder in which they differ is a copy. It offers no current
-version until the origin has given its newest, and it has reached that.
+**Fix** A mirror with no mark withholds `/latest` and unpinned URLs until it holds the newest version that the origin, or failing that its peers, know of.
+[The options](../rebooted-mirrors.md).
 
-**Test** `TestACopyOfAMirrorOffersNothingUntilItHasCaughtUp`, seen to fail without the fix, and `TestEveryKindOfBackupIsSeenToBeACopy`, seen to fail on hard links without the folder's time.
-`TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion` shows what remains.
-The cases restored-mirror-goes-back and mirror-old-disk-offers-older
-pass.
+**Test** `TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion` and `TestWithTheOriginDownARebootedMirrorGoesByItsBestInformedPeer`, seen to fail without the fix.
 
-**Cost** A folder that is copied or moved to another file system gives 503 for `/latest` until it has caught up, and for as long as the origin is down, unless
-that file is deleted. One small write for each switch.
+**Cost** Those URLs give 503 after a reboot until the mirror has caught up.
 
-**What failed, and wrong guesses** Withholding `/latest` after every reboot would cover snapshots too. But a rebooted slow mirror must serve its older version
-(B4), and a snapshot that is restored with a reboot is, bit for bit, such a mirror. Only a key tells them apart.
-
-**For the changelog** A mirror whose folder is a copy or a restored backup now waits for the origin before it offers a current version. Backups made by 0.4.0
-can't be recognised.
+**What failed, and wrong guesses** 0.5.0 told a copy by the time of creation of `store/original`, which a snapshot keeps. It held that a rebooted mirror must give its
+older version as `/latest`. Giving it by number, and to Slipway's clients, keeps that promise.

@@ -1,6 +1,6 @@
 # A new client, or a mount with `--mirror`, can see an older version than its user has
 
-State: open (no fix is known)
+State: fixed for the mount; a new client has seen nothing, so it breaks no promise
 
 **Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
 
@@ -8,7 +8,10 @@ State: open (no fix is known)
 
 **Cause** Each is a client with a floor of its own, and a mirror may be behind.
 
-**Fix** None. A client with no state has seen nothing, and could learn of version 2 only by asking the origin every time, which `pin --origin` does. A
-mount that shared its user's floor would fail all its readers while its mirror was behind, as in 0.3.0.
+**Fix** One state folder is one client, and the mount's own floor is gone. 0.3.0 failed every reader while the mirror was behind the floor. Now `latest` names the floor's version,
+and the mirror gives by hash all that it has of it. A client with no state could learn of version 2 only by asking the origin every time, which `pin --origin` does.
 
-**Test** `TestKnownANewClientGetsTheNewestVersion`, `TestKnownAMountKeepsToItsUsersFloor`, both expected to fail.
+**Test** `TestLatestIsNeverBelowWhatAnotherProcessHasSeen`, seen to fail without the fix, and `TestServersThatAreBehindGiveWhatTheyHaveOfTheFloor`.
+`TestKnownANewClientGetsTheNewestVersion` is expected to fail.
+
+**Cost** What the mirror still lacks gives `EIO`. Each lookup of `latest` reads the floor.

@@ -1,6 +1,6 @@
 # Readers that name no session can mix versions
 
-State: open (no fix is known)
+State: fixed for the defaults; open for those who choose `--unpinned`
 
 **Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
 
@@ -9,8 +9,11 @@ it resolves `latest` twice.
 
 **Cause** Nothing in such a request tells one reader's second request from another's first.
 
-**Fix** None. Keeping a version for each address would hold a whole NAT on an old one, and keeping one for every process would do so to a web server.
+**Fix** The mount's `latest` is now a file that holds the number, so no default gives a file without a version. The symlink needs `mount --unpinned`.
+The guess by a process's name stays for that flag alone: without it, `cp -r` and an rsync daemon that can't chroot would mix versions again.
+
+For those who opt in there is no fix. Keeping a version for each address would hold a whole NAT on an old one, and keeping one for every process would do so to a web server.
 The argument was wrong for `cp`, which the mount can name: [that is fixed](new-rsyncd-mixes-after-mount-restart.md). Pinned URLs and `realpath` are
 the way on.
 
-**Test** `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail.
+**Test** `TestNoFileCanBeReadThroughLatest`. With the flags, `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail.

@@ -1,6 +1,6 @@
 # One dripping mirror holds a read up beside a healthy origin
 
-State: partly fixed (a mirror that sends over 4 kB/s can pass for a slow link)
+State: fixed (a mirror that sends over 64 kB/s keeps its readers, which spares the origin)
 
 **Found by** a model's check of a record of clients' requests, with hostile mirrors. 0.4.0 has it too.
 
@@ -11,10 +11,9 @@ State: partly fixed (a mirror that sends over 4 kB/s can pass for a slow link)
 **Fix** A rate under 4 kB/s isn't believed when deadlines are set, unless the receiver's own limit explains it. They are then those of 16 kB/s, with no allowance for a source that is known to be slow.
 That holds for a mirror's sync too.
 
-**What remains** A mirror that is the only one with the objects, and sends faster than that, can hold a read to its own pace: 450 kB take 45 s at 10 kB/s.
-Only asking the origin for the same bytes tells that from a slow link, on which it makes matters worse. `TestKnownAReadLeavesASlowMirrorThatPassesForASlowLink` shows it.
+A faster mirror still passed for a slow link. A read under 64 kB/s now [tries an idle source](../read-timeout.md#a-slow-mirror-or-a-slow-link).
 
-**Test** `TestADrippingPeerDoesNotSetItsOwnDeadline`, seen to fail without the fix. The tester's script now ends in 6 s.
+**Test** `TestADrippingPeerDoesNotSetItsOwnDeadline` and `TestAReadLeavesASlowMirrorThatPassesForASlowLink`, each seen to fail without its fix.
 
 **Cost** A link of under 32 kbit/s may carry more bytes twice. On loopback shaped to 48 kbit/s, three checkouts of 300 kB took 204 to 251 s, and 198 to 245 s without the fix.
 At 20 kbit/s, behind a queue of 12 s, they fail with it and without.

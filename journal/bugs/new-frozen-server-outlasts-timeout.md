@@ -1,6 +1,6 @@
 # A read whose servers freeze in mid-transfer ignores `--timeout`
 
-State: open (the read fails rightly, but late)
+State: fixed
 
 **Found by** a model's independent test in this round. 0.4.0 has it too.
 
@@ -8,9 +8,10 @@ State: open (the read fails rightly, but late)
 
 **Cause** `--timeout` bounds only the search for a server. A request may be silent for 20 s, a search takes 8 s, and a read makes several such rounds with no deadline across them.
 
-**Fix** None was tried. To shorten a request's 20 s would fail reads on slow links, where one request is silent while others move.
-A deadline across the rounds must leave out the time in which the reader's own output is blocked, and cover lookups and read-ahead too. Until then, `timeout(1)` or a context bounds a read.
+For the same reason a read gave up too soon: behind a proxy that cut replies, `get --timeout 60s` exited 6 after 2 s, while bytes still came.
 
-**Test** `TestKnownAReadFromAFrozenMirrorEndsAtItsTimeout`, an expected failure.
+**Fix** [One clock for the whole read](../read-timeout.md), of the time with no byte from anyone.
 
-**Cost** None.
+**Test** `TestEveryReadFromFrozenServersEndsAtItsTimeout`, `TestAReadGoesOnThroughCutRepliesWhileTheyAddUp` and `TestTheClockStopsWhileOutputIsBlocked`, each seen to fail without its part of the fix.
+
+**Cost** A short timeout now ends a read that a frozen server would have resumed within 20 s.

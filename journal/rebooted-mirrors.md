@@ -1,0 +1,19 @@
+# What may a mirror offer after a reboot?
+
+A mirror on a restored snapshot is, bit for bit, a mirror that was rebooted. A model rolled one back on ext4, and `/latest` went from 2 to 1.
+
+| Option | Outcome |
+|---|---|
+| Tell a copy by a file's time of creation, as 0.5.0 did | A snapshot keeps that. Deleted, since a copy on another host or path has no mark either. |
+| Take the origin's record of the mirror's last report | Only a mirror with a key has one, and it lags by seconds. It still raises the floor, but clears no doubt. |
+| Withhold every current version, `/head` included | A slow mirror would leave the list after each reboot. With the origin down, a power cut would leave no client able to pin. |
+| **Withhold only `/latest` and unpinned URLs** | Chosen. Their readers remember nothing. Slipway's clients have a floor of their own. |
+
+With no mark, the mirror asks the origin for a head that a quorum confirms. At the same time it asks the origin's nodes, its peers and the mirrors in `repo.toml`
+what they have heard of, and takes the highest after at most 5 s if the origin can't say. It may have offered anything up to that version, so it waits until it
+holds it. Only then does it write a mark, or a restart would clear the doubt.
+
+A peer that knows of no version doesn't count. One that is in doubt itself does, or a fleet that rebooted with the origin down would stay dark. So a mirror
+can still go back while the origin is down and no peer that answers knows better.
+
+**Cost.** A mirror that is rebooted while it is hours behind gives 503 for unpinned URLs for those hours. One that can reach nobody needs `trust_own_disk`.

@@ -1,0 +1,29 @@
+# What time does the mount give a file behind a symlink?
+
+rsync goes by size and time, and the files of one publish share a time. After `current` was repointed from `r1` to `r2`, `rsync -a current/` kept `r1`'s
+`VERSION` and exited 0. HTTP raises a path's time to that of the symlinks on its way. On a mount the kernel follows them, and asks only for `r2/VERSION`.
+
+| Option | Why not |
+|---|---|
+| Put part of the hash in the nanoseconds | rsync compares whole seconds unless it is told otherwise |
+| Spread a publish's times by hash | Two contents of one path could then share a time, which today none can |
+| Restamp the files that collide when a symlink is repointed | A copy that skips a release collides with one that the origin never compared. And the target may lie outside the publisher's prefix |
+| Restamp the whole target | The same hole in the prefix, and every `wget -N` copy fetches the folder again at each flip |
+| Raise times once the kernel reads a symlink | It has cached the old ones, and the mount [sends no notifications](mount-only-answers.md) |
+| Do it only with `--unpinned` | `rsync -a v/$(cat latest)/current/` has the same fault |
+
+**Chosen:** the mount keeps an index of the version's symlinks. A file's time is no earlier than that of any symlink that leads to it, to a folder above it, or
+to a folder that holds such a symlink. That depends only on the version, so all mounts agree. No manifest node says whether there is a symlink beneath it,
+so the first version is read whole, and later ones by their diffs.
+
+400,000 files in 50,000 folders, with 20,000 symlinks, from an origin on loopback. Two runs each, on three cores that other tests shared:
+
+| | 0.5.0 | With the index |
+|---|---|---|
+| The first file after mounting | 0.01 s | 1.2 to 2.9 s |
+| The first file of the next version, which adds a symlink | 0.01 to 0.02 s | 0.08 to 0.2 s |
+| `find` with a `stat` of each | 11.2 to 11.7 s | 7.9 to 11.1 s |
+| Peak memory | 183 to 189 MB | 196 to 199 MB |
+
+The first wait grows with the tree, and is a download of all its listings. A copy of the whole tree also compares the old and the new target once more after each
+repointing, with all that their symlinks lead to. A count of symlinks in each manifest node would end the first cost, and is a change of format.
