@@ -34,7 +34,7 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
-	d.exclusionsChanged = s.exclusionsChanged()
+	d.exclusionsChanged = wc.Recorded() && s.exclusionsChanged()
 	if !copies.Found() {
 		return nil
 	}

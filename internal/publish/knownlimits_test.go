@@ -11,17 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-func TestKnownASyncDeletesAnExcludedPathThatItsSourceLacks(t *testing.T) {
-	t.Parallel()
-	u := newRig(t).user(t)
-	_, err := u.tar(makeTar(t, "a="), syncing(t, u.mustTar("a=", "contrib=published by mistake")))
-	var fault error
-	if err == nil && u.head()["contrib"] != "" {
-		fault = errors.New("the path is still published")
-	}
-	testbug.Known(t, "limit-excluded-path-stays", fault)
-}
-
 func TestKnownARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)

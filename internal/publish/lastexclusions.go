@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -35,7 +36,11 @@ func (s *copySource) exclusionsDigest() object.ID {
 	if s.obeyed == nil {
 		return object.ID{}
 	}
-	top := s.obeyed.Files()[""]
+	top := ""
+	listsItself, _ := workcopy.Filter(s.tree.dir, s.Exclude).Excludes(pathlist.IgnoreFile, false) // a scan reports a faulty one
+	if listsItself {
+		top = s.obeyed.Files()[""]
+	}
 	if top == "" && len(s.obeyed.CommandLine) == 0 {
 		return object.ID{}
 	}

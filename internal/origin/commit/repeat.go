@@ -34,21 +34,25 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 		return refuse(fail.ErrUsage, "nothing was published: the id %q was used for another change, in version %d, which %s; give this one a new id",
 			c.Name, earlier.Version, fmt.Sprintf(how, args...))
 	}
-	switch {
-	case !earlier.Made && (c.Undoes != "" || earlier.Expired): // nothing says what it asked for
+	if !earlier.Made && (c.Undoes != "" || earlier.Expired) { // nothing says what it asked for
 		return nil
-	case earlier.Undoes != "":
-		// A script that reverts the head names its own revert when it is run again.
-		if c.Undoes == earlier.Undoes || c.Undoes == fmt.Sprint("of ", earlier.Version) {
-			return nil
-		}
-		return differs("is a revert %s", earlier.Undoes)
-	case c.Undoes != "":
-		return differs("is no revert")
 	}
-	m := &pathMatch{Commit: c, Earlier: earlier, tree: manifest.Tree{Nodes: c.nodes, Root: earlier.Tree}}
+	if c.Undoes != "" {
+		// A script that reverts the head names its own revert when it is run again.
+		switch {
+		case earlier.Undoes == "":
+			return differs("is no revert")
+		case c.Undoes != earlier.Undoes && c.Undoes != fmt.Sprint("of ", earlier.Version):
+			return differs("is a revert %s", earlier.Undoes)
+		}
+		return nil
+	}
+	m := &pathMatch{Commit: c, earlier: earlier, tree: manifest.Tree{Nodes: c.nodes, Root: earlier.Tree}}
 	if err := m.merge(ctx); err != nil {
 		return err
+	}
+	if earlier.Undoes != "" && (m.shared != examples{} || m.extra != examples{}) {
+		return differs("is a revert %s", earlier.Undoes)
 	}
 	if path := m.difference(); path != "" {
 		return differs("didn't change %q", path)
@@ -59,8 +63,8 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 // A pathMatch compares a request's paths with an earlier one's.
 type pathMatch struct {
 	*Commit
-	Earlier
-	tree manifest.Tree
+	earlier Earlier
+	tree    manifest.Tree
 	// Examples of the paths that both have, that only the request has, and that only the earlier one has.
 	shared, extra, lacking examples
 }
@@ -84,7 +88,7 @@ func (m *pathMatch) difference() string {
 		extra = cmp.Or(extra, m.extra.hashed)
 		lacking = cmp.Or(lacking, m.lacking.hashed)
 	}
-	if lacking == "" && m.Made {
+	if lacking == "" && m.earlier.Made {
 		return ""
 	}
 	return extra
@@ -114,7 +118,7 @@ func (m *pathMatch) merge(ctx context.Context) error {
 		}
 		return named, nil
 	}
-	for changed, err := range m.Paths {
+	for changed, err := range m.earlier.Paths {
 		if err != nil {
 			return err
 		}
@@ -151,7 +155,7 @@ func (m *pathMatch) noteAsked(ctx context.Context, c manifest.Change, shared boo
 	if err != nil {
 		return err
 	}
-	if held.Kind != c.New.Kind || (m.Made && !held.Same(c.New)) {
+	if held.Kind != c.New.Kind || (m.earlier.Made && !held.Same(c.New)) {
 		m.extra.add(c.Path)
 	}
 	return nil
@@ -163,7 +167,7 @@ func (m *pathMatch) noteUnasked(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		if held.Kind == manifest.Absent || m.Expired {
+		if held.Kind == manifest.Absent || m.earlier.Expired {
 			return nil
 		}
 	}

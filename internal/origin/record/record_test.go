@@ -52,3 +52,36 @@ func TestLongActsComeInPagesThatFitAReply(t *testing.T) {
 		})
 	}
 }
+
+func TestAVersionIsFoundWithAllOfItsOwnPaths(t *testing.T) {
+	t.Parallel()
+	s := testrepo.Must(store.Open(t.TempDir(), store.Options{}))
+	defer s.Close()
+	paths := map[uint64][]control.Path{1: {"a"}, 2: slices.Repeat([]control.Path{"b\n"}, 2*shownPaths), 3: nil, 5: {"c", "d"}, 6: {"e"}, 7: {"f"}}
+	var record state.Record
+	for _, versions := range [][]uint64{{1, 0, 2}, {3, 5, 6}, {7}} {
+		if record.Pending != nil {
+			record = state.Record{Tree: testrepo.Must(Append(t.Context(), s, record, record.Pending)), Segments: record.Segments + 1}
+		}
+		for _, version := range versions {
+			record.Pending = append(record.Pending, state.Entry{Act: control.Act{Version: version, Paths: paths[version]}})
+		}
+	}
+	for version := uint64(1); version <= 8; version++ {
+		found := testrepo.Must(FindVersion(t.Context(), s, record, version))
+		want, recorded := paths[version]
+		if (found != nil) != recorded {
+			t.Fatalf("for version %d it found %+v", version, found)
+		}
+		if found == nil {
+			continue
+		}
+		var got []control.Path
+		for path, err := range found.AllPaths {
+			got = append(got, testrepo.Must(path, err))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("version %d has %q", version, got)
+		}
+	}
+}
