@@ -57,6 +57,9 @@ func (p *publication) checkRepeat(ctx context.Context, body io.Reader, outcome c
 	if refusal, refused := errors.AsType[commit.Refusal](err); refused {
 		return control.Decided{Err: refusal} // no request with that name can land
 	}
+	if errors.Is(err, fail.ErrNotFound) { // the version was lost before its paths were recorded
+		return nil
+	}
 	return err
 }
 

@@ -287,7 +287,7 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 }
 
 // errOldLeader may pass, since the lead moves while the origin is upgraded.
-var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; " +
+var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; "+
 	"finish upgrading the origin, or publish with its release")
 
 // begin asks for a ticket, and returns a function that waits for it while ctx lasts. The call

@@ -106,8 +106,8 @@ type Commit struct {
 	deletes pathSet
 
 	// What earlier heads have shown. A later try holds up other publishes, so it reads only what has changed.
-	dates  dateMemo
-	survey surveyMemo
+	dates    dateMemo
+	searched surveyMemo
 }
 
 // New prepares a request.

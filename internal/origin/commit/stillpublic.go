@@ -98,7 +98,7 @@ func (s *survey) search(ctx context.Context) error {
 	}
 	folders := slices.SortedFunc(maps.Keys(s.edited), manifest.ComparePaths)
 	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(parentOf(dir)) })
-	last := s.Commit.survey
+	last := s.searched
 	if !slices.Equal(folders, last.folders) {
 		last = surveyMemo{}
 	}
@@ -119,7 +119,7 @@ func (s *survey) search(ctx context.Context) error {
 			return err
 		}
 	}
-	s.Commit.survey = surveyMemo{folders, s.before.Root, notes.StillPublic, notes.Unsearched}
+	s.searched = surveyMemo{folders, s.before.Root, notes.StillPublic, notes.Unsearched}
 	return nil
 }
 
