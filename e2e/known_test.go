@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -65,18 +64,4 @@ func TestKnownAMirrorOn030StopsGivingATakenDownFile(t *testing.T) {
 	s.sh("slipway takedown bad --reason backdoor; echo 2 >tree/news; slipway publish tree")
 	s.awaitLatest(addr, 2)
 	testbug.Known(t, "limit-old-mirror-serves", unless(s.sh("curl -so /dev/null -w '%%{http_code}' http://%s/v/1/bad", addr), "451"))
-}
-
-func TestKnownAnUpdateIntoAnotherListsFolderLeavesAptsPin(t *testing.T) {
-	m := managers["apt"]
-	s := m.site(t, time.Hour)
-	m.publish(s, 1)
-	s.sh("%s", m.update)
-	m.publish(s, 2)
-	s.sh("mkdir lists; %s -o Dir::State::lists=$W/lists", m.update)
-	out, err := s.try("%s", m.install)
-	if err != nil && !strings.Contains(out, "404") {
-		t.Fatalf("the install failed for another reason:\n%s", out)
-	}
-	testbug.Known(t, "new-apt-partial-update-moves-pin", err)
 }

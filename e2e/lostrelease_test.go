@@ -12,8 +12,8 @@ func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	d := &disaster{site: newLoneSite(t, time.Hour)}
 	node := d.origin.Nodes[0]
 	d.sh("mkdir root")
-	m.setUp(d.site)
-	d.sh("sed -i 's/ stable / a~b_c /' root/etc/apt/sources.list") // which apt escapes in its files' names
+	d.confineApt()
+	d.setup("apt Harbor_line --path repo --suite a~b_c --component main --unsigned --offline") // apt escapes both names in its files'.
 	publishDated := func(release int, date string) {
 		d.sh("rm -rf tree/repo content; mkdir tree/repo content")
 		d.write("content/payload", payload(release))

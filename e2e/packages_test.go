@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -21,8 +20,7 @@ const (
 	shortRetention = time.Second
 )
 
-// A manager is a package manager, set up by the recipe in docs/reading.md to
-// install under $W/root.
+// A manager is a package manager, set up by "slipway setup" to install under $W/root.
 type manager struct {
 	programs []string
 	setUp    func(*site)
@@ -33,26 +31,20 @@ type manager struct {
 	extension       string
 }
 
-const dnf = "dnf -c dnf.conf --installroot $W/root --releasever 1 "
+const dnf = "dnf -c dnf.conf --setopt pluginpath=$W/plugins --installroot $W/root --releasever 1 "
+
+var dnf5Program = newerTool("DNF5", "dnf5")
+
+var dnf5 = dnf5Program + " --config $W/dnf.conf --installroot $W/root --releasever 1 "
+
+var dnfs = map[string]string{"dnf": dnf, "dnf5": dnf5}
 
 var managers = map[string]manager{
 	"apt": {
 		programs: []string{"apt-get", "dpkg-deb"},
 		setUp: func(s *site) {
-			s.sh("cd root; mkdir -p etc/apt/preferences.d etc/apt/apt.conf.d var/lib/dpkg/updates var/cache/apt var/log/apt; touch var/lib/dpkg/status")
-			s.write("root/etc/apt/sources.list", "deb [trusted=yes] mirror+file:$W/apt.list stable main\n")
-			s.installScript("apt/mirror+file", "method")
-			s.write("apt.conf", `
-				APT::Update::Pre-Invoke { "slipway pin --for apt --path repo --write $W/apt.next"; };
-				APT::Update::Post-Invoke { "rm -f $W/apt.next"; };
-				Dir::Bin::Methods::mirror+file "$W/method";
-				Acquire::Retries "0";
-				Dir "$W/root";
-				Dir::State::status "$W/root/var/lib/dpkg/status";
-				APT::Architecture "amd64";
-				APT::Sandbox::User "";
-				DPkg::Options { "--root=$W/root"; "--force-not-root"; "--log=/dev/null"; };`)
-			s.env = append(s.env, "APT_CONFIG="+s.dir+"/apt.conf")
+			s.confineApt()
+			s.setup("apt harborline --path repo --suite stable --component main --unsigned --offline")
 		},
 		build: func(s *site, release int) {
 			control := fmt.Sprintf("Package: demo\nVersion: %d\nArchitecture: all\nMaintainer: none\nDescription: demo\n", release)
@@ -71,23 +63,19 @@ var managers = map[string]manager{
 		extension: ".deb",
 	},
 	"dnf": {
-		programs: []string{"dnf", "rpmbuild", "createrepo_c"},
-		setUp: func(s *site) {
-			if os.Geteuid() != 0 {
-				s.t.Skip("dnf installs only as root")
-			}
-			plugins := must(filepath.Abs("../packaging/dnf"))
-			s.env = append(s.env, "PYTHONDONTWRITEBYTECODE=1", "DNF_VAR_first=r", "DNF_VAR_second=e")
-			s.write("dnf.conf", "[main]\nreposdir=\npluginpath="+plugins+"\n[harborline]\nname=Harborline\ngpgcheck=0\nskip_if_unavailable=False\n"+
-				"slipway_repo="+s.origin.RepoFile+"\nslipway_path=$first${second}po\n")
-		},
-		build: func(s *site, release int) {
-			s.write("demo.spec", fmt.Sprintf("Name: demo\nVersion: %d\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n"+
-				"%%description\n%%install\ncp -r $W/content/. %%{buildroot}\n%%files\n/payload\n", release))
-			s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
-		},
+		programs:  []string{"dnf", "rpmbuild", "createrepo_c"},
+		setUp:     setUpDnf,
+		build:     buildRPMs,
 		update:    dnf + "makecache",
 		install:   dnf + "-y install --best demo",
+		extension: ".rpm",
+	},
+	"dnf5": {
+		programs:  []string{dnf5Program, "rpmbuild", "createrepo_c"},
+		setUp:     setUpDnf,
+		build:     buildRPMs,
+		update:    dnf5 + "makecache",
+		install:   dnf5 + "-y install demo; " + dnf5 + "-y upgrade demo",
 		extension: ".rpm",
 	},
 	"pacman": {
@@ -96,17 +84,16 @@ var managers = map[string]manager{
 			if os.Geteuid() != 0 {
 				s.t.Skip("pacman installs only as root")
 			}
-			s.sh("mkdir root/db root/cache")
-			s.installScript("pacman/pacman", "pacman")
-			s.write("pacman.conf", "[options]\nRootDir = $W/root\nDBPath = $W/root/db\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n"+
-				"SigLevel = Never\n[harborline]\nInclude = $W/pacman.list\n")
+			s.sh("mkdir root/cache; ln -s root/usr/local/bin/pacman .")
+			s.setup("pacman harborline --path repo --unsigned --offline")
+			s.write("pacman.conf", pacmanOptions+"Include = $W/root/etc/slipway/pacman/*/section.conf\n")
 		},
 		build: func(s *site, release int) {
 			name := fmt.Sprintf("demo-%d-1-any.pkg.tar", release)
 			s.write("content/.PKGINFO", fmt.Sprintf("pkgname = demo\npkgver = %d-1\narch = any\n", release))
 			s.sh("tar -cf tree/repo/%s -C content .PKGINFO payload", name)
 			pkg, entry := must(os.ReadFile(s.dir+"/tree/repo/"+name)), fmt.Sprintf("demo-%d-1", release)
-			s.write(entry+"/desc", fmt.Sprintf("%%FILENAME%%\n%s\n\n%%NAME%%\ndemo\n\n%%VERSION%%\n%d-1\n\n%%CSIZE%%\n%d\n\n%%SHA256SUM%%\n%x\n\n%%ARCH%%\nany\n\n",
+			s.write(entry+"/desc", fmt.Sprintf("%%FILENAME%%\n%s\n\n%%NAME%%\ndemo\n\n%%VERSION%%\n%d-1\n\n%%CSIZE%%\n%d\n\n%%SHA256SUM%%\n%x\n\n%%ARCH%%\nany\n\n%%PACKAGER%%\nnone\n\n",
 				name, release, len(pkg), sha256.Sum256(pkg)))
 			s.sh("tar -czf tree/repo/harborline.db %s; cp tree/repo/harborline.db tree/repo/harborline.files", entry)
 		},
@@ -116,9 +103,46 @@ var managers = map[string]manager{
 	},
 }
 
-// installScript copies one of the packaged scripts, with the site's paths in place of the system's.
-func (s *site) installScript(source, name string) {
-	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/pacman.conf|$W/pacman.conf|" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >%s; chmod +x %[2]s`, must(filepath.Abs("../packaging/"+source)), name)
+const pacmanOptions = "[options]\nRootDir = $W/root\nDBPath = $W/root/var/lib/pacman\nCacheDir = $W/root/cache\nLogFile = $W/root/log\n" +
+	"GPGDir = $W/root/etc/pacman.d/gnupg\n"
+
+// setup runs "slipway setup" for $W/root, and makes its files refer to each other there.
+func (s *site) setup(format string, args ...any) {
+	s.t.Helper()
+	s.sh("slipway setup %s --root root", fmt.Sprintf(format, args...))
+	s.sh(`grep -rl 'slipway setup' root/etc | xargs sed -Ei "s#([ =\"]|file://|json:)/(etc|var)/#\1$W/root/\2/#"`)
+	s.env = append(s.env, "SLIPWAY_STATE="+s.dir) // or root would use the machine's
+}
+
+// confineApt makes apt keep to $W/root.
+func (s *site) confineApt() {
+	s.sh("mkdir -p root; cd root; mkdir -p etc/apt/preferences.d etc/apt/apt.conf.d var/lib/dpkg/updates var/cache/apt var/log/apt; touch var/lib/dpkg/status")
+	s.write("apt.conf", `
+		Acquire::Retries "0";
+		Dir "$W/root";
+		Dir::State::status "$W/root/var/lib/dpkg/status";
+		APT::Architecture "amd64";
+		APT::Sandbox::User "";
+		DPkg::Options { "--root=$W/root"; "--force-not-root"; "--log=/dev/null"; };
+	`)
+	s.env = append(s.env, "APT_CONFIG="+s.dir+"/apt.conf")
+}
+
+func setUpDnf(s *site) {
+	if os.Geteuid() != 0 {
+		s.t.Skip("dnf installs only as root")
+	}
+	s.setup("dnf harborline --path '$first${second}po' --unsigned --offline")
+	s.env = append(s.env, "DNF_VAR_first=r", "DNF_VAR_second=e", "LIBDNF_PLUGINS_CONFIG_DIR="+s.dir+"/root/etc/dnf/libdnf5-plugins")
+	s.write("root/etc/dnf/libdnf5-plugins/actions.conf", "[main]\nname=actions\nenabled=1\n")
+	s.write("dnf.conf", "[main]\nskip_if_unavailable=False\n")
+	s.sh("ln -s root/usr/lib/python3*/*-packages/dnf-plugins plugins")
+}
+
+func buildRPMs(s *site, release int) {
+	s.write("demo.spec", fmt.Sprintf("Name: demo\nVersion: %d\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n"+
+		"%%description\n%%install\ncp -r $W/content/. %%{buildroot}\n%%files\n/payload\n", release))
+	s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
 }
 
 func payload(release int) string { return testrepo.Binary(byte(release), payloadSize) }
@@ -171,7 +195,8 @@ func TestInstallFinishesFromOneVersion(t *testing.T) {
 // pauseInstall returns a function that finishes an install of release 1, which
 // the package manager has in its index by now.
 func (s *site) pauseInstall(name string, m manager) (finish func()) {
-	if name != "dnf" {
+	dnf, isDnf := dnfs[name]
+	if !isDnf {
 		return func() { m.wantInstall(s, 1) }
 	}
 	// Each dnf command is a session of its own, so this one waits at its prompt.
@@ -180,7 +205,7 @@ func (s *site) pauseInstall(name string, m manager) (finish func()) {
 	must(cmd, cmd.Start())
 	s.awaitOutput("Is this ok", "cat dnf.out")
 	return func() {
-		s.sh(dnf + "makecache") // as its timer might
+		s.sh("%s makecache", dnf) // as its timer might
 		must(io.WriteString(answer, "y\n"))
 		if err := cmd.Wait(); err != nil || string(must(os.ReadFile(s.dir+"/root/payload"))) != payload(1) {
 			s.t.Fatalf("release 1 wasn't installed: %v\n%s", err, s.sh("cat dnf.out"))
@@ -193,6 +218,7 @@ func TestAnOrdinaryUpgradeSeesANewVersion(t *testing.T) {
 	for name, upgrade := range map[string]string{
 		"apt":    "apt-get update && apt-get -y upgrade",
 		"dnf":    dnf + "-y upgrade",
+		"dnf5":   dnf5 + "-y upgrade",
 		"pacman": "sh pacman --config pacman.conf --noconfirm -Syu",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -208,43 +234,53 @@ func TestAnOrdinaryUpgradeSeesANewVersion(t *testing.T) {
 	}
 }
 
+func forEachDnf(t *testing.T, test func(t *testing.T, m manager, dnf string)) {
+	t.Parallel()
+	for name, command := range dnfs {
+		t.Run(name, func(t *testing.T) { test(t, managers[name], command) })
+	}
+}
+
 func TestDnfKeepsOneCacheAndFailsWithoutItsPlugin(t *testing.T) {
-	m := managers["dnf"]
-	s := m.site(t, time.Hour)
-	for release := range 2 {
-		m.publish(s, release+1)
-		s.sh("%s", m.update)
-	}
-	if caches := s.sh("find root -name repomd.xml | wc -l"); caches != "1" {
-		t.Errorf("there are %s copies of the index", caches)
-	}
-	s.sh("%s", dnf+"-C list demo")
-	if out, err := s.try("%s", dnf+"--noplugins -y upgrade"); err == nil {
-		t.Errorf("dnf succeeded with no pin:\n%s", out)
-	}
+	forEachDnf(t, func(t *testing.T, m manager, dnf string) {
+		s := m.site(t, time.Hour)
+		for release := range 2 {
+			m.publish(s, release+1)
+			s.sh("%s", m.update)
+		}
+		if caches := s.sh("find root -name repomd.xml | wc -l"); caches != "1" {
+			t.Errorf("there are %s copies of the index", caches)
+		}
+		s.sh("%s", dnf+"-C list demo")
+		if out, err := s.try("%s", dnf+"--noplugins -y upgrade"); err == nil {
+			t.Errorf("dnf succeeded with no pin:\n%s", out)
+		}
+	})
 }
 
 func TestDnfSearchesThePinnedVersion(t *testing.T) {
-	m := managers["dnf"]
-	s := m.site(t, time.Hour)
-	m.publish(s, 1)
-	s.sh("%s", m.update)
-	m.publish(s, 2)
-	if out := s.sh("%s", dnf+"provides demo"); !strings.Contains(out, "demo-2-1") {
-		t.Errorf("dnf answered from its old index:\n%s", out)
-	}
+	forEachDnf(t, func(t *testing.T, m manager, dnf string) {
+		s := m.site(t, time.Hour)
+		m.publish(s, 1)
+		s.sh("%s", m.update)
+		m.publish(s, 2)
+		if out := s.sh("%s", dnf+"provides demo"); !strings.Contains(out, "demo-2-1") {
+			t.Errorf("dnf answered from its old index:\n%s", out)
+		}
+	})
 }
 
 func TestDnfKeepsACacheForEachFolder(t *testing.T) {
-	m := managers["dnf"]
-	s := m.site(t, time.Hour)
-	m.publish(s, 2)
-	s.sh("mv tree/repo tree/typo")
-	m.publish(s, 1)
-	s.sh("%s; DNF_VAR_first=t DNF_VAR_second=y %[1]s", m.update)
-	if out := s.sh("%s", dnf+"-C provides demo"); !strings.Contains(out, "demo-1-1") {
-		t.Errorf("dnf answered from another folder's index:\n%s", out)
-	}
+	forEachDnf(t, func(t *testing.T, m manager, dnf string) {
+		s := m.site(t, time.Hour)
+		m.publish(s, 2)
+		s.sh("mv tree/repo tree/typo")
+		m.publish(s, 1)
+		s.sh("%s; DNF_VAR_first=t DNF_VAR_second=y %[1]s", m.update)
+		if out := s.sh("%s", dnf+"-C repoquery demo"); !strings.Contains(out, "demo-0:1-1") {
+			t.Errorf("dnf answered from another folder's index:\n%s", out)
+		}
+	})
 }
 
 func TestAnInstallAfterThePinHasExpired(t *testing.T) {
@@ -267,7 +303,7 @@ func TestAnInstallAfterThePinHasExpired(t *testing.T) {
 		})
 		t.Run(name+" says what to run for one that has", func(t *testing.T) {
 			s := expired(t, func(s *site) { m.publish(s, 2) })
-			if name != "dnf" { // which needs no telling
+			if dnfs[name] == "" { // which needs no telling
 				if out, err := s.try("%s", m.install); err == nil || !strings.Contains(out, "has expired. If a package is not found, run: "+name) {
 					t.Errorf("installing from an expired pin: %v\n%s", err, out)
 				}

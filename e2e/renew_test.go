@@ -33,21 +33,10 @@ func TestAnUpdateOfAnotherSourceLeavesAptsPin(t *testing.T) {
 	m.publish(s, 1)
 	s.sh("%s", m.update)
 	m.publish(s, 2)
-	s.sh("touch other.list; %s -o Dir::Etc::sourcelist=$W/other.list -o APT::Get::List-Cleanup=0", m.update)
+	s.sh("touch other.list; %s -o Dir::Etc::sourcelist=$W/other.list -o Dir::Etc::sourceparts=- -o APT::Get::List-Cleanup=0", m.update)
 	m.wantInstall(s, 1)
 	s.sh("%s", m.update)
 	m.wantInstall(s, 2)
-}
-
-func TestAptFollowsAHookThatWritesTheListItself(t *testing.T) {
-	m := managers["apt"]
-	s := m.site(t, time.Hour)
-	s.sh("sed -i '/Post-Invoke/d; s/apt.next/apt.list/' apt.conf")
-	for _, release := range []int{1, 2} {
-		m.publish(s, release)
-		s.sh("%s", m.update)
-		m.wantInstall(s, release)
-	}
 }
 
 func TestThePinIsRenewedWithTheOriginDown(t *testing.T) {
@@ -74,10 +63,13 @@ func TestRenewalGoesByTheServersInTheList(t *testing.T) {
 }
 
 func TestDnfPrintsURLsOfTheVersionJustPinned(t *testing.T) {
-	s := expiredSite(t, managers["dnf"])
-	if got := s.sh("%s", dnf+"-q repoquery --location demo"); !strings.Contains(got, "/v/2/") {
-		t.Errorf("the location is %q", got)
-	}
+	forEachDnf(t, func(t *testing.T, m manager, dnf string) {
+		s := expiredSite(t, m)
+		if got := s.sh("%s", dnf+"-q repoquery --location demo"); !strings.Contains(got, "/v/2/") {
+			t.Errorf("the location is %q", got)
+		}
+		s.sh(`curl -fs "$(%s -q repoquery --location demo)" | cmp - tree/repo/noarch/demo*`, dnf)
+	})
 }
 
 func TestPacmanRenewsThePinForALocalPackagesDependencies(t *testing.T) {
@@ -128,12 +120,13 @@ func TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin(t *testing.T) {
 	m.publish(s, 1)
 	s.sh("%s", m.update)
 	m.publish(s, 2)
-	s.sh(`mkdir -p other/db other/cache; sed "s|$W/root|$W/other|" pacman.conf >other.conf; sh pacman --config other.conf -Sy`)
+	s.sh(`mkdir -p other/var/lib/pacman other/cache; sed "/^Include/!s|$W/root|$W/other|" pacman.conf >other.conf; sh pacman --config other.conf -Sy`)
 	m.wantInstall(s, 1)
 
 	// With no server to be found, a local package still installs.
-	s.sh(`mkdir -p rescue/db; mv pacman online; sed "s|$SLIPWAY_REPO|$W/none|" online >pacman
-		sh pacman --root $W/rescue --dbpath $W/rescue/db --noconfirm -U tree/repo/demo-2*; test -e rescue/payload`)
+	s.setup("pacman harborline --path repo --unsigned --offline --mirror http://%s", testport.Addr(t, "127.0.0.1"))
+	s.sh(`mkdir -p rescue/db
+		sh pacman --config pacman.conf --root $W/rescue --dbpath $W/rescue/db --noconfirm -U tree/repo/demo-2*; test -e rescue/payload`)
 }
 
 func TestRenewalKeepsToItsTimeoutWhenServersAreSilent(t *testing.T) {
@@ -158,8 +151,11 @@ func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
 	m := managers["pacman"]
 	s := m.site(t, time.Hour)
 	m.publish(s, 1)
-	got := s.sh(`unset HOME SLIPWAY_STATE XDG_STATE_HOME; mkdir db
-		sh pacman --config pacman.conf -Syb $W/db; sh pacman --config pacman.conf -Slb $W/db`)
+	if out, err := s.try("unshare -m true"); err != nil {
+		t.Skip("root's state folder can't be hidden: ", out)
+	}
+	got := s.sh(`unset HOME SLIPWAY_STATE XDG_STATE_HOME; mkdir db lib
+		unshare -m sh -ec 'mount --bind lib /var/lib; sh pacman --config pacman.conf -Syb $W/db; sh pacman --config pacman.conf -Slb $W/db'`)
 	if !strings.Contains(got, "demo 1-1") {
 		t.Errorf("that database has %q", got)
 	}
@@ -168,8 +164,9 @@ func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
 func TestAnotherPacmanDatabaseHasItsOwnPinThroughNestedIncludes(t *testing.T) {
 	m := managers["pacman"]
 	s := m.site(t, time.Hour)
-	s.write("conf.d/harbor line.conf", "[harborline]\n\tInclude=$W/mirrorlist ")
-	s.sh(`head -n -2 pacman.conf >options; (cat options; echo "Include = $W/conf.d/*.conf") >pacman.conf; ln -s pacman.list mirrorlist`)
+	s.write("conf.d/harbor line.conf", "\tInclude=$W/link ")
+	s.write("pacman.conf", pacmanOptions+"Include = $W/conf.d/*.conf\n")
+	s.sh("ln -s root/etc/slipway/pacman/harborline/section.conf link")
 	m.publish(s, 1)
 	s.sh("%s", m.update)
 	m.publish(s, 2)

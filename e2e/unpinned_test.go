@@ -16,8 +16,8 @@ func TestAPlainAptLineInstallsWhatItsIndexNames(t *testing.T) {
 	s.write("mirror.toml", fmt.Sprintf("data = \"copy\"\nlisten = %q\nunpinned = [\"/debian=repo\"]\n", addr))
 	s.serve("env -u SLIPWAY_KEY slipway mirror --config mirror.toml")
 	s.sh("mkdir root")
-	apt.setUp(s)
-	s.sh("sed -i /Pre-Invoke/d apt.conf; echo 'deb [trusted=yes] http://%s/debian stable main' >root/etc/apt/sources.list", addr)
+	s.confineApt()
+	s.sh("echo 'deb [trusted=yes] http://%s/debian stable main' >root/etc/apt/sources.list", addr)
 
 	apt.publish(s, 1)
 	s.awaitLatest(addr, 1)

@@ -23,10 +23,8 @@ contents:
   - { src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/slipway.fish }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_slipway, packager: deb }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/site-functions/_slipway, packager: rpm }
-  # dnf's own folder for plugins depends on the release of Python; see docs/reading.md.
+  # Machines that were set up by hand, before there was "slipway setup", have a symlink to this.
   - { src: packaging/dnf/slipway.py, dst: /usr/share/slipway/dnf/slipway.py }
-  - { src: packaging/apt/mirror+file, dst: /usr/share/slipway/apt-method }
-  - { src: packaging/pacman/pacman, dst: /usr/share/slipway/pacman }
   - { src: packaging/nginx/cache.conf, dst: /usr/share/slipway/nginx-cache.conf }
   - { src: docs, dst: /usr/share/doc/slipway, type: tree }
   - { src: packaging/prometheus/alerts.yml, dst: /usr/share/slipway/alerts.yml }

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,9 +10,9 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/setup/pin"
 )
 
 func init() { register(newPinCommand) }
@@ -73,7 +70,6 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 	case flags.Changed("path") || flags.Changed("write"):
 		return fail.As(fail.ErrUsage, "--path and --write need --for")
 	}
-	o.expected = []string{tool.FixedPart(o.dir)}
 	if o.write != "" {
 		o.write = config.LinkTarget(o.write)
 		if info, err := os.Lstat(o.write); err == nil && !info.Mode().IsRegular() {
@@ -84,125 +80,72 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 			return fmt.Errorf("write %s: %w", o.write, err)
 		}
 	}
-	return o.withReader(func(r *session.Reader) error {
-		if o.renew {
-			return o.renewList(cmd, r, tool)
-		}
-		return o.pin(cmd, r, tool)
-	})
-}
-
-// pin starts again if another pin gets in its way before the list is written.
-func (o *pinOptions) pin(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
-	for {
-		s, err := o.open(cmd, r)
-		if err != nil {
-			return err
-		}
-		if tool == "" {
-			s.SaveTop(cmd.Context())
-			err = printVersion(cmd, s, nil)
-		} else {
-			err = o.list(cmd, s, tool, s.CheckHighest)
-		}
-		_ = s.Close()
-		if !errors.Is(err, session.ErrOvertaken) && !errors.Is(err, pinlist.ErrSuperseded) {
-			return err
-		}
-	}
-}
-
-// renewList is for a tool that is about to install from an index that it fetched
-// long ago. If no server in the list has that version, the list moves to others that
-// do. If it has expired, the list moves to the newest. The tool checks each package
-// against the hash in its index, so it can still install those that haven't changed,
-// and fails on the others.
-func (o *pinOptions) renewList(cmd *cobra.Command, r *session.Reader, tool pinlist.Tool) error {
-	listed, servers, err := pinlist.Read(o.write)
+	choice, err := o.choice(cmd)
 	if err != nil {
 		return err
 	}
-	if listed == 0 {
-		return o.pin(cmd, r, tool)
+	if tool == "" {
+		return o.withReader(func(r *session.Reader) error { return pinVersion(cmd, r, choice) })
 	}
-	// A package manager is waiting, so the two searches share the timeout.
-	checking, cancel := context.WithTimeout(cmd.Context(), timeout()/2)
-	defer cancel()
-	finding, cancel := context.WithTimeout(cmd.Context(), timeout())
-	defer cancel()
-	lack := r.CheckHeld(checking, listed, servers)
-	if lack == nil {
-		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
-	}
-	s, err := r.At(finding, listed)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = fail.As(fail.ErrUnavailable, "no server gave version %d in time: %w", listed, err)
-	}
-	if err == nil {
-		err = o.list(cmd, s, tool, func() error { return nil })
-		_ = s.Close()
-	}
-	expired := errors.Is(errors.Join(lack, err), fail.ErrExpired)
-	if !expired && errors.Is(err, fail.ErrUnavailable) && r.SeemsYoung(listed) { // as on a machine that is offline
-		return printResult(cmd, versionResult{Version: listed}, fmt.Sprint(listed))
-	}
-	if err == nil || !expired {
+	list, err := o.list(cmd, tool, choice)
+	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "slipway: the package index is from version %d, which has expired. If a package is not found, run: %s\n", listed, tool.UpdateCommand())
-	return o.pin(cmd, r, tool)
+	text := fmt.Sprint(list.Version)
+	if o.write == "" {
+		text = strings.TrimSuffix(tool.Format(list.URLs), "\n")
+	}
+	return printResult(cmd, versionResult{list.Version, list.URLs}, text)
 }
 
-func (o *pinOptions) open(cmd *cobra.Command, r *session.Reader) (*session.Session, error) {
+func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 	switch {
 	case o.origin:
-		return r.PinOrigin(cmd.Context())
+		return pin.OriginsHead, nil
 	case !cmd.Flags().Changed("version"):
-		return r.Pin(cmd.Context(), o.expected...)
+		return pin.Newest, nil
 	}
 	version, _, err := o.chosen(cmd)
-	if err != nil {
-		return nil, err
-	}
-	return r.At(cmd.Context(), version, o.expected...)
+	return pin.At(version), err
 }
 
-func (o *pinOptions) list(cmd *cobra.Command, s *session.Session, tool pinlist.Tool, lastCheck func() error) error {
-	if err := checkFolder(cmd.Context(), s, tool.FixedPart(o.dir)); err != nil {
+func pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {
+	s, err := choose(cmd.Context(), r, "")
+	if err != nil {
 		return err
 	}
-	version := s.Root().Version
-	servers := s.Holders(cmd.Context())
-	if len(o.mirrors) == 0 {
-		servers = slices.DeleteFunc(servers, pinlist.NamesVersion)
-	}
-	if len(servers) == 0 && o.httpsOnly {
-		return fail.As(fail.ErrUnavailable, "no HTTPS server holds version %d; origin_urls in repo.toml gives the origin HTTPS addresses", version)
-	}
-	if len(servers) == 0 {
-		return fail.As(fail.ErrUnavailable, "no server that can be reached holds version %d", version)
-	}
-	urls := tool.URLs(servers, version, o.dir)
-	text := tool.Format(urls)
-	var err error
-	switch {
-	case o.write == "":
-		return printResult(cmd, versionResult{version, urls}, strings.TrimSuffix(text, "\n"))
-	case cmd.Flags().Changed("version"):
-		err = durable.WriteFile(o.write, []byte(text), 0o644)
-	default:
-		err = pinlist.Raise(o.write, text, version, lastCheck)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", o.write, err)
-	}
-	return printVersion(cmd, s, urls)
+	defer s.Close()
+	s.SaveTop(cmd.Context())
+	return printVersion(cmd, s, nil)
 }
 
-func checkFolder(ctx context.Context, s *session.Session, path string) error {
-	item, err := s.Resolve(ctx, path)
-	if err == nil && item.Kind != manifest.Dir {
-		err = fail.As(fail.ErrUsage, "--path: %q is not a folder", path)
+// list makes the tool's list, and writes it if that was asked for.
+func (o *pinOptions) list(cmd *cobra.Command, tool pinlist.Tool, choice pin.Choice) (pin.List, error) {
+	options, err := o.options()
+	if err != nil {
+		return pin.List{}, err
 	}
-	return err
+	// A variable, since anyone could read a password in a flag.
+	options.HTTPClient = pin.ConfiguredProxy(os.Getenv("SLIPWAY_TOOL_PROXY")).Client()
+	folder, err := pin.Open(options, tool, o.dir)
+	if err != nil {
+		return pin.List{}, err
+	}
+	defer folder.Close()
+	switch {
+	case o.write == "":
+		return folder.List(cmd.Context(), choice)
+	case o.renew:
+		return folder.Renew(cmd.Context(), o.write, choice, cmd.ErrOrStderr())
+	case !cmd.Flags().Changed("version"):
+		return folder.Raise(cmd.Context(), o.write, choice)
+	}
+	list, err := folder.List(cmd.Context(), choice)
+	if err != nil {
+		return pin.List{}, err
+	}
+	if err := durable.WriteFile(o.write, []byte(tool.Format(list.URLs)), 0o644); err != nil { // a named version may be lower
+		return pin.List{}, fmt.Errorf("write %s: %w", o.write, err)
+	}
+	return list, nil
 }

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -54,10 +53,18 @@ func LoadRepo(path string) (Repo, error) {
 	return file.Repo, nil
 }
 
+// Marshal returns the text of the repo.toml.
+func (r Repo) Marshal() ([]byte, error) {
+	if err := r.Validate(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(repoFile{repoFormat, r})
+}
+
 // Save writes the repo.toml durably.
 func (r Repo) Save(path string) error {
-	text, err := toml.Marshal(repoFile{repoFormat, r})
-	if err = errors.Join(err, r.Validate()); err != nil {
+	text, err := r.Marshal()
+	if err != nil {
 		return err
 	}
 	return durable.WriteFile(LinkTarget(path), text, 0o644)

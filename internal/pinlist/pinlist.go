@@ -56,16 +56,21 @@ func (t Tool) FixedPart(dir string) string {
 // dnfVariable matches dnf's braced variables: ${name}, ${name:-default} and ${name:+other}.
 var dnfVariable = regexp.MustCompile(`\$%7B([\w:+.$-]+)%7D`)
 
-// URLs returns, for each server, the URL of a folder in a version. Each ends in a
-// slash. The tool's variables are left for it to fill in.
-func (t Tool) URLs(servers []string, version uint64, dir string) (urls []string) {
-	suffix := fmt.Sprintf("/v/%d/", version)
+// Escape returns a folder's path as part of a URL, with a slash after each name.
+// The tool's variables are left for it to fill in.
+func (t Tool) Escape(dir string) (escaped string) {
 	for name := range strings.FieldsFuncSeq(dir, func(r rune) bool { return r == '/' }) {
-		suffix += url.PathEscape(name) + "/"
+		escaped += url.PathEscape(name) + "/"
 	}
 	if t == Dnf {
-		suffix = dnfVariable.ReplaceAllString(suffix, "$${$1}")
+		return dnfVariable.ReplaceAllString(escaped, "$${$1}")
 	}
+	return escaped
+}
+
+// URLs returns, for each server, the URL of a folder in a version. Each ends in a slash.
+func (t Tool) URLs(servers []string, version uint64, dir string) (urls []string) {
+	suffix := fmt.Sprintf("/v/%d/%s", version, t.Escape(dir))
 	for _, server := range servers {
 		urls = append(urls, server+suffix)
 	}

@@ -1,13 +1,15 @@
-"""Pins a version each time dnf loads a repository that Slipway publishes.
+"""Pins a version each time dnf 4 loads a repository that Slipway publishes.
 
-Such a repository has these settings in place of baseurl:
+Such a repository has these settings:
 
     slipway_repo=/etc/slipway/repo.toml
     slipway_path=fedora/$releasever/$basearch
     slipway_flags=--https-only
 
-Only the first is required. Without this plugin it has no URL at all, so dnf
+Only the first is required. Without this plugin it has no URL that works, so dnf
 reports an error instead of reading an old version.
+
+"slipway setup dnf" installs a copy for each repository. The first serves them all.
 """
 
 import fcntl
@@ -17,6 +19,7 @@ import os
 import shlex
 import subprocess
 import tempfile
+from urllib.parse import quote
 
 import dnf
 import dnf.exceptions
@@ -35,13 +38,32 @@ def write_list(path, urls):
         out.writelines(url + "\n" for url in urls)
 
 
+def root_key(repo_file):
+    """Returns the line that all copies of one repo.toml have in common."""
+    with open(repo_file, "rb") as lines:
+        return next((line.strip() for line in lines if line.lstrip().startswith(b"root_key")), repo_file)
+
+
+def environment(repo):
+    """Returns the environment for "slipway pin", with a repository's proxy."""
+    path = os.environ.get("PATH", os.defpath) + ":/usr/local/bin:/usr/bin"  # cron cuts it short
+    if not repo.proxy or repo.proxy == "_none_":
+        return dict(os.environ, PATH=path)
+    scheme, _, address = repo.proxy.rpartition("://")
+    if repo.proxy_username:
+        login = quote(repo.proxy_username, safe="") + ":" + quote(repo.proxy_password or "", safe="")
+        address = login + "@" + address.rpartition("@")[2]
+    return dict(os.environ, PATH=path, SLIPWAY_TOOL_PROXY="%s://%s" % (scheme or "http", address))
+
+
 class Slipway(dnf.Plugin):
     name = "slipway"
 
     def config(self):
-        self.versions = {}  # by repo.toml, so that one command sees one version
+        self.versions = {}  # by root key, so that one command sees one version
         for repo in sorted(self.base.repos.values()):
-            if self.setting(repo, "slipway_repo"):
+            if self.setting(repo, "slipway_repo") and not hasattr(repo, "slipway_pins"):
+                repo.slipway_pins = True
                 self.pin_on_load(repo)
 
     def setting(self, repo, name):
@@ -64,6 +86,7 @@ class Slipway(dnf.Plugin):
         # The fragment gives each folder a cache of its own, as for another $releasever.
         source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path")])
         repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
+        repo.baseurl = []  # "slipway setup" gives it one, for dnf 5
         load = repo.load
 
         def pin_and_load():
@@ -89,12 +112,13 @@ class Slipway(dnf.Plugin):
         command += ["--path", self.setting(repo, "slipway_path") or "."]
         if os.geteuid() == 0:
             command += ["--state", os.path.join(self.base.conf.persistdir, "slipway")]
-        if repo_file in self.versions:
-            command += ["--version", str(self.versions[repo_file])]
         command += shlex.split(self.setting(repo, "slipway_flags"))
         try:
-            pinned = json.loads(subprocess.check_output(command))
+            key = root_key(repo_file)
+            if key in self.versions:
+                command += ["--version", str(self.versions[key])]
+            pinned = json.loads(subprocess.check_output(command, env=environment(repo)))
         except (OSError, subprocess.CalledProcessError) as error:
             raise dnf.exceptions.RepoError("Failed to pin a version for repo '%s': %s" % (repo.id, error))
-        self.versions[repo_file] = pinned["version"]
+        self.versions[key] = pinned["version"]
         return pinned["urls"]

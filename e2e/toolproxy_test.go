@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testport"
+)
+
+func TestAPinGoesThroughTheToolsOwnProxy(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"apt", "dnf", "dnf5"} {
+		t.Run(name, func(t *testing.T) {
+			m := managers[name]
+			need(t, m.programs...)
+			s := newLoneSite(t, time.Hour)
+			m.setUp(s)
+			m.publish(s, 1)
+			origin := httputil.NewSingleHostReverseProxy(must(url.Parse(s.origin.Repo.OriginURLs()[0])))
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				r.Header.Set("Authorization", r.Header.Get("Proxy-Authorization"))
+				if user, password, _ := r.BasicAuth(); user != "me" || password != "p@ss" {
+					w.Header().Set("Proxy-Authenticate", `Basic realm="proxy"`)
+					w.WriteHeader(http.StatusProxyAuthRequired)
+					return
+				}
+				origin.ServeHTTP(w, r)
+			}))
+			defer proxy.Close()
+			// Only the proxy can reach this address.
+			s.sh(`sed -i '1 a origin_urls = ["http://%s"]' root/etc/slipway/*/harborline/repo.toml`, testport.Addr(t, "127.0.0.1"))
+			host := proxy.Listener.Addr()
+			s.sh(`echo 'Acquire::http::Proxy "http://me:p%%40ss@%s";' >>apt.conf`, host)
+			s.sh(`printf 'proxy=http://%s\nproxy_username=me\nproxy_password=p@ss\n' >>dnf.conf`, host)
+			s.sh("%s", m.update)
+			m.wantInstall(s, 1)
+		})
+	}
+}
+
+func TestAPinGoesPastACacheThatTakesOnlyPackages(t *testing.T) {
+	m := managers["apt"]
+	need(t, append(m.programs, "apt-cacher-ng", "curl")...)
+	s := newLoneSite(t, time.Hour)
+	m.setUp(s)
+	m.publish(s, 1)
+	addr := testport.Addr(t, "127.0.0.1")
+	_, port, _ := strings.Cut(addr, ":")
+	s.sh("mkdir cache")
+	s.serve("apt-cacher-ng ForeGround=1 BindAddress=127.0.0.1 Port=%s AllowUserPorts=0 CacheDir=$W/cache LogDir=$W SocketPath= SupportDir=/usr/lib/apt-cacher-ng", port)
+	s.awaitOutput("", "curl -s http://%s", addr)
+	s.write("root/etc/apt/apt.conf.d/proxy", fmt.Sprintf(`Acquire::http::Proxy "http://%s";`, addr))
+	s.sh("%s", m.update)
+	m.wantInstall(s, 1)
+	s.sh("find cache -name demo_1_all.deb | grep .")
+}

@@ -1,0 +1,143 @@
+package hook
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/setup"
+	"github.com/harborline/slipway/internal/setup/pin"
+)
+
+// aptMethod serves slipway://NAME/PATH. apt starts one for each of its commands.
+type aptMethod struct {
+	*Run
+	sourcesDir string
+	out        io.Writer
+	config     aptConfig
+	pins       map[string]aptPin // by source; a failure is kept too, so that apt's retries don't each wait
+}
+
+type aptPin struct {
+	pin.List
+	err error
+}
+
+// Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request to
+// the pinned URLs of its source, whose settings are in a folder in sourcesDir.
+func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
+	m := &aptMethod{Run: r, sourcesDir: sourcesDir, out: out, pins: map[string]aptPin{}}
+	err := writeAptMessage(out, "100 Capabilities", aptField{"Version", "1.0"},
+		aptField{"Single-Instance", "true"}, aptField{"Send-Config", "true"}, aptField{"Send-URI-Encoded", "true"})
+	if err != nil {
+		return err
+	}
+	for lines := newAptScanner(in); ; {
+		message, err := readAptMessage(lines)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		switch message.code {
+		case "601":
+			m.config = parseAptConfig(message)
+		case "600":
+			if err := m.answer(ctx, message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
+	uri := request.field("URI")
+	name, file, _ := strings.Cut(strings.TrimPrefix(uri, "slipway://"), "/")
+	pinned, known := m.pins[name]
+	if !known {
+		// Only an update asks for an index.
+		pinned.List, pinned.err = m.pin(ctx, name, request.field("Index-File") == "true")
+		m.pins[name] = pinned
+	}
+	if pinned.err != nil {
+		fields := []aptField{{"URI", uri}, {"Message", strings.ReplaceAll(pinned.err.Error(), "\n", "; ")}}
+		if errors.Is(pinned.err, fail.ErrUnavailable) { // apt warns and keeps its old index, as for any dead source
+			fields = append(fields, aptField{"Transient-Failure", "true"})
+		}
+		return writeAptMessage(m.out, "400 URI Failure", fields...)
+	}
+	var urls []string
+	for _, folder := range pinned.URLs {
+		urls = append(urls, folder+strings.TrimPrefix(file, "./")) // as a flat repository's paths begin
+	}
+	return writeAptMessage(m.out, "103 Redirect",
+		aptField{"URI", uri}, aptField{"New-URI", urls[0]}, aptField{"Alternate-URIs", strings.Join(urls[1:], "\n")})
+}
+
+// pin returns a list with at least one URL.
+func (m *aptMethod) pin(ctx context.Context, name string, updating bool) (pin.List, error) {
+	if err := setup.CheckName(name); err != nil {
+		return pin.List{}, err
+	}
+	source, err := setup.Load(filepath.Join(m.sourcesDir, name))
+	if err != nil {
+		return pin.List{}, err
+	}
+	folder, err := m.open(source, pinlist.Apt, m.config.proxy)
+	if err != nil {
+		return pin.List{}, err
+	}
+	defer folder.Close()
+	file := filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
+	if updating {
+		return m.update(ctx, source, folder, file)
+	}
+	return m.renew(ctx, source, folder, file)
+}
+
+func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin.Folder, file string) (pin.List, error) {
+	old, err := folder.Read(file)
+	if err != nil {
+		return pin.List{}, err
+	}
+	list, err := m.newest(ctx, source, folder)
+	if err != nil {
+		return pin.List{}, err
+	}
+	if err := dropLostReleases(ctx, folder.Reader, source, m.config.listsDir(), old.Version, list.Version); err != nil {
+		return pin.List{}, err
+	}
+	if err := pinlist.MakeFolder(file); err != nil {
+		return pin.List{}, err
+	}
+	return list, folder.Save(file, list)
+}
+
+// renew gives the list as it is if no server answers in time, since apt is more patient.
+func (m *aptMethod) renew(ctx context.Context, source setup.Source, folder *pin.Folder, file string) (pin.List, error) {
+	old, err := folder.Read(file)
+	if err != nil {
+		return pin.List{}, err
+	}
+	var list pin.List
+	if unix.Access(filepath.Dir(file), unix.W_OK) == nil {
+		list, err = folder.Renew(ctx, file, pin.Newest, m.notices)
+	} else { // any user may run "apt-get download"
+		list, _, err = folder.Renewal(ctx, file, pin.Newest, m.notices)
+	}
+	if err == nil {
+		return list, nil
+	}
+	if old.Version == 0 {
+		return pin.List{}, err
+	}
+	m.warn(source.Name, err)
+	return old, nil
+}

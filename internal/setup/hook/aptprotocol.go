@@ -1,0 +1,114 @@
+package hook
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+const maxAptLine = 1 << 20
+
+// An aptMessage is a line with a code, and then fields up to an empty line.
+type aptMessage struct {
+	code   string
+	fields map[string][]string
+}
+
+func (m aptMessage) field(name string) string { return cmp.Or(m.fields[name]...) }
+
+func newAptScanner(r io.Reader) *bufio.Scanner {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxAptLine)
+	return lines
+}
+
+// readAptMessage returns io.EOF once apt has no more to say.
+func readAptMessage(lines *bufio.Scanner) (aptMessage, error) {
+	m := aptMessage{fields: map[string][]string{}}
+	for lines.Scan() {
+		switch line := lines.Text(); {
+		case m.code == "":
+			m.code, _, _ = strings.Cut(line, " ")
+		case line == "":
+			return m, nil
+		default:
+			name, value, _ := strings.Cut(line, ":")
+			m.fields[name] = append(m.fields[name], strings.TrimSpace(value))
+		}
+	}
+	return aptMessage{}, cmp.Or(lines.Err(), io.EOF)
+}
+
+type aptField struct{ name, value string }
+
+// writeAptMessage leaves out empty fields, and folds those of several lines.
+func writeAptMessage(w io.Writer, heading string, fields ...aptField) error {
+	text := heading + "\n"
+	for _, f := range fields {
+		if f.value != "" {
+			text += f.name + ": " + strings.ReplaceAll(f.value, "\n", "\n ") + "\n"
+		}
+	}
+	_, err := io.WriteString(w, text+"\n")
+	return err
+}
+
+// aptConfig has the settings of this run of apt, those of its command line too, by their names in lower case.
+type aptConfig map[string]string
+
+func parseAptConfig(m aptMessage) aptConfig {
+	config := aptConfig{}
+	for _, item := range m.fields["Config-Item"] {
+		name, value, _ := strings.Cut(item, "=")
+		config[strings.ToLower(unescape(name))] = unescape(value)
+	}
+	return config
+}
+
+// unescape undoes percent-encoding, unless the text has none that is valid.
+func unescape(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}
+
+// listsDir returns the folder of apt's indexes. A relative path is beneath its parent setting's.
+func (c aptConfig) listsDir() string {
+	dir := c["dir::state::lists"]
+	for _, parent := range []string{c["dir::state"], c["dir"]} {
+		if filepath.IsAbs(dir) || strings.HasPrefix(dir, "./") || strings.HasPrefix(dir, "../") {
+			break
+		}
+		if parent != "" {
+			dir = parent + "/" + dir
+		}
+	}
+	return filepath.Join(c["rootdir"], dir)
+}
+
+// proxy is a pin.Proxy that follows apt-transport-http(1).
+func (c aptConfig) proxy(server *url.URL) (string, error) {
+	setting := func(name string) string {
+		return cmp.Or(c["acquire::"+server.Scheme+"::"+name], c["acquire::http::"+name])
+	}
+	proxy := setting("proxy::" + strings.ToLower(server.Hostname()))
+	if program := cmp.Or(setting("proxy-auto-detect"), setting("proxyautodetect")); proxy == "" && program != "" {
+		out, err := exec.Command(program, server.String()).Output()
+		if err != nil {
+			return "", fmt.Errorf("apt's Proxy-Auto-Detect: %w", err)
+		}
+		proxy, _, _ = strings.Cut(strings.TrimSpace(string(out)), "\n")
+	}
+	proxy = cmp.Or(proxy, setting("proxy"), os.Getenv(server.Scheme+"_proxy"), os.Getenv("http_proxy"))
+	if !strings.Contains(proxy, "://") { // such as DIRECT
+		return "", nil
+	}
+	return proxy, nil
+}

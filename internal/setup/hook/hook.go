@@ -1,0 +1,65 @@
+// Package hook is what apt, dnf 5 and pacman call once package setup has set them up.
+// It gives the tool the URLs of one version, and the tool does its own downloading and checking.
+//
+// A pin belongs to the indexes that were fetched under it. So apt and pacman have one for each source
+// beside each set of indexes, and dnf, which checks its index in every command, has none on disk.
+package hook
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/setup"
+	"github.com/harborline/slipway/internal/setup/pin"
+)
+
+const (
+	// systemState is root's state folder, which a service with no home has too.
+	systemState = "/var/lib/slipway-pin"
+	// patience is how long to keep trying servers that refuse. The tool's other sources are waiting.
+	patience = 3 * time.Second
+)
+
+// A Run is one command of a package manager. All its sources of one repository get one version.
+type Run struct {
+	notices io.Writer
+	log     *slog.Logger
+	chosen  map[string]uint64 // by Source.RepoID
+}
+
+// NewRun returns a run that tells the user what they should know through notices and log.
+func NewRun(notices io.Writer, log *slog.Logger) *Run {
+	return &Run{notices: notices, log: log, chosen: map[string]uint64{}}
+}
+
+func (r *Run) open(source setup.Source, tool pinlist.Tool, proxy pin.Proxy) (*pin.Folder, error) {
+	options := source.ReaderOptions()
+	options.HTTPClient, options.Timeout, options.Logger = proxy.Client(), patience, r.log
+	if os.Geteuid() == 0 && os.Getenv("SLIPWAY_STATE") == "" {
+		options.StateDir = systemState
+	}
+	return pin.Open(options, tool, source.Path)
+}
+
+// newest lists a source in the newest version, or in the one that an earlier source of its repository got.
+func (r *Run) newest(ctx context.Context, source setup.Source, folder *pin.Folder) (pin.List, error) {
+	choice := pin.Choice(pin.Newest)
+	if version, chosen := r.chosen[source.RepoID()]; chosen {
+		choice = pin.At(version)
+	}
+	list, err := folder.List(ctx, choice)
+	if err != nil {
+		return pin.List{}, err
+	}
+	r.chosen[source.RepoID()] = list.Version
+	return list, nil
+}
+
+func (r *Run) warn(source string, err error) {
+	fmt.Fprintf(r.notices, "slipway: %s: %v\n", source, err)
+}

@@ -1,0 +1,94 @@
+package hook
+
+import (
+	"strings"
+
+	"github.com/harborline/slipway/internal/setup"
+)
+
+// pacmanArgs is what a pin depends on in pacman's command line.
+type pacmanArgs struct {
+	// letters has the short form of each operation and switch.
+	letters                       string
+	config, dbPath, root, sysroot string
+	// end is the index of "--", or the number of arguments.
+	end int
+}
+
+// A pacmanOption is a long option. pacman accepts any start of one that is no other's.
+type pacmanOption struct {
+	name, shortest string
+	letter         string  // of a switch
+	value          *string // of an option that takes one
+}
+
+func parsePacmanArgs(args []string) pacmanArgs {
+	a := pacmanArgs{config: setup.PacmanConfigFile}
+	var awaited *string // the option whose value comes next
+	for ; a.end < len(args); a.end++ {
+		switch arg := args[a.end]; {
+		case awaited != nil:
+			*awaited, awaited = arg, nil
+		case arg == "--":
+			return a
+		case strings.HasPrefix(arg, "--"):
+			awaited = a.addLong(arg)
+		case strings.HasPrefix(arg, "-"):
+			awaited = a.addShort(arg[1:])
+		}
+	}
+	return a
+}
+
+func (a *pacmanArgs) addLong(arg string) (awaited *string) {
+	given, value, attached := strings.Cut(arg, "=")
+	for _, option := range []pacmanOption{
+		{name: "--sync", shortest: "--syn", letter: "S"},
+		{name: "--upgrade", shortest: "--upgrade", letter: "U"},
+		{name: "--files", shortest: "--files", letter: "F"},
+		{name: "--refresh", shortest: "--ref", letter: "y"},
+		{name: "--help", shortest: "--he", letter: "h"},
+		{name: "--config", shortest: "--config", value: &a.config},
+		{name: "--dbpath", shortest: "--dbp", value: &a.dbPath},
+		{name: "--root", shortest: "--ro", value: &a.root},
+		{name: "--sysroot", shortest: "--sysr", value: &a.sysroot},
+	} {
+		if !strings.HasPrefix(given, option.shortest) || !strings.HasPrefix(option.name, given) {
+			continue
+		}
+		a.letters += option.letter
+		if option.value == nil || !attached {
+			return option.value
+		}
+		*option.value = value
+	}
+	return nil
+}
+
+func (a *pacmanArgs) addShort(letters string) (awaited *string) {
+	i := strings.IndexAny(letters, "br") // these two take a value, which may be attached
+	if i < 0 {
+		a.letters += letters
+		return nil
+	}
+	a.letters += letters[:i]
+	option := &a.dbPath
+	if letters[i] == 'r' {
+		option = &a.root
+	}
+	if i == len(letters)-1 {
+		return option
+	}
+	*option = letters[i+1:]
+	return nil
+}
+
+func (a pacmanArgs) has(letter string) bool { return strings.Contains(a.letters, letter) }
+
+// refreshes reports whether pacman will fetch the databases that it installs from.
+func (a pacmanArgs) refreshes() bool { return a.has("S") && a.has("y") }
+
+// downloads reports whether pacman may fetch anything.
+func (a pacmanArgs) downloads() bool {
+	return !a.has("h") && (a.has("S") || a.has("U") || (a.has("F") && a.has("y")))
+}

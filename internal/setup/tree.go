@@ -1,0 +1,54 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// tree is the version that a request is checked against.
+type tree struct{ *session.Session }
+
+// need fails unless there is something at a path. The advice says what to change.
+func (t tree) need(ctx context.Context, path, advice string) error {
+	_, err := t.Resolve(ctx, path)
+	if errors.Is(err, fail.ErrNotFound) {
+		return fail.As(fail.ErrNotFound, "the repository has no %q: %s", path, advice)
+	}
+	return err
+}
+
+// folders returns the names of the folders in one, without any symlinks to them.
+func (t tree) folders(ctx context.Context, path string) (names []string, err error) {
+	dir, err := t.Resolve(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	for entry, err := range t.List(ctx, dir) {
+		if err != nil {
+			return nil, err
+		}
+		if entry.Kind == manifest.Dir {
+			names = append(names, entry.Name)
+		}
+	}
+	return names, nil
+}
+
+// ReadStart returns up to limit bytes of a file in a version.
+func ReadStart(ctx context.Context, s *session.Session, path string, limit uint64) ([]byte, error) {
+	item, err := s.ResolveToRead(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	if item.Kind != manifest.File {
+		return nil, fail.As(fail.ErrNotFound, "%q is not a file", path)
+	}
+	file := s.Open(ctx, item)
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, int64(min(item.Size, limit))))
+}
