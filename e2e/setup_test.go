@@ -9,7 +9,9 @@ import (
 
 // newKeys makes an OpenPGP key for each name, and exports it as NAME.gpg.
 func (s *site) newKeys(names ...string) {
-	s.stopAgentAfterTest(".gnupg")
+	s.sh("mkdir -m 700 gpg")
+	s.env = append(s.env, "GNUPGHOME="+s.dir+"/gpg") // all default folders of one user share an agent
+	s.stopAgentAfterTest("gpg")
 	for _, name := range names {
 		s.sh("gpg -q --batch --passphrase '' --quick-gen-key %s@example.org rsa2048 sign never; gpg --export %[1]s@ >%[1]s.gpg", name)
 	}
@@ -50,7 +52,7 @@ func TestSigningKey(t *testing.T) {
 			if out, err := s.try("%s; %s", m.update, install); err == nil || !strings.Contains(strings.ToLower(out), "key") {
 				t.Errorf("with another's key: %v\n%s", err, out)
 			}
-s.sh("test ! -e root/payload")
+			s.sh("test ! -e root/payload")
 
 			s.setup("%s harborline --path repo --signing-key-in-tree keys.asc", tool)
 			s.sh("%s", m.update)

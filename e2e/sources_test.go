@@ -61,15 +61,15 @@ func TestEachSourceOfEachRepositoryIsUpdated(t *testing.T) {
 
 			m.publishTwice(s, 4)
 			m.publishTwice(s, 5)
-			m.publishTwice(far, 6)
+			m.publishTwice(far, 2)
 			s.sh("%s", m.update)
-			s.wantOffers(name, map[string]int{"harborline": 5, "extra": 5, "far": 6})
-			m.wantInstall(s, 6)
+			s.wantOffers(name, map[string]int{"harborline": 5, "extra": 5, "far": 2})
+			m.wantInstall(s, 5)
 
 			s.sh("slipway setup %s harborline --remove --root root", tool)
 			m.publishTwice(s, 7)
 			s.sh("%s", m.update)
-			s.wantOffers(name, map[string]int{"extra": 7, "far": 6})
+			s.wantOffers(name, map[string]int{"extra": 7, "far": 2})
 			m.wantInstall(s, 7)
 		})
 	}

@@ -34,10 +34,12 @@ func TestAPinGoesThroughTheToolsOwnProxy(t *testing.T) {
 			}))
 			defer proxy.Close()
 			// Only the proxy can reach this address.
-			s.sh(`sed -i '1 a origin_urls = ["http://%s"]' root/etc/slipway/*/harborline/repo.toml`, testport.Addr(t, "127.0.0.1"))
+			s.sh(`sed '1 a origin_urls = ["http://%s"]' $SLIPWAY_REPO >far.toml`, testport.Addr(t, "127.0.0.1"))
 			host := proxy.Listener.Addr()
 			s.sh(`echo 'Acquire::http::Proxy "http://me:p%%40ss@%s";' >>apt.conf`, host)
 			s.sh(`printf 'proxy=http://%s\nproxy_username=me\nproxy_password=p@ss\n' >>dnf.conf`, host)
+			s.sh("install -D dnf.conf root/etc/dnf/dnf.conf")
+			s.setup("%s harborline --path repo --unsigned --repo far.toml", strings.TrimSuffix(name, "5"))
 			s.sh("%s", m.update)
 			m.wantInstall(s, 1)
 		})

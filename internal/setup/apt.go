@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/setup/pin"
 )
 
 const (
@@ -36,6 +38,16 @@ func aptFilesOf(name string) aptFiles {
 		conf:    "/etc/apt/apt.conf.d/50slipway-" + name,
 		sources: "/etc/apt/sources.list.d/slipway-" + name + ".sources",
 	}
+}
+
+func (apt) proxy(ctx context.Context, _ string) pin.Proxy {
+	dump, _ := exec.CommandContext(ctx, "apt-config", "dump", "--format=%f=%v%n", "Acquire").Output() // a build machine may have no apt
+	config := map[string]string{}
+	for line := range strings.Lines(string(dump)) {
+		name, value := iniSetting(line)
+		config[strings.ToLower(name)] = value
+	}
+	return pin.AptProxy(config)
 }
 
 func (apt) inspect(ctx context.Context, t tree, r *Request) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/setup/pin"
 	dnf4 "github.com/harborline/slipway/packaging/dnf"
 )
 
@@ -30,6 +31,16 @@ func dnfFilesOf(name string) dnfFiles {
 		actions: "/etc/dnf/libdnf5-plugins/actions.d/slipway-" + name + ".actions",
 		repo:    "/etc/yum.repos.d/slipway-" + name + ".repo",
 	}
+}
+
+func (dnf) proxy(_ context.Context, root string) pin.Proxy {
+	text, _ := os.ReadFile(path.Join(root, "/etc/dnf/dnf.conf")) // dnf needs none
+	options := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, value := iniSetting(line)
+		options[name] = value
+	}
+	return pin.DnfProxy(func(name string) string { return options[name] })
 }
 
 func (dnf) inspect(ctx context.Context, t tree, r *Request) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/setup/pin"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 )
 
 type pacman struct{}
+
+func (pacman) proxy(context.Context, string) pin.Proxy { return pin.EnvironmentProxy }
 
 func (pacman) inspect(ctx context.Context, t tree, r *Request) error {
 	dir := strings.ReplaceAll(r.Path, "$repo", r.Name)
@@ -84,7 +87,7 @@ func (pacman) remove(p *plan, name string) error {
 	if left := includeCount(conf, name); left > 0 {
 		err := editPacmanConfig(p, func(lines []string) []string {
 			kept := slices.DeleteFunc(lines, func(line string) bool {
-				key, value := pacmanSetting(line)
+				key, value := iniSetting(line)
 				return key == "Include" && value == section
 			})
 			left -= len(lines) - len(kept)

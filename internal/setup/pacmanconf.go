@@ -57,7 +57,7 @@ func (c *PacmanConfig) read(file string, depth int) error {
 	}
 	dir, isSection := sectionsSource(file)
 	for line := range strings.Lines(text) {
-		key, value := pacmanSetting(line)
+		key, value := iniSetting(line)
 		switch {
 		case key == "Include" && isSection:
 			c.Pins = append(c.Pins, PacmanPin{SourceDir: dir, File: value, line: len(c.lines)})
@@ -124,7 +124,7 @@ func sectionsSource(file string) (dir string, ok bool) {
 	return filepath.Clean(dir), err == nil
 }
 
-func pacmanSetting(line string) (key, value string) {
+func iniSetting(line string) (key, value string) {
 	key, value, _ = strings.Cut(line, "=")
 	return strings.TrimSpace(key), strings.TrimSpace(value)
 }

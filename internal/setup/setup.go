@@ -39,6 +39,8 @@ type Request struct {
 
 // A manager is what differs between the package managers.
 type manager interface {
+	// proxy returns the tool's own way to reach servers.
+	proxy(ctx context.Context, root string) pin.Proxy
 	// inspect checks that the request's folder is one that the tool can read, and fills in defaults.
 	inspect(ctx context.Context, t tree, r *Request) error
 	// install adds the tool's files to a plan. The one that makes the tool use the others comes last.
@@ -140,6 +142,7 @@ func (s System) inspect(ctx context.Context, r *Request) error {
 	defer os.RemoveAll(state)
 	options := r.ReaderOptions()
 	options.StateDir, options.Timeout = state, r.Timeout
+	options.HTTPClient = s.manager.proxy(ctx, s.root).Client()
 	folder, err := pin.Open(options, s.tool, r.Path)
 	if err != nil {
 		return err

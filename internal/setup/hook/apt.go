@@ -90,7 +90,7 @@ func (m *aptMethod) pin(ctx context.Context, name string, updating bool) (pin.Li
 	if err != nil {
 		return pin.List{}, err
 	}
-	folder, err := m.open(source, pinlist.Apt, m.config.proxy)
+	folder, err := m.open(source, pinlist.Apt, pin.AptProxy(m.config))
 	if err != nil {
 		return pin.List{}, err
 	}

@@ -3,11 +3,8 @@ package hook
 import (
 	"bufio"
 	"cmp"
-	"fmt"
 	"io"
 	"net/url"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -91,24 +88,4 @@ func (c aptConfig) listsDir() string {
 		}
 	}
 	return filepath.Join(c["rootdir"], dir)
-}
-
-// proxy is a pin.Proxy that follows apt-transport-http(1).
-func (c aptConfig) proxy(server *url.URL) (string, error) {
-	setting := func(name string) string {
-		return cmp.Or(c["acquire::"+server.Scheme+"::"+name], c["acquire::http::"+name])
-	}
-	proxy := setting("proxy::" + strings.ToLower(server.Hostname()))
-	if program := cmp.Or(setting("proxy-auto-detect"), setting("proxyautodetect")); proxy == "" && program != "" {
-		out, err := exec.Command(program, server.String()).Output()
-		if err != nil {
-			return "", fmt.Errorf("apt's Proxy-Auto-Detect: %w", err)
-		}
-		proxy, _, _ = strings.Cut(strings.TrimSpace(string(out)), "\n")
-	}
-	proxy = cmp.Or(proxy, setting("proxy"), os.Getenv(server.Scheme+"_proxy"), os.Getenv("http_proxy"))
-	if !strings.Contains(proxy, "://") { // such as DIRECT
-		return "", nil
-	}
-	return proxy, nil
 }

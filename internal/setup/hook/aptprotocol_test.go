@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/setup/pin"
 )
 
 func configOf(items ...string) aptConfig {
@@ -29,7 +31,7 @@ func TestAptsProxyIsChosenAsAptChoosesIt(t *testing.T) {
 		general + "Acquire::http::Proxy::other=DIRECT":         "http://general",
 		general + "Acquire::http::Proxy-Auto-Detect=" + detect: "http://detected",
 	} {
-		got, err := configOf(strings.Fields(items)...).proxy(&url.URL{Scheme: "https", Host: "M.example:8443"})
+		got, err := pin.AptProxy(configOf(strings.Fields(items)...))(&url.URL{Scheme: "https", Host: "M.example:8443"})
 		if got != want || err != nil {
 			t.Errorf("%s: got %q, %v", items, got, err)
 		}

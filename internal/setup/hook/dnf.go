@@ -2,10 +2,8 @@ package hook
 
 import (
 	"context"
-	"errors"
 	"io"
 	"io/fs"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,10 +57,7 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	if err := expireDnfCaches(dnf.option("cachedir"), name); err != nil {
 		return err
 	}
-	proxy, err := dnfProxy(dnf, name)
-	if err != nil {
-		return err
-	}
+	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
 	folder, err := r.open(source, pinlist.Plain, proxy)
 	if err != nil {
 		return err
@@ -96,22 +91,4 @@ func expireDnfCaches(cacheDir, name string) error {
 		}
 	}
 	return nil
-}
-
-func dnfProxy(dnf *dnfProcess, name string) (pin.Proxy, error) {
-	address := dnf.option(name + ".proxy")
-	if address == "" || address == "_none_" {
-		return pin.EnvironmentProxy, nil
-	}
-	if !strings.Contains(address, "://") {
-		address = "http://" + address
-	}
-	proxy, err := url.Parse(address)
-	if err != nil {
-		return nil, errors.New("dnf's proxy is not a URL") // err would show its password
-	}
-	if user := dnf.option(name + ".proxy_username"); user != "" {
-		proxy.User = url.UserPassword(user, dnf.option(name+".proxy_password"))
-	}
-	return pin.ConfiguredProxy(proxy.String()), nil
 }

@@ -18,23 +18,6 @@ const probeTimeout = 2 * time.Second
 // A Proxy returns the URL of the proxy through which a tool reaches a server, or "" for none.
 type Proxy func(server *url.URL) (string, error)
 
-// EnvironmentProxy is the proxy of a tool that has no setting of its own.
-func EnvironmentProxy(server *url.URL) (string, error) {
-	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: server})
-	if proxy == nil {
-		return "", err
-	}
-	return proxy.String(), nil
-}
-
-// ConfiguredProxy is the proxy of a tool with one setting for all servers, which may be empty.
-func ConfiguredProxy(setting string) Proxy {
-	if setting == "" {
-		return EnvironmentProxy
-	}
-	return func(*url.URL) (string, error) { return setting, nil }
-}
-
 // Client returns an HTTP client that reaches each server as the tool would.
 func (p Proxy) Client() *http.Client {
 	var routes sync.Map // by scheme and host, since finding one may run a program or ask the proxy
