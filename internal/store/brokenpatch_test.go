@@ -6,14 +6,16 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// brokenOffPatchOutlastsOrder uploads all but the last of a patch's objects, and takes its file down.
-func brokenOffPatchOutlastsOrder(t *testing.T, topDown bool) bool {
-	s, file := open(t, onePack()), noise(7, 600_000)
-	defer kill(s)
+// breakOffPatch uploads all but the last of a patch's objects, and takes its file down. left returns
+// the pieces that are still in a pack.
+func breakOffPatch(t *testing.T, topDown bool) (s *Store, left func() []object.Object) {
+	options, file := onePack(), noise(7, 600_000)
+	options.TakesUploads = true
+	s = open(t, options)
+	t.Cleanup(func() { kill(s) })
 	publish(t, s, 1, build(t, files{"file": file}))
 	patch := slices.Clone(file)
 	for i := 0; i < len(patch); i += 4096 {
@@ -30,22 +32,28 @@ func brokenOffPatchOutlastsOrder(t *testing.T, topDown bool) bool {
 	}
 	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
 	wantSound(t, s)
-	return slices.ContainsFunc(objects, func(o object.Object) bool { return o.Size > 4096 && packsHold(t, s, o.Plain[:64]) })
+	return s, func() []object.Object {
+		return slices.DeleteFunc(slices.Clone(objects), func(o object.Object) bool { return o.Size <= 4096 || !packsHold(t, s, o.Plain[:64]) })
+	}
 }
 
 func TestAPatchThatBrokeOffIsErased(t *testing.T) {
 	t.Parallel()
-	if brokenOffPatchOutlastsOrder(t, true) {
-		t.Fatal("a pack still holds withdrawn bytes")
+	if s, left := breakOffPatch(t, true); len(left()) > 0 || !s.Complied() {
+		t.Fatalf("%d pieces are left, and complied is %v", len(left()), s.Complied())
 	}
 }
 
-// Release 0.4.0 sends a patch's folder last.
-func TestKnownAPatchThatBrokeOffBeforeItsFolderIsErased(t *testing.T) {
+// Nothing ties such pieces to the order.
+func TestAPatchThatBrokeOffBeforeItsFolderIsPendingUntilItIsErased(t *testing.T) {
 	t.Parallel()
-	var fault error
-	if brokenOffPatchOutlastsOrder(t, false) {
-		fault = errors.New("a pack holds a piece of the file")
+	s, left := breakOffPatch(t, false)
+	if len(left()) == 0 {
+		t.Fatal("an upload has lost its objects to the order")
 	}
-	testbug.Known(t, "new-broken-off-patch-survives-takedown", fault)
+	wantPending(t, s, left()...)
+	check(t, errors.Join(s.Release("upload"), s.Collect(ctx)))
+	if len(left()) > 0 || !s.Complied() {
+		t.Fatalf("%d pieces are left, and complied is %v", len(left()), s.Complied())
+	}
 }

@@ -31,6 +31,7 @@ type checkpointState struct {
 	Carriers    []object.ID `json:",omitempty"`
 	Overcounted []object.ID `json:",omitempty"`
 	Uncensused  []object.ID `json:",omitempty"`
+	ListMissed  bool        `json:",omitempty"`
 	CutShort    bool        `json:",omitempty"`
 	// MarksScraps is false for release 0.4.0, any of whose dead frames may be scraps.
 	MarksScraps bool
@@ -105,6 +106,7 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		MarksScraps: true,
 		Carriers:    slices.Collect(maps.Keys(s.carriers)),
 		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
+		ListMissed:  s.erasure.listMissed,
 		CutShort:    s.erasure.cutShort,
 	}
 	for _, p := range s.packs.all() {

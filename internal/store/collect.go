@@ -250,7 +250,7 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 		return true, nil
 	}
 	switch p := s.packs.get(found.Pack); {
-	case s.contained[id], scrap && s.options.TakesUploads && s.withdrawals().inForce():
+	case scrap && s.options.TakesUploads && s.withdrawals().inForce():
 		p.markToErase()
 	case scrap || p.Suspect:
 		p.markScrap()
@@ -310,9 +310,9 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 	if err := s.freeGarbage(ctx, false); err != nil {
 		return err
 	}
+	s.clearSuspects()
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
-		p.Suspect = p.Suspect && p.Loose > 0
 		idleBelow := min(quietSince, s.oldestLeaseEpoch())
 		allIdle := p.seen < idleBelow
 		// A full store can't wait for the last of a pack's objects to fall idle.

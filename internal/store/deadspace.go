@@ -26,9 +26,13 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 		return nil
 	}
 	parts := s.erasure.parts
+	// A patch may rebuild a file's chunks ahead of its list, but only from a version that the store has.
+	_, hasVersion := s.refs.Newest()
+	s.erasure.listMissed = s.erasure.listMissed || (s.erasure.partsUnknown && hasVersion)
 	sizes := map[uint32]int64{}
 	for _, p := range s.packs.all() {
 		p.Suspect = p.Loose > 0
+		p.open = p.open && !p.Suspect // or later uploads would keep it so
 		switch {
 		case p.attempted > p.Size:
 			p.markToErase()
@@ -64,6 +68,18 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 	s.mu.Unlock()
 	_ = s.checkpoint() // without it, a restart only searches again
 	return nil
+}
+
+// clearSuspects clears the packs whose unreferenced objects have all joined a tree or been freed.
+func (s *Store) clearSuspects() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	anyLeft := false
+	for _, p := range s.packs.view() {
+		p.Suspect = p.Suspect && p.Loose > 0
+		anyLeft = anyLeft || p.Suspect
+	}
+	s.erasure.listMissed = s.erasure.listMissed && anyLeft
 }
 
 // liveExtents returns the frames that the index points to in the given packs.

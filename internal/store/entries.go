@@ -94,5 +94,6 @@ func (s *Store) set(old index.Item, e index.Entry) {
 	s.packs.account(old.Entry, -1)
 	s.packs.account(e, +1)
 	s.damage.account(old, e)
+	s.remnants.account(old, e)
 	s.spares.account(&s.packs, old, e)
 }

@@ -31,6 +31,8 @@ type erasure struct {
 	parts map[object.ID]struct{}
 	// partsUnknown says that a chunk list could not be read, so any dead frame may be a part.
 	partsUnknown bool
+	// listMissed says the same of the unreferenced objects in suspect packs, for as long as there are any.
+	listMissed bool
 	// cutShort says that the index was lost before an erasure had ended: see cutshort.go.
 	cutShort bool
 }

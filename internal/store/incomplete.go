@@ -46,8 +46,9 @@ func (l lostNodes) clone() lostNodes {
 
 // spares is what the incomplete trees need without counting it. It is under [Store.mu].
 type spares struct {
-	ids  map[object.ID]bool // as of the last [Store.findSpares]
-	lost lostNodes
+	ids     map[object.ID]bool // as of the last [Store.findSpares]
+	lost    lostNodes
+	current bool // no tree has become incomplete since
 }
 
 // account follows a change of an index entry from old to e.
@@ -74,6 +75,14 @@ func (sp *spares) account(packs *packTable, old index.Item, e index.Entry) {
 func (s *Store) isSpared(item index.Item) bool {
 	p := s.packs.get(item.Pack) // nil if the object has just been moved
 	return s.spares.ids[item.ID] || p == nil || p.Quarantined
+}
+
+// isUnneeded reports whether it is sure that no held tree needs an unreferenced object. The caller holds mu.
+func (s *Store) isUnneeded(item index.Item) bool {
+	if s.isFullyCounted() {
+		return true
+	}
+	return s.spares.current && !s.miscounted && len(s.uncensused) == 0 && !s.isSpared(item)
 }
 
 var errTooDamaged = errors.New("too many objects are lost to tell what is still needed")
@@ -171,6 +180,7 @@ func (s *Store) coverLost(lost []object.ID) {
 func (s *Store) setSpares(ids map[object.ID]bool) error {
 	previous := s.spares.ids
 	s.spares.ids = ids
+	s.spares.current = true
 	return errors.Join(s.countSpared(ids, previous, +1), s.countSpared(previous, ids, -1))
 }
 

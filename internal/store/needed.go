@@ -19,15 +19,3 @@ func (s *Store) Sealed(node object.ID) bool {
 	found, err := s.index.Get(node)
 	return err == nil && found.Sealed
 }
-
-// MayBeWithdrawn reports whether an object may be a piece of a withdrawn file that was uploaded again.
-// Nothing tells whose bytes an upload has, so while an order is in force that is any object that no tree needs.
-func (s *Store) MayBeWithdrawn(id object.ID) bool {
-	if !s.options.TakesUploads || !s.withdrawals().inForce() || s.Needed(id) {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	found, err := s.index.Get(id)
-	return err == nil && found.Exists() && found.Refs == 0 && s.isFullyCounted()
-}

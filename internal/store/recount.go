@@ -65,7 +65,10 @@ func (s *Store) noteLacking(tree object.ID) {
 
 // recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
 // holds mu, and no commit may be in progress.
-func (s *Store) recheckHeld() { s.maybeUncounted = s.refs.Held() }
+func (s *Store) recheckHeld() {
+	s.maybeUncounted = s.refs.Held()
+	s.spares.current = false
+}
 
 // uncounted returns the held trees that are not known to be whole.
 func (s *Store) uncounted() []object.ID {

@@ -101,12 +101,15 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	s.unreadableNode = nil
 	s.carriers = setOf(state.Carriers)
 	indexLost := len(state.Packs) == 0 && len(names) > 0
-	s.erasure = erasure{cutShort: (state.CutShort || indexLost) && !s.wasErased(withdrawn)}
+	s.erasure = erasure{listMissed: state.ListMissed, cutShort: (state.CutShort || indexLost) && !s.wasErased(withdrawn)}
 	for _, file := range state.Erasing {
 		s.erasure.begin(file)
 	}
 	s.withdrawn.Store(&state.Withdrawals)
 	s.setWithdrawals(withdrawn)
+	if s.remnants.orders == nil {
+		s.remnants.orders = withdrawn
+	}
 	if len(state.Packs) == 0 {
 		s.miscounted = false // the index is empty
 		s.undercounted = false

@@ -149,7 +149,7 @@ type Store struct {
 	// carriers are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.
 	carriers   map[object.ID]bool
-	contained  map[object.ID]bool // see [Store.noteContained]
+	remnants   remnants
 	erasure    erasure
 	recovering bool
 	damage     damage

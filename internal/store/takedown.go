@@ -42,7 +42,7 @@ func withdrawalsOf(orders []trust.Order) withdrawals {
 	all := withdrawals{}
 	for _, order := range orders {
 		if len(order.Objects) == 0 {
-			continue // another file contained it, and servers that run 0.4.0 go on needing it
+			continue // from an earlier release, whose servers need the file until the origin replaces the order
 		}
 		w := all[order.File]
 		w.Through = max(w.Through, order.Stamp)
@@ -114,8 +114,8 @@ func (l lessWithdrawn) Load(ctx context.Context, id object.ID) (*manifest.Node, 
 // The orders replace those given before. If one has gone, writers wait for a recount, and the
 // versions that list its file are [Store.Incomplete] until that has been put again.
 func (s *Store) Withdraw(orders []trust.Order) error {
-	s.noteContained(orders)
 	next := withdrawalsOf(orders)
+	s.withhold(next)
 	if maps.EqualFunc(s.withdrawals(), next, withdrawal.equal) {
 		return nil
 	}
@@ -148,15 +148,12 @@ func (s *Store) Withdraw(orders []trust.Order) error {
 	return nil
 }
 
-// noteContained lists the files whose orders name no object. The collector erases one once nothing needs it.
-func (s *Store) noteContained(orders []trust.Order) {
-	contained := map[object.ID]bool{}
-	for _, order := range orders {
-		contained[order.File] = len(order.Objects) == 0 && !order.Lifted
-	}
+// withhold hides the orders' files from readers, whether or not the disk takes the orders.
+func (s *Store) withhold(orders withdrawals) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.contained = contained
+	s.remnants.orders = orders
+	s.remnants.invalidate()
 }
 
 // restores reports whether any entry that was withdrawn before needs its content again.
@@ -183,6 +180,7 @@ func (s *Store) setWithdrawals(next withdrawals) {
 		}
 	}
 	s.withdrawn.Store(&next)
+	s.remnants.invalidate()
 }
 
 func (s *Store) savedWithdrawals() (saved withdrawals, err error) {

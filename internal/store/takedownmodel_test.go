@@ -49,21 +49,23 @@ type edition struct {
 
 // takedownModel says what a store must hold, and must not, as orders come and go.
 type takedownModel struct {
-	samples  []sample
-	fs       *vfs.MemFS
-	store    *Store
-	everyone *tree // what a repair can fetch
-	stamp    int64
-	versions map[uint64]edition
-	others   map[refs.Kind]edition // one ref of each other kind
-	orders   []trust.Order
-	mayLack  bool
-	lost     map[object.ID]bool // what faults have taken from the refs since the last repair
-	churned  int
+	samples      []sample
+	fs           *vfs.MemFS
+	store        *Store
+	everyone     *tree // what a repair can fetch
+	stamp        int64
+	versions     map[uint64]edition
+	others       map[refs.Kind]edition // one ref of each other kind
+	orders       []trust.Order
+	mayLack      bool
+	lost         map[object.ID]bool // what faults have taken from the refs since the last repair
+	churned      int
+	takesUploads bool
+	internal     map[object.ID]bool // the files that a ref with no published files has had
 }
 
 func (m *takedownModel) open(t *rapid.T) {
-	m.store = open(t, setup{Options{FS: testfs.Wrap(m.fs), MemoryBudget: 16 << 10}, 1 << 20})
+	m.store = open(t, setup{Options{FS: testfs.Wrap(m.fs), MemoryBudget: 16 << 10, TakesUploads: m.takesUploads}, 1 << 20})
 }
 
 func (m *takedownModel) inForce(s sample) bool {
@@ -112,6 +114,9 @@ func (m *takedownModel) Prepare(t *rapid.T) {
 	e, kind := m.upload(t), rapid.SampledFrom(otherKinds).Draw(t, "kind")
 	check(t, m.store.AddRefs(refs.Numbered(kind, 1, e.id)))
 	m.others[kind] = e
+	for _, file := range e.files {
+		m.internal[file.entry.Sum] = m.internal[file.entry.Sum] || !kind.HasFiles()
+	}
 }
 
 func (m *takedownModel) Abandon(t *rapid.T) {
@@ -243,6 +248,7 @@ func (m *takedownModel) held() []edition {
 
 // Check wants every version whole that the store offers, and every other ref that it doesn't call incomplete.
 func (m *takedownModel) Check(t *rapid.T) {
+	m.checkCompliance(t)
 	for kind, e := range m.others {
 		if m.mayLack && slices.Contains(m.store.IncompleteRefs(), refs.Numbered(kind, 1, e.id)) {
 			continue
@@ -263,12 +269,42 @@ func (m *takedownModel) Check(t *rapid.T) {
 	}
 }
 
+// checkCompliance wants no piece of a file given while an order against it is in force, and none on
+// the disk once the store says that it has complied. It looks at the pieces that no other sample has.
+// The record may have any bytes, so a file that it has had is excused.
+func (m *takedownModel) checkCompliance(t *rapid.T) {
+	complied := m.store.Complied()
+	for _, file := range m.samples[:4] {
+		if !m.inForce(file) || m.internal[file.entry.Sum] {
+			continue
+		}
+		last := file.parts.objects[max(0, len(file.parts.objects)-2)]
+		if m.store.Holds(last.ID) && !m.store.MayBeWithdrawn(last.ID) && !m.mayLack {
+			t.Fatalf("a piece of the file of %d bytes is given", file.entry.Size)
+		}
+		if complied && packsHold(t, m.store, last.Plain[len(last.Plain)-64:]) {
+			t.Fatalf("the store says that it has complied, and a pack holds the file of %d bytes", file.entry.Size)
+		}
+	}
+	for _, e := range m.versions {
+		for _, file := range e.files {
+			ordered := slices.ContainsFunc(m.orders, func(o trust.Order) bool { return o.File == file.entry.Sum && (!o.Lifted || e.stamp <= o.Stamp) })
+			withheld := slices.ContainsFunc(file.parts.objects, func(o object.Object) bool { return m.store.MayBeWithdrawn(o.ID) })
+			if complied && withheld && !ordered {
+				t.Fatalf("the file of %d bytes is withheld with no order", file.entry.Size)
+			}
+		}
+	}
+}
+
 func TestTakedownsAgainstModel(t *testing.T) {
 	t.Parallel()
 	all := samples(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &takedownModel{samples: all, fs: vfs.NewCrashableMem(), versions: map[uint64]edition{}, everyone: &tree{byID: map[object.ID]object.Object{}}}
 		m.lost = map[object.ID]bool{}
+		m.internal = map[object.ID]bool{}
+		m.takesUploads = rapid.Bool().Draw(t, "takes uploads")
 		m.others = map[refs.Kind]edition{}
 		m.open(t)
 		defer func() { kill(m.store) }()

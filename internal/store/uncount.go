@@ -52,6 +52,7 @@ func (s *Store) observe(id object.ID, node *manifest.Node) {
 		w, ordered := withdrawn[ref.File]
 		if carries := (ordered && !w.Lifted) || (ref.Node && s.carriers[ref.ID]); carries && !s.carriers[id] {
 			s.carriers[id] = true
+			s.remnants.invalidate()
 			if c != nil {
 				c.grew = true
 			}
@@ -115,6 +116,7 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 			s.garbage = append(s.garbage, id)
 		}
 	}
+	s.remnants.invalidate()
 	for file, changes := range c.files {
 		if s.overcounted[file] == changes {
 			delete(s.overcounted, file)

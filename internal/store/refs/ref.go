@@ -49,12 +49,16 @@ type Priority int
 var kinds = map[Kind]struct {
 	lifetime Lifetime
 	priority Priority
+	internal bool // its trees hold the program's own data, and no published files
 }{
-	Version: {UntilExpired, 4},
-	Entry:   {UntilRemoved, 3},
-	Record:  {UntilRemoved, 2},
-	Patch:   {Disposable, 1},
+	Version: {lifetime: UntilExpired, priority: 4},
+	Entry:   {lifetime: UntilRemoved, priority: 3},
+	Record:  {lifetime: UntilRemoved, priority: 2, internal: true},
+	Patch:   {lifetime: Disposable, priority: 1, internal: true},
 }
+
+// HasFiles reports whether trees of the kind list published files, which a takedown must find.
+func (k Kind) HasFiles() bool { return !kinds[k].internal }
 
 // Lifetime says how refs of the kind end.
 func (k Kind) Lifetime() Lifetime { return kinds[k].lifetime }

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// wantPending wants pieces of a file withheld, and no claim that they are gone.
+func wantPending(t *testing.T, s *Store, pieces ...object.Object) {
+	t.Helper()
+	if s.Complied() {
+		t.Error("the store says that it has complied")
+	}
+	for _, piece := range pieces {
+		if !s.MayBeWithdrawn(piece.ID) {
+			t.Errorf("a piece of %d bytes would be given by hash", piece.Size)
+		}
+	}
+}
+
+func wantComplied(t *testing.T, s *Store, file []byte) {
+	t.Helper()
+	if held := packsHold(t, s, file[len(file)-64:]); held || !s.Complied() {
+		t.Errorf("a pack holds the file: %v; the store says that it has complied: %v", held, s.Complied())
+	}
+}
+
+// piecesOf returns a file's chunks, and then any chunk list.
+func piecesOf(t *testing.T, file []byte) []object.Object {
+	objects := build(t, files{"file": file}).objects
+	return objects[:len(objects)-1]
+}
+
+// The publish copied the file, and had its ref when the order came.
+func TestWhatAnOvertakenPublishKeepsIsWithheldAndPending(t *testing.T) {
+	t.Parallel()
+	for _, file := range [][]byte{noise(1, 3000), noise(7, 300_000)} {
+		options := onePack()
+		s := open(t, options)
+		publish(t, s, 1, build(t, files{"file": file}))
+		overtaken := entryRef("publish", putLater(t, s, "copy", file))
+		check(t, errors.Join(s.AddRefs(overtaken), s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+		wantPending(t, s, piecesOf(t, file)...)
+		check(t, s.Close())
+		s = open(t, options)
+		wantPending(t, s, piecesOf(t, file)...)
+
+		check(t, errors.Join(s.RemoveRef(overtaken), s.Collect(ctx)))
+		wantPending(t, s, piecesOf(t, file)...)
+		check(t, s.Erase(ctx))
+		wantComplied(t, s, file)
+
+		check(t, s.Seal(ctx, putLater(t, s, "late", file)))
+		wantPending(t, s, piecesOf(t, file)...)
+		kill(s)
+	}
+}
+
+func TestChunksAreWithheldBeforeTheOrderIsSaved(t *testing.T) {
+	t.Parallel()
+	fs, file := newFaultFS(), noise(7, 300_000)
+	pieces := piecesOf(t, file)
+	s := open(t, spacious(fs))
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": file, "mended": file[:len(file)-1]}))
+	fs.onWrites(func(string, string) error { return syscall.EIO })
+	wantErr(t, s.Withdraw([]trust.Order{orderAgainst(t, file)}), syscall.EIO)
+	wantPending(t, s, pieces[len(pieces)-2:]...)
+	if s.MayBeWithdrawn(pieces[0].ID) {
+		t.Error("the chunk that another file shares is withheld")
+	}
+}
+
+// A mirror's patch has rebuilt chunks ahead of their list.
+func TestChunksWithoutTheirListArePendingUntilTheTransferEnds(t *testing.T) {
+	t.Parallel()
+	options, file := onePack(), noise(7, 300_000)
+	chunks := piecesOf(t, file)
+	chunks = chunks[:len(chunks)-1]
+	s := open(t, options)
+	publish(t, s, 1, release(t, 1))
+	check(t, errors.Join(s.Lease("sync"), putAll(s, &tree{objects: chunks})))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Close()))
+	s = open(t, options)
+	defer kill(s)
+	wantPending(t, s, chunks...)
+	check(t, errors.Join(s.Release("sync"), s.Collect(ctx)))
+	wantComplied(t, s, file)
+}
+
+func TestAnUploadHoldsTheReportBackOnlyUntilItLands(t *testing.T) {
+	t.Parallel()
+	options, file, earlier := onePack(), noise(1, 3000), release(t, 1)
+	options.TakesUploads = true
+	s := open(t, options)
+	defer kill(s)
+	check(t, errors.Join(s.Lease("uploads"), putAll(s, earlier)))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+	wantPending(t, s)
+	check(t, errors.Join(putAll(s, release(t, 40)), s.Commit(rootOf(t, 1, earlier.id))))
+	wantComplied(t, s, file)
+}
+
+func TestAFileIsContainedUntilItsContainerEnds(t *testing.T) {
+	t.Parallel()
+	outer, inner := nested(t)
+	for kind, container := range map[refs.Kind][]byte{refs.Entry: outer, refs.Record: inner} {
+		s, order := open(t, onePack()), orderAgainst(t, inner)
+		publish(t, s, 1, build(t, files{"inner": inner}))
+		ref := refs.Hashed(kind, putLater(t, s, "container", container))
+		check(t, errors.Join(s.AddRefs(ref), s.Withdraw([]trust.Order{order}), s.Erase(ctx)))
+		if !s.Contained(order.File) || s.MayBeWithdrawn(order.File) || !s.Complied() {
+			t.Errorf("%s: contained %v, withheld %v, complied %v", kind, s.Contained(order.File), s.MayBeWithdrawn(order.File), s.Complied())
+		}
+		check(t, errors.Join(s.RemoveRef(ref), s.Collect(ctx), s.Erase(ctx)))
+		wantComplied(t, s, inner)
+		if s.Contained(order.File) {
+			t.Error("the file is still said to be contained")
+		}
+		kill(s)
+	}
+}
+
+func TestADamagedStoreWithholdsAnUpload(t *testing.T) {
+	t.Parallel()
+	d, file := newDamagedRef(t, refs.Version, "folder", false), noise(7, 300_000)
+	d.options.TakesUploads = true
+	d.restart(t)
+	s, chunk := d.store, piecesOf(t, file)[0]
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Collect(ctx), s.Put(chunk)))
+	wantPending(t, s, chunk)
+	if slices.ContainsFunc(d.left.objects, func(o object.Object) bool { return s.MayBeWithdrawn(o.ID) }) {
+		t.Error("an object of the damaged version is withheld")
+	}
+}

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
+)
+
+// A remnant is a stored object of a file against which an order is in force, that no other file
+// counts. There are some until an erasure has shredded the file, and for as long as a publish that
+// the order overtook keeps it. An order doesn't list a file's chunks, so they are found by
+// working out what would be freed if the file's entries counted nothing.
+
+// remnants caches them, for readers.
+type remnants struct {
+	finding sync.Mutex
+	current atomic.Pointer[map[object.ID]bool] // nil when out of date; changes under [Store.mu]
+
+	// The rest is under [Store.mu].
+	orders  withdrawals        // the last that were given, even if they couldn't be saved
+	watched map[object.ID]bool // the entries that the last search read
+	changes int
+}
+
+func (r *remnants) invalidate() {
+	r.changes++
+	r.current.Store(nil)
+}
+
+// account follows a change of an index entry from old to e.
+func (r *remnants) account(old index.Item, e index.Entry) {
+	if r.watched[old.ID] && (old.Refs != e.Refs || old.Sealed != e.Sealed || old.Exists() != e.Exists() || old.Damaged != e.Damaged) {
+		r.invalidate()
+	}
+}
+
+// currentRemnants returns a set that must not be changed.
+func (s *Store) currentRemnants() map[object.ID]bool {
+	if found := s.remnants.current.Load(); found != nil {
+		return *found
+	}
+	s.remnants.finding.Lock()
+	defer s.remnants.finding.Unlock()
+	if found := s.remnants.current.Load(); found != nil {
+		return *found
+	}
+	// The counts may change under a search, and a reader can't wait for them to settle.
+	const tries = 3
+	for try := 1; ; try++ {
+		if found, settled := s.findRemnants(); settled || try == tries {
+			return found
+		}
+	}
+}
+
+// A remnantSearch takes counts away on paper.
+type remnantSearch struct {
+	store  *Store
+	taken  map[object.ID]int64
+	found  map[object.ID]bool
+	failed bool // a read did, and may not next time
+}
+
+func (s *Store) findRemnants() (found map[object.ID]bool, settled bool) {
+	s.mu.Lock()
+	orders, began := s.remnants.orders, s.remnants.changes
+	s.remnants.watched = map[object.ID]bool{}
+	carriers := maps.Clone(s.carriers)
+	uncensused := map[object.ID]bool{}
+	for file, w := range orders {
+		uncensused[file] = s.overcounted[file] > 0 || !w.equal(s.withdrawals()[file])
+	}
+	s.mu.Unlock()
+
+	search := remnantSearch{store: s, taken: map[object.ID]int64{}, found: map[object.ID]bool{}}
+	for file, w := range orders {
+		if w.Lifted {
+			continue
+		}
+		var counts int64
+		if uncensused[file] {
+			counts = math.MaxUint32 // for all that is known, each is from one of the file's own entries
+		}
+		for _, ref := range w.content(file) {
+			search.take(ref, counts)
+		}
+	}
+	s.dropOwnCarriers(carriers)
+	for id := range carriers {
+		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool {
+			w, ordered := orders[ref.File]
+			return ordered && !w.Lifted
+		})
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.remnants.changes != began || search.failed {
+		return search.found, false
+	}
+	s.remnants.current.Store(&search.found)
+	return search.found, true
+}
+
+// dropOwnCarriers takes out of a set the nodes of trees that hold no published files. If a piece
+// of the record has the bytes of a file that is taken down, it is as another file that contains it.
+func (s *Store) dropOwnCarriers(carriers map[object.ID]bool) {
+	if len(carriers) == 0 {
+		return
+	}
+	var trees []object.ID
+	for _, ref := range s.Refs() {
+		if !ref.Kind.HasFiles() {
+			trees = append(trees, ref.Tree)
+		}
+	}
+	_, _ = s.walk(context.Background(), asNodes(trees), func(c child) bool { // a failure only withholds more
+		defer delete(carriers, c.ID)
+		return carriers[c.ID]
+	})
+}
+
+// take lowers an object's count. If none is left it is a remnant, and its own counts go too.
+func (r *remnantSearch) take(ref manifest.Ref, counts int64) {
+	s := r.store
+	s.mu.Lock()
+	s.remnants.watched[ref.ID] = true
+	s.mu.Unlock()
+	stored, err := s.index.Get(ref.ID)
+	if err != nil {
+		r.failed = true
+		return
+	}
+	r.taken[ref.ID] += counts
+	if !stored.Exists() || r.found[ref.ID] || r.taken[ref.ID] < int64(stored.Refs) {
+		return
+	}
+	r.found[ref.ID] = true
+	all := func(manifest.Ref) bool { return true }
+	if stored.Sealed {
+		r.takeFromChildren(ref.ID, 1, all)
+	} else if ref.Node {
+		r.takeFromChildren(ref.ID, 0, all)
+	}
+}
+
+// takeFromChildren is take for each object that a node counts only for the chosen references.
+func (r *remnantSearch) takeFromChildren(id object.ID, counts int64, chosen func(manifest.Ref) bool) {
+	node, err := r.store.storedNode(context.Background(), id)
+	if err != nil {
+		r.failed = r.failed || !errors.Is(err, fail.ErrCorrupt) // its repair is a change that is watched
+		return
+	}
+	needed := slices.DeleteFunc(slices.Collect(node.Refs()), r.store.Withdrawn)
+	done := map[object.ID]bool{}
+	for _, ref := range needed {
+		done[ref.ID] = done[ref.ID] || !chosen(ref)
+	}
+	for _, ref := range needed {
+		if !done[ref.ID] {
+			done[ref.ID] = true
+			r.take(ref, counts)
+		}
+	}
+}
