@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,7 +91,7 @@ func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) e
 		return fmt.Errorf("takedown %d is in force, but there is no report on it: %w", order.ID, err)
 	}
 	if !shared.json {
-		cmd.PrintErrln(describeOrder(order))
+		cmd.PrintErrln(describeOrder(order, report))
 		cmd.PrintErrln(describeCompliance(report.Servers))
 	}
 	return printResult(cmd, struct {
@@ -109,18 +110,18 @@ func listTakedowns(cmd *cobra.Command, a *admin.Admin) error {
 	}
 	var text strings.Builder
 	for _, order := range report.Orders {
-		fmt.Fprintln(&text, describeOrder(order))
+		fmt.Fprintln(&text, describeOrder(order, report))
 	}
 	return printResult(cmd, report, text.String()+describeCompliance(report.Servers))
 }
 
-func describeOrder(order trust.Order) string {
+func describeOrder(order trust.Order, report control.Compliance) string {
 	standing := "in force"
 	switch {
 	case order.Lifted:
 		standing = "lifted"
-	case len(order.Objects) == 0:
-		standing = "in force, but not erased: another file contained all of it. Once none does, and every origin node is up and upgraded, take it down again"
+	case slices.Contains(report.Contained, order.ID):
+		standing = "in force, but not erased: another file contains all of it, and it goes when that does"
 	}
 	return fmt.Sprintf("takedown %d of SHA-256 %s is %s: %q", order.ID, order.File, standing, order.Reason)
 }
@@ -128,7 +129,7 @@ func describeOrder(order trust.Order) string {
 // describeCompliance counts the servers that have complied, and names the others.
 func describeCompliance(servers []control.ServerCompliance) string {
 	explanations := map[control.ComplianceState]string{
-		control.Pending: "has not finished erasing",
+		control.Pending: "has not finished erasing, or has an unfinished upload or transfer that may hold a piece",
 		control.Silent:  "is not in touch; it erases the bytes when it is back",
 		control.Misled:  "holds orders that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
 		control.TooOld:  "runs release 0.3.0 and can't comply; it is unlisted while an order is in force",

@@ -20,6 +20,8 @@ type Takedown struct {
 type Compliance struct {
 	Orders  []trust.Order      `json:"orders"`
 	Servers []ServerCompliance `json:"servers"`
+	// Contained are the IDs of the orders whose whole file stays on disk, as a part of another file.
+	Contained []uint64 `json:"contained,omitempty"`
 	// Head is the newest version. Release 0.4.0 doesn't say.
 	Head uint64 `json:"head,omitempty"`
 }

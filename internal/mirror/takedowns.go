@@ -14,12 +14,21 @@ func (m *Mirror) enforceTakedowns(ctx context.Context) {
 			return
 		}
 		m.health.report(erasing, err)
-		erased := m.board.State().Erased
-		if m.fleet != nil && erased > reported {
+		erased := m.complied(m.board.State())
+		if m.fleet != nil && erased != reported {
 			reported = erased
 			m.fleet.checkInSoon()
 		}
 	})
+}
+
+// complied returns the serial of the orders that have been erased, or 0 while the disk may still
+// hold a piece of their files.
+func (m *Mirror) complied(state *bulletin.State) uint64 {
+	if !m.store.Complied() {
+		return 0
+	}
+	return state.Erased
 }
 
 // takedownsFromOrigin fetches the orders that a check-in has told of, in case the

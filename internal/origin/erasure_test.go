@@ -3,9 +3,11 @@ package origin_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
@@ -59,13 +61,48 @@ func TestAContainedFileIsErasedOnceNoVersionHasItOrItsContainer(t *testing.T) {
 		// The rest keeps their pack from being worth a compaction.
 		c.Publish(files{"bad": outer[:records[0].Size], "outer": outer, "rest": noise(8, 3_000_000)})
 		takeDownBad(t, c)
-		if len(testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute)).Orders[0].Objects) > 0 {
+		if len(testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute)).Contained) != 1 {
 			t.Fatal("the file is not contained")
 		}
 		c.Publish(nil, "bad", "outer")
 		time.Sleep(5 * time.Minute)
 		if packsHave(c.Nodes[0], outer[:64]) {
 			t.Error("the file is still in a pack")
+		}
+	})
+}
+
+// wantReport waits up to a minute for compliance, and then wants every server in one state.
+func wantReport(t *testing.T, c *cluster, want control.ComplianceState) control.Compliance {
+	t.Helper()
+	report := testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
+	if slices.ContainsFunc(report.Servers, func(s control.ServerCompliance) bool { return s.State != want }) {
+		t.Fatalf("not all are %s: %+v", want, report.Servers)
+	}
+	return report
+}
+
+// Nothing ties the chunk in which an unpublished edition differs to the order.
+func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 20 * time.Minute}, func(t *testing.T, c *cluster) {
+		bad, client, node := noise(7, 900_000), c.Client(c.AdminKey), c.Nodes[0]
+		c.Publish(files{"bad": bad})
+		records, _, err := change{Files: files{"edition": "x" + bad[1:]}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
+		takeDownBad(t, c)
+		wantReport(t, c, control.Pending)
+		if !packsHave(node, bad[1:64]) || packsHave(node, bad[len(bad)-64:]) {
+			t.Error("the erasure took the upload, or waited for it")
+		}
+		if alone, batched := givesByHash(t, node, records[0].ID); alone || batched {
+			t.Error("the piece is given by hash")
+		}
+
+		time.Sleep(6 * time.Minute)
+		wantReport(t, c, control.Complied)
+		if packsHave(node, bad[1:64]) {
+			t.Error("the piece is still in a pack")
 		}
 	})
 }

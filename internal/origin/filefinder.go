@@ -16,31 +16,49 @@ import (
 // repairWait is how long a search waits in all for damaged nodes to be fetched again.
 const repairWait = 5 * time.Second
 
-// A fileFinder finds where the retained versions have a file. It reads each of their
+// A fileFinder finds where a store's refs have a file. It reads each of their folders'
 // nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
 type fileFinder struct {
 	store *store.Store
 	file  object.ID // its SHA-256
 
 	visited  map[object.ID]struct{}
-	objects  []object.ID // that its entries point to
-	path     string      // of one of those entries
-	stamps   []int64     // of those entries
-	versions []uint64    // in which each stamp was first met
-	// embedded says that something else needs the whole file's object, as one of
-	// its chunks or nodes. The order then names no object, since servers that run
-	// 0.4.0 would erase it from that too.
-	embedded bool
-	unread   bool          // a node stayed damaged, and may hide a container
+	objects  []object.ID   // that its entries point to
+	path     string        // of one of those entries
+	stamps   []int64       // of those entries
+	versions []uint64      // in which each stamp was first met; 0 for a ref of another kind
 	waited   time.Duration // for repairs
 }
 
-func newFileFinder(s *store.Store, file object.ID, objects ...object.ID) *fileFinder {
-	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: objects}
+func newFileFinder(s *store.Store, file object.ID, objects []object.ID) *fileFinder {
+	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: slices.Clone(objects)}
 }
 
-// search looks through what it has not yet seen of the versions, and returns the last one's number.
-func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last uint64, err error) {
+// search looks through what it has not yet seen of the refs, which must include the retained
+// versions. It returns the last version's number.
+func (f *fileFinder) search(ctx context.Context, retained []trust.SignedRoot) (last uint64, err error) {
+	if last, err = f.searchVersions(ctx, retained); err != nil {
+		return 0, err
+	}
+	for _, ref := range f.store.Refs() {
+		if !ref.Kind.HasFiles() {
+			continue
+		}
+		release, ok := f.store.AcquireRef(ref)
+		if !ok {
+			continue // it has ended meanwhile
+		}
+		err := f.follow(ctx, ref.Tree, "", 0)
+		release()
+		if err != nil {
+			return 0, err
+		}
+	}
+	return last, nil
+}
+
+// searchVersions goes from the oldest, to learn which of them added the file.
+func (f *fileFinder) searchVersions(ctx context.Context, roots []trust.SignedRoot) (last uint64, err error) {
 	for _, root := range roots {
 		last = root.Version
 		_, release, err := f.store.Acquire(root.Version)
@@ -50,7 +68,7 @@ func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last
 		if err != nil {
 			return 0, awaitRepair(err)
 		}
-		err = f.follow(ctx, manifest.Ref{ID: root.Tree, Node: !root.Tree.IsZero()}, "", root.Version)
+		err = f.follow(ctx, root.Tree, "", root.Version)
 		release()
 		if err != nil {
 			return 0, err
@@ -59,29 +77,25 @@ func (f *fileFinder) search(ctx context.Context, roots []trust.SignedRoot) (last
 	return last, nil
 }
 
-// follow looks at a reference that is not one of the file's entries, and beneath it.
-func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, dir string, version uint64) error {
-	if slices.Contains(f.objects, ref.ID) {
-		f.embedded = true
-	}
-	if _, seen := f.visited[ref.ID]; seen || !ref.Node {
+// follow looks beneath a node of a folder. version is 0 in a ref of another kind.
+func (f *fileFinder) follow(ctx context.Context, id object.ID, dir string, version uint64) error {
+	if _, seen := f.visited[id]; seen || id.IsZero() {
 		return ctx.Err()
 	}
-	f.visited[ref.ID] = struct{}{}
-	node, err := f.load(ctx, ref.ID)
+	f.visited[id] = struct{}{}
+	node, err := f.load(ctx, id)
 	switch {
 	case errors.Is(err, store.ErrIndexDamaged):
 		return awaitRepair(err)
 	case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
 		// It may be beyond repair, so the order can wait no longer. The version may have added the file there.
-		f.unread = true
 		f.versions = slices.Compact(append(f.versions, version))
 		return nil
 	case err != nil:
 		return err
 	}
 	for _, link := range node.Links {
-		if err := f.follow(ctx, manifest.Ref{ID: link.ID, Node: node.Height > 0}, dir, version); err != nil {
+		if err := f.follow(ctx, link.ID, dir, version); err != nil {
 			return err
 		}
 	}
@@ -90,13 +104,11 @@ func (f *fileFinder) follow(ctx context.Context, ref manifest.Ref, dir string, v
 		if entry.Kind == manifest.File && entry.Sum == f.file {
 			f.note(child, version)
 			f.path = dir + entry.Name
+		}
+		if entry.Kind != manifest.Dir {
 			continue
 		}
-		below := dir
-		if entry.Kind == manifest.Dir {
-			below += entry.Name + "/"
-		}
-		if err := f.follow(ctx, child, below, version); err != nil {
+		if err := f.follow(ctx, child.ID, dir+entry.Name+"/", version); err != nil {
 			return err
 		}
 	}
@@ -130,9 +142,10 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 
 // order draws up the order. It lists the head too, so that it covers all the patches so far.
 func (f *fileFinder) order(reason string, head uint64) trust.Order {
-	order := trust.Order{File: f.file, Reason: reason, Versions: slices.Compact(slices.Concat(f.versions, []uint64{head}))}
-	if !f.embedded {
-		order.Objects = f.objects
+	versions := slices.DeleteFunc(slices.Concat(f.versions, []uint64{head}), func(version uint64) bool { return version == 0 })
+	order := trust.Order{File: f.file, Reason: reason, Objects: f.objects, Versions: slices.Compact(versions)}
+	if len(order.Objects) == 0 { // no ref has the file
+		order.Objects = []object.ID{f.file}
 	}
 	return order
 }

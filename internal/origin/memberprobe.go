@@ -14,7 +14,7 @@ import (
 const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedowns"
 
 type memberProgress struct {
-	Erased uint64 `json:"erased"`           // see [bulletin.State]
+	Erased uint64 `json:"erased"`           // see [bulletin.State]; 0 until the store has complied
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
 	// Follows is the newest cluster version that it can follow.
@@ -34,8 +34,12 @@ type memberProbe struct {
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
 	posted := p.replica.board.State()
+	erased := posted.Erased
+	if !p.replica.store.Complied() {
+		erased = 0
+	}
 	return memberProgress{
-		Erased: posted.Erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Follows: state.NewestVersion,
+		Erased: erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Follows: state.NewestVersion,
 		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
 	}, nil
 }

@@ -36,57 +36,58 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 		return trust.Order{}, err
 	}
 	ref, _ := file.Ref()
-	finder := newFileFinder(s.replica.store, file.Sum, ref.ID)
-	if err := s.giveOrder(ctx, from, finder, state.Takedown{Order: trust.Order{Reason: request.Reason}, Path: control.Path(path)}); err != nil {
-		return trust.Order{}, err
-	}
-	if err := s.replaceEmptyOrders(ctx, from); err != nil {
+	draft := trust.Order{File: file.Sum, Reason: request.Reason, Objects: []object.ID{ref.ID}}
+	if err := s.gateway.giveOrder(ctx, from.Identity, state.Takedown{Order: draft, Path: control.Path(path)}); err != nil {
 		return trust.Order{}, err
 	}
 	order, _ := s.replica.takedowns().Latest(file.Sum)
 	return order, nil
 }
 
-// giveOrder completes a takedown with what a search finds, and commits it.
-func (s *adminService) giveOrder(ctx context.Context, from control.Caller, finder *fileFinder, takedown state.Takedown) error {
-	// Publishes wait only for the second search, of the versions made during the first.
-	if _, err := finder.search(ctx, view(s.replica, (*state.State).Roots)); err != nil {
+// giveOrder commits a takedown. Its order has the file, the reason and any objects that are known,
+// and a search of the store's refs adds the rest.
+func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedown state.Takedown) error {
+	finder := newFileFinder(g.replica.store, takedown.Order.File, takedown.Order.Objects)
+	// Publishes wait only for the second search, of the trees made during the first.
+	if _, err := finder.search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
 		return err
 	}
-	unlock, err := s.gateway.lockHead(ctx)
+	unlock, err := g.lockHead(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
 	for {
-		takedown.Head, err = finder.search(ctx, view(s.replica, (*state.State).Roots))
-		if err != nil || (takedown.Replaces != 0 && (finder.embedded || finder.unread)) {
+		takedown.Head, err = finder.search(ctx, view(g.replica, (*state.State).Roots))
+		if err != nil {
 			return err
 		}
 		takedown.Order = finder.order(takedown.Order.Reason, takedown.Head)
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.path))
-		err = s.gateway.propose(state.Command{By: from.Identity, Takedown: &takedown}).Err
+		err = g.propose(state.Command{By: by, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
 			return err
 		}
 	}
 }
 
-// replaceEmptyOrders gives again each order that erased nothing, because another file contained
-// its own, if none does now.
-func (s *adminService) replaceEmptyOrders(ctx context.Context, from control.Caller) error {
-	empty := slices.DeleteFunc(slices.Clone(s.replica.takedowns().Orders), func(o trust.Order) bool { return o.Lifted || len(o.Objects) > 0 })
-	for _, order := range slices.Backward(empty) { // a container is usually taken down after what it contains
-		// The order doesn't name the file's chunk list, and what contains that can't be seen without it.
-		first := newFileFinder(s.replica.store, order.File)
-		if _, err := first.search(ctx, view(s.replica, (*state.State).Roots)); err != nil {
-			return err
+// upgrader is who the record names for what the origin changes by itself after an upgrade.
+var upgrader = credential.Identity{Role: credential.Admin, Name: "upgrade"}
+
+// keepOrdersComplete calls replaceEmptyOrders now and then, until ctx ends.
+func (g *gateway) keepOrdersComplete(ctx context.Context) {
+	warn := warnOnce(g.replica.log, "can't replace a takedown that erases nothing")
+	every(ctx, time.Minute, func() { warn(ctx, g.replaceEmptyOrders(ctx)) })
+}
+
+// replaceEmptyOrders gives again, with its objects, each order in force that names none. Releases up
+// to 0.5.0 stored those for a file that another contained, and no server erases such a file.
+func (g *gateway) replaceEmptyOrders(ctx context.Context) error {
+	for _, order := range g.replica.takedowns().Orders {
+		if order.Lifted || len(order.Objects) > 0 {
+			continue
 		}
-		if len(first.objects) == 0 {
-			first.objects = []object.ID{order.File}
-		}
-		finder := newFileFinder(s.replica.store, order.File, first.objects...)
-		if err := s.giveOrder(ctx, from, finder, state.Takedown{Order: order, Replaces: order.ID}); err != nil {
+		if err := g.giveOrder(ctx, upgrader, state.Takedown{Order: order, Replaces: order.ID}); err != nil {
 			return err
 		}
 	}
@@ -145,6 +146,11 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		return control.Pending
 	}
 	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version}
+	for _, order := range orders.Orders {
+		if !order.Lifted && (len(order.Objects) == 0 || s.replica.store.Contained(order.File)) {
+			report.Contained = append(report.Contained, order.ID)
+		}
+	}
 	for _, m := range members {
 		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, false, m.Erased)})
 	}

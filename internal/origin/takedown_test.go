@@ -18,7 +18,6 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // rot flips a bit wherever a node's packs have the given bytes.
@@ -62,90 +61,77 @@ func TestATakedownThatIsRetriedKeepsToTheVersionThatItBeganWith(t *testing.T) {
 	})
 }
 
-// Servers that run 0.4.0 erase only the objects that an order names, and need all others.
-func TestAnOrderForAContainedFileIsReplacedOnceItsContainerIsTakenDown(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
-		outer := noise(7, 900_000)
-		records, _, err := change{Files: files{"outer": outer}}.Build()
-		check(t, err)
-		inner := outer[:records[0].Size]
-		version := c.Publish(files{"pool/inner": inner, "outer": outer})
-		takeDown := func(path control.Path) trust.Order {
-			return testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "leak"}))
-		}
-		for range 2 {
-			if order := takeDown("pool/inner"); order.ID != 1 || len(order.Objects) > 0 {
-				t.Fatalf("while it is contained, the order is %+v", order)
-			}
-		}
-		wantFiles(t, follower(c), version, files{"outer": outer})
-
-		takeDown("outer")
-		report := testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
-		if order, _ := (trust.Takedowns{Orders: report.Orders}).Latest(records[0].ID); order.Lifted || !slices.Equal(order.Objects, []object.ID{records[0].ID}) {
-			t.Fatalf("once it is not contained, the order is %+v", order)
-		}
-		for _, n := range c.Nodes {
-			packs := testrepo.Must(filepath.Glob(filepath.Join(n.Dir, store.DirName, "packs", "*")))
-			for _, pack := range packs {
-				if data, _ := os.ReadFile(pack); bytes.Contains(data, []byte(inner[:64])) {
-					t.Errorf("%s still has the file", pack)
-				}
-			}
-		}
-		wantError(t, c.Admin.Lift(t.Context(), 1), fail.ErrUsage)
-		wantActs(t, c, control.RecordQuery{Path: "pool/inner"}, `admin publish 1 "" [pool/inner]`,
-			`admin takedown 0 "order 1 o" [pool/inner]`, `admin takedown 0 "order 3 o" [pool/inner]`)
-	})
+// publishNested publishes "outer", and its first chunk as "bad".
+func publishNested(t *testing.T, c *cluster) (outer string, records []object.Record) {
+	outer = noise(7, 900_000)
+	records, _, err := change{Files: files{"outer": outer}}.Build()
+	check(t, err)
+	c.Publish(files{"bad": outer[:records[0].Size], "other": "any file", "outer": outer})
+	return outer, records
 }
 
-// A mirror on 0.4.0 may serve the container for any time after the origin, and would erase the file from it.
-func TestAnOrderWhoseContainerExpiredIsReplacedOnlyByATakedown(t *testing.T) {
-	const retention = 10 * time.Second
-	for path, deleted := range map[control.Path][]string{"bad": {"outer"}, "other": {"bad", "outer"}} {
-		t.Run(string(path), func(t *testing.T) {
-			testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *cluster) {
-				outer := noise(7, 900_000)
-				records, _, err := change{Files: files{"outer": outer}}.Build()
-				check(t, err)
-				c.Publish(files{"bad": outer[:records[0].Size], "other": "any file", "outer": outer})
-				takeDownBad(t, c)
-				c.Publish(nil, deleted...)
-				time.Sleep(10 * retention)
-				if orders := testrepo.Must(c.Admin.Compliance(t.Context(), 0)).Orders; len(orders) != 1 {
-					t.Fatalf("nobody asked, and the orders are %+v", orders)
-				}
-
-				testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: path, Reason: "leak"}))
-				testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
-				if packsHave(c.Nodes[0], outer[:64]) {
-					t.Error("the file is still in a pack")
-				}
-			})
-		})
+func wantErased(t *testing.T, c *cluster, piece string) {
+	t.Helper()
+	if contained := wantReport(t, c, control.Complied).Contained; len(contained) > 0 {
+		t.Errorf("orders %v are said not to be erased", contained)
+	}
+	for _, n := range c.Nodes {
+		if packsHave(n, piece) {
+			t.Errorf("%s still has the file", n.URL)
+		}
 	}
 }
 
+func TestAContainedFileIsErasedOnceItsContainerIsTakenDown(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		outer, records := publishNested(t, c)
+		for range 2 {
+			if order := takeDownBad(t, c); order != 1 {
+				t.Fatalf("the order is number %d", order)
+			}
+		}
+		if contained := wantReport(t, c, control.Complied).Contained; !slices.Equal(contained, []uint64{1}) {
+			t.Errorf("the orders that are not erased are %v", contained)
+		}
+		wantFiles(t, follower(c), 1, files{"outer": outer})
+		if alone, batched := givesByHash(t, follower(c), records[0].ID); alone || !batched {
+			t.Errorf("the container's chunk is given alone: %v, and in a batch: %v", alone, batched)
+		}
+
+		testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "outer", Reason: "leak"}))
+		wantErased(t, c, outer[:64])
+	})
+}
+
+func TestAContainedFileIsErasedWhenItsContainerExpires(t *testing.T) {
+	const retention = 10 * time.Second
+	testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *cluster) {
+		outer, _ := publishNested(t, c)
+		takeDownBad(t, c)
+		c.Publish(nil, "outer")
+		time.Sleep(10 * retention)
+		wantErased(t, c, outer[:64])
+	})
+}
+
 // takeDownPastRot takes down a file whose container's chunk list has rotted on the leader, and
-// fails if the order names its object. Mirrors on 0.4.0 would erase that from the container.
+// fails if a node has erased the container's chunk.
 func takeDownPastRot(t *testing.T, c *cluster, again bool) error {
-	outer := noise(7, 900_000)
-	records, _, err := change{Files: files{"outer": outer}}.Build()
-	check(t, err)
-	version := c.Publish(files{"bad": outer[:records[0].Size], "outer": outer})
+	outer, records := publishNested(t, c)
 	if again {
 		takeDownBad(t, c)
 	}
 	for _, n := range c.Nodes { // so that none has the list in its cache
-		n.AwaitVersion(version)
+		n.AwaitVersion(1)
 		n.Stop()
 		n.Start()
-		n.AwaitVersion(version)
+		n.AwaitVersion(1)
 	}
 	rot(t, c.Leader(), string(records[len(records)-1].Data))
-	order := testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "leak"}))
-	if len(order.Objects) > 0 {
-		return errors.New("the order names the container's chunk")
+	takeDownBad(t, c)
+	time.Sleep(time.Minute)
+	if slices.ContainsFunc(c.Nodes, func(n *testcluster.Node) bool { return !packsHave(n, outer[:64]) }) {
+		return errors.New("the container has lost a chunk")
 	}
 	return nil
 }
@@ -154,7 +140,7 @@ func TestARottenListOnTheLeaderHidesNoContainer(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) { check(t, takeDownPastRot(t, c, false)) })
 }
 
-func TestNoOrderIsReplacedWhileRotMayHideAContainer(t *testing.T) {
+func TestARepeatedOrderErasesNothingWhileRotHidesAContainer(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) { check(t, takeDownPastRot(t, c, true)) })
 }
 

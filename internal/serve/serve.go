@@ -59,6 +59,7 @@ type Store interface {
 	Record(id object.ID, buf []byte) (object.Record, error)
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
+	Contained(file object.ID) bool
 	Sealed(node object.ID) bool
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader

@@ -83,10 +83,9 @@ func (s *Server) record(id object.ID, buf []byte) (object.Record, error) {
 	if !banned || s.public != nil {
 		return s.Store.Record(id, buf)
 	}
-	// Until the store has complied, the file's own entries may be what counts it.
-	state := s.Board.State()
-	isPart := len(order.Objects) == 0 || state.Erased >= state.Takedowns.Serial
-	if isPart && s.Store.Needed(id) {
+	// An earlier release's order names no object if the file is a part of another.
+	isPart := len(order.Objects) == 0 || s.Store.Contained(order.File)
+	if isPart && s.Store.Needed(id) && !s.withholds(id) {
 		return s.Store.Record(id, buf)
 	}
 	return object.Record{}, order.Err()
