@@ -147,7 +147,7 @@ const (
 func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) error {
 	fetchEach := func(ctx context.Context, roots []trust.SignedRoot) error {
 		for _, root := range roots {
-			if err := r.fetcher.Tree(ctx, root.Tree, r.peers.Pool); err != nil {
+			if err := r.fetchTree(ctx, root.Tree, r.peers.Pool); err != nil {
 				return fmt.Errorf("fetch version %d: %w", root.Version, err)
 			}
 		}

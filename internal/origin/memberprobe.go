@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
@@ -21,6 +22,8 @@ type memberProgress struct {
 	Follows state.ClusterVersion `json:"follows,omitempty"`
 	// Proven says that its disk is known to be current.
 	Proven bool `json:"proven,omitempty"`
+	// ScrubbedAt is when its store was last read in search of damage.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// LacksOrders says that a mirror has shown it orders that it doesn't have.
 	LacksOrders bool `json:"lacks_orders,omitempty"`
 }
@@ -30,6 +33,8 @@ type memberProbe struct {
 	replica *replica
 	members *peer.Membership
 	peers   *peer.Clients
+
+	last sync.Map // each member's last memberProgress, by ID
 }
 
 func (p *memberProbe) serveProgress(context.Context, control.Caller, control.None) (memberProgress, error) {
@@ -41,6 +46,7 @@ func (p *memberProbe) serveProgress(context.Context, control.Caller, control.Non
 	return memberProgress{
 		Erased: erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Follows: state.NewestVersion,
 		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
+		ScrubbedAt: p.replica.store.Stats().ScrubbedAt,
 	}, nil
 }
 
@@ -74,5 +80,15 @@ func (p *memberProbe) ask(ctx context.Context, m consensus.Member) memberAnswer 
 		answer.memberProgress, err = progressCall.Do(ctx, p.peers.Control(m), control.None{})
 	}
 	answer.answered = err == nil
+	if answer.answered {
+		p.last.Store(m.ID, answer.memberProgress)
+	}
 	return answer
+}
+
+// lastProgress returns a member's last answer, which is zero if it has given none.
+func (p *memberProbe) lastProgress(id uint64) memberProgress {
+	last, _ := p.last.Load(id)
+	progress, _ := last.(memberProgress)
+	return progress
 }

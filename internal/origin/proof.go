@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -44,7 +45,7 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.restoreVersions(ctx, peers); err != nil || len(peers) == 0 {
 		return err
 	}
-	return r.repairVersions(ctx, peers)
+	return r.repairRefs(ctx, peers)
 }
 
 // mayYetCome reports whether a fetch from so many voters has failed for now only. A majority held all that
@@ -67,10 +68,7 @@ func (r *replica) restoreVersions(ctx context.Context, peers []consensus.Member)
 	defer r.leases.Use(catchUp)()
 	pool := r.poolOf(peers)
 	for _, root := range slices.Backward(lost) {
-		var err error
-		if len(peers) > 0 {
-			err = r.fetcher.Tree(ctx, root.Tree, pool)
-		}
+		err := r.fetchTree(ctx, root.Tree, pool)
 		if err == nil {
 			err = r.store.Commit(root)
 		}
@@ -84,21 +82,20 @@ func (r *replica) restoreVersions(ctx context.Context, peers []consensus.Member)
 	return nil
 }
 
-// repairVersions fetches what the store has lost of the versions that it lists.
-func (r *replica) repairVersions(ctx context.Context, peers []consensus.Member) error {
+// repairRefs fetches what the store has lost of its refs. What no member has is left to [replica.repair].
+func (r *replica) repairRefs(ctx context.Context, peers []consensus.Member) error {
 	if r.store.Stats().Damaged == 0 {
 		return nil
 	}
 	defer r.leases.Drop(catchUp)
 	defer r.leases.Use(catchUp)()
 	pool := r.poolOf(peers)
-	for _, version := range slices.Backward(r.store.Incomplete()) {
-		root, retained := r.root(version)
-		if !retained {
+	for _, ref := range r.store.IncompleteRefs() {
+		if _, retained := r.root(ref.Number()); ref.Kind == refs.Version && !retained {
 			continue
 		}
-		if err := r.fetcher.Tree(ctx, root.Tree, pool); mayYetCome(err, len(peers)) {
-			return fmt.Errorf("fetch version %d again: %w", version, err)
+		if err := r.fetcher.Tree(ctx, ref.Tree, pool); mayYetCome(err, len(peers)) {
+			return fmt.Errorf("fetch %s again: %w", ref, err)
 		}
 	}
 	if err := transfer.RepairAll(ctx, r.store, pool, r.log); mayYetCome(err, len(peers)) {
@@ -128,7 +125,7 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 		_ = r.fetcher.RequireTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
 	}
 	pool := r.poolOf(peers)
-	err = r.fetcher.Tree(ctx, tree, pool)
+	err = r.fetchTree(ctx, tree, pool)
 	if err == nil && r.store.Stats().Damaged > 0 {
 		err = r.repairTree(ctx, tree, pool)
 	}

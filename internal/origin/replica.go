@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
@@ -40,6 +41,7 @@ type replica struct {
 	patches *patch.Maker
 	disk    *disk.Health
 	log     *slog.Logger
+	repo    config.Repo
 	first   *trust.Chain // as far as key list 1
 
 	pins       *pins // of publishes
@@ -82,7 +84,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		return nil, err
 	}
 	r := &replica{
-		store: objects, board: board, peers: peers, disk: health, log: log, first: first,
+		store: objects, board: board, peers: peers, disk: health, log: log, repo: c.Repo, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		leases:  leases, pins: newPins(objects, refs.Entry), recordPins: newPins(objects, refs.Record), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),

@@ -92,6 +92,7 @@ func (n *node) Status() wire.Status {
 		if version, known := n.orders.versions.Load(address); known {
 			member.Version = version.(uint64)
 		}
+		member.ScrubbedAt = n.orders.probe.lastProgress(m.ID).ScrubbedAt
 		status.Members = append(status.Members, member)
 	}
 	return status

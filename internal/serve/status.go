@@ -54,6 +54,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	st.Freeing = kept.Freeing
 	stats := s.Store.Stats()
 	st.Damaged = stats.Damaged
+	st.ScrubbedAt = stats.ScrubbedAt
 	st.DiskBytes = uint64(stats.DiskBytes)
 	if stats.Full && !st.DiskFull { // otherwise the node has said so
 		st.DiskFull = true

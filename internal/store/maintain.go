@@ -30,6 +30,8 @@ const (
 	minScrubRest = 6 * time.Hour
 	// scrubStart bounds the random wait before the first pass, and before a retry.
 	scrubStart = 10 * time.Minute
+	// scrubbedKey is the catalog's key for the time at which the last pass ended.
+	scrubbedKey = "scrubbed"
 )
 
 // Maintain collects garbage, compacts packs, rebuilds a damaged index and slowly
@@ -189,7 +191,20 @@ func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
 		return err
 	}
 	s.setScrubbed(0)
-	return s.checkIndex(ctx)
+	if err := s.checkIndex(ctx); err != nil {
+		return err
+	}
+	now := time.Now().UTC().AppendFormat(nil, time.RFC3339)
+	_ = s.change(func() error { return s.writeCatalog(s.catalog.SetLazily, scrubbedKey, now) }) // not worth another pass
+	return nil
+}
+
+func (s *Store) scrubbedAt() time.Time {
+	at, err := time.Parse(time.RFC3339, string(s.catalog.Get(scrubbedKey)))
+	if err != nil {
+		return time.Time{}
+	}
+	return at
 }
 
 // isSound reads a pack and reports whether it is all there, or not needed.

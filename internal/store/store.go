@@ -313,18 +313,19 @@ func (s *Store) Nodes() manifest.Loader { return s.nodes }
 
 // Stats describe a store at one moment.
 type Stats struct {
-	Objects   int64
-	LiveBytes int64 // the objects as stored
-	DiskBytes int64 // packs, with what compaction has yet to reclaim, and the index
-	Versions  int
-	Damaged   int  // objects known to be unreadable, or missing from a held tree
-	Full      bool // the last new object was refused for lack of room
+	Objects    int64
+	LiveBytes  int64 // the objects as stored
+	DiskBytes  int64 // packs, with what compaction has yet to reclaim, and the index
+	Versions   int
+	Damaged    int       // objects known to be unreadable, or missing from a held tree
+	Full       bool      // the last new object was refused for lack of room
+	ScrubbedAt time.Time // when the scrub last finished a pass; zero if it never has
 }
 
 // Stats is cheap.
 func (s *Store) Stats() Stats {
 	kept := s.refs.Kept()
-	stats := Stats{Versions: kept.Count - kept.Freeing, Full: s.full.Load()}
+	stats := Stats{Versions: kept.Count - kept.Freeing, Full: s.full.Load(), ScrubbedAt: s.scrubbedAt()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats.Objects = s.packs.objects.Load()

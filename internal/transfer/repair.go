@@ -27,10 +27,15 @@ const (
 	maxRepairs = 128
 )
 
+// A Source gives objects as [fetch.Pool.Stream] does.
+type Source interface {
+	Stream(ctx context.Context, b fetch.Batch, each func(object.Object) error) error
+}
+
 // Repair fetches again each object that the store finds damaged, and logs that,
 // until ctx ends. Every origin node and mirror runs it. New damage gets an attempt of its own, so that it neither
 // waits for an earlier one nor interrupts it.
-func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) {
+func Repair(ctx context.Context, s *store.Store, p Source, log *slog.Logger) {
 	var unlisted sync.WaitGroup
 	defer unlisted.Wait()
 	unlisted.Go(func() {
@@ -83,7 +88,7 @@ func Repair(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger
 }
 
 // repairAndPause returns when the objects may be tried again.
-func repairAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger, failures *atomic.Int32) {
+func repairAndPause(ctx context.Context, s *store.Store, p Source, ids []object.ID, log *slog.Logger, failures *atomic.Int32) {
 	pause := firstRepairRetry
 	if err := RepairOnce(ctx, s, p, ids, log); err != nil && ctx.Err() == nil {
 		n := failures.Add(1)
@@ -96,10 +101,10 @@ func repairAndPause(ctx context.Context, s *store.Store, p *fetch.Pool, ids []ob
 	delay.For(ctx, pause)
 }
 
-// RepairAll fetches again all that the store knows to be damaged or lost, the newest version's
-// first. A lost node hides what else was lost beneath it, so that takes many rounds. If the
+// RepairAll fetches again all that the store knows to be damaged or lost, in the refs' order of
+// priority. A lost node hides what else was lost beneath it, so that takes many rounds. If the
 // sources don't give everything, it takes the rest and returns a [*fetch.IncompleteError].
-func RepairAll(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) error {
+func RepairAll(ctx context.Context, s *store.Store, p Source, log *slog.Logger) error {
 	left := repairUnlisted(ctx, s, p, log)
 	if isFatal(left) {
 		return left
@@ -124,7 +129,7 @@ func RepairAll(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Log
 
 // repairUnlisted tries every unreadable object once, if they are more than the store lists.
 // Otherwise those that nobody has could keep the rest off the list.
-func repairUnlisted(ctx context.Context, s *store.Store, p *fetch.Pool, log *slog.Logger) (left error) {
+func repairUnlisted(ctx context.Context, s *store.Store, p Source, log *slog.Logger) (left error) {
 	if !s.Unlisted() {
 		return nil
 	}
@@ -160,12 +165,12 @@ func lessRefused(a, b error) error {
 }
 
 // RepairOnce makes one attempt to replace the given damaged objects, durably.
-func RepairOnce(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) error {
+func RepairOnce(ctx context.Context, s *store.Store, p Source, ids []object.ID, log *slog.Logger) error {
 	_, err := repair(ctx, s, p, ids, log)
 	return err
 }
 
-func repair(ctx context.Context, s *store.Store, p *fetch.Pool, ids []object.ID, log *slog.Logger) (repaired int, err error) {
+func repair(ctx context.Context, s *store.Store, p Source, ids []object.ID, log *slog.Logger) (repaired int, err error) {
 	// Without its size a large object looks late at once, and a slow link carries it many times.
 	items := make([]fetch.Item, len(ids))
 	for i, id := range ids {

@@ -61,7 +61,7 @@ type SyncOptions struct {
 
 // Sync fetches whatever the store lacks of a tree, and seals it. The caller
 // holds a lease on the store meanwhile, and makes the result durable by
-// committing or pinning the tree.
+// giving the tree a ref.
 func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o SyncOptions) error {
 	if whole, err := s.Whole(tree); whole || err != nil {
 		return err

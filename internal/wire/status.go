@@ -39,6 +39,8 @@ type Status struct {
 	// Damaged counts the objects that failed a check and await repair.
 	Damaged   int    `json:"damaged"`
 	DiskBytes uint64 `json:"disk_bytes"`
+	// ScrubbedAt is when the server last finished reading its whole store in search of damage.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// SentBytes counts what was sent since the process started.
 	SentBytes uint64 `json:"sent_bytes"`
 }
@@ -65,4 +67,6 @@ type Member struct {
 	// State says why not, in a word or two: "catching up", "unreachable".
 	State   string `json:"state,omitempty"`
 	Version uint64 `json:"version,omitempty"`
+	// ScrubbedAt is its [Status.ScrubbedAt], as of its last answer.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 }
