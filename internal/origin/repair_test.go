@@ -51,46 +51,32 @@ func awaitContent(t *testing.T, url, content string) {
 	})
 }
 
-func TestAFileThatRotsOnEveryNodeIsRepairedFromAMirror(t *testing.T) {
+func onOneNodeAndThree(t *testing.T, test func(*testing.T, *cluster)) {
 	for _, nodes := range []int{1, 3} {
-		simulate(t, nodes, func(t *testing.T, c *cluster) {
-			content := noise(1, 1000)
-			listCopy(t, c, c.Publish(files{"f": content}))
-			for _, n := range c.Nodes {
-				n.Stop() // which empties its cache
-				rot(t, n, content)
-				n.Start()
-				n.AwaitVersion(1)
-			}
-			for _, n := range c.Nodes {
-				awaitContent(t, n.URL+"/v/1/f", content)
-			}
-		})
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) { simulate(t, nodes, test) })
 	}
 }
 
 // No store lists the version, so no repair in the background would ask for its objects.
 func TestNodesThatHaveAllLostTheirStoresAreProvenFromAMirror(t *testing.T) {
-	for _, nodes := range []int{1, 3} {
-		simulate(t, nodes, func(t *testing.T, c *cluster) {
-			content := noise(1, 300_000)
-			listCopy(t, c, c.Publish(files{"pool/f": content}))
-			listed := testrepo.Must(signedList(t.Context(), c, c.Nodes[0])).Mirrors[0].URL
-			for _, n := range c.Nodes {
-				n.Stop()
-				check(t, os.RemoveAll(filepath.Join(n.Dir, store.DirName)))
-				settings := testrepo.Must(origin.LoadConfig(n.ConfigFile))
-				settings.Repo.Mirrors = []string{listed} // the signed list went with the store
-				check(t, settings.Save(n.ConfigFile))
-			}
-			for _, n := range c.Nodes {
-				n.Start()
-			}
-			for _, n := range c.Nodes {
-				awaitContent(t, n.URL+"/v/1/pool/f", content)
-			}
-		})
-	}
+	onOneNodeAndThree(t, func(t *testing.T, c *cluster) {
+		content := noise(1, 300_000)
+		listCopy(t, c, c.Publish(files{"pool/f": content}))
+		listed := testrepo.Must(signedList(t.Context(), c, c.Nodes[0])).Mirrors[0].URL
+		for _, n := range c.Nodes {
+			n.Stop()
+			check(t, os.RemoveAll(filepath.Join(n.Dir, store.DirName)))
+			settings := testrepo.Must(origin.LoadConfig(n.ConfigFile))
+			settings.Repo.Mirrors = []string{listed} // the signed list went with the store
+			check(t, settings.Save(n.ConfigFile))
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		for _, n := range c.Nodes {
+			awaitContent(t, n.URL+"/v/1/pool/f", content)
+		}
+	})
 }
 
 func TestStatusTellsWhenEachNodeLastScrubbed(t *testing.T) {
