@@ -44,18 +44,19 @@ func runVerify(cmd *cobra.Command, data string) (err error) {
 	if !store.Exists(dir) {
 		return fail.As(fail.ErrUsage, "%q is not a node's data folder: it has no store", data)
 	}
+	options := store.Options{Logger: newLogger(), MemoryBudget: 128 << 20}
 	if errors.Is(unix.Access(dir, unix.W_OK), unix.EROFS) { // as a snapshot is
 		shadow, err := os.MkdirTemp("", "slipway-verify-")
 		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(shadow)
-		if err := store.Shadow(dir, shadow); err != nil {
+		if options.FS, err = store.Shadow(dir, shadow); err != nil {
 			return err
 		}
 		dir = shadow
 	}
-	s, err := store.Open(dir, store.Options{Logger: newLogger(), MemoryBudget: 128 << 20})
+	s, err := store.Open(dir, options)
 	if err != nil {
 		return err
 	}

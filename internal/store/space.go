@@ -85,7 +85,20 @@ func ReserveFor(size uint64) uint64 { return min(max(size/64, minPackSize), maxP
 // reserveStep is what the reserve is raised to, since the store is growing.
 func (s *Store) reserveStep() int64 { return s.reserveNeed() * 5 / 4 }
 
-func (s *Store) fillReserve() error { return s.reserve.Fill(s.reserveNeed(), s.reserveStep()) }
+func (s *Store) fillReserve() error {
+	if s.options.NoReserve {
+		return nil
+	}
+	return s.reserve.Fill(s.reserveNeed(), s.reserveStep())
+}
+
+// catalogPadding is the room that the catalog keeps, to record an expiry on a full disk.
+func (s *Store) catalogPadding() int64 {
+	if s.options.NoReserve {
+		return 0
+	}
+	return s.minPack / 4
+}
 
 // withReserve runs a step that frees space or records a decision. If the disk is full, it
 // releases the reserved space for the step to use.

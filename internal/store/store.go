@@ -83,6 +83,8 @@ type Options struct {
 	// TakesUploads says that objects are put which no version may come to list. Nothing tells whose
 	// bytes those hold, so while an order is in force they are erased as soon as they are freed.
 	TakesUploads bool
+	// NoReserve holds no disk space back for clean-up. It is for a store that is open only briefly, and may fail when full.
+	NoReserve bool
 	// FS is the file system; by default [OS].
 	FS FS
 }
@@ -204,7 +206,7 @@ func (s *Store) open() (err error) {
 	s.lock = lock
 	s.reserve = disk.OpenReserve(s.dir)
 	var skipped int
-	if s.catalog, skipped, err = catalog.Open(s.dir, s.minPack/4); err != nil {
+	if s.catalog, skipped, err = catalog.Open(s.dir, s.catalogPadding()); err != nil {
 		return err
 	}
 	if skipped > 0 {

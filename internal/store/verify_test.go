@@ -60,8 +60,9 @@ func TestAShadowIsVerifiedWithNoWriteToTheOriginal(t *testing.T) {
 		}
 		before := contentsOf(t, original)
 
-		check(t, Shadow(original, shadow))
-		s, err = Open(shadow, Options{})
+		overlay, err := Shadow(original, shadow)
+		check(t, err)
+		s, err = Open(shadow, Options{FS: overlay})
 		check(t, err)
 		wantOnly(t, s, release(t, 1))
 		wantSound(t, s)
