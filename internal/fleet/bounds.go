@@ -42,7 +42,7 @@ func (r Report) bounded() (Report, error) {
 		r.Received = nil
 	}
 	r.Root = nil
-	r.Mirrors = nil
+	r.Checkpoint, r.Displaced = nil, nil
 	r.Release = oneLine(r.Release, maxRelease)
 	r.Problem = oneLine(r.Problem, maxSentence)
 	r.Left = min(r.Left, maxLeft)

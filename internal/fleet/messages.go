@@ -52,8 +52,6 @@ type Report struct {
 	Erased uint64 `json:"erased,omitempty"`
 	// ErasedNote is the hash of their note. Release 0.4.0 gives none.
 	ErasedNote object.ID `json:"erased_note,omitzero"`
-	// Mirrors is its signed mirror list, if that is later than the last advice's MirrorsAt.
-	Mirrors []byte `json:"mirrors,omitempty"`
 	// Left is how many bytes its target still lacks.
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
@@ -92,8 +90,6 @@ type Advice struct {
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Checkpoint is the origin's. The register leaves it to its caller.
 	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
-	// MirrorsAt is the latest time in any mirror list that the leader knows of. The register leaves it to its caller.
-	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
 }

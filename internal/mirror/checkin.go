@@ -95,14 +95,10 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	defer time.AfterFunc(firstAdviceWait, f.markAdvised).Stop()
 	defer f.markAdvised()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
-	var forgotten []byte // a mirror list that the leader must hear of, to sign a later one
 	for timeoutFactor := 1; ; {
 		began := time.Now()
 		received := m.sources.pool.Received()
-		held := m.board.State()
 		report := m.report()
-		report.Mirrors = forgotten
-		forgotten = nil
 		advice, err := f.origin.CheckIn(f.timing(ctx), report)
 		if ctx.Err() != nil {
 			return
@@ -116,9 +112,6 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
-			if !advice.MirrorsAt.IsZero() && held.MirrorsAt().After(advice.MirrorsAt) {
-				forgotten = held.MirrorsNote
-			}
 			m.applyAdvice(advice)
 			f.newest.Store(advice.Newest)
 			m.checkpoints.advised.Store(&advice.Checkpoint)

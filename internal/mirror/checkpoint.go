@@ -35,6 +35,8 @@ type checkpointFetcher struct {
 	offers  chan checkpointOffer // holds one
 	// busy is set from when an offer is taken until the next one can be.
 	busy atomic.Bool
+	// slow is the last source that kept a version waiting in vain. It gets no second head start.
+	slow atomic.Pointer[wire.Client]
 	// advised is the origin's checkpoint, as of the last check-in.
 	advised atomic.Pointer[checkpoint.Position]
 }
@@ -69,17 +71,19 @@ func (f *checkpointFetcher) ask(w *wire.Watch, held *checkpoint.Checkpoint) {
 
 // heard fetches an announcement's checkpoint, if that didn't come with it, ahead of its version.
 func (f *checkpointFetcher) heard(ctx context.Context, source *wire.Client, a wire.Announcement) {
-	if !f.offer(source, a.Checkpoint) {
+	if !f.offer(source, a.Checkpoint) || f.slow.Load() == source {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkpointHeadStart)
 	defer cancel()
-	_, _ = f.board.Wait(ctx, func(*bulletin.State) bool { return !f.lacks(a.Checkpoint) }) // or it comes beside the version
+	if _, err := f.board.Wait(ctx, func(*bulletin.State) bool { return !f.lacks(a.Checkpoint) }); err != nil {
+		f.slow.Store(source)
+	}
 }
 
 // run fetches what is offered, and reports each outcome, until ctx ends.
 func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
-	retry := backoff{longest: 30 * time.Second}
+	retry := backoff{longest: 10 * time.Second}
 	var due checkpoint.Position // as of the last tick, which has left the mesh time to bring it
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()

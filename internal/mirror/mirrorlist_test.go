@@ -38,30 +38,6 @@ func (r *running) lists(name string) bool {
 	return slices.ContainsFunc(r.board.State().Mirrors.Mirrors, func(m trust.Mirror) bool { return m.Name == name })
 }
 
-// A list is ahead of the leader's clock if that is slow, or if the last leader's was fast.
-func TestARevocationOutranksAListThatTheLeaderHasForgotten(t *testing.T) {
-	for _, ahead := range []time.Duration{50 * time.Second, time.Hour} {
-		t.Run(ahead.String(), func(t *testing.T) {
-			simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
-				leaf := f.leaves[0]
-				eventually(t, "the list", func() bool { return leaf.lists("relay-0") })
-				list := leaf.board.State().Mirrors
-				list.Time = time.Now().Add(ahead)
-				forgotten := must(onlineKey(f.Cluster).SignMirrors(list))
-				for _, v := range f.all() {
-					check(t, v.board.PostMirrors(forgotten))
-				}
-				check(t, f.Admin.Revoke(t.Context(), "relay-0"))
-				eventually(t, "a later list", func() bool { return leaf.board.State().Mirrors.Time.After(list.Time) })
-				check(t, leaf.board.PostMirrors(forgotten))
-				if leaf.lists("relay-0") {
-					t.Error("the revoked mirror is listed")
-				}
-			})
-		})
-	}
-}
-
 func TestTheOriginsListReplacesOneFromTheFuture(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		m := start(t, u.config())

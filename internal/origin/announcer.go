@@ -3,13 +3,13 @@ package origin
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/standing"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -36,12 +36,6 @@ type announcer struct {
 	lock          *semaphore.Weighted // a mutex that can be given up on, as it is held while a quorum is asked
 	lastHeartbeat time.Time
 	lastList      time.Time // zero until this term's first
-	lastDate      reading   // of listDate, when that list was signed
-
-	mu sync.Mutex
-	// forgotten is the time of the latest list that a mirror has shown, under key list forgottenSeq.
-	forgotten    time.Time
-	forgottenSeq uint64
 }
 
 func newAnnouncer(repository string, g *gateway, register *fleet.Register, originURLs func() []string) *announcer {
@@ -58,17 +52,23 @@ func (a *announcer) announce(ctx context.Context) error {
 	}
 	defer a.lock.Release(1)
 	now := time.Now()
-	board := a.replica.board
-	posted := board.State()
+	posted := a.replica.board.State()
 	a.register.SetOrigins(a.originURLs())
 	a.register.Published(a.replica.head().Version, now) // in case its publisher left before the commit
 	list, listDue := a.nextList(posted.Mirrors, now)
 	heartbeatOld := posted.HeartbeatNote == nil || now.Sub(a.lastHeartbeat) > heartbeatEvery
-	heartbeatDue := heartbeatOld && a.gateway.standing.Check(standing.ConfirmHead) == nil
-	if !listDue && !heartbeatDue {
+	if heartbeatOld && a.gateway.standing.Check(standing.ConfirmHead) == nil {
+		if err := a.signHeartbeat(ctx, now); err != nil {
+			return err
+		}
+	}
+	if !listDue {
 		return nil
 	}
+	return a.signList(ctx, list, now)
+}
 
+func (a *announcer) signHeartbeat(ctx context.Context, now time.Time) error {
 	// A deposed leader signs nothing. The heartbeat's time is from before this
 	// confirmation, so its version really was the newest at that time.
 	if err := a.gateway.confirm(ctx); err != nil {
@@ -79,68 +79,40 @@ func (a *announcer) announce(ctx context.Context) error {
 	signer := current.Signer()
 	heartbeat := trust.Heartbeat{Repository: a.repository, Version: current.Head().Version, KeySeq: current.Chain().Seq(), Time: now}
 	a.replica.mu.RUnlock()
+	a.lastHeartbeat = now
+	return signAndPost(heartbeat, signer.SignHeartbeat, a.replica.board.PostHeartbeat)
+}
 
-	if heartbeatDue {
-		a.lastHeartbeat = now
-		if err := signAndPost(heartbeat, signer.SignHeartbeat, board.PostHeartbeat); err != nil {
-			return err
-		}
-	}
-	if !listDue {
-		return nil
-	}
-	a.lastDate = reading{list.Time, now}
-	// A list replaces only an earlier one, whatever the clocks say.
-	if latest := a.latestList(); !list.Time.Round(0).After(latest) {
-		list.Time = latest.Add(time.Millisecond)
+func (a *announcer) signList(ctx context.Context, list trust.MirrorList, now time.Time) (err error) {
+	signer := view(a.replica, (*state.State).Signer) // first, since a new key's dates start again
+	if list.Time, err = a.dateList(ctx); err != nil {
+		return err
 	}
 	a.lastList = now
-	return signAndPost(list, signer.SignMirrors, board.PostMirrors)
+	return signAndPost(list, signer.SignMirrors, a.replica.board.PostMirrors)
 }
 
-// listDate is this node's time, unless most members' clocks show that to be slow. A list that
-// is dated too early may lose to one of the last leader's.
-func (a *announcer) listDate() time.Time {
-	clock := a.gateway.clock
-	own := clock.own().Round(0)
-	if agreed := clock.now(reading{}); agreed.After(own) {
-		return agreed
+// dateList has the log give out the date, which orders the lists. So a later term's list is
+// later, whatever the clocks say and whichever lists its leader has missed.
+func (a *announcer) dateList(ctx context.Context) (time.Time, error) {
+	if err := a.gateway.confirm(ctx); err != nil { // which, unlike a proposal, ends with ctx
+		return time.Time{}, err
 	}
-	return own
-}
-
-// noteList takes the list, if any, that a mirror has sent because an earlier leader
-// signed it and this one lacks it. It returns the latest list's time.
-func (a *announcer) noteList(note []byte) time.Time {
-	chain := a.replica.board.Chain()
-	if list, err := chain.OpenMirrors(note); err == nil {
-		a.mu.Lock()
-		if a.forgottenSeq != chain.Seq() || list.Time.After(a.forgotten) {
-			a.forgotten = list.Time
-			a.forgottenSeq = chain.Seq()
-		}
-		a.mu.Unlock()
+	now := a.gateway.clock.now(reading{}).Round(0).UTC()
+	date := state.NextListDate(a.replica.board.State().MirrorsAt(), now)
+	if a.replica.clusterVersion() < state.Version6 {
+		return date, nil
 	}
-	return a.latestList()
+	result := a.gateway.propose(state.Command{DateList: date})
+	return result.ListDate, result.Err
 }
 
-// latestList returns the latest time in any list that the current key is known to have signed.
-func (a *announcer) latestList() time.Time {
-	posted := a.replica.board.State()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.forgottenSeq == posted.Chain.Seq() && a.forgotten.After(posted.MirrorsAt()) {
-		return a.forgotten
-	}
-	return posted.MirrorsAt()
-}
-
-// nextList returns the mirror list as it should be, and whether to sign it in place of posted.
+// nextList returns the mirror list as it should be but for its date, and whether to sign it in place of posted.
 func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust.MirrorList, due bool) {
 	a.register.SetTakedownInForce(a.replica.takedowns().InForce())
 	granted := a.replica.grantedMirrors()
 	revoked := func(m trust.Mirror) bool { return !granted[m.Name] }
-	list = trust.MirrorList{Repository: a.repository, Time: a.listDate(), Origins: a.originURLs()}
+	list = trust.MirrorList{Repository: a.repository, Origins: a.originURLs()}
 	list.Mirrors = slices.DeleteFunc(a.register.Mirrors(posted.Mirrors, now), revoked)
 
 	if posted.Time.IsZero() {
@@ -149,8 +121,7 @@ func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust
 	}
 	keyRetired := a.replica.board.State().MirrorsNote == nil
 	// Mirrors and clients may hold a later list of the last leader's. The register is no better until it has settled.
-	clockWasSlow := list.Time.Sub(a.lastDate.now()) > clockTolerance
-	outranked := a.register.Settled(now) && (a.lastList.IsZero() || clockWasSlow || a.latestList().After(posted.Time))
+	outranked := a.register.Settled(now) && a.lastList.IsZero()
 	switch {
 	case keyRetired, outranked, !slices.Equal(list.Origins, posted.Origins), !slices.EqualFunc(list.Mirrors, posted.Mirrors, sameAddress):
 		return list, true

@@ -169,20 +169,6 @@ func (g *gateway) lockHead(ctx context.Context) (unlock func(), err error) {
 	}
 }
 
-// haltIfUnknown halts publishing if note is a signed root that the origin lacks, which
-// proves that it has lost data. The log decides, since this node may merely be behind.
-func (g *gateway) haltIfUnknown(note []byte) error {
-	suspect := view(g.replica, func(s *state.State) bool { return s.Contradicts(note) && s.Halt == "" })
-	if !suspect {
-		return nil
-	}
-	err := g.propose(state.Command{Witness: note}).Err
-	if reason := g.replica.haltReason(); reason != "" {
-		g.replica.log.Error(reason)
-	}
-	return err
-}
-
 // waitingFor says what holds a node up, and names the commands that would end
 // the wait, if any would.
 func waitingFor(status consensus.Status) string {

@@ -129,10 +129,11 @@ func (l *leadership) initialize(ctx context.Context) bool {
 }
 
 // tryInitialize gives a new cluster its online key. It first shows the log the
-// newest root on this disk, in case the log was lost and the store was not, and those
+// newest root and checkpoint on this disk, in case the log was lost and the store was not, and those
 // on the mirrors, in case both were.
 func (l *leadership) tryInitialize(ctx context.Context) error {
-	if err := l.gateway.haltIfUnknown(l.replica.board.State().Newest.Note); err != nil {
+	stored := l.replica.board.State()
+	if err := l.gateway.haltIfLost(ctx, evidence{root: stored.Newest.Note, checkpoint: stored.Checkpoint.Signed().Note}); err != nil {
 		return err
 	}
 	if err := l.surveyMirrors(ctx, l.firstSurveyPatience()); err != nil {

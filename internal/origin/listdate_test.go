@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -28,27 +29,33 @@ func replaceLeader(c *cluster, clockError time.Duration) (*testcluster.Node, tim
 	return old, stopped
 }
 
-func TestASlowLeadersListIsDatedAgainOnceMostClocksAreRight(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
-		old, stopped := replaceLeader(c, -time.Hour)
-		slow := c.Leader()
-		for _, n := range otherNodes(c, slow) {
-			n.ClockError.Store(0)
-		}
-		old.Start()
-		time.Sleep(15 * time.Second)
-		if c.Leader() != slow {
-			t.Fatal("the leader has changed")
-		}
-		dated := listTime(t, c)
-		if !dated.After(stopped) || dated.After(time.Now()) {
-			t.Errorf("the list is dated %v after the last leader stopped", dated.Sub(stopped))
-		}
-		time.Sleep(5 * time.Second)
-		if !listTime(t, c).Equal(dated) {
-			t.Error("an unchanged list was signed again")
-		}
-	})
+// Only the test holds the old leader's last list, as a client might. No clock that is left is right.
+func TestANewLeadersListOutranksOneThatItNeverSaw(t *testing.T) {
+	for _, slow := range []time.Duration{50 * time.Second, time.Hour} {
+		t.Run(slow.String(), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				listMirror(t, c, c.Publish(files{"f": "one"}), 0)
+				time.Sleep(10 * time.Second)
+				old := c.Leader()
+				for _, n := range otherNodes(c, old) {
+					n.ClockError.Store(int64(-slow))
+				}
+				grants := testrepo.Must(control.ReadGrants.Do(t.Context(), c.Client(c.AdminKey), control.None{}))
+				testrepo.Must(control.Revoke.Do(t.Context(), c.Client(c.AdminKey), grants[0].Name))
+				last := listTime(t, c)
+				old.Stop()
+				time.Sleep(30 * time.Second)
+				dated := listTime(t, c)
+				if !dated.After(last) {
+					t.Errorf("the new leader's list is dated %v before the last", last.Sub(dated))
+				}
+				time.Sleep(5 * time.Second)
+				if !listTime(t, c).Equal(dated) {
+					t.Error("an unchanged list was signed again")
+				}
+			})
+		})
+	}
 }
 
 func TestAFastFollowerDatesNoListAhead(t *testing.T) {

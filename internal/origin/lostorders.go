@@ -29,20 +29,7 @@ func (r *replica) loadShownOrders() {
 	}
 }
 
-// compareOrders keeps a mirror's note if it is the latest that has what this node lacks.
-// It reports whether the mirror said which orders it has.
-func (r *replica) compareOrders(ctx context.Context, mirror *wire.Client) (answered bool) {
-	theirs, err := readOrders(ctx, mirror, r.board.Chain())
-	if err != nil {
-		head, err := mirror.Head(ctx, false)
-		return err == nil && head.Takedowns == 0
-	}
-	if len(r.ordersLacking(&theirs)) > 0 {
-		r.saveShownOrders(theirs)
-	}
-	return true
-}
-
+// saveShownOrders keeps a note that has what this node lacks, if it is the latest such.
 func (r *replica) saveShownOrders(theirs trust.SignedTakedowns) {
 	r.savingShown.Lock()
 	defer r.savingShown.Unlock()

@@ -22,6 +22,7 @@
 //	publishService  turns a publisher's changes into a version
 //	adminService    keys, grants, members, takedowns and searches of the record
 //	registrar       takes mirrors' check-ins
+//	lateReader      takes in checkpoints from before a recovery
 //	announcer       signs heartbeats and the mirror list
 //	expirer         counts the time that expires versions
 //	archiver        writes the permanent record
@@ -147,6 +148,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.leadership.run,
 		n.leadership.syncWithLeader,
 		n.registrar.saveReported,
+		n.registrar.late.run,
 		n.housekeeper.run,
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
@@ -201,12 +203,13 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
+	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, admin: n.admin, shown: make(chan lateOffer, mirrorsSurveyed)}
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
 		replicator: replicator,
 	}
-	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, fence: n.fence, mirrors: n.leadership.mirrorsToSurvey, asked: make(chan struct{})}
+	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing

@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
@@ -26,13 +25,11 @@ const (
 
 // An orderWatcher takes takedown orders from any member of this history that has them.
 type orderWatcher struct {
-	raft    *consensus.Node
-	probe   *memberProbe
-	replica *replica
-	members *peer.Membership
-	fence   *fence
-	// mirrors picks those to ask.
-	mirrors func() []string
+	raft       *consensus.Node
+	probe      *memberProbe
+	replica    *replica
+	members    *peer.Membership
+	leadership *leadership // for the mirrors to ask
 	// asked is closed once the mirrors have been asked, and a round has left the node with every
 	// order that the members have. Until then it may have been down during an order.
 	asked chan struct{}
@@ -143,13 +140,11 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, heard, su
 func (w *orderWatcher) askMirrors(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	client := w.replica.peers.Public(w.fence.memberURLs())
-	defer client.CloseIdleConnections()
-	var asking sync.WaitGroup
-	var answered atomic.Bool
-	for _, url := range w.mirrors() {
-		asking.Go(func() { answered.CompareAndSwap(false, w.replica.compareOrders(ctx, wire.NewClient(url, client))) })
-	}
-	asking.Wait()
-	w.heard.CompareAndSwap(false, answered.Load())
+	answered := askMirrors(ctx, w.leadership, func(_ string, e evidence, err error) bool {
+		if w.replica.compare(e).takedowns {
+			w.replica.saveShownOrders(e.takedowns)
+		}
+		return err == nil || e.takedowns.Serial > 0
+	})
+	w.heard.CompareAndSwap(false, slices.Contains(answered, true))
 }

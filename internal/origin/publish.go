@@ -153,13 +153,10 @@ func (s *publishService) checkRequest(r control.Request) error {
 // Either halts all publishing if the origin can verify it but lacks it. A root under a
 // key that the origin doesn't know could be forged, so alone it stops only this publisher.
 func (s *publishService) checkSeen(ctx context.Context, seen, keyList []byte) error {
-	if err := s.gateway.haltIfKeysUnknown(ctx, keyList, seen); err != nil {
+	if err := s.gateway.haltIfLost(ctx, evidence{root: seen, keyList: keyList}); err != nil {
 		return err
 	}
 	if err := s.replica.checkKeysNotLost(); err != nil {
-		return err
-	}
-	if err := s.gateway.haltIfUnknown(seen); err != nil {
 		return err
 	}
 	root, err := trust.ParseRoot(seen)

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/mirrorcheck"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 const (
@@ -40,6 +41,7 @@ type registrar struct {
 	replica *replica
 	members *peer.Membership
 	peers   *peer.Clients
+	late    *lateReader
 }
 
 // newRegister returns the register for a new term as leader.
@@ -67,18 +69,22 @@ func (r *registrar) originURLs() []string {
 
 // checkIn serves [control.CheckIn].
 func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fleet.Report) (fleet.Advice, error) {
-	// The root comes before the grant: it is signed, and an origin that lost it may have lost the grant too.
-	if err := r.gateway.haltIfUnknown(report.Root); err != nil {
+	// The notes come before the grant: they are signed, and an origin that lost them may have lost the grant too.
+	shown := evidence{root: report.Root, checkpoint: report.Checkpoint, displaced: report.Displaced}
+	if err := r.gateway.haltIfLost(ctx, shown); err != nil {
 		return fleet.Advice{}, err
 	}
 	r.replica.noteIfCutOff(report.Root)
+	revoked := view(r.replica, func(s *state.State) bool { return s.Revoked(from.Identity) })
+	if r.gateway.leader.Load() != nil && from.Role == credential.Mirror && !revoked {
+		r.late.consider(report.URL, shown)
+	}
 	leader, grant, err := r.gateway.admit(ctx, from, credential.Mirror)
 	if err != nil {
 		return fleet.Advice{}, err
 	}
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
 	advice.Newest = r.replica.board.State().Newest.Version
-	advice.MirrorsAt = leader.announcer.noteList(report.Mirrors)
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial
 	advice.Checkpoint = r.replica.board.State().Checkpoint.Position()
 	return advice, err

@@ -44,7 +44,7 @@ func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
 	s.Late = late{}
 	if !r.Stolen {
-		s.Late.KeySeq = s.chain.Seq() - 1
+		s.Late = late{KeySeq: s.chain.Seq() - 1, Since: s.Head().Stamp}
 	}
 	return s.signFirst(r)
 }

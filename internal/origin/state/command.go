@@ -40,8 +40,8 @@ type Command struct {
 	// These need [Version6].
 	Cluster   *checkpoint.Cluster `json:"cluster,omitempty"` // the log's members, for the checkpoint
 	LateGrant *LateGrant          `json:"late_grant,omitempty"`
-	// LateKeys comes with an action that rests on a checkpoint of that key list. See late.go.
-	LateKeys uint64 `json:"late_keys,omitempty"`
+	// DateList asks for the date of a mirror list that is made at this time.
+	DateList time.Time `json:"date_list,omitzero"`
 
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`

@@ -38,6 +38,12 @@ func (s *State) Authorize(by credential.Identity, role credential.Role) (control
 	return g.Grant, nil
 }
 
+// Revoked reports whether a key is known to have been revoked.
+func (s *State) Revoked(who credential.Identity) bool {
+	g, _ := s.findGrant(who.Key)
+	return g.Revoked
+}
+
 // findGrant looks a key up as it is and, for a grant that came from a checkpoint, by its hash.
 func (s *State) findGrant(key string) (grant, bool) {
 	if g, known := s.Grants[key]; known {

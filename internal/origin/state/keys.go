@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -80,6 +81,7 @@ func (s *State) adopt(chain *trust.Chain, secret string) error {
 	s.chain = chain
 	s.signer = signer
 	s.Secret = secret
+	s.ListDate = time.Time{} // so a new key clears the effect of a clock that was fast
 	return s.signOrders(s.takedowns.Orders)
 }
 

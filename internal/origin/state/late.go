@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -19,12 +20,15 @@ import (
 //
 // Whoever has the retired key could thus revoke any key and erase any file. So this holds only
 // for the key that the last recovery retired, only if that was told of no theft, and only until
-// the next rotation.
+// the next rotation, for a week at most.
+
+const lateWindow = 7 * 24 * time.Hour
 
 // late is the state's part in that.
 type late struct {
 	// KeySeq is the key list whose checkpoints still count, or 0.
 	KeySeq uint64 `json:"keys,omitempty"`
+	Since  int64  `json:"since,omitempty"` // the recovery's stamp
 	// Orders have been given again with a new stamp. Once lifted, they must not come back.
 	Orders []LateOrder `json:"orders,omitempty"`
 	// Names are those that the admin has revoked since the recovery. No late grant revives one.
@@ -47,7 +51,12 @@ type LateGrant struct {
 
 var errNotHeeded = errors.New("the checkpoints of that key no longer count")
 
-// Heeds reports whether a checkpoint from before a recovery still counts.
+// AwaitsLate reports whether it is still time to look for checkpoints from before a recovery.
+func (s *State) AwaitsLate(now time.Time) bool {
+	return s.Late.KeySeq != 0 && now.Sub(time.Unix(s.Late.Since, 0)) < lateWindow
+}
+
+// Heeds reports whether such a checkpoint has the key that still counts.
 func (s *State) Heeds(p checkpoint.Position) bool { return p.KeySeq != 0 && p.KeySeq == s.Late.KeySeq }
 
 // LateCommands returns those that take such a checkpoint into force. A takedown among them has
@@ -58,12 +67,12 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 	}
 	by := credential.Identity{Role: credential.Admin, Name: recoverer}
 	for _, g := range s.lateGrants(found.Grants) {
-		commands = append(commands, Command{By: by, LateKeys: p.KeySeq, LateGrant: &g})
+		commands = append(commands, Command{By: by, LateGrant: &g})
 	}
 	known := slices.Concat(identify(s.takedowns.Orders), s.Late.Orders)
 	for i, id := range identify(found.Takedowns.Orders) {
 		if order := found.Takedowns.Orders[i]; !order.Lifted && !slices.Contains(known, id) {
-			commands = append(commands, Command{By: by, LateKeys: p.KeySeq, Takedown: &Takedown{Order: order, Late: &id}})
+			commands = append(commands, Command{By: by, Takedown: &Takedown{Order: order, Late: &id}})
 		}
 	}
 	return commands
@@ -125,4 +134,8 @@ func (s *State) describeLateGrant(act *control.Act, g control.Grant) {
 		return
 	}
 	act.Action, act.Subject, act.Paths = control.Granted, string(g.Role)+" "+g.Name, g.Prefixes
+}
+
+func (c Command) isLate() bool {
+	return c.LateGrant != nil || (c.Takedown != nil && c.Takedown.Late != nil)
 }

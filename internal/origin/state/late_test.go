@@ -109,9 +109,9 @@ func TestARetiredKeyHasNoSayAfterATheftOrARotation(t *testing.T) {
 	thief.must(Command{By: admin, Revoke: builder.Name})
 	underWay := rotated.lateCommands(thief)[0]
 	rotated.must(rotated.rotation(rotated.Head().Version))
+	rotated.fails(underWay, errNotHeeded)
 	for _, f := range []*fixture{told, rotated, recoveredTwice} {
 		f.heed(thief)
-		f.fails(underWay, errNotHeeded)
 		f.must(Command{Witness: thief.Checkpoint().Signed().Note})
 		f.must(f.change(builder, ""))
 	}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -47,6 +48,8 @@ type stored struct {
 	Version  ClusterVersion     `json:"cluster_version,omitempty"`
 	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
 	Late     late               `json:"late,omitzero"`
+	// ListDate is the last that was given to a mirror list under the current key.
+	ListDate time.Time `json:"list_date,omitzero"`
 	// Suspended are the grants that a recovery took out of force. See suspended.go.
 	Suspended []control.Grant `json:"suspended,omitempty"`
 	// Nameless is for [State.MadeNamelessly]. Only the leader reads it, but any node may pass it on.
@@ -155,7 +158,8 @@ func parseRoots(notes []string, parsed []trust.SignedRoot) ([]trust.SignedRoot, 
 // A Result is what a command came to.
 type Result struct {
 	control.Settlement
-	Err error
+	ListDate time.Time // for [Command.DateList]
+	Err      error
 }
 
 // ErrStale is a command that was worked out against an earlier head or orders. Its
@@ -178,7 +182,7 @@ func (s *State) Apply(c Command) Result {
 func (s *State) execute(c Command) Result {
 	var err error
 	switch {
-	case c.LateKeys != 0 && c.LateKeys != s.Late.KeySeq:
+	case c.isLate() && s.Late.KeySeq == 0:
 		err = errNotHeeded
 	case c.LateGrant != nil:
 		s.takeLateGrant(*c.LateGrant)
@@ -206,6 +210,9 @@ func (s *State) execute(c Command) Result {
 		err = s.archive(*c.Archive)
 	case c.Raise != 0:
 		s.Version = max(s.Version, c.Raise)
+	case !c.DateList.IsZero():
+		s.ListDate = NextListDate(s.ListDate, c.DateList)
+		return Result{ListDate: s.ListDate}
 	case c.Cluster != nil:
 		s.Cluster = *c.Cluster
 	case c.Upgrade:
@@ -240,6 +247,15 @@ func (s *State) Root(version uint64) (trust.SignedRoot, bool) {
 
 func (s *State) findRoot(version uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.roots, version, func(r trust.SignedRoot, v uint64) int { return cmp.Compare(r.Version, v) })
+}
+
+// NextListDate returns the date of the mirror list that follows one dated last. Readers keep the
+// latest list, so the date is a counter first, and the time only where that allows.
+func NextListDate(last, now time.Time) time.Time {
+	if now.After(last) {
+		return now
+	}
+	return last.Add(time.Millisecond)
 }
 
 func (s *State) tick(t Tick) {

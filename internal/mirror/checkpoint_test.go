@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// grant signs a checkpoint with so many more mirrors' keys.
+func (u *upstream) grant(keys int) {
+	held := u.board.State().Checkpoint
+	draft := held.Next()
+	for i := range keys {
+		name := fmt.Sprintf("mirror-%d-%d.example.org", held.Position().Seq, i)
+		draft.SetGrant(checkpoint.Grant{Key: checkpoint.HashKey(name), Name: name, Role: "mirror"})
+	}
+	check(u.T, u.board.AdoptCheckpoint(must(draft.Sign(u.board.Chain(), u.online))))
+}
+
+// publishWithID is publish as a real origin does it, with a checkpoint.
+func (u *upstream) publishWithID(changed files) uint64 {
+	root := u.sign(u.head.Version+1, changed)
+	id := root.ID()
+	draft := u.board.State().Checkpoint.Next()
+	draft.AddVersion(checkpoint.Version{Number: root.Version, Root: id})
+	draft.AddID(checkpoint.ID{Name: [checkpoint.NameSize]byte(id[:]), Version: root.Version, Made: true})
+	check(u.T, u.board.AdoptCheckpoint(must(draft.Sign(u.board.Chain(), u.online))))
+	return u.publish(changed)
+}
+
+func (r *running) wantCheckpointOf(u *upstream) {
+	r.t.Helper()
+	if got, want := r.board.State().Checkpoint.Position(), u.board.State().Checkpoint.Position(); got != want {
+		r.t.Fatalf("the mirror has checkpoint %v, and the origin %v", got, want)
+	}
+}
+
+func TestAPublishsCheckpointCostsNoRequestAndFewBytes(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.grant(2000)
+		relay := start(t, u.config())
+		leaf := start(t, u.config(), relay.url)
+		leaf.await(u.publishWithID(files{"a": noise(1, 100)}))
+		leaf.wantCheckpointOf(u)
+
+		time.Sleep(time.Minute)
+		var fetches atomic.Int32
+		u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+			if strings.HasPrefix(r.URL.Path, wire.PathCheckpointNote) {
+				fetches.Add(1)
+			}
+			return false
+		}))
+		held := leaf.board.State().Checkpoint.Position()
+		leaf.await(u.publishWithID(files{"a": noise(2, 100)}))
+		leaf.wantCheckpointOf(u)
+
+		with, _ := relay.board.Watch(t.Context(), wire.Watch{After: 1, Checkpoint: &held})
+		without := with
+		without.Checkpoint, without.CheckpointChanges = checkpoint.Position{}, nil
+		cost := len(must(with.Line())) - len(must(without.Line()))
+		t.Logf("the announcement has %d bytes more", cost)
+		if fetches.Load() > 0 || len(with.CheckpointChanges) == 0 || cost > 1000 {
+			t.Errorf("it took %d requests, and %d bytes", fetches.Load(), cost)
+		}
+	})
+}
+
+func TestAFullMirrorKeepsTheCheckpointAndPassesItOn(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.DiskLimit = 15 << 20
+		m := start(t, c)
+		m.await(u.publishWithID(files{"a": noise(1, 100)}))
+		u.publishWithID(files{"b": noise(2, 20<<20)})
+		eventually(t, "the complaint", func() bool { return m.status().DiskFull })
+		u.grant(2000)
+		time.Sleep(time.Second)
+		u.refuse()
+		m.stop()
+
+		m = start(t, c)
+		m.wantCheckpointOf(u)
+		leaf := start(t, u.config(), m.url)
+		time.Sleep(10 * time.Second)
+		leaf.wantCheckpointOf(u)
+	})
+}
+
+func TestOnceKeepsTheCheckpointEvenIfTheVersionDoesNotFit(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.DiskLimit = 15 << 20
+		for i, step := range []func(){
+			func() { u.publishWithID(files{"a": noise(1, 100)}) },
+			func() { u.grant(1) },
+			func() { u.publishWithID(files{"b": noise(2, 20<<20)}) },
+		} {
+			step()
+			m := must(Open(c, logTo(t)))
+			if _, err := m.SyncOnce(t.Context(), time.Minute); (err != nil) != (i == 2) {
+				t.Fatalf("run %d: %v", i, err)
+			}
+			check(t, m.Close())
+			m = must(Open(c, logTo(t)))
+			check(t, m.Close())
+			(&running{Mirror: m, t: t}).wantCheckpointOf(u)
+		}
+	})
+}
+
+func TestARelayWithoutCheckpointsCostsOnlyTime(t *testing.T) {
+	for name, claimed := range map[string]checkpoint.Position{"release 0.5.0": {}, "a liar": {KeySeq: 1, Seq: 1 << 40}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
+				relay := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case strings.HasPrefix(r.URL.Path, wire.PathCheckpointNote):
+						http.NotFound(w, r)
+					case r.URL.Path == wire.PathWatch:
+						watch := must(wire.ParseWatch(r.URL.Query()))
+						watch.Checkpoint, watch.Nodes = nil, false
+						a, _ := u.board.Watch(r.Context(), watch)
+						a.Checkpoint = claimed
+						w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+						_ = json.NewEncoder(w).Encode(a)
+					default:
+						reader.ServeHTTP(w, r)
+					}
+				}))
+				u.refuse(wire.PathWatch)
+				m := start(t, u.config(), relay.URL)
+				m.await(u.publishWithID(files{"a": noise(1, 100)}))
+				u.grant(1)
+				time.Sleep(2 * probeEvery)
+				m.wantCheckpointOf(u)
+
+				published := time.Now()
+				m.await(u.publishWithID(files{"a": noise(2, 100)}))
+				if lag := time.Since(published); lag > time.Second {
+					t.Errorf("the version took %v", lag)
+				}
+				time.Sleep(3 * time.Second)
+				m.wantCheckpointOf(u)
+			})
+		})
+	}
+}
+
+func TestAGrantReachesEveryMirrorAtOnce(t *testing.T) {
+	simulateFleet(t, 2, func(t *testing.T, f *flotilla) {
+		time.Sleep(time.Minute)
+		f.Grant(credential.Publisher, "builder", "pool")
+		time.Sleep(100 * time.Millisecond)
+		for _, v := range f.all() {
+			all := must(must(wire.NewClient(v.url, http.DefaultClient).Checkpoint(t.Context(), must(f.Repo.Chain()), nil)).Contents())
+			if all.Grants[0].Name != "builder" || len(all.Cluster.Members) != len(f.Nodes) {
+				t.Errorf("a mirror has %+v", all)
+			}
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// lateFetches bounds the checkpoints in memory. After a recovery every mirror shows one.
+	lateFetches = 4
+	lateTimeout = time.Minute
+)
+
+// A lateReader takes into force the checkpoints from before a recovery that turn up
+// on mirrors afterwards. state/late.go has the rules.
+type lateReader struct {
+	gateway *gateway
+	replica *replica
+	admin   *adminService
+	shown   chan lateOffer
+
+	fetching sync.Map   // by URL, so that a mirror which stalls holds up only itself
+	done     sync.Map   // by position
+	applying sync.Mutex // one checkpoint at a time
+}
+
+type lateOffer struct {
+	url string
+	at  checkpoint.Position
+}
+
+// consider has those of a mirror's checkpoints read that still count. It doesn't block: what it
+// has no room for is shown again.
+func (l *lateReader) consider(url string, e evidence) {
+	if url == "" || !l.expected() {
+		return
+	}
+	for _, note := range [][]byte{e.checkpoint, e.displaced} {
+		signed, _ := l.replica.keys().OpenCheckpoint(note) // or none
+		at := checkpoint.PositionOf(signed.Checkpoint)
+		if _, done := l.done.Load(at); done || !view(l.replica, func(s *state.State) bool { return s.Heeds(at) }) {
+			continue
+		}
+		if _, busy := l.fetching.LoadOrStore(url, true); busy {
+			return
+		}
+		select {
+		case l.shown <- lateOffer{url, at}:
+		default:
+			l.fetching.Delete(url)
+		}
+	}
+}
+
+// expected reports whether any such checkpoint would count now.
+func (l *lateReader) expected() bool {
+	now := l.gateway.clock.now(reading{})
+	return view(l.replica, func(s *state.State) bool { return s.AwaitsLate(now) })
+}
+
+// run reads what is shown, until ctx ends.
+func (l *lateReader) run(ctx context.Context) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range lateFetches {
+		readers.Go(func() {
+			warn := warnOnce(l.replica.log, "can't take in a checkpoint from before the recovery")
+			for {
+				select {
+				case offer := <-l.shown:
+					warn(ctx, l.read(ctx, offer))
+					l.fetching.Delete(offer.url)
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+}
+
+func (l *lateReader) read(ctx context.Context, offer lateOffer) error {
+	if _, done := l.done.Load(offer.at); done {
+		return nil
+	}
+	found, err := l.fetch(ctx, offer)
+	if err != nil {
+		return err
+	}
+	contents, err := found.Contents()
+	if err != nil {
+		return err
+	}
+	l.applying.Lock()
+	defer l.applying.Unlock()
+	commands := view(l.replica, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) })
+	if len(commands) > 0 {
+		l.replica.log.Warn("a mirror has keys or takedowns that the recovery missed; they come into force, and slipway log --all lists them",
+			"mirror", offer.url, "changes", len(commands))
+	}
+	for _, command := range commands {
+		if err := l.execute(ctx, command); err != nil {
+			return err
+		}
+	}
+	l.done.Store(found.Position(), true)
+	return nil
+}
+
+// fetch returns the mirror's checkpoint or, if a new one has taken its place by now, the displaced one.
+func (l *lateReader) fetch(ctx context.Context, offer lateOffer) (*checkpoint.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, lateTimeout)
+	defer cancel()
+	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
+	defer client.CloseIdleConnections()
+	mirror := wire.NewClient(offer.url, client)
+	if held, _ := mirror.Checkpoint(ctx, l.replica.keys(), nil); held.Position().KeySeq == offer.at.KeySeq {
+		return held, nil
+	}
+	return mirror.Displaced(ctx, l.replica.keys())
+}
+
+func (l *lateReader) execute(ctx context.Context, command state.Command) error {
+	if command.Takedown == nil {
+		return l.gateway.propose(command).Err
+	}
+	order := command.Takedown.Order
+	finder := newFileFinder(l.replica.store, order.File, order.Objects...)
+	return l.admin.giveOrder(ctx, control.Caller{Identity: command.By}, finder, *command.Takedown)
+}
