@@ -156,8 +156,8 @@ func (m *Mirror) report() fleet.Report {
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
 	report.Displaced = state.Displaced.Signed().Note
-	report.Erased = state.Erased
-	if state.Erased > 0 && state.Erased == state.Takedowns.Serial {
+	report.Erased = m.complied(state)
+	if report.Erased > 0 && report.Erased == state.Takedowns.Serial {
 		report.ErasedNote = object.Sum(state.Takedowns.Note)
 	}
 	m.describeLink(&report)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -22,7 +21,6 @@ const (
 type lateReader struct {
 	gateway *gateway
 	replica *replica
-	admin   *adminService
 	shown   chan lateOffer
 
 	fetching sync.Map   // by URL, so that a mirror which stalls holds up only itself
@@ -129,7 +127,5 @@ func (l *lateReader) execute(ctx context.Context, command state.Command) error {
 	if command.Takedown == nil {
 		return l.gateway.propose(command).Err
 	}
-	order := command.Takedown.Order
-	finder := newFileFinder(l.replica.store, order.File, order.Objects...)
-	return l.admin.giveOrder(ctx, control.Caller{Identity: command.By}, finder, *command.Takedown)
+	return l.gateway.giveOrder(ctx, command.By, *command.Takedown)
 }

@@ -60,7 +60,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -157,7 +156,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
 		r.enforceTakedowns,
-		func(ctx context.Context) { transfer.Repair(ctx, objects, peers.Pool, host.Logger) },
+		r.repair,
 	}
 	for _, loop := range loops {
 		group.Go(func() error {
@@ -203,7 +202,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
-	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, admin: n.admin, shown: make(chan lateOffer, mirrorsSurveyed)}
+	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
