@@ -1,6 +1,6 @@
 # An `apt-get update` of another source moves the pin
 
-State: partly fixed (an update into another lists folder, or of another `mirror+file:` source only)
+State: fixed
 
 **Found by** a model's independent test of the readers. 0.4.0 has it.
 
@@ -9,15 +9,12 @@ since the last full update got 404. Nothing wrong is installed, and a full updat
 
 **Cause** The `Pre-Invoke` hook runs for every update, and isn't told its options.
 
-**Fix** The hook writes the new list beside the pin. The method's wrapper, which apt starts only for a `mirror+file:` source, puts it in place. A `Post-Invoke` hook removes one that wasn't used.
+**First fix** In 0.5.0 the hook wrote the new list beside the pin, and a wrapper of the `mirror+file` method put it in place. An update into another lists folder, or of another `mirror+file:` source, still moved it.
 
-**Test** `TestAnUpdateOfAnotherSourceLeavesAptsPin`, which was an expected failure. `TestAptFollowsAHookThatWritesTheListItself` keeps 0.4.0's hook working.
+**What failed** Having that wrapper pin. If the pin failed it could only exit, and apt 2.6 then hangs.
 
-**Cost** The new hook needs the wrapper: without it the pin never moves. Only the floor keeps the list from going back, since `--write` no longer sees the old one.
+**Fix** [A method of our own](v5-12-second-apt-source.md), which answers each request, and keeps a pin for each source in the lists folder that apt names.
 
-**What failed** Having the wrapper itself pin, when a hook has marked an update. If that pin fails the wrapper must exit, and apt 2.6 then hangs.
+**Test** `TestAnUpdateOfAnotherSourceLeavesAptsPin`, and `TestAptsPinStaysWithItsLists`, which fails if the pin is kept anywhere else.
 
-**What remains** The wrapper would have to parse apt's protocol to learn which list is asked for, and rewrite its URIs to give another lists folder a pin of its own. That wasn't built.
-`TestKnownAnUpdateIntoAnotherListsFolderLeavesAptsPin` shows it.
-
-**For the changelog** With the new apt recipe, an update of other sources leaves the pin alone.
+**Cost** None. Machines that keep the old recipe keep what remained of the bug.

@@ -109,7 +109,11 @@ func (f *Folder) Raise(ctx context.Context, file string, choose Choice) (List, e
 
 // Save writes a list to a file, unless that names a higher version.
 func (f *Folder) Save(file string, list List) error {
-	return f.write(file, list, func() error { return nil })
+	for {
+		if err := f.write(file, list, func() error { return nil }); !errors.Is(err, pinlist.ErrSuperseded) {
+			return err
+		}
+	}
 }
 
 func (f *Folder) write(file string, list List, lastCheck func() error) error {
