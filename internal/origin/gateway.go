@@ -38,12 +38,12 @@ type gateway struct {
 	headLock chan struct{}               // see lockHead
 }
 
-// leads serves [control.Leads].
-func (g *gateway) leads(context.Context, control.Caller, control.None) (control.None, error) {
+// checkLeads fails unless this node leads.
+func (g *gateway) checkLeads() error {
 	if g.leader.Load() == nil {
-		return control.None{}, g.redirect(errNotLeader)
+		return g.redirect(errNotLeader)
 	}
-	return control.None{}, g.standing.Check(standing.Lead)
+	return g.standing.Check(standing.Lead)
 }
 
 // admit lets a caller act in a role, if this node leads and the caller has a grant for it.

@@ -38,8 +38,8 @@ type publishService struct {
 }
 
 // leads serves [control.Leads], with what a publisher needs to confirm its leader.
-func (s *publishService) leads(ctx context.Context, from control.Caller, none control.None) (control.Leadership, error) {
-	_, err := s.gateway.leads(ctx, from, none)
+func (s *publishService) leads(context.Context, control.Caller, control.None) (control.Leadership, error) {
+	err := s.gateway.checkLeads()
 	status := s.gateway.raft.Status()
 	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(status.Leader).Address {
 		retry.LeaderID = strconv.FormatUint(status.Leader.ID, 10)

@@ -49,6 +49,9 @@ func (l *lane) upgradeOrigin() {
 		}
 		waiting = nodes[1:]
 		l.upgradeServer(nodes[0])
+		if len(waiting) == 0 {
+			l.recorder.Fault(history.Fault{Span: history.Span{End: l.recorder.Now()}, Kind: history.Upgrade})
+		}
 		l.awaitHealth("the upgrade of " + nodes[0].Name)
 		l.sleep(2 * time.Second)
 		if l.oneIn(3) {

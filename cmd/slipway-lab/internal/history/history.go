@@ -180,6 +180,7 @@ const (
 	Flip     FaultKind = "flip"      // bits in its packs are flipped
 	Jump     FaultKind = "jump"      // its wall clock is set
 	Rotate   FaultKind = "rotate"    // the online key is replaced; it has no server
+	Upgrade  FaultKind = "upgrade"   // some origin node still runs the earlier release; it has no server
 	Join     FaultKind = "join"      // it becomes a member; it was down from the start
 	Retire   FaultKind = "retire"    // it is removed for good
 	Vouch    FaultKind = "vouch"     // the admin vouches for its disk

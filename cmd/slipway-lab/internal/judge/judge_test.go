@@ -168,6 +168,8 @@ func TestJudge(t *testing.T) {
 			s.publish(at(6, 6.1), "lab/5.1", history.Conflict, 0, nil, files{"a": "a5"})
 			change(s, at(8, 8.1))
 		}},
+		{"refused by an old leader", "", func(s *story) { meetOldLeader(s, 7) }},
+		{"refused after the upgrade", judge.NoStall, func(s *story) { meetOldLeader(s, 2) }},
 		{"slow on a busy machine", "", func(s *story) { s.Hiccups = append(s.Hiccups, history.Hiccup(at(4, 5))); change(s, at(3, 8.1)) }},
 		{"slow with a majority down", "", func(s *story) {
 			s.fault(at(3, 20), history.Pause, "o1")
@@ -237,4 +239,12 @@ func FuzzJudge(f *testing.F) {
 			judge.Judge(h)
 		}
 	})
+}
+
+func meetOldLeader(s *story, upgraded float64) {
+	s.fault(at(0, upgraded), history.Upgrade, "")
+	s.publish(at(3, 3.1), "lab/4.0", history.Unavailable, 0, nil, nil)
+	s.Publishes[len(s.Publishes)-1].Error = "finish upgrading the origin"
+	s.publish(at(6, 6.1), "lab/5.1", history.Conflict, 0, nil, files{"a": "a5"})
+	s.publish(at(8, 8.1), "lab/4.1", history.Conflict, 0, nil, files{"a": "a4"})
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
@@ -74,11 +75,17 @@ func (t *trial) publishWaits() (waits []history.Publish) {
 			open[p.Change] = len(waits)
 			waits = append(waits, p)
 		}
-		if p.Decided() {
+		if p.Decided() || t.metOldLeader(p) {
 			delete(open, p.Change)
 		}
 	}
 	return waits
+}
+
+// metOldLeader reports whether a publisher was rightly told to wait for the origin's upgrade. That is its answer, and is due like any other.
+func (t *trial) metOldLeader(p history.Publish) bool {
+	return p.Outcome == history.Unavailable && strings.Contains(p.Error, "finish upgrading the origin") &&
+		slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return f.Kind == history.Upgrade && f.Overlaps(p.Span) })
 }
 
 // checkWait measures the longest part of a wait that lies within one of the given spans.
