@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/progress"
 	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func init() { register(newStatusCommand) }
@@ -96,7 +97,14 @@ func describeStatus(s admin.Status) string {
 		if m.Leader {
 			role = "leader"
 		}
-		row(m.Address, cmp.Or(m.State, role))
+		state := cmp.Or(m.State, role)
+		if m.State == "catching up" && m.Version < s.Version {
+			state += fmt.Sprintf(", at version %d of %d", m.Version, s.Version)
+		}
+		row(m.Address, state)
+	}
+	if len(s.Members) > 0 {
+		row(describeScrubs(s.Members, time.Now()))
 	}
 	if len(s.Mirrors) > 0 {
 		row()
@@ -122,6 +130,19 @@ func describeStatus(s admin.Status) string {
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
+}
+
+// describeScrubs says how long rot may have gone unseen on each node.
+func describeScrubs(members []wire.Member, now time.Time) string {
+	var ages []string
+	for _, m := range members {
+		age := "not known"
+		if !m.ScrubbedAt.IsZero() {
+			age = max(now.Sub(m.ScrubbedAt), 0).Round(time.Second).String() + " ago"
+		}
+		ages = append(ages, m.Address+" "+age)
+	}
+	return "last full scrub: " + strings.Join(ages, ", ")
 }
 
 func mirrorState(m fleet.MirrorView, head uint64) string {

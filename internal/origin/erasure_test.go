@@ -107,6 +107,27 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 	})
 }
 
+func TestRotInAnAbandonedUploadHoldsUpNoErasure(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 20 * time.Minute}, func(t *testing.T, c *cluster) {
+		bad, abandoned, client, node := noise(1, 1000), noise(2, 900_000), c.Client(c.AdminKey), c.Nodes[0]
+		c.Publish(files{"bad": bad})
+		records, _, err := change{Files: files{"abandoned": abandoned}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), records))
+		node.Stop()
+		node.Start()
+		node.AwaitVersion(1)
+		rot(t, node, abandoned[:64])
+		takeDownBad(t, c)
+		time.Sleep(25 * time.Second)
+		if damaged := testrepo.Must(node.Reader().Status(t.Context())).Damaged; damaged > 0 || packsHave(node, bad) {
+			t.Errorf("%d objects are damaged; a pack has the file: %v", damaged, packsHave(node, bad))
+		}
+		time.Sleep(6 * time.Minute) // the upload's lease
+		wantReport(t, c, control.Complied)
+	})
+}
+
 func TestAnOrderCoversThePatchOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		kept := c.Publish(files{"bad": "leaked"})

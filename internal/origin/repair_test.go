@@ -57,6 +57,22 @@ func onOneNodeAndThree(t *testing.T, test func(*testing.T, *cluster)) {
 	}
 }
 
+func TestAFileThatRotsOnEveryNodeIsRepairedFromAMirror(t *testing.T) {
+	onOneNodeAndThree(t, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		listCopy(t, c, c.Publish(files{"f": content}))
+		for _, n := range c.Nodes {
+			n.Stop() // which empties its cache
+			rot(t, n, content)
+			n.Start()
+			n.AwaitVersion(1)
+		}
+		for _, n := range c.Nodes {
+			awaitContent(t, n.URL+"/v/1/f", content)
+		}
+	})
+}
+
 // No store lists the version, so no repair in the background would ask for its objects.
 func TestNodesThatHaveAllLostTheirStoresAreProvenFromAMirror(t *testing.T) {
 	onOneNodeAndThree(t, func(t *testing.T, c *cluster) {
