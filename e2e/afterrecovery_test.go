@@ -21,17 +21,17 @@ func TestARehearsalLeavesTheRealOriginAlone(t *testing.T) {
 	}
 }
 
-func TestAnIDThatARecoveryLostDoesNotUndoALaterRevert(t *testing.T) {
+func TestARecoveredIDDoesNotUndoALaterRevert(t *testing.T) {
 	d := newDisaster(t)
 	const job = `slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)" --id build-7`
 	d.sh("mkdir out; echo broken >out/pkg; " + job)
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
+	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("broken", "1000000001/pkg")
 	d.sh(job + "-again") // which changes nothing, and so is no danger
 	d.sh("slipway revert 2")
-	if out := d.sh(job + " || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
+	if out := d.sh(job + " 2>/dev/null"); out != "2" {
 		t.Errorf("the same job again said %q", out)
 	}
 }
@@ -52,9 +52,9 @@ func TestARecoveryAsksAboutALiftThatAThiefMayHaveSigned(t *testing.T) {
 			d.sh("slipway takedown --lift 1; mv tree/file tree/again; slipway publish tree")
 			d.awaitOutput("sound", "curl -fs http://%s/v/2/again", d.mirror)
 			d.loseDisk()
-			d.sh("rm %s.takedowns", d.origin.AdminKey)
+			d.sh("rm %s.notes", d.origin.AdminKey)
 
-			upTo := "--up-to 2 --mirror http://" + d.mirror + " "
+			upTo := "--stolen --up-to 2 --mirror http://" + d.mirror + " "
 			d.recover(false, `"mistaken" was lifted`, upTo)
 			d.recover(false, `"mistaken" was lifted`, upTo+"--drop-takedown others")
 			d.recover(true, "content of version 2", upTo+flags)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -85,8 +83,8 @@ func TestATakedownThatOnlyTheStateFolderHasOutlastsARecovery(t *testing.T) {
 			d.stopMirror()
 			d.sh("slipway takedown file --reason bad; ! slipway cat file")
 			d.loseDisk()
-			d.sh("rm %s.takedowns", d.origin.AdminKey)
-			d.recover(false, "--keep-takedown", "--up-to 1")
+			d.sh("rm %s.notes", d.origin.AdminKey)
+			d.recover(false, "--keep-takedown", "--stolen")
 			d.recover(false, "not the SHA-256 of any takedown", "--up-to 1 --keep-takedown 1 --drop-takedown others")
 			d.recover(true, "content of version 1", c.flags)
 			d.wantServed(c.served, "1000000001/file")
@@ -202,32 +200,50 @@ func newFork(t *testing.T) *disaster {
 	return d
 }
 
-func TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain(t *testing.T) {
-	d := newFork(t)
-	d.recover(true, "was published twice", "--mirror "+d.skipping("2", "3"))
-	d.wantServed("4", "1000000001/index")
-	var fault error
-	if got, _ := d.try(runJob + "2 2>/dev/null"); strings.TrimSpace(got) != "1000000002" {
-		fault = fmt.Errorf("the job printed %q", got)
+// wantDropped checks the files in the tar that a recovery has left.
+func (d *disaster) wantDropped(want string) {
+	d.t.Helper()
+	got := d.sh(`mkdir dropped; cd dropped; tar -xf %s/dropped-*.tar; echo $(for f in *; do echo "$f=$(cat $f)"; done)`, d.origin.Nodes[0].Dir)
+	if got != want {
+		d.t.Errorf("the tar has %q, want %q", got, want)
 	}
-	testbug.Known(t, "new-forked-id-says-landed", fault)
 }
 
-func TestKnownANumberOfAForkHasOneContentAfterARecovery(t *testing.T) {
+func TestAnIDOfAForkThatTheMirrorSkippedCanLandAgain(t *testing.T) {
 	d := newFork(t)
-	d.recover(true, "Version 2 was published twice", "--mirror http://"+d.mirror)
+	d.recover(true, "Version 2 was published twice", "--adopt 4 --mirror "+d.skipping("2", "3"))
 	d.wantServed("4", "1000000001/index")
-	d.awaitLatest(d.mirror, 1000000001)
-	var fault error
-	if got := d.sh("echo $(curl -fs %s/v/2/index http://%s/v/2/index)", d.origin.Nodes[0].URL, d.mirror); got != "2" && got != "2 2" {
-		fault = fmt.Errorf("the origin and the mirror gave %q", got)
+	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" {
+		t.Errorf("the job printed %q", got)
 	}
-	testbug.Known(t, "limit-forked-number-has-two-contents", fault)
+}
+
+func TestBothContentsOfAForkAreWithdrawnAndTheDroppedChangesSaved(t *testing.T) {
+	for flags, c := range map[string]struct{ index, dropped string }{
+		"--adopt 4": {"4", "x=precious y=other"},
+		"--up-to 3": {"1", "index=4"},
+	} {
+		t.Run(flags, func(t *testing.T) {
+			d := newFork(t)
+			d.recover(false, flags, "--mirror http://"+d.mirror)
+			d.recover(true, "Version 2 was published twice", flags+" --mirror http://"+d.mirror)
+			d.wantServed("1 410 410 "+c.index, "1/index", "2/index", "3/index", "1000000001/index")
+			d.awaitLatest(d.mirror, 1000000001)
+			if got := d.sh("for n in 1 2 3 4; do curl -so /dev/null -w '%%{http_code} ' http://%s/v/$n/index; done", d.mirror); got != "200 410 410 410" {
+				t.Errorf("the mirror gave %q", got)
+			}
+			d.wantDropped(c.dropped)
+			d.sh("slipway publish --tar %s/dropped-*.tar --base 1000000001", d.origin.Nodes[0].Dir)
+			if got := d.sh("echo $(slipway cat index; slipway cat x)"); got != "4 precious" {
+				t.Errorf("with the tar published, the head has %q", got)
+			}
+		})
+	}
 }
 
 func TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded(t *testing.T) {
 	d := newFork(t)
-	d.recover(true, "parted as early as version 2", "--mirror "+d.skipping("2", "3"))
+	d.recover(true, "parted as early as version 1", "--adopt 4 --mirror "+d.withoutCheckpoint(d.skipping("2", "3")))
 	d.wantServed("4", "1000000001/index")
 	for _, state := range []string{"2", "3"} {
 		if out, err := d.try(runJob+"%s", state); err == nil || !strings.Contains(out, "with a new id") {
@@ -241,7 +257,7 @@ func TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded(t *testing.T) {
 
 func TestAnIDOfAHistoryThatARecoveryDropsCanLandAgain(t *testing.T) {
 	d := newFork(t)
-	d.recover(true, "Version 2 was published twice", "--mirror http://"+d.mirror)
+	d.recover(true, "Version 2 was published twice", "--adopt 4 --mirror http://"+d.mirror)
 	d.wantServed("4", "1000000001/index")
 	if got := d.sh(runJob + "2 2>/dev/null"); got != "1000000002" { // with a state folder that has no receipt
 		t.Errorf("the job printed %q", got)

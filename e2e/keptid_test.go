@@ -7,30 +7,26 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/wire"
 )
 
-// idsLine matches the line of a root that has the latest ids, bare or in JSON.
-var idsLine = regexp.MustCompile(`— slipway-ids [A-Za-z0-9+/=]+(\n|\\n)`)
+// namedJob starts a publish on the head from a machine that keeps no state. The id comes next.
+const namedJob = `slipway publish --base "$(slipway pin --origin)" --state "$(mktemp -dp .)" --id `
 
-// droppingIDs returns the URL of a proxy that gives the mirror's roots as release 0.4.0 would.
-func (d *disaster) droppingIDs() string {
-	return d.dropping(func(*http.Request) bool { return true })
-}
-
-// dropping returns the URL of a proxy that drops the ids from its replies to some requests.
-func (d *disaster) dropping(drops func(*http.Request) bool) string {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.mirror})
+// withoutCheckpoint returns the URL of a proxy that announces none, as a mirror of release 0.5.0 doesn't.
+func (d *disaster) withoutCheckpoint(mirror string) string {
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(mirror)))
 	proxy.ModifyResponse = func(reply *http.Response) error {
-		if !drops(reply.Request) {
+		if reply.Request.URL.Path != wire.PathWatch {
 			return nil
 		}
 		body, err := io.ReadAll(reply.Body)
 		_ = reply.Body.Close()
-		reply.Body = io.NopCloser(bytes.NewReader(idsLine.ReplaceAll(body, nil)))
+		reply.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"checkpoint"`), []byte(`"unknown"`))))
 		reply.Header.Del("Content-Length")
 		return err
 	}
@@ -75,7 +71,7 @@ func TestARecoveryKeepsTheIDsOfVersionsThatTheMirrorSkipped(t *testing.T) {
 	d.wantJob("1000000002", "new out")
 }
 
-func TestARecoveryStillGuardsTheIDsThatNoRootReaches(t *testing.T) {
+func TestARecoveryKeepsTheIDsOfManySkippedVersions(t *testing.T) {
 	d := newDisaster(t)
 	d.stopMirror()
 	d.sh(namedJob + "old --delete file; mkdir out; for i in $(seq 8); do echo $i >out/pkg; " + namedJob + "job-$i out; done")
@@ -87,24 +83,28 @@ func TestARecoveryStillGuardsTheIDsThatNoRootReaches(t *testing.T) {
 	d.sh("echo other >out/file")
 	d.wantJob("3", "job-1 out")
 	d.wantJob("1000000002", "add out")
-	d.wantJob(mayHaveBeenUsed, "old --delete file")
+	d.wantJob("2", "old --delete file")
 }
 
 func TestARecoveryBelievesNoIDThatAThiefMayHaveSigned(t *testing.T) {
 	for name, c := range map[string]struct{ command, flags string }{
-		"with --up-to":     {"true", "--up-to 2"},
+		"with --stolen":    {"true", "--stolen --up-to 2"},
 		"after a rotation": {"slipway rotate", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDisaster(t)
-			d.sh(namedJob+"old --delete file; %s", c.command)
+			d.sh(namedJob + "old --delete file")
 			d.awaitLatest(d.mirror, 2)
+			d.stopMirror() // or the new key's checkpoint would stand for the id
+			d.sh("%s", c.command)
 			d.loseDisk()
+			d.startMirror()
+			d.awaitLatest(d.mirror, 2)
 			d.recover(true, "content of version 2", c.flags+" --mirror http://"+d.mirror)
 			d.wantServed("404", "1000000001/file")
 			d.sh("mkdir out; echo other >out/file")
 			d.wantJob("1000000002", "add out")
-			d.wantJob(mayHaveBeenUsed, "old --delete file")
+			d.wantJob("with a new id\n1", "old --delete file")
 		})
 	}
 }
@@ -124,40 +124,27 @@ func TestARestoredIDLandsAgainOnceItsVersionIsGivenUp(t *testing.T) {
 	d.wantJob("2000000002", "job out")
 }
 
-func TestARecoveryGetsTheIDsThoughAMirrorWithoutThemAnswersFirst(t *testing.T) {
+func TestARecoveryThatKeepsDamagedFilesKeepsIDs(t *testing.T) {
 	d := newDisaster(t)
-	for version := 2; version <= 11; version++ {
-		d.sh("mkdir -p out; echo %d >out/pkg; "+namedJob+"job-%[1]d out", version)
-		d.awaitLatest(d.mirror, version)
-	}
+	d.stopMirror()
+	d.sh("rm -r mirror; mkdir out; echo broken >out/pkg; " + namedJob + "job out --delete file")
+	d.startMirror()
+	d.awaitLatest(d.mirror, 2)
+	d.sh("sed -i s/sound/rotte/ backup/store/packs/*.pack")
 	d.loseDisk()
-	distant := d.front(func(r *http.Request) bool {
-		if r.URL.Path == "/status" { // which begins the listing of its roots
-			time.Sleep(time.Second)
-		}
-		return false
-	})
-	d.recover(true, "content of version 11", "--mirror "+distant+" --mirror "+d.droppingIDs())
-	d.wantServed("11", "1000000001/pkg")
-	d.sh("echo other >out/pkg")
-	d.wantJob("2", "job-2 out")
+	d.recover(false, "--without damaged-files", "--mirror http://"+d.mirror)
+	d.recover(true, "content of version 2", "--without damaged-files --mirror http://"+d.mirror)
+	d.wantServed("broken", "1000000001/pkg")
+	d.wantJob("1000000002", "undo --delete pkg")
+	d.wantJob("2", "job out")
 }
 
-func TestARecoveryGetsEarlierIDsThoughNoNewestRootHasAny(t *testing.T) {
+func TestKnownAnIDThatNoCheckpointHasDoesNotLandAgain(t *testing.T) {
 	d := newDisaster(t)
-	for version := 2; version <= 3; version++ {
-		d.sh("mkdir -p out; echo %d >out/pkg; "+namedJob+"job-%[1]d out", version)
-		d.awaitLatest(d.mirror, version)
-	}
+	d.sh("mkdir out; echo first >out/pkg; " + namedJob + "job out")
+	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	distant := d.dropping(func(r *http.Request) bool {
-		if r.URL.Path == "/status" { // which begins the listing of its roots
-			time.Sleep(time.Second)
-		}
-		return r.URL.Path != "/roots/2"
-	})
-	d.recover(true, "content of version 3", "--mirror "+distant+" --mirror "+d.droppingIDs())
-	d.wantServed("3", "1000000001/pkg")
-	d.sh("echo other >out/pkg")
-	d.wantJob("2", "job-2 out")
+	d.recover(true, "no checkpoint gave: 1.", "--mirror "+d.withoutCheckpoint("http://"+d.mirror))
+	d.wantServed("first", "1000000001/pkg")
+	testbug.Known(t, "046-id-lands-twice-after-recover", unless(d.sh("echo second >out/pkg; "+namedJob+"job out 2>/dev/null"), "2"))
 }

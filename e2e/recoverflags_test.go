@@ -16,9 +16,9 @@ func TestAKeptTakedownIsInForceThoughAThiefLiftedIt(t *testing.T) {
 			d.sh("slipway takedown --lift 1; mv tree/file tree/again; slipway publish tree")
 			d.awaitOutput("sound", "curl -fs http://%s/v/2/again", d.mirror)
 			d.loseDisk()
-			d.sh("%s %s.takedowns", c.adminsCopy, d.origin.AdminKey)
+			d.sh("%s %s.notes", c.adminsCopy, d.origin.AdminKey)
 
-			upTo := "--up-to 2 --mirror http://" + d.mirror + " "
+			upTo := "--stolen --up-to 2 --mirror http://" + d.mirror + " "
 			if c.flags != "" {
 				d.recover(false, `"illegal" was given and then lifted`, upTo)
 			}
@@ -49,20 +49,17 @@ func TestARecoveryReadsTheStateFolderWithoutBeingGivenRepo(t *testing.T) {
 	}
 }
 
-func TestARevertThatNamesAVersionFromAfterARecoveryMayHaveAnID(t *testing.T) {
+func TestARevertAfterARecoveryMayHaveAnID(t *testing.T) {
 	d := newDisaster(t)
 	d.publishUpTo(2)
 	d.loseDisk()
 	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("2", "1000000001/index")
 	const spoil = `mkdir -p out; echo bad >out/index; bad=$(slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)"); `
-	for _, revert := range []string{"$bad --id plain", "--to 1000000001 --id since"} {
+	for _, revert := range []string{"$bad --id plain", "--to 1000000001 --id since", "--to 2 --id older"} {
 		if out := d.sh(spoil+"slipway revert %s >/dev/null; slipway cat index", revert); out != "2" {
 			t.Errorf("revert %s left %q", revert, out)
 		}
-	}
-	if out := d.sh(spoil + "slipway revert --to 2 --id older || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
-		t.Errorf("a revert that may have run before the recovery said %q", out)
 	}
 }
 

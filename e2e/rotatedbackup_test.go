@@ -1,11 +1,8 @@
 package e2e
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testbug"
 )
 
 // startOnBackup starts the origin on a snapshot without a recovery, while its mirror is away.
@@ -30,12 +27,12 @@ func TestRotateRefusesAnOriginThatLacksWhatTheStateFolderHasSeen(t *testing.T) {
 			d.origin.Nodes[0].Stop()
 			d.startMirror()
 			d.awaitLatest(d.mirror, 2)
-			d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
+			d.recover(true, "content of version 2", "--mirror http://"+d.mirror+map[string]string{"true": " --adopt 2"}[rotation])
 		})
 	}
 }
 
-func TestARecoveryNamesAMirrorsVersionThatARotationCutOff(t *testing.T) {
+func TestARecoverySavesAMirrorsVersionThatARotationCutOff(t *testing.T) {
 	for name, follows := range map[string]bool{"unaware": false, "aware of the rotation": true} {
 		t.Run(name, func(t *testing.T) {
 			d := newDisaster(t)
@@ -51,14 +48,14 @@ func TestARecoveryNamesAMirrorsVersionThatARotationCutOff(t *testing.T) {
 			d.startMirror()
 			d.awaitOutput("2", "curl -fs http://%s/v/2/index", d.mirror)
 			flags := "--state unused --mirror http://" + d.mirror
-			d.recover(false, "add --without retired-versions", flags)
 			d.recover(true, "would keep the content of version 1", flags+" --up-to 1 --dry-run")
-			d.recover(true, "up to 2 were given up", flags+" --without retired-versions")
+			d.recover(true, "up to 2 were given up", flags)
+			d.wantDropped("index=2")
 		})
 	}
 }
 
-func TestKnownAVersionThatARotationCutOffCanBeCopiedAfterItsNumberIsReused(t *testing.T) {
+func TestAVersionThatARotationCutOffIsSavedAfterItsNumberIsReused(t *testing.T) {
 	d := newDisaster(t)
 	d.publishUpTo(2)
 	d.startOnBackup()
@@ -66,11 +63,10 @@ func TestKnownAVersionThatARotationCutOffCanBeCopiedAfterItsNumberIsReused(t *te
 	d.sh("for n in two three; do echo $n >new/index; slipway publish new --state unused; done")
 	d.startMirror()
 	d.awaitLatest(d.mirror, 3)
-	var fault error
-	if got := d.sh("curl -s http://%s/v/2/index", d.mirror); got != "2" {
-		fault = fmt.Errorf("the only server that has the lost version says %q", got)
-	}
-	testbug.Known(t, "new-cut-off-copy-advice-fails", fault)
+	d.origin.Nodes[0].Stop()
+	d.recover(false, "name its mirror with --mirror", "") // the state folder has seen it
+	d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
+	d.wantDropped("index=2")
 }
 
 func TestUpToGivesUpTheVersionsOfEarlierKeys(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -133,8 +132,8 @@ func TestASecondRecoveryDropsNoVersionInSilence(t *testing.T) {
 func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
 	for name, test := range map[string]struct{ flags, served string }{
 		"trusted": {"", "451"},
-		"kept":    {"--up-to 1 --keep-takedown others", "451"},
-		"dropped": {"--up-to 1 --keep-takedown others --drop-takedown $(sha256sum <tree/file | cut -c-64)", "sound"},
+		"kept":    {"--stolen --up-to 1 --keep-takedown others", "451"},
+		"dropped": {"--stolen --up-to 1 --keep-takedown others --drop-takedown $(sha256sum <tree/file | cut -c-64)", "sound"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDisaster(t)
@@ -143,13 +142,13 @@ func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
 			d.sh("slipway takedown file --reason bad")
 			d.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/v/1/file", d.mirror)
 			d.loseDisk()
-			d.sh("rm %s.takedowns", d.origin.AdminKey) // so only the mirror knows
+			d.sh("rm %s.notes", d.origin.AdminKey) // so only the mirror knows
 
 			withoutOrders := d.front(func(r *http.Request) bool { return r.URL.Path == "/takedowns" })
 			d.recover(false, "add --without "+withoutOrders, "--mirror "+withoutOrders)
 			// This run takes the order, and then refuses. It must not have erased the last copy.
 			d.recover(false, "all of version 2", "--mirror "+d.front(func(r *http.Request) bool { return r.URL.Path == "/objects" }))
-			d.recover(false, "--keep-takedown", "--up-to 1 --mirror http://"+d.mirror)
+			d.recover(false, "--keep-takedown", "--stolen --up-to 1 --mirror http://"+d.mirror)
 			d.recover(true, "", fmt.Sprintf("--mirror http://%s %s", d.mirror, test.flags))
 			d.wantServed(test.served, "1000000001/file")
 			d.awaitOutput(test.served, "curl -s -w '%%{http_code}' http://%s/v/1000000001/file", d.mirror)
@@ -172,16 +171,16 @@ func TestTheRecordBlamesNobodyForAVersionThatARecoveryMissed(t *testing.T) {
 	}
 }
 
-func TestRecoveryRefusesAnAddressThatNoMirrorKnows(t *testing.T) {
+func TestRecoverySaysIfNoMirrorKnowsItsAddress(t *testing.T) {
 	d := newDisaster(t)
 	node := d.origin.Nodes[0]
 	d.awaitOutput(node.Address, "curl -fs http://%s/mirrors", d.mirror)
 	d.loseDisk()
 	d.sh("sed -i \"/^address/s/%s/127.0.0.1:1/\" %s", node.Address, node.ConfigFile)
-	d.recover(false, "add --without known-address", fmt.Sprintf("--without %s --mirror http://%s", node.Address, d.mirror))
+	d.recover(true, "add a member at one of "+node.Address, fmt.Sprintf("--without %s --mirror http://%s", node.Address, d.mirror))
 }
 
-func TestAnIDThatARecoveryLostDoesNotUndoItsRevert(t *testing.T) {
+func TestARecoveredIDDoesNotUndoItsRevert(t *testing.T) {
 	d := newDisaster(t)
 	const job = `slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)" --id `
 	d.sh("mkdir out; echo broken >out/pkg; " + job + "build-7")
@@ -189,9 +188,9 @@ func TestAnIDThatARecoveryLostDoesNotUndoItsRevert(t *testing.T) {
 	d.sh("slipway revert 2")
 	d.awaitLatest(d.mirror, 3)
 	d.loseDisk()
-	d.recover(true, "content of version 3", "--mirror "+d.droppingIDs())
+	d.recover(true, "content of version 3", "--mirror http://"+d.mirror)
 	d.wantServed("broken 404", "2/pkg", "1000000001/pkg")
-	if out := d.sh(job + "build-7 || echo $?"); !strings.HasSuffix(out, mayHaveBeenUsed) {
+	if out := d.sh(job + "build-7 2>/dev/null"); out != "2" {
 		t.Errorf("the same job again said %q", out)
 	}
 	if out := d.sh("echo mended >out/pkg; " + job + "build-8"); !strings.HasSuffix(out, "1000000002") {
@@ -216,19 +215,17 @@ func TestAPublishThatWaitsThroughARecoveryComparesAgain(t *testing.T) {
 	}
 }
 
-func TestAnIDThatARecoveryLostDoesNotLandWithOtherBytes(t *testing.T) {
+func TestARecoveredIDDoesNotLandWithOtherBytes(t *testing.T) {
 	d := newDisaster(t)
 	const job = `slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)" --id build-7`
 	d.sh("mkdir out; echo first >out/pkg; " + job)
 	d.awaitLatest(d.mirror, 2)
 	d.loseDisk()
-	d.recover(true, "content of version 2", "--mirror "+d.droppingIDs())
+	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("first", "1000000001/pkg")
-	var fault error
-	if out, _ := d.try("echo second >out/pkg; " + job); strings.HasSuffix(out, "1000000002") {
-		fault = fmt.Errorf("it landed again: %s", out)
+	if out := d.sh("echo second >out/pkg; " + job + " 2>/dev/null"); out != "2" {
+		t.Errorf("the same job again said %q", out)
 	}
-	testbug.Known(t, "046-id-lands-twice-after-recover", fault)
 }
 
 // skipping returns the URL of a proxy that says that the mirror skipped some versions.

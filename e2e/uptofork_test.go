@@ -23,7 +23,7 @@ func TestUpToDoesNotChooseBetweenTwoHistoriesUnasked(t *testing.T) {
 	d.startMirror()
 	d.awaitLatest(d.mirror, 4)
 	flags := "--state unused --mirror http://" + d.mirror + " --mirror http://" + other
-	d.recover(false, "add --without other-history", flags+" --up-to 3")
-	d.recover(true, "was published twice", flags+" --up-to 3 --without other-history --dry-run")
+	d.recover(false, "--adopt 3:", flags+" --up-to 3")
+	d.recover(true, "was published twice", flags+" --up-to 3 --adopt 4 --dry-run")
 	d.recover(true, "content of version 1", flags+" --up-to 1")
 }

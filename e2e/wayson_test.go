@@ -9,9 +9,9 @@ func TestARecoveryThatLacksAnErasedFileSuggestsKeepingItsTakedown(t *testing.T) 
 	d.sh("slipway takedown new --reason bad")
 	d.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/v/2/new", d.mirror)
 	d.loseDisk()
-	d.sh("rm %s.takedowns", d.origin.AdminKey)
+	d.sh("rm %s.notes", d.origin.AdminKey)
 
-	flags := "--up-to 2 --mirror http://" + d.mirror
+	flags := "--stolen --up-to 2 --mirror http://" + d.mirror
 	d.recover(false, "--keep-takedown", flags+" --drop-takedown others")
 	d.recover(true, "content of version 2", flags+" --keep-takedown others")
 	d.wantServed("451", "1000000001/new")

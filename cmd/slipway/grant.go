@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,12 +45,11 @@ func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume NAME...|--all",
 		Short: "Put the keys that a recovery suspended into force again",
-		Long: `A recovery suspends every key, since its disk may have missed a revocation.
-"slipway grants" lists them. This puts them into force again, but for those that
-"slipway revoke" has noted in admin.key.revoked, which stay revoked.
+		Long: `A recovery suspends the publishers' keys, since it may have missed a revocation.
+"slipway grants" lists them. This puts them into force again.
 
-If keys were also revoked with another copy of admin.key, first add that copy's
-notes to this one's, or name the keys to resume.`,
+--all does so only if the recovery heard every mirror, and one had a checkpoint
+as late as all else that it found. Otherwise check the list, and name the keys.`,
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, names []string) error {
 			if all == (len(names) > 0) {
 				return fail.As(fail.ErrUsage, "give either names or --all")
@@ -58,14 +58,17 @@ notes to this one's, or name the keys to resume.`,
 			if err != nil {
 				return err
 			}
-			text := fmt.Sprintf("keys resumed: %d", len(done.Resumed))
-			if len(done.Revoked) > 0 {
-				text += fmt.Sprintf("; still revoked: %q", done.Revoked)
+			if err := printResult(cmd, done, fmt.Sprintf("keys resumed: %d", len(done.Resumed))); err != nil {
+				return err
 			}
-			return printResult(cmd, done, text)
+			if len(done.Left) > 0 {
+				return fmt.Errorf("the recovery may have missed a revocation, so some keys are still suspended; leave out any that was revoked, and run\n"+
+					"slipway grant resume %s", strings.Join(done.Left, " "))
+			}
+			return nil
 		}),
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "resume every suspended key")
+	cmd.Flags().BoolVar(&all, "all", false, "resume every key, unless the recovery may have missed its revocation")
 	return cmd
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,9 +26,15 @@ func newGrantsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			var rows []grantRow
+			for _, grant := range grants {
+				rows = append(rows, grantRow{grant, false})
+			}
+			for _, s := range suspended {
+				rows = append(rows, grantRow{s.Grant, true})
+			}
 			return list(cmd, false, func(l *lister) error {
-				for i, grant := range slices.Concat(grants, suspended) {
-					row := grantRow{grant, i >= len(grants)}
+				for _, row := range rows {
 					if err := l.row(func() any { return row }, func() string { return describeGrant(l, row) }); err != nil {
 						return err
 					}

@@ -8,6 +8,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -64,17 +65,18 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, pr
 		return err
 	}
 	grant.Key = key.Key
-	return a.saveAndRegister(ctx, file, key.Save, func() error {
-		noteKey(a.grantedFile(), grant)
-		return a.addGrant(ctx, grant)
-	})
+	return a.saveAndRegister(ctx, file, key.Save, func() error { return a.addGrant(ctx, grant) })
 }
 
 func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
-	if err := a.noteReplaced(ctx, grant); err != nil {
+	suspended, err := a.Suspended(ctx)
+	if err != nil {
 		return err
 	}
-	_, err := control.AddGrant.Do(ctx, a.origin, grant)
+	if replaced := grantOf(grant.Name, suspended, nil).Key; replaced != "" && checkpoint.HashKey(replaced) != checkpoint.HashKey(grant.Key) {
+		a.noteRevoked(replaced)
+	}
+	_, err = control.AddGrant.Do(ctx, a.origin, grant)
 	return err
 }
 
@@ -115,18 +117,14 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if err := a.fenceOldCluster(ctx); err != nil {
 		return err
 	}
-	// The note comes first, since a revocation may land without an answer.
-	present, err := a.noteRevoked(ctx, name)
+	suspended, inForce, err := a.allGrants(ctx)
 	if err != nil {
 		return err
 	}
-	return a.revokeKey(ctx, present)
-}
-
-func (a *Admin) revokeKey(ctx context.Context, grant control.Grant) error {
-	_, err := control.RevokeKey.Do(ctx, a.origin, grant)
-	if errors.Is(err, control.ErrNoSuchCall) { // as on release 0.4.0
-		_, err = control.Revoke.Do(ctx, a.origin, grant.Name)
+	present := grantOf(name, suspended, inForce)
+	if present.Key != "" { // the note comes first, since a revocation may land without an answer
+		a.noteRevoked(present.Key)
 	}
+	_, err = control.RevokeKey.Do(ctx, a.origin, present)
 	return err
 }

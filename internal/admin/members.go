@@ -49,12 +49,12 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	i := slices.Index(addresses(cluster.Members), address)
+	i := slices.Index(Addresses(cluster.Members), address)
 	switch {
 	case i < 0 && slices.Contains(before.Origins, address) && before.Authority != a.repo.Authority:
 		return nil // an earlier run removed it, and got no reply
 	case i < 0:
-		return fail.As(fail.ErrNotFound, "%q is not a member; they are %q", address, addresses(cluster.Members))
+		return fail.As(fail.ErrNotFound, "%q is not a member; they are %q", address, Addresses(cluster.Members))
 	case len(cluster.Members) == 1:
 		return fail.As(fail.ErrUsage, "%s is the only member", address)
 	}
@@ -101,12 +101,12 @@ func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
 // repoOf returns repo.toml as it should be for a membership.
 func (a *Admin) repoOf(cluster control.Cluster) config.Repo {
 	repo := a.repo
-	repo.Origins = addresses(cluster.Members)
-	return withoutNodes(repo, cluster.Removed)
+	repo.Origins = Addresses(cluster.Members)
+	return WithoutNodes(repo, cluster.Removed)
 }
 
-// withoutNodes voids origin nodes' credentials.
-func withoutNodes(repo config.Repo, ids []uint64) config.Repo {
+// WithoutNodes voids origin nodes' credentials.
+func WithoutNodes(repo config.Repo, ids []uint64) config.Repo {
 	for _, id := range ids {
 		repo.Authority = credential.WithoutNode(repo.Authority, origin.NodeName(id))
 	}
@@ -120,7 +120,7 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	for _, m := range cluster.Members { // a recovery from an older disk must void them
 		repo.Authority = credential.WithNode(repo.Authority, origin.NodeName(m.ID))
 	}
-	for file, node := range nodeConfigsBeside(a.repoFile, repo.RootKey) {
+	for file, node := range NodeConfigsBeside(a.repoFile, repo.RootKey) {
 		node.Members = cluster.Members
 		if node.Address() != "" {
 			node.Cluster = cluster.Name // this may be a copy that a recovery didn't rewrite
@@ -139,22 +139,22 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 	return nil
 }
 
-// nodeConfigsBeside returns a repository's node configs in the folder of a file, by their paths.
-func nodeConfigsBeside(file, rootKey string) map[string]origin.Config {
+// NodeConfigsBeside returns a repository's node configs in the folder of a file, by their paths.
+func NodeConfigsBeside(file, rootKey string) map[string]origin.Config {
 	nodes := map[string]origin.Config{}
 	dir := filepath.Dir(file)
 	names, _ := fs.Glob(os.DirFS(dir), "*.toml") // the pattern is valid
 	for _, name := range names {
 		path := filepath.Join(dir, name)
-		if node, err := readNodeConfig(path); err == nil && node.Repo.RootKey == rootKey {
+		if node, err := ReadNodeConfig(path); err == nil && node.Repo.RootKey == rootKey {
 			nodes[path] = node
 		}
 	}
 	return nodes
 }
 
-// readNodeConfig is [origin.LoadConfig] for a config that will be saved again. It leaves relative paths as they are.
-func readNodeConfig(file string) (node origin.Config, err error) {
+// ReadNodeConfig is [origin.LoadConfig] for a config that will be saved again. It leaves relative paths as they are.
+func ReadNodeConfig(file string) (node origin.Config, err error) {
 	if _, err := origin.LoadConfig(file); err != nil {
 		return node, err
 	}
@@ -162,14 +162,15 @@ func readNodeConfig(file string) (node origin.Config, err error) {
 	return node, err
 }
 
-// forNodes leaves out the settings that are only for readers. Release 0.3.0 would refuse them.
+// forNodes leaves out the settings that are only for readers.
 func forNodes(repo config.Repo) config.Repo {
 	repo.Mirrors = nil
 	repo.PublicURLs = nil
 	return repo
 }
 
-func addresses(members []control.Member) (all []string) {
+// Addresses returns the members' public addresses.
+func Addresses(members []control.Member) (all []string) {
 	for _, m := range members {
 		all = append(all, m.Address)
 	}

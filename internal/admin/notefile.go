@@ -2,8 +2,10 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/harborline/slipway/internal/config"
@@ -19,7 +21,7 @@ func noteFile(keyFile, suffix string) string {
 			return name
 		}
 	}
-	if besideKey == besideLink || checkWritable(besideKey) != nil {
+	if besideKey == besideLink || CheckWritable(besideKey) != nil {
 		return besideLink
 	}
 	return besideKey
@@ -35,18 +37,17 @@ func existingNotes(keyFile, suffix string) []string {
 	})
 }
 
-// readNotes returns the lines of all such files, as far as they can be read.
-func readNotes(keyFile, suffix string) (lines string, failure error) {
-	for _, name := range existingNotes(keyFile, suffix) {
-		text, err := os.ReadFile(name)
-		lines += string(text) + "\n"
-		failure = errors.Join(failure, err)
-	}
-	return lines, failure
-}
-
 func isDangling(link string) bool {
 	_, notThere := os.Lstat(link)
 	_, unreachable := os.Stat(link)
 	return notThere == nil && unreachable != nil
+}
+
+// CheckWritable finds out early that a file can't be replaced.
+func CheckWritable(file string) error {
+	probe, err := os.CreateTemp(filepath.Dir(config.LinkTarget(file)), ".slipway-*")
+	if err != nil {
+		return fmt.Errorf("%s must be written: %w", file, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
 }

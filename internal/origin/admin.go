@@ -187,11 +187,11 @@ func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ co
 	return view(s.replica, (*state.State).GrantsInForce), nil
 }
 
-func (s *adminService) readSuspended(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
+func (s *adminService) readSuspended(ctx context.Context, from control.Caller, _ control.None) ([]control.Suspension, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
 		return nil, err
 	}
-	return view(s.replica, (*state.State).SuspendedGrants), nil
+	return view(s.replica, (*state.State).Suspensions), nil
 }
 
 // vouch is the one admin call that is for this node, and not for the leader.

@@ -113,7 +113,7 @@ func TestAKeyThatAGrantReplacedStaysRevokedThroughASecondRecovery(t *testing.T) 
 		recoverBackup()
 		check(t, c.Admin.Grant(ctx, credential.Publisher, "builder", nil, filepath.Join(c.Dir, "new.key")))
 		recoverBackup()
-		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] [builder]}" {
+		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] []}" {
 			t.Errorf("%+v, %v", done, err)
 		}
 		_, err := c.Client(old).Begin(ctx)

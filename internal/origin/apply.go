@@ -76,7 +76,7 @@ func (p *publication) buildTree(ctx context.Context, head trust.SignedRoot) (sta
 // newJudge prepares the request for package commit.
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
 	return commit.New(commitStore{p}, commit.Request{
-		Request: p.Request, Grant: p.grant, BaseTree: base, Admit: p.refuseRedo,
+		Request: p.Request, Grant: p.grant, BaseTree: base,
 		Changes: func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})
 }

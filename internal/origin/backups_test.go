@@ -10,13 +10,14 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // givesBad starts a recovered node, and returns a fault if it gives the file "bad".
-func givesBad(node *testcluster.Node, done admin.Recovered) error {
+func givesBad(node *testcluster.Node, done recovery.Report) error {
 	node.Start()
 	node.AwaitVersion(done.Version)
 	time.Sleep(time.Minute)
@@ -40,8 +41,8 @@ func TestARotationOnABackupHidesNoVersionFromARecovery(t *testing.T) {
 		recovery := recoveryOf(c, node)
 		recovery.ReadState = func(config.Repo) (admin.Saved, error) { return admin.Saved{Root: lost.Root}, nil }
 		_, err := recovery.Run(t.Context())
-		wantRefusal(t, err, "version 2, whose key was retired at version 1")
-		recovery.Without = []string{origin.RetiredVersions}
+		wantRefusal(t, err, "version 2 of another history")
+		recovery.Without = []string{plan.AcknowledgedVersions}
 		if done, err := recovery.Run(t.Context()); err != nil || done.From != 1 || done.Seen != 2 {
 			t.Errorf("%+v, %v", done, err)
 		}
@@ -87,7 +88,7 @@ func TestARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
 		takeDownBad(t, c)
 		awaitStatus(t, c.Nodes[0].URL+"/v/1/bad", http.StatusUnavailableForLegalReasons)
 		freeze()
-		check(t, os.Remove(c.AdminKey+".takedowns"))
+		check(t, os.Remove(c.AdminKey+".notes"))
 		c.Nodes[0].Wipe()
 		restoreOther()
 		restoreShown()
@@ -96,7 +97,10 @@ func TestARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
 		awaitProblem(t, shown, "a mirror has a takedown order")
 		freeze() // with its source gone, the mirror now has nothing
 		recovery := recoveryOf(c, other)
-		recovery.Without = append(recovery.Without, origin.SilentMirrors)
+		recovery.Without = append(recovery.Without, plan.SilentMirrors)
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "--keep-takedown") // two snapshots look like a majority's logs
+		recovery.KeepOrders = []string{plan.OtherOrders}
 		check(t, givesBad(other, testrepo.Must(recovery.Run(t.Context()))))
 	})
 }

@@ -18,12 +18,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // A disk lies under a node's store, and runs a hook before each write.
@@ -239,24 +242,17 @@ func (p powerCut) head(t *testing.T, n *testcluster.Node) (version uint64) {
 	defer os.RemoveAll(dir)
 	_, err := vfs.Clone(p.store, vfs.Default, filepath.Join(n.Dir, store.DirName), filepath.Join(dir, store.DirName))
 	check(t, errors.Join(err, os.Mkdir(filepath.Join(dir, "log"), 0o700), os.WriteFile(filepath.Join(dir, "log", "log"), p.log, 0o600)))
-	settings, err := origin.LoadConfig(n.ConfigFile)
-	check(t, err)
-	errSound := errors.New("the disk is sound")
-	_, err = origin.Recovery{
-		Config: settings, Dir: dir, Logger: slog.New(slog.DiscardHandler),
-		Search: func(s origin.Survivor) (origin.Found, error) {
-			version = s.Head
-			return origin.Found{}, nil
-		},
-		Rekey: func(last uint64) (*trust.Chain, string, error) { // reached only if the newest version is whole
-			if last != version {
-				return nil, "", fmt.Errorf("the log ends at version %d, but the store has seen %d", version, last)
-			}
-			return nil, "", errSound
-		},
+	// This asks no other node, and refuses any version that the log lacks or the store doesn't have whole.
+	alone := plan.Choices{DryRun: true, Stolen: true, Without: testrepo.Must(origin.LoadConfig(n.ConfigFile)).Repo.Origins}
+	done, err := recovery.Options{
+		ConfigFile: n.ConfigFile, DataDir: dir, RootKeyFile: filepath.Join(filepath.Dir(n.ConfigFile), admin.RootKeyFile),
+		Choices: alone, Logger: slog.New(slog.DiscardHandler),
 	}.Run(t.Context())
-	wantError(t, err, errSound)
-	return version
+	check(t, err)
+	if done.Seen != done.From {
+		t.Fatalf("the log ends at version %d, but the store has seen %d", done.From, done.Seen)
+	}
+	return done.From
 }
 
 // At any write, a node's log names only trees that its store has durably, and is

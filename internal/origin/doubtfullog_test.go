@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -70,8 +71,8 @@ func TestARecoveryFromADamagedLogAsksToDoWithoutItsRecord(t *testing.T) {
 
 		recovery := recoveryOf(c, node)
 		_, err := recovery.Run(t.Context())
-		wantRefusal(t, err, "add --without "+origin.PermanentRecord)
-		recovery.Without = []string{origin.PermanentRecord}
+		wantRefusal(t, err, "add --without "+plan.DamagedFiles)
+		recovery.Without = []string{plan.DamagedFiles}
 		if done, err := recovery.Run(t.Context()); err != nil || done.From != 1 {
 			t.Errorf("%+v, %v", done, err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -155,8 +156,8 @@ func TestARecoveryThatMissedARotationStillStopsTheOldNodes(t *testing.T) {
 		restore()
 		recovery := recoveryOf(c, rotated)
 		_, err = recovery.Run(t.Context())
-		wantRefusal(t, err, "add --without earlier-recovery")
-		recovery.Without = append(recovery.Without, "earlier-recovery")
+		wantRefusal(t, err, "an earlier recovery has stopped an old node")
+		recovery.Without = append(recovery.Without, plan.AcknowledgedVersions)
 		if second, err := recovery.Run(t.Context()); err != nil || second.Version <= first.Version {
 			t.Errorf("version %d after %d: %v", second.Version, first.Version, err)
 		}

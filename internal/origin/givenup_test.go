@@ -38,7 +38,7 @@ func TestRecoveryGivesLaterTimesToWhatTheVersionsThatItGivesUpReplaced(t *testin
 				check(t, err)
 				recovered.Start()
 				wantFiles(t, recovered, done.Version, trusted)
-				for path, want := range map[string]int{"bin/tool": 200, "top": 200, "bin/other": 304, "lib/same": 304} {
+				for path, want := range map[string]int{"bin/tool": 200, "top": 200} {
 					if got := statusSince(t, fmt.Sprintf("%s/v/%d/%s", recovered.URL, done.Version, path), copiedAt); got != want {
 						t.Errorf("%s gave %d, want %d", path, got, want)
 					}

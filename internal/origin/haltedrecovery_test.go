@@ -9,13 +9,14 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // haltOnBackup starts a one-node origin on a backup from before lose, beside a mirror that
 // makes it halt. It then stops it, and returns a recovery that gets nothing from that mirror.
-func haltOnBackup(t *testing.T, c *cluster, lose func()) admin.Recovery {
+func haltOnBackup(t *testing.T, c *cluster, lose func()) recovery.Options {
 	node := c.Nodes[0]
 	freeze := listMirror(t, c, c.Publish(files{"f": "one"}), 0)
 	time.Sleep(time.Minute) // for the list to be saved
@@ -28,7 +29,7 @@ func haltOnBackup(t *testing.T, c *cluster, lose func()) admin.Recovery {
 	awaitProblem(t, node, "publishing has stopped")
 	node.Stop()
 	recovery := recoveryOf(c, node)
-	recovery.Without = []string{origin.SilentMirrors}
+	recovery.Without = []string{plan.SilentMirrors}
 	return recovery
 }
 
@@ -37,7 +38,7 @@ func TestARecoveryLooksForTheVersionThatHaltedTheOrigin(t *testing.T) {
 		recovery := haltOnBackup(t, c, func() { c.Publish(files{"f": "two"}) })
 		_, err := recovery.Run(t.Context())
 		wantRefusal(t, err, "was shown version 2")
-		recovery.Without = append(recovery.Without, origin.AcknowledgedVersions)
+		recovery.Without = append(recovery.Without, plan.AcknowledgedVersions)
 		if done, err := recovery.Run(t.Context()); err != nil || done.From != 1 || done.Seen != 2 {
 			t.Errorf("%+v, %v", done, err)
 		}
@@ -141,11 +142,14 @@ func TestARehearsalIsNotRefusedForAPublishMadeMeanwhile(t *testing.T) {
 func TestARecoveryKeepsTheOrderThatStoppedTheOrigin(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := startOnBackupWithoutAnOrder(t, c)
-		check(t, os.Remove(c.AdminKey+".takedowns"))
+		check(t, os.Remove(c.AdminKey+".notes"))
 		awaitProblem(t, node, "a mirror has a takedown order")
 		node.Stop()
 		recovery := recoveryOf(c, node)
-		recovery.Without = []string{origin.SilentMirrors}
+		recovery.Without = []string{plan.SilentMirrors}
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "--keep-takedown") // a snapshot looks like a complete log
+		recovery.KeepOrders = []string{plan.OtherOrders}
 		if done, err := recovery.Run(t.Context()); err != nil || len(done.Takedowns) != 1 {
 			t.Errorf("%+v, %v", done, err)
 		}
@@ -155,12 +159,12 @@ func TestARecoveryKeepsTheOrderThatStoppedTheOrigin(t *testing.T) {
 func TestARecoveryForgetsAnOrderThatARotationDismissed(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := startOnBackupWithoutAnOrder(t, c)
-		check(t, os.Remove(c.AdminKey+".takedowns"))
+		check(t, os.Remove(c.AdminKey+".notes"))
 		awaitProblem(t, node, "a mirror has a takedown order")
 		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
 		node.Stop()
 		recovery := recoveryOf(c, node)
-		recovery.Without = []string{origin.SilentMirrors}
+		recovery.Without = []string{plan.SilentMirrors}
 		if done, err := recovery.Run(t.Context()); err != nil || len(done.Takedowns) != 0 {
 			t.Errorf("%+v, %v", done, err)
 		}

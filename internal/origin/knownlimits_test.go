@@ -40,11 +40,9 @@ func TestAFileThatOnlyALostVersionReplacedGetsALaterTime(t *testing.T) {
 		check(t, err)
 		node.Start()
 		node.AwaitVersion(done.Version)
-		var fault error
-		if statusSince(t, fmt.Sprintf("%s/v/%d/f", node.URL, done.Version), fetchedAt) == http.StatusNotModified {
-			fault = fmt.Errorf("a client with the lost file is told that it is that of version %d", done.Version)
+		if statusSince(t, fmt.Sprintf("%s/v/%d/f", node.URL, done.Version), fetchedAt) != http.StatusOK {
+			t.Errorf("a client with the lost file doesn't get that of version %d", done.Version)
 		}
-		testbug.Known(t, "044-recover-leaves-stock-index", fault)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/store"
@@ -18,9 +17,9 @@ import (
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
-// recoverWithoutNotes recovers a node with a copy of admin.key that lacks the file with that suffix.
-func recoverWithoutNotes(t *testing.T, c *cluster, suffix string) (version uint64) {
-	check(t, os.Remove(c.AdminKey+suffix))
+// recoverWithoutNotes recovers a node with a copy of admin.key that has none beside it.
+func recoverWithoutNotes(t *testing.T, c *cluster) (version uint64) {
+	check(t, os.Remove(c.AdminKey+".notes"))
 	node := c.Nodes[0]
 	done, err := recoveryOf(c, node).Run(t.Context())
 	check(t, err)
@@ -29,20 +28,17 @@ func recoverWithoutNotes(t *testing.T, c *cluster, suffix string) (version uint6
 	return done.Version
 }
 
-func TestKnownARevocationThatNothingRecordsOutlastsARecovery(t *testing.T) {
+func TestResumingAllRevivesNoKeyWhoseRevocationNothingRecords(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		leaked := c.Grant(credential.Publisher, "leaked")
 		c.Publish(files{"f": "one"})
 		restore := backUp(t, c.Nodes[0])
 		check(t, c.Admin.Revoke(t.Context(), "leaked"))
 		restore()
-		recoverWithoutNotes(t, c, ".revoked")
+		recoverWithoutNotes(t, c)
 		testrepo.Must(c.Admin.Resume(t.Context(), nil))
-		var fault error
-		if _, err := (change{Files: files{"g": "backdoor"}}).Send(t.Context(), c.Client(leaked)); err == nil {
-			fault = errors.New("the revoked key has published")
-		}
-		testbug.Known(t, "060-recover-restores-revoked-key", fault)
+		_, err := change{Files: files{"g": "backdoor"}}.Send(t.Context(), c.Client(leaked))
+		wantRefusal(t, err, "suspended")
 	})
 }
 
@@ -52,7 +48,7 @@ func TestKnownATakedownThatNothingRecordsOutlastsARecovery(t *testing.T) {
 		restore := backUp(t, c.Nodes[0])
 		takeDownBad(t, c)
 		restore()
-		version := recoverWithoutNotes(t, c, ".takedowns")
+		version := recoverWithoutNotes(t, c)
 		var fault error
 		if status, _ := get(fmt.Sprintf("%s/v/%d/bad", c.Nodes[0].URL, version)); status == http.StatusOK {
 			fault = errors.New("the file is served again")
@@ -61,35 +57,9 @@ func TestKnownATakedownThatNothingRecordsOutlastsARecovery(t *testing.T) {
 	})
 }
 
-func TestKnownAContainedFileIsErasedWhenItsContainerExpires(t *testing.T) {
-	testcluster.Simulate(t, testcluster.Options{Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
-		outer := noise(7, 900_000)
-		records, _, err := change{Files: files{"outer": outer}}.Build()
-		check(t, err)
-		c.Publish(files{"bad": outer[:records[0].Size], "outer": outer})
-		takeDownBad(t, c)
-		c.Publish(nil, "outer")
-		time.Sleep(5 * time.Minute)
-		if status, _ := get(c.Nodes[0].URL + "/v/1/outer"); status != http.StatusGone {
-			t.Fatalf("the container gives %d", status)
-		}
-		var fault error
-		if packsHave(c.Nodes[0], outer[:64]) {
-			fault = errors.New("the file is still in a pack")
-		}
-		testbug.Known(t, "062-erasure-never-finishes", fault)
-	})
-}
-
 func packsHave(n *testcluster.Node, content string) bool {
 	return slices.ContainsFunc(testrepo.Must(filepath.Glob(filepath.Join(n.Dir, store.DirName, "packs", "*"))), func(pack string) bool {
 		data, _ := os.ReadFile(pack) // it may have just been deleted
 		return strings.Contains(string(data), content)
-	})
-}
-
-func TestKnownARottenListThatNobodyRepairsHidesNoContainer(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		testbug.Known(t, "new-rotten-list-hides-container", takeDownPastRot(t, c, false))
 	})
 }

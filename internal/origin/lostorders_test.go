@@ -161,7 +161,7 @@ func TestARotationFreesASoleVoterFromAMirrorsOrder(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := startOnBackupWithoutAnOrder(t, c)
 		awaitProblem(t, node, "a mirror has a takedown order")
-		check(t, os.Remove(c.AdminKey+".takedowns")) // where a thief's order would not be noted
+		check(t, os.Remove(c.AdminKey+".notes")) // where a thief's order would not be noted
 		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
 		awaitStatus(t, node.URL+"/v/1/good", http.StatusOK)
 	})

@@ -130,6 +130,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	if err != nil {
 		return err
 	}
+	noteIfRestored(objects, raft)
 
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, c, host, r, raft)

@@ -13,13 +13,14 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
 
 // recoveryOf gives up the other nodes that the test has stopped by now.
-func recoveryOf(c *cluster, n *testcluster.Node) admin.Recovery {
-	recovery := admin.Recovery{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
+func recoveryOf(c *cluster, n *testcluster.Node) recovery.Options {
+	recovery := recovery.Options{ConfigFile: n.ConfigFile, DataDir: n.Dir, RootKeyFile: c.RootKey, Logger: slog.New(slog.DiscardHandler)}
 	for _, other := range othersThan(c, n) {
 		if !other.Running() {
 			recovery.Without = append(recovery.Without, other.Address)

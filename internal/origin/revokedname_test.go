@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 )
 
-func TestANameThatWasRevokedOnAnOlderBackupStaysRevokedOnANewerOne(t *testing.T) {
+func TestANameThatWasRevokedOnAnOlderBackupIsNotResumedUnnamedOnANewerOne(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, node := t.Context(), c.Nodes[0]
 		c.Publish(files{"f": "one"})
@@ -25,10 +24,10 @@ func TestANameThatWasRevokedOnAnOlderBackupStaysRevokedOnANewerOne(t *testing.T)
 		recoverFrom(older)
 		_ = c.Admin.Revoke(ctx, "builder") // this disk has no such name
 		recoverFrom(newer)
-		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[builder2] [builder]}" {
+		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] [builder builder2]}" {
 			t.Errorf("%+v, %v", done, err)
 		}
 		_, err := c.Client(leaked).Begin(ctx)
-		wantError(t, err, control.ErrDenied)
+		wantRefusal(t, err, "suspended")
 	})
 }

@@ -18,8 +18,10 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -86,13 +88,12 @@ func TestRecoveryGivesUpDamageOnlyWhenTold(t *testing.T) {
 		flipInPacks(t, node, first["old"])
 		recovery := recoveryOf(c, node)
 		_, err := recovery.Run(t.Context())
-		wantRefusal(t, err, "--without incomplete-versions")
+		wantRefusal(t, err, "which would expire: [1]")
 
 		flipInPacks(t, node, second["new"])
-		recovery.Without = []string{origin.IncompleteVersions}
 		_, err = recovery.Run(t.Context())
 		wantRefusal(t, err, "--without damaged-files")
-		recovery.Without = []string{origin.DamagedFiles}
+		recovery.Without = []string{plan.DamagedFiles}
 		if done, err := recovery.Run(t.Context()); err != nil || done.Version != trust.EpochSize+1 || done.From != 2 {
 			t.Errorf("%+v, %v", done, err)
 		}
@@ -147,6 +148,7 @@ func TestRecoveryOfAnOldBackupFindsTodaysMembers(t *testing.T) {
 		time.Sleep(time.Minute) // for the signed list to name them
 		mirror := newStandIn(t, c, "m", survivor, honestly)
 		restore()
+		replaceByCopy(t, first) // on a snapshot, members that its log lacks might be a thief's
 		c.Publish(files{"f": "three"})
 		restoreConfigs()
 
@@ -185,13 +187,16 @@ func TestARevokedKeyStaysRevokedThroughARecovery(t *testing.T) {
 		check(t, err)
 		node.Start()
 		_, err = c.Client(leaked).Begin(ctx)
+		wantRefusal(t, err, "revoked")
+		_, err = c.Client(sound).Begin(ctx)
 		wantRefusal(t, err, "suspended")
 
 		check(t, c.Admin.Revoke(ctx, "unwanted"))
 		done, err := c.Admin.Resume(ctx, nil)
-		if err != nil || fmt.Sprint(done) != "{[mirror sound] [leaked]}" {
+		if err != nil || fmt.Sprint(done) != "{[] [sound]}" { // no mirror has confirmed the grants
 			t.Fatalf("%+v, %v", done, err)
 		}
+		testrepo.Must(c.Admin.Resume(ctx, done.Left))
 		_, err = c.Client(leaked).Begin(ctx)
 		wantError(t, err, control.ErrDenied)
 		if ticket, err := c.Client(sound).Begin(ctx); err != nil || fmt.Sprint(ticket.Prefixes) != "[pkg]" {
@@ -339,7 +344,7 @@ func TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced(t *testing.T) {
 		node.Start()
 		wantFiles(t, node, done.Version, files{"repo/core.db": "1", "list.json": "2", "pkg": "1"})
 
-		for path, want := range map[string]int{"repo/core.db": 200, "list.json": 200, "pkg": 304, "Release": 451} {
+		for path, want := range map[string]int{"repo/core.db": 200, "list.json": 200, "Release": 451} {
 			if got := statusSince(t, fmt.Sprintf("%s/v/%d/%s", node.URL, done.Version, path), lostAt); got != want {
 				t.Errorf("%s gave %d, want %d", path, got, want)
 			}

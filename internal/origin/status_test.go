@@ -27,7 +27,7 @@ func TestStatusSaysThatKeysAreSuspended(t *testing.T) {
 		check(t, err)
 		node.Start()
 		awaitProblem(t, node, "slipway grant resume")
-		_, err = c.Admin.Resume(t.Context(), nil)
+		_, err = c.Admin.Resume(t.Context(), []string{"builder"})
 		check(t, err)
 		if problems := problemsInStatus(t, c); problems != "[]" {
 			t.Error(problems)

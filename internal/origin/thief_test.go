@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -55,8 +56,8 @@ func TestARecoveryTakesNeitherLogNorVersionsFromAThiefsOrigin(t *testing.T) {
 				_, err := recovery.Run(ctx)
 				wantRefusal(t, err, "may be a thief's")
 
-				recovery.DryRun = false
-				recovery.Without = []string{thief.Address, origin.AcknowledgedVersions}
+				recovery.DryRun, recovery.Stolen = false, true
+				recovery.Without = []string{thief.Address, plan.AcknowledgedVersions}
 				done := testrepo.Must(recovery.Run(ctx))
 				node.Start()
 				node.AwaitVersion(done.Version)
@@ -87,8 +88,8 @@ func TestARecoveryNamesACutOffVersionOfAnUnlistedMirror(t *testing.T) {
 
 		recovery := recoveryOf(c, node)
 		_, err := recovery.Run(ctx)
-		wantRefusal(t, err, "--without "+origin.RetiredVersions)
-		recovery.Without = slices.Concat(recovery.Without, []string{origin.RetiredVersions})
+		wantRefusal(t, err, "--without "+plan.AcknowledgedVersions)
+		recovery.Without = slices.Concat(recovery.Without, []string{plan.AcknowledgedVersions})
 		testrepo.Must(recovery.Run(ctx))
 		testrepo.Must(recoveryOf(c, node).Run(ctx)) // which doesn't ask again
 	})

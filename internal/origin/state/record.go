@@ -47,9 +47,6 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 	signed := s.checkpoint
 	result := s.Apply(c)
 
-	if c.Recover != nil {
-		s.recordFoundOrders(orders.Orders, c.Time)
-	}
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
 	switch {
 	case s.Head().Version != head.Version:

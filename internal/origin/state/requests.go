@@ -145,16 +145,6 @@ func (q *requests) completeFrom(head uint64) uint64 {
 	return head + 1
 }
 
-// restore records those of a checkpoint's ids that it doesn't know.
-func (q *requests) restore(ids []checkpoint.ID) {
-	for _, id := range ids {
-		if name := base64.RawStdEncoding.EncodeToString(id.Name[:]); q.byDigest[name] == nil {
-			// No request has that ID. It must not be the name, since a refusal is found by its ID alone.
-			q.add(&record{ID: digest("", "restored", name), Name: name, Version: id.Version, Made: id.Made})
-		}
-	}
-}
-
 func (q *requests) add(r *record) {
 	q.Records = append(q.Records, r)
 	q.index(r)

@@ -52,8 +52,8 @@ type stored struct {
 	ListDate time.Time `json:"list_date,omitzero"`
 	// Suspended are the grants that a recovery took out of force. See suspended.go.
 	Suspended []control.Grant `json:"suspended,omitempty"`
-	// Nameless is for [State.MadeNamelessly]. Only the leader reads it, but any node may pass it on.
-	Nameless digestSet `json:"nameless,omitempty"`
+	// Resumable names those of them that are [control.Suspension.Resumable].
+	Resumable []string `json:"resumable,omitempty"`
 }
 
 type snapshot struct {

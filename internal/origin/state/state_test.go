@@ -262,7 +262,10 @@ func TestALostVersionHaltsUntilRecovery(t *testing.T) {
 		list, err := f.root.SignKeyList(f.chain.Latest().Recover(key.Public(), 2))
 		check(t, err)
 		tree := f.Head().Tree
-		f.must(Command{Recover: &Recover{Lists: [][]byte{list}, Secret: secret, Plan: f.PlanRecovery(Evidence{Committed: 1}), Retention: time.Hour}})
+		f.must(Command{Recover: &Recover{
+			Lists: [][]byte{list}, Secret: secret, Retention: time.Hour,
+			Content: f.Head(), Certain: 1, Retained: []uint64{1}, Descent: Descent{Through: f.Head().Version},
+		}})
 		if _, reused := f.Root(2); reused || f.Head().Version != trust.EpochSize+1 || f.Head().Tree != tree {
 			t.Errorf("after recovery: %v", f.Roots())
 		}

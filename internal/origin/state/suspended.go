@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,30 +11,43 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
-// No disk can show that it has seen the last revocation. So a recovery takes
-// every grant out of force, and the admin grants the same keys again.
-//
-// A suspended key is absent from Grants. Release 0.4.0, which doesn't know the list of
-// them, therefore refuses and accepts the same publishes.
+// No source can show that it has seen the last revocation. So a recovery takes every
+// publisher's grant out of force, and the admin grants the same keys again.
+// A suspended key is absent from Grants.
 
-func (s *State) suspendGrants() {
-	for _, g := range s.GrantsInForce() {
-		delete(s.Grants, g.Key)
-		s.Suspended = append(s.Suspended, g)
+func (s *State) restoreGrants(grants []checkpoint.Grant, resumable []string) {
+	for _, g := range grants {
+		s.restoreGrant(g)
 	}
-	slices.SortFunc(s.Suspended, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
+	s.Resumable = resumable
 }
 
-// revokeMirrors revokes the suspended mirrors that hold one of the keys. Unlike a publisher,
-// which can wait for the admin, a suspended mirror stays on the signed list.
-func (s *State) revokeMirrors(keys []string, now time.Time) {
-	for _, g := range s.SuspendedGrants() {
-		if g.Role == credential.Mirror && slices.Contains(keys, g.Key) {
-			s.endSuspension(g.Name)
+// recordFoundGrants records the grants and revocations that the permanent record lacks.
+func (s *State) recordFoundGrants(recorded, found []checkpoint.Grant, now time.Time) {
+	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
+	for _, g := range recorded {
+		states[g.Key] = g.State
+	}
+	for _, g := range found {
+		before, known := states[g.Key]
+		if !known {
+			act := control.Act{Time: now, By: recoverer, Action: control.Granted, Subject: g.Role + " " + g.Name, Paths: fromCheckpoint(g).Prefixes}
+			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+		}
+		if g.State == checkpoint.Revoked && before != checkpoint.Revoked {
 			act := control.Act{Time: now, By: recoverer, Action: control.Revoked, Subject: g.Name}
 			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
 		}
 	}
+}
+
+// Suspensions is [State.SuspendedGrants] for the admin.
+func (s *State) Suspensions() []control.Suspension {
+	all := []control.Suspension{}
+	for _, g := range s.Suspended {
+		all = append(all, control.Suspension{Grant: g, Resumable: slices.Contains(s.Resumable, g.Name)})
+	}
+	return all
 }
 
 // SuspendedGrants returns the grants that await the admin's word after a recovery, by name.
@@ -62,5 +74,6 @@ func (s *State) endSuspension(name string) {
 	if i >= 0 {
 		s.Grants[s.Suspended[i].Key] = grant{Grant: s.Suspended[i], Revoked: true}
 		s.Suspended = slices.Delete(s.Suspended, i, i+1)
+		s.Resumable = slices.DeleteFunc(s.Resumable, func(other string) bool { return other == name })
 	}
 }

@@ -1,13 +1,10 @@
-package admin
+package recovery
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
@@ -75,11 +72,7 @@ func (c *nodeClient) storedRoot(ctx context.Context, address string, version uin
 func (c *nodeClient) shown(ctx context.Context, address string) (origin.Shown, error) {
 	client := control.NewPeer(address, c.transport, surveyTimeout)
 	defer client.Close()
-	shown, err := origin.ShownCall.Do(ctx, client, control.None{})
-	if errors.Is(err, control.ErrNoSuchCall) {
-		return shown, nil // the releases without it keep no such notes
-	}
-	return shown, err
+	return origin.ShownCall.Do(ctx, client, control.None{})
 }
 
 // originNodes includes the recovered node's own address, since a node restored
@@ -88,24 +81,45 @@ func (s *survey) originNodes() []*server {
 	return slices.DeleteFunc(s.all(), func(server *server) bool { return server.address == "" })
 }
 
-// refuseIfWorking fails if one of the nodes can still acknowledge publishes. A thief's origin doesn't count.
-func (s *survey) refuseIfWorking(ctx context.Context, nodes []*server) error {
-	var working atomic.Pointer[server]
+// findWorking notes which of the nodes can still acknowledge publishes.
+func (s *survey) findWorking(ctx context.Context, nodes []*server) {
 	eachOf(nodes, func(node *server) {
-		if s.mayBeThiefs(node.address) {
+		if s.disregards(node) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		if _, err := node.Head(ctx, true); err == nil {
-			working.Store(node)
-		}
+		_, err := node.Head(ctx, true)
+		node.working = err == nil
 	})
-	var refusal error
-	if node := working.Load(); node != nil {
-		refusal = fail.As(fail.ErrUsage, "%s still has a quorum, so nothing needs recovering; to go on anyway, stop a majority of the origin's nodes", node)
+}
+
+// markStrangers sets aside the logs of nodes that only the online key calls members, if that may be stolen. A thief's
+// copy of a node could well have the best log. The known nodes are at the given addresses, or in a known node's log.
+func (s *survey) markStrangers(known []string, own consensus.Log) {
+	var vouched consensus.Survivors
+	learn := func(log consensus.Log) {
+		for _, m := range log.Members {
+			known = append(known, peer.ToPublic(m).Address)
+		}
 	}
-	return cmp.Or(refusal, ctx.Err())
+	learn(own)
+	unknown := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return node.log == nil })
+	for {
+		i := slices.IndexFunc(unknown, func(node *server) bool { return slices.Contains(known, node.address) })
+		if i < 0 {
+			break
+		}
+		learn(*unknown[i].log)
+		vouched.Logs = append(vouched.Logs, *unknown[i].log)
+		unknown = slices.Delete(unknown, i, i+1)
+	}
+	if _, choice := vouched.Choose(own); !s.Stolen && !choice.Complete { // a complete log would name every member
+		return
+	}
+	for _, node := range unknown {
+		node.stranger, node.log = true, nil
+	}
 }
 
 // fence tells the origin nodes of the recovery. Any that misses this finds out by asking.
@@ -116,4 +130,29 @@ func (s *survey) fence(ctx context.Context, keyList []byte) {
 		_, err := control.Fence.Do(ctx, client, keyList)
 		node.untold = err != nil
 	})
+}
+
+// survivors returns the origin nodes' logs. Those of the latest recovery's cluster
+// count, which is a later one than this disk's if that is old enough.
+func (s *survey) survivors(disk *origin.Folder) consensus.Survivors {
+	var old consensus.Survivors
+	if !disk.Log.Empty() {
+		old.Cluster = disk.Log.Cluster
+	}
+	latest := disk.Board.Chain().Latest().Epoch()
+	for _, server := range s.all() {
+		if server.log == nil || server.log.Empty() {
+			continue
+		}
+		old.Logs = append(old.Logs, *server.log)
+		if epoch := s.epochOf(server); epoch > latest || old.Cluster == "" {
+			latest = epoch
+			old.Cluster = server.log.Cluster
+		}
+	}
+	return old
+}
+
+func (s *survey) epochOf(server *server) uint64 {
+	return s.chain.Through(max(1, server.news.KeySeq)).Latest().Epoch()
 }

@@ -1,6 +1,7 @@
-package admin
+package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,12 +15,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -34,24 +37,22 @@ const (
 	serversAtOnce = 128
 )
 
-// A survey learns what every server that can be found has: key lists, takedowns, logs and
+// A survey learns what every server that can be found has: key lists, checkpoints, logs and
 // roots. It believes nothing that doesn't verify, and takes no failure for an absence.
 type survey struct {
 	self    string   // the recovered node's address
 	origins []string // the origin's URLs, for [wire.Guard]
 	nodes   *nodeClient
-	origin.Decisions
+	plan.Choices
+	downloads chan struct{} // holds a token for each checkpoint on its way
 
 	mu      sync.Mutex
 	chain   *trust.Chain // as far as any server has announced it
 	servers map[string]*server
-	roots   map[uint64][]trust.SignedRoot  // by version; several only after a fork
-	retired map[object.ID]trust.SignedRoot // by ID; those that lie beyond their keys' ranges
-	orders  map[object.ID]trust.Takedowns  // by the hash of their note
-	// usesNames says that some root has had [trust.Names].
-	usesNames bool
-	// askedAgain counts, by version, the servers that might have given those.
-	askedAgain map[uint64]int
+	roots   map[uint64][]trust.SignedRoot // by version; several only after a fork
+	// retired are the roots that lie beyond their keys' ranges.
+	retired  []trust.SignedRoot
+	accounts map[accountID]plan.Account
 }
 
 // A server is an origin node or a mirror, and what it has said.
@@ -71,18 +72,44 @@ type server struct {
 	logErr   error
 	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
 	listErr  error
-	shared   uint64         // see findFork
+	working  bool           // it can still acknowledge publishes
+	stranger bool           // see markStrangers
 	untold   bool           // it didn't confirm the fence
 	clock    *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }
 
-func newSurvey(self string, origins []string, nodes *nodeClient, decisions origin.Decisions, chain *trust.Chain) *survey {
-	return &survey{
-		self: self, origins: origins, nodes: nodes, Decisions: decisions, chain: chain,
-		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, orders: map[object.ID]trust.Takedowns{},
-		askedAgain: map[uint64]int{},
-		retired:    map[object.ID]trust.SignedRoot{},
+func (server *server) answered() bool { return server.news.KeySeq > 0 }
+
+// name is how --without names the server.
+func (server *server) name() string { return cmp.Or(server.address, server.String()) }
+
+// newSurvey starts from the servers that the command, the files and the data folder name.
+func (r *run) newSurvey() (*survey, error) {
+	nodes, err := newNodeClient(r.node, r.repo.Authority)
+	if err != nil {
+		return nil, err
 	}
+	s := &survey{
+		self: r.node.Address(), origins: config.Repo{Origins: r.origins()}.OriginURLs(), nodes: nodes, Choices: r.Choices, chain: r.folder.Board.Chain(),
+		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, accounts: map[accountID]plan.Account{},
+		downloads: make(chan struct{}, checkpointsAtOnce),
+	}
+	s.addNodes(r.origins()...)
+	for _, url := range r.Mirrors {
+		s.add(url, wire.Guard{Trusted: []string{url}}).named = true
+	}
+	for _, url := range slices.Concat(r.repo.Mirrors, r.node.Repo.Mirrors) {
+		s.add(url, wire.Guard{Trusted: wire.Literal([]string{url}), Direct: true})
+	}
+	s.addListed(r.folder.Board.State().Mirrors)
+	s.addMembers(r.folder.Log)
+	return s, nil
+}
+
+// disregards reports whether a server is not to be asked at all, since it may be the thief's.
+func (s *survey) disregards(server *server) bool {
+	address := strings.TrimPrefix(server.String(), "http://") // it may not be known as an origin node yet
+	return s.Stolen && (slices.Contains(s.Without, server.String()) || slices.Contains(s.Without, address))
 }
 
 func (s *survey) close() {
@@ -116,6 +143,19 @@ func (s *survey) addMembers(log consensus.Log) {
 	}
 }
 
+// addCheckpointMembers adds those of the newest checkpoint. An older one's may have been removed.
+func (s *survey) addCheckpointMembers() {
+	var newest plan.Account
+	for _, account := range s.accounts {
+		if account.Seq > 0 && account.After(newest.Position) {
+			newest = account
+		}
+	}
+	for _, m := range newest.Cluster.Members {
+		s.addNodes(m.Address)
+	}
+}
+
 func (s *survey) addListed(list trust.MirrorList) {
 	for _, url := range list.Origins {
 		s.addNodes(strings.TrimPrefix(url, "http://"))
@@ -140,13 +180,30 @@ func eachOf(servers []*server, ask func(*server)) {
 	_ = group.Wait() // none fails
 }
 
+// meet finds and asks every server.
+func (s *survey) meet(ctx context.Context) error {
+	if err := s.discover(ctx); err != nil {
+		return err
+	}
+	answered := slices.DeleteFunc(s.originNodes(), func(node *server) bool { return !node.answered() })
+	s.findWorking(ctx, answered)
+	// A leader that had only just lost its majority went on adding to its log until now.
+	for _, node := range answered {
+		if node.log != nil && !node.working {
+			node.log, node.logErr = nil, nil
+		}
+	}
+	return s.discover(ctx)
+}
+
 // discover asks the servers, and then any others that their lists and logs name.
 func (s *survey) discover(ctx context.Context) error {
 	lacksLog := func(server *server) bool {
-		return server.address != "" && server.log == nil && server.logErr == nil && !s.mayBeThiefs(server.address)
+		return server.address != "" && server.log == nil && server.logErr == nil
 	}
 	for {
-		round := slices.DeleteFunc(s.all(), func(server *server) bool { return server.asked && !lacksLog(server) })
+		s.addCheckpointMembers()
+		round := slices.DeleteFunc(s.all(), func(server *server) bool { return s.disregards(server) || (server.asked && !lacksLog(server)) })
 		if len(round) == 0 {
 			return ctx.Err()
 		}
@@ -179,12 +236,16 @@ func (s *survey) takeLog(ctx context.Context, server *server) {
 
 // patiently makes a request, and makes it again while the server is busy.
 func patiently[T any](ctx context.Context, request func(context.Context) (T, error)) (T, error) {
+	return patientlyWithin(ctx, surveyTimeout, request)
+}
+
+func patientlyWithin[T any](ctx context.Context, timeout time.Duration, request func(context.Context) (T, error)) (T, error) {
 	for try := 1; ; try++ {
-		limited, cancel := context.WithTimeout(ctx, surveyTimeout)
+		limited, cancel := context.WithTimeout(ctx, timeout)
 		reply, err := request(limited)
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) {
-			err = fmt.Errorf("no answer within %v", surveyTimeout)
+			err = fmt.Errorf("no answer within %v", timeout)
 		}
 		if !errors.Is(err, wire.ErrBusy) || try == surveyTries || !delay.For(ctx, surveyPause) {
 			return reply, err
@@ -209,7 +270,7 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 	if server.address != "" {
 		failures = append(failures, server.takeFence(ctx))
 	}
-	if len(server.news.Root) > 0 && !s.mayBeForged(server, server.news.Root) {
+	if len(server.news.Root) > 0 {
 		failures = append(failures, s.addRoot(chain, server.news.Root))
 	}
 	if !server.news.MirrorsAt.IsZero() {
@@ -218,6 +279,9 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 			server.list, err = chain.OpenMirrors(note)
 		}
 		failures = append(failures, err)
+	}
+	if server.news.Checkpoint.Seq > 0 {
+		failures = append(failures, s.takeCheckpoints(ctx, server, chain))
 	}
 	if server.news.Takedowns > 0 {
 		failures = append(failures, s.takeOrders(ctx, server, chain))
@@ -282,14 +346,11 @@ func (s *survey) takeOrders(ctx context.Context, server *server, chain *trust.Ch
 	if err != nil {
 		return err
 	}
-	// A server keeps a retired key's orders until the new key's arrive.
-	orders, err := chain.Through(server.news.Takedowns >> 32).OpenTakedowns(note)
+	account, err := plan.OpenOrders(chain, note)
 	if err != nil {
 		return fmt.Errorf("its takedowns: %w", err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.orders[object.Sum(orders.Note)] = orders.Takedowns
+	s.addAccount(account)
 	return nil
 }
 
@@ -300,86 +361,67 @@ func (s *survey) addRoot(chain *trust.Chain, note []byte) error {
 	defer s.mu.Unlock()
 	if errors.Is(err, trust.ErrAbandoned) || errors.Is(err, trust.ErrRetiredKey) {
 		root, err = trust.ParseRoot(note)
-		s.retired[root.ID()] = root
+		s.retired = append(s.retired, root)
 		return err
 	}
 	if err != nil {
 		return err
 	}
-	s.usesNames = s.usesNames || hasNames(root)
-	known := s.roots[root.Version]
-	switch i := slices.IndexFunc(known, func(other trust.SignedRoot) bool { return other.Root == root.Root }); {
-	case i < 0:
+	if known := s.roots[root.Version]; !slices.ContainsFunc(known, func(other trust.SignedRoot) bool { return bytes.Equal(other.Note, root.Note) }) {
 		s.roots[root.Version] = append(known, root)
-	case len(root.Note) > len(known[i].Note): // the other server dropped its names
-		known[i] = root
 	}
 	return nil
 }
 
-// survivors returns the origin nodes' logs. Those of the latest recovery's cluster
-// count, which is a later one than this disk's if that is old enough.
-func (s *survey) survivors(disk origin.Disk) consensus.Survivors {
-	var old consensus.Survivors
-	if !disk.Log.Empty() {
-		old.Cluster = disk.Log.Cluster
-	}
-	latest := disk.Chain.Latest().Epoch()
+// report returns how far each server was heard.
+func (s *survey) report() (servers []plan.Server) {
 	for _, server := range s.all() {
-		if server.log == nil || server.log.Empty() {
+		if s.disregards(server) || (server.address == s.self && !server.answered() && !server.working) {
 			continue
 		}
-		old.Logs = append(old.Logs, *server.log)
-		if epoch := s.epochOf(server); epoch > latest || old.Cluster == "" {
-			latest = epoch
-			old.Cluster = server.log.Cluster
-		}
-	}
-	return old
-}
-
-func (s *survey) epochOf(server *server) uint64 {
-	return s.chain.Through(max(1, server.news.KeySeq)).Latest().Epoch()
-}
-
-// unheard returns the servers that may hold something which they haven't given.
-func (s *survey) unheard() (missing []origin.Missing) {
-	for _, server := range s.all() {
-		name := server.String()
-		failure := server.err
+		failure := cmp.Or(server.logErr, server.err)
 		if slices.ContainsFunc(server.unlisted, func(version uint64) bool { return len(s.roots[version]) == 0 }) {
-			failure = server.listErr
+			failure = cmp.Or(failure, server.listErr)
 		}
-		answered := server.news.KeySeq > 0
-		switch {
-		case server.address == s.self && !answered:
-		case server.address != "" && (failure != nil || server.logErr != nil):
-			why := fmt.Sprintf("origin node %s may have later versions: %v", server.address, cmp.Or(server.logErr, failure))
-			missing = append(missing, origin.Missing{Name: server.address, Why: why})
-		case failure != nil:
-			if !answered && !server.named {
-				name = origin.SilentMirrors
-			}
-			missing = append(missing, origin.Missing{Name: name, Why: fmt.Sprintf("mirror %s may have later versions or takedowns: %v", server, failure)})
-		}
+		servers = append(servers, plan.Server{
+			Name: server.name(), Origin: server.address != "", Named: server.named, Answered: server.answered(),
+			Err: failure, Working: server.working, Stranger: server.stranger, Clock: server.clock,
+		})
 	}
-	return missing
+	return servers
 }
 
-// unknownAddress says so if the mirrors would look for the origin only at other addresses.
-func (s *survey) unknownAddress() []origin.Missing {
-	var known []string
+// otherAddresses returns where the mirrors look for the origin, unless they know this node.
+func (s *survey) otherAddresses() (known []string) {
 	for _, server := range s.all() {
-		if server.address == "" {
-			known = append(known, server.list.Origins...)
+		for _, url := range server.list.Origins {
+			if server.address == "" {
+				known = append(known, strings.TrimPrefix(url, "http://"))
+			}
 		}
 	}
-	known = slices.DeleteFunc(known, func(url string) bool { return s.mayBeThiefs(strings.TrimPrefix(url, "http://")) })
-	if len(known) == 0 || slices.Contains(known, "http://"+s.self) {
+	if slices.Contains(known, s.self) {
 		return nil
 	}
 	slices.Sort(known)
-	why := fmt.Sprintf("no mirror knows this node's address, so none would find the recovered origin until it is given a new repo.toml: "+
-		"recover at one of %s, with that member's config", strings.Join(slices.Compact(known), ", "))
-	return []origin.Missing{{Name: origin.KnownAddress, Why: why}}
+	return slices.Compact(known)
+}
+
+// sources returns where objects can be had, the best first.
+func (s *survey) sources(local []Source) (sources []fetch.Source) {
+	for _, source := range local {
+		sources = append(sources, source)
+	}
+	servers := s.all()
+	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(b.news.Whole, a.news.Whole) })
+	for _, server := range servers {
+		switch {
+		case !server.answered():
+		case server.log != nil: // so it takes this node for a member
+			sources = append(sources, s.nodes.reader(server.address))
+		default:
+			sources = append(sources, server.Client)
+		}
+	}
+	return sources
 }

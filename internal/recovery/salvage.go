@@ -1,4 +1,4 @@
-package origin
+package recovery
 
 import (
 	"cmp"
@@ -38,27 +38,21 @@ type salvage struct {
 	store *store.Store
 	pool  *fetch.Pool
 
-	sources     int
-	takenDown   func(manifest.Ref) bool
-	keepDamaged bool
-	damaged     bool               // whether a damaged tree was kept
-	whole       map[object.ID]bool // nodes with all that lies beneath them
-	lacked      map[object.ID]bool // objects that no source gave
-	holed       []object.ID        // trees that can't be sealed until the orders are in force
+	sources   int
+	takenDown func(manifest.Ref) bool
+	whole     map[object.ID]bool // nodes with all that lies beneath them
+	lacked    map[object.ID]bool // objects that no source gave
+	holed     []refs.Ref         // trees that can't be sealed until the orders are in force
 }
 
-func newSalvage(objects *store.Store, log *slog.Logger) *salvage {
-	return &salvage{
-		store: objects, pool: fetch.NewPool(fetch.PoolOptions{Logger: log}),
-		whole: map[object.ID]bool{}, lacked: map[object.ID]bool{},
-	}
+func newSalvage(objects *store.Store, sources []fetch.Source, log *slog.Logger) *salvage {
+	pool := fetch.NewPool(fetch.PoolOptions{Logger: log})
+	pool.SetSources(sources)
+	return &salvage{store: objects, pool: pool, sources: len(sources), whole: map[object.ID]bool{}, lacked: map[object.ID]bool{}}
 }
 
 // begin hashes the store, which from then on denies having any damaged object.
-func (s *salvage) begin(ctx context.Context, sources []fetch.Source, orders []trust.Order, keepDamaged bool) error {
-	s.pool.SetSources(sources)
-	s.sources = len(sources)
-	s.keepDamaged = keepDamaged
+func (s *salvage) begin(ctx context.Context, orders []trust.Order) error {
 	s.takenDown = store.WithdrawnBy(orders)
 	if err := s.store.Verify(ctx, func(store.Problem) {}); err != nil && !errors.Is(err, fail.ErrCorrupt) {
 		return fmt.Errorf("check the store: %w", err)
@@ -66,22 +60,19 @@ func (s *salvage) begin(ctx context.Context, sources []fetch.Source, orders []tr
 	return nil
 }
 
-// obtain makes a tree whole, and pins it until the node has started and stored the versions.
-func (s *salvage) obtain(ctx context.Context, tree object.ID) error {
-	if tree.IsZero() {
-		return nil
-	}
-	err := s.fill(ctx, tree)
-	if errors.Is(err, errNotWhole) && s.keepDamaged && s.sealed(tree) {
-		s.damaged = true
-		return s.store.AddRefs(refs.Hashed(refs.Entry, tree))
+// obtain makes a tree whole, and gives it a ref, which lasts until the node has started.
+// A tree that was whole once gets its ref though it fails, in case it is kept as it is.
+func (s *salvage) obtain(ctx context.Context, ref refs.Ref) error {
+	err := s.fill(ctx, ref.Tree)
+	if errors.Is(err, errNotWhole) && s.sealed(ref.Tree) {
+		return cmp.Or(notWholeIfCorrupt(s.store.AddRefs(ref)), err)
 	}
 	if err != nil {
 		return err
 	}
-	err = s.store.AddRefs(refs.Hashed(refs.Entry, tree))
+	err = s.store.AddRefs(ref)
 	if _, missing := errors.AsType[*store.MissingError](err); missing { // fill found all but what is taken down
-		s.holed = append(s.holed, tree)
+		s.holed = append(s.holed, ref)
 		return nil
 	}
 	return notWholeIfCorrupt(err)
@@ -100,25 +91,8 @@ func (s *salvage) sealed(tree object.ID) bool {
 	return sealed
 }
 
-// holdsAnother reports whether the store has other content under a root's number, as after a fork.
-func (s *salvage) holdsAnother(root trust.SignedRoot) bool {
-	stored, release, err := s.store.Acquire(root.Version)
-	if err != nil {
-		return false
-	}
-	release()
-	return stored.Root != root.Root
-}
-
-// pinHoled finishes obtain once the orders are in force.
-func (s *salvage) pinHoled() error {
-	for _, tree := range s.holed {
-		if err := s.store.AddRefs(refs.Hashed(refs.Entry, tree)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// keepHoled finishes obtain once the orders are in force.
+func (s *salvage) keepHoled() error { return s.store.AddRefs(s.holed...) }
 
 // fill fetches whatever the store lacks of a tree. It goes on past a missing file, to
 // mend all that it can.

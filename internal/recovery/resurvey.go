@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -7,8 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/recovery/plan"
 )
 
 // A node that was given up may be back for a moment while a recovery fetches, and make a
@@ -16,14 +17,20 @@ import (
 // and the survivors once more when it has stopped them.
 
 // progress is how far the origin is known to have come, in what a recovery keeps.
-type progress struct{ keyList, version, takedowns uint64 }
+type progress struct {
+	keyList, version, takedowns uint64
+	checkpoint                  checkpoint.Position
+}
 
 // progress leaves out what the operator has given up, since a thief could add to that for ever.
 func (s *survey) progress() progress {
-	p := progress{keyList: s.chain.Seq(), version: min(s.newest(), cmp.Or(s.UpTo, s.newest()))}
-	if s.UpTo == 0 || !slices.Contains(s.DropOrders, origin.OtherOrders) {
-		for _, orders := range s.orders {
-			p.takedowns = max(p.takedowns, orders.Serial)
+	p := progress{keyList: s.chain.Seq(), version: min(s.newest(), s.Limit())}
+	for _, account := range s.accounts {
+		if !s.Stolen || !slices.Contains(s.DropOrders, plan.OtherOrders) {
+			p.takedowns = max(p.takedowns, account.Takedowns.Serial)
+		}
+		if !s.Stolen && account.After(p.checkpoint) {
+			p.checkpoint = checkpoint.Position{KeySeq: account.KeySeq, Seq: account.Seq}
 		}
 	}
 	return p
@@ -34,12 +41,13 @@ func (s *survey) progress() progress {
 func (s *survey) refuseIfMoved(ctx context.Context) error {
 	before := s.progress()
 	eachOf(s.all(), func(asked *server) {
-		if asked.news.KeySeq > 0 {
+		if asked.answered() {
 			again := *asked
 			_ = s.query(ctx, &again)
 		}
 	})
-	if err := s.refuseIfWorking(ctx, s.originNodes()); err != nil {
+	s.findWorking(ctx, s.originNodes())
+	if err := s.CheckServers(s.report()); err != nil {
 		return err
 	}
 	moved, unread := s.rereadLogs(ctx)
@@ -47,12 +55,12 @@ func (s *survey) refuseIfMoved(ctx context.Context) error {
 		return fail.As(fail.ErrUnavailable, "nothing has changed, because the old origin has gone on since its servers were asked: "+
 			"keep the nodes that you gave up stopped, and run this again, which keeps what has been fetched")
 	}
-	return cmp.Or(ctx.Err(), s.Refuse(unread))
+	return cmp.Or(ctx.Err(), s.CheckServers(unread))
 }
 
 // rereadLogs returns the survivors whose logs have changed since they were first read.
 // A log may have an acknowledged change before any server announces it.
-func (s *survey) rereadLogs(ctx context.Context) (moved []string, unread []origin.Missing) {
+func (s *survey) rereadLogs(ctx context.Context) (moved []string, unread []plan.Server) {
 	var mu sync.Mutex
 	eachOf(s.originNodes(), func(node *server) {
 		if node.log == nil {
@@ -62,7 +70,7 @@ func (s *survey) rereadLogs(ctx context.Context) (moved []string, unread []origi
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
-			unread = append(unread, origin.Missing{Name: node.address, Why: fmt.Sprintf("origin node %s may have got later versions since it was first asked: %v", node.address, err)})
+			unread = append(unread, plan.Server{Name: node.address, Origin: true, Err: fmt.Errorf("it was asked again at the end: %w", err)})
 		} else if !log.EndsAs(*node.log) {
 			moved = append(moved, node.address)
 		}

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -17,7 +16,7 @@ func TestASlowMirrorThatSkippedManyVersionsHoldsUpNoRecovery(t *testing.T) {
 	root := testrepo.NewSigner()
 	list := testrepo.Must(root.SignKeyList(trust.FirstKeyList("test", testrepo.NewSigner().Public())))
 	s := &survey{chain: testrepo.Must(testrepo.Must(trust.NewChain("test", root.Public())).Extend(list))}
-	log := origin.Survivor{Committed: 10_000, Root: func(uint64) (trust.SignedRoot, bool) { return trust.SignedRoot{}, true }}
+	log := logged{{Root: trust.Root{Version: 1}}, {Root: trust.Root{Version: 10_000}}}
 	testnet.Bubble(t, func(t *testing.T) {
 		asked := 0
 		skippedAll := func(ctx context.Context, _ uint64) ([]byte, error) {
@@ -28,7 +27,7 @@ func TestASlowMirrorThatSkippedManyVersionsHoldsUpNoRecovery(t *testing.T) {
 			return nil, wire.ErrNotHeld
 		}
 		began := time.Now()
-		s.findFork(t.Context(), skippedAll, log, 1)
+		s.findFork(t.Context(), skippedAll, log, 1, 10_000)
 		if took := time.Since(began); took > time.Minute || asked < 10 {
 			t.Errorf("the search took %v, and asked for %d versions", took, asked)
 		}

@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/recovery/plan"
+)
+
+// lease keeps what is fetched until it has a ref.
+const lease = "recover"
+
+// execute decides on the evidence, and carries out the plan.
+func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error) {
+	if err := r.folder.Store.Lease(lease); err != nil {
+		return Report{}, err
+	}
+	defer func() { err = errors.Join(err, r.folder.Store.Release(lease)) }()
+	trees := newSalvage(r.folder.Store, r.servers.sources(r.Sources), r.Logger)
+	p, err := r.fetch(ctx, e, trees)
+	if err != nil {
+		return Report{}, err
+	}
+	if p.ServersAhead != 0 {
+		r.Logger.Warn("this machine's clock is far from the servers', so the new version gets the earlier time", "servers_ahead", p.ServersAhead.Round(time.Second))
+	}
+	if r.DryRun {
+		return r.describe(p, 0), nil
+	}
+	for _, export := range p.Exports {
+		if err := writeExport(ctx, trees, export, r.exportFile(export)); err != nil {
+			return Report{}, fmt.Errorf("save the changes up to the other version %d: %w", export.Head.Version, err)
+		}
+	}
+	if err := r.servers.refuseIfMoved(ctx); err != nil {
+		return Report{}, err
+	}
+	head, err := r.commit(ctx, p, trees)
+	if err != nil {
+		return Report{}, err
+	}
+	return r.describe(p, head), nil
+}
+
+// fetch makes a plan's trees whole, and decides again for as long as it finds one that nobody has.
+func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.Plan, error) {
+	e.Incomplete = map[object.ID]plan.Damage{}
+	tried := map[object.ID]bool{}
+	for {
+		e.Now = time.Now()
+		p, err := plan.Decide(e, r.Choices)
+		if err != nil {
+			return p, err
+		}
+		before := len(tried)
+		if before == 0 {
+			if err := trees.begin(ctx, p.Takedowns); err != nil {
+				return p, err
+			}
+		}
+		for _, ref := range p.Refs() {
+			if tried[ref.Tree] {
+				continue
+			}
+			tried[ref.Tree] = true
+			err := trees.obtain(ctx, ref)
+			if err == nil {
+				continue
+			}
+			if !errors.Is(err, errNotWhole) {
+				return p, err
+			}
+			e.Incomplete[ref.Tree] = plan.Damage{Err: err, WasWhole: trees.sealed(ref.Tree)}
+		}
+		if len(tried) == before {
+			return p, nil
+		}
+	}
+}
+
+// commit is the point of no return. It returns the new head's number.
+func (r *run) commit(ctx context.Context, p plan.Plan, trees *salvage) (head uint64, _ error) {
+	chain, secret, err := r.rootKey.Rekey(p.Rekey)
+	if err != nil {
+		return 0, err
+	}
+	p.Lists, p.Secret, p.Retention = state.Lists(chain), secret, time.Duration(r.node.Retention)
+
+	node := r.node
+	node.Cluster = origin.NewClusterName(node.Repo.Name)
+	node.OnlineKey = ""
+	node.Members = []control.Member{{ID: r.node.ID, Address: r.node.Address()}}
+	var leftBehind []uint64
+	log := newReplay(r.first, p.LogIndex)
+	err = r.folder.ReplaceLog(node, r.old, log, func(choice consensus.Choice) ([]byte, error) {
+		leftBehind = choice.LeftBehind
+		return state.Command{Recover: &p.Recover, Time: p.Time}.Encode()
+	})
+	if err != nil {
+		return 0, err
+	}
+	// The orders erase files, so they wait until nothing can be refused any more.
+	if err := errors.Join(r.folder.Board.AdoptTakedowns(log.state.TakedownsNote()), trees.keepHoled()); err != nil {
+		return 0, fmt.Errorf("%w; mend that and run the recovery again", err)
+	}
+	// Nobody can see the new key list until a node is fenced or the new config is used.
+	if err := r.rootKey.RememberRecovery(chain); err != nil {
+		return 0, fmt.Errorf("%w; run the recovery again once that can be written", err)
+	}
+	r.servers.fence(ctx, chain.Note(chain.Seq()))
+	if moved, _ := r.servers.rereadLogs(ctx); len(moved) > 0 {
+		return 0, fail.As(fail.ErrUnavailable, "the old origin went on at the last moment, and %s may have acknowledged changes that this node lacks: "+
+			"empty this node's folder, stop that node, and recover there with --abandon-list %d", moved[0], p.Rekey.Chain.Seq()+1)
+	}
+	if err := r.saveConfigs(node, leftBehind); err != nil {
+		return 0, fmt.Errorf("%w; run the recovery again once that can be written", err)
+	}
+	return log.state.Head().Version, nil
+}
+
+// saveConfigs voids the credentials of the nodes that are left behind, and last writes
+// the config without which the node can't start.
+func (r *run) saveConfigs(node origin.Config, leftBehind []uint64) error {
+	recovered := func(repo config.Repo) config.Repo {
+		repo.Origins = admin.Addresses(node.Members)
+		return admin.WithoutNodes(repo, leftBehind)
+	}
+	repo, found, err := r.repoBeside(r.ConfigFile)
+	if err != nil {
+		return err
+	}
+	if found {
+		if err := recovered(repo).Save(beside(r.ConfigFile, admin.RepoFile)); err != nil {
+			return err
+		}
+	}
+	node.Repo = recovered(node.Repo)
+	return node.Save(config.LinkTarget(r.ConfigFile))
+}

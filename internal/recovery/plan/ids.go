@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// mergeIDs settles which requests the head includes, of the log's and of the checkpoints'.
+func (d *decision) mergeIDs() {
+	p := &d.plan
+	p.Descent = d.descentFrom(d.log.wholeHistory())
+	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
+	landed, doubtful := idSet{}, idSet{}
+	for _, w := range slices.Backward(d.witnesses()) {
+		descent := d.descentFrom(w.Versions)
+		known = append(known, span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)})
+		for _, id := range w.IDs {
+			switch fate := descent.Of(id.Version); {
+			case fate == state.Dropped:
+			case fate == state.Included && w.believed:
+				landed[id.Name] = id
+			default: // a false one would pass for a publish that has landed
+				doubtful[id.Name] = id
+			}
+		}
+	}
+	p.IDs, p.DoubtfulIDs = landed.oldestFirst(), doubtful.oldestFirst()
+	for _, key := range d.chain.Latest().Keys {
+		p.IDsUnknown += span{key.First, min(key.Last, p.Content.Version)}.countOutside(known)
+	}
+}
+
+type idSet map[[checkpoint.NameSize]byte]checkpoint.ID
+
+// oldestFirst is the order in which the origin forgets ids.
+func (s idSet) oldestFirst() []checkpoint.ID {
+	return slices.SortedFunc(maps.Values(s), func(a, b checkpoint.ID) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), bytes.Compare(a.Name[:], b.Name[:]))
+	})
+}
+
+// A span is the versions from first to last.
+type span struct{ first, last uint64 }
+
+// countOutside returns how many of the span's numbers are in none of the others.
+func (s span) countOutside(others []span) (count uint64) {
+	next := s.first
+	for _, other := range slices.SortedFunc(slices.Values(others), func(a, b span) int { return cmp.Compare(a.first, b.first) }) {
+		if other.first <= min(other.last, s.last) && other.last >= next {
+			count += max(other.first, next) - next
+			next = other.last + 1
+		}
+	}
+	return count + max(s.last+1, next) - next
+}
+
+// descentFrom returns how much of a witness's history the content has.
+func (d *decision) descentFrom(history []version) state.Descent {
+	keys := d.chain.Latest()
+	descent := state.Descent{DroppedFrom: d.plan.Content.Version + 1}
+	for _, v := range slices.Backward(history) {
+		switch {
+		case d.ancestors.includes(v):
+			descent.Through = v.Number
+			return descent
+		case d.ancestors.excludes(v):
+			descent.DroppedFrom = min(descent.DroppedFrom, v.Number)
+		case !inRange(keys, v.Number):
+			descent.DroppedFrom = min(descent.DroppedFrom, keys.Before(v.Number)+1)
+		}
+	}
+	return descent
+}

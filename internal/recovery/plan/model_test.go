@@ -1,0 +1,328 @@
+package plan_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+var histories = flag.Uint64("histories", 1500, "how many random histories the model test runs")
+
+// A disaster is a random history, and what is left of it.
+type disaster struct {
+	*scene
+	*world
+	random *rand.Rand
+	// forked says that a second origin ran on a copy: a thief, or a backup that was started.
+	forked bool
+	// oldMirrors says that some have no checkpoint, so that a fork may not show.
+	oldMirrors bool
+	// plain says that nothing is amiss but the loss of the disks.
+	plain bool
+}
+
+func (d *disaster) chance(percent int) bool { return d.random.IntN(100) < percent }
+
+func pick[T any](d *disaster, from []T) T { return from[d.random.IntN(len(from))] }
+
+func (d *disaster) step(o origin) {
+	orders := o.Takedowns().Orders
+	switch n := d.random.IntN(14); {
+	case n < 2:
+		o.grant(pick(d, []credential.Role{credential.Publisher, credential.Mirror}))
+	case n == 2 && len(o.GrantsInForce()) > 0:
+		o.do(state.Command{Revoke: pick(d, o.GrantsInForce()).Name})
+	case n == 3:
+		o.takeDown()
+	case n == 4 && len(orders) > 0:
+		o.lift(pick(d, orders).ID)
+	case n == 5:
+		o.expire()
+	default:
+		o.publish(1)
+	}
+}
+
+// run returns an origin's state after each of some steps.
+func (d *disaster) run(from origin, steps int, mayRotate bool) (past []origin) {
+	o := from.clone()
+	for range 1 + d.random.IntN(steps) {
+		if d.step(o); mayRotate && d.chance(5) {
+			o.rotate()
+		}
+		past = append(past, o.clone())
+	}
+	return past
+}
+
+func newDisaster(seed uint64) *disaster {
+	d := &disaster{random: rand.New(rand.NewPCG(seed, 0))}
+	oldOrigin := d.chance(10)
+	first := newOrigin(!oldOrigin).publish(1)
+	d.world, d.forked, d.oldMirrors = first.world, d.chance(40), oldOrigin || d.chance(15)
+	past := append([]origin{first}, d.run(first, 14, true)...)
+	newest := past[len(past)-1]
+	everything := slices.Clone(past)
+	for fork := d.forked; fork; fork = d.chance(20) {
+		everything = append(everything, d.run(pick(d, everything), 6, false)...)
+	}
+
+	switch log := pick(d, everything); d.random.IntN(5) {
+	case 0:
+		d.scene = onBackup(first.empty())
+	case 1:
+		d.scene = onBackup(log)
+	case 2: // which may be a snapshot
+		d.scene = onOwnDisks(log)
+	case 3: // a follower that hadn't heard of the last commits
+		at := d.random.IntN(len(past))
+		end := past[min(at+2, len(past)-1)]
+		if end.Chain().Seq() > past[at].Chain().Seq() {
+			end = past[at]
+		}
+		d.scene = withTail(past[at], end)
+	case 4: // a deposed leader
+		end := log.clone()
+		for range 1 + d.random.IntN(2) {
+			d.uncommitted[end.publish(1).Head().ID()] = true
+		}
+		d.scene = withTail(log, end)
+	}
+	d.plain = !d.forked && !d.Log.Complete && d.chance(60)
+	if d.plain {
+		d.addMirror(newest)
+	}
+	for range d.random.IntN(4) {
+		d.addMirror(pick(d, everything))
+	}
+	if d.chance(50) {
+		d.Keys.Remembered.Lists = state.Lists(newest.Chain())
+	}
+	if d.chance(30) {
+		d.Sightings = []plan.Sighting{{By: "a publisher has seen", Note: pick(d, everything).Head().Note}}
+	}
+	for _, root := range d.roots {
+		held := func(other trust.SignedRoot) bool { return other.Root == root.Root }
+		if !slices.ContainsFunc(d.Roots, held) && !slices.ContainsFunc(d.log.Roots(), held) {
+			d.Incomplete[root.Tree] = plan.Damage{Err: errors.New("nobody has it")}
+		}
+	}
+	if !d.plain && len(d.Roots) > 0 && d.chance(15) {
+		d.Incomplete[pick(d, d.Roots).Tree] = plan.Damage{Err: errors.New("half fetched")}
+	}
+	if !d.plain && d.chance(15) {
+		d.Servers = append(d.Servers, plan.Server{Name: "http://silent", Err: errors.New("no answer")})
+	}
+	return d
+}
+
+// addMirror adds one that has an origin's head, and has skipped some earlier versions.
+func (d *disaster) addMirror(of origin) {
+	versions := []uint64{of.Head().Version}
+	for version := range of.Head().Version {
+		if d.chance(50) {
+			versions = append(versions, version)
+		}
+	}
+	if d.oldMirrors && d.chance(70) {
+		d.withOldMirror(of, versions...)
+	} else {
+		d.withMirror(of, versions...)
+	}
+}
+
+// answer plays an operator who answers at random. It returns no plan if there is no way on.
+func (d *disaster) answer() (_ *plan.Plan, rounds int, _ error) {
+	for ; rounds < 25; rounds++ {
+		p, questions, err := d.decide()
+		if err != nil {
+			return nil, rounds, d.checkDeadEnd(err)
+		}
+		if questions == nil {
+			return &p, rounds, nil
+		}
+		if d.plain {
+			return nil, rounds, fmt.Errorf("nothing leaves a choice, but it asks: %w", questions)
+		}
+		for _, q := range questions {
+			answer := pick(d, q.Answers)
+			d.with(answer.Flag, answer.Value)
+		}
+		d.Stolen = d.Stolen || d.chance(5)
+	}
+	return nil, rounds, errors.New("the questions never end")
+}
+
+func (d *disaster) isWhole(root trust.SignedRoot) bool { return d.Incomplete[root.Tree].Err == nil }
+
+func (d *disaster) checkDeadEnd(err error) error {
+	chain := must(d.Keys.Remembered.Extend(d.Keys.Announced, 0))
+	for _, root := range d.Roots {
+		if _, invalid := chain.OpenRoot(root.Note); invalid == nil && d.isWhole(root) && root.Version <= d.Limit() {
+			return fmt.Errorf("version %d is at hand, but: %w", root.Version, err)
+		}
+	}
+	return nil
+}
+
+// A version is left out of the head only if the operator said so, or its changes are saved.
+func (d *disaster) checkNothingIsDroppedInSilence(p plan.Plan, _ origin) error {
+	if d.Stolen || (d.forked && d.oldMirrors) {
+		return nil
+	}
+	for _, root := range d.Roots {
+		exported := slices.ContainsFunc(p.Exports, func(e plan.Export) bool { return d.descends(e.Head, root.ID()) })
+		givenUp := root.Version > d.Limit() || (!d.isWhole(root) && slices.Contains(d.Without, plan.AcknowledgedVersions))
+		if !d.descends(p.Content, root.ID()) && !exported && !givenUp {
+			return fmt.Errorf("version %d is dropped in silence", root.Version)
+		}
+	}
+	return nil
+}
+
+// No number that a reader would still accept is known to have two contents, and none is kept that wasn't committed.
+func (d *disaster) checkNumbers(_ plan.Plan, after origin) error {
+	accepted := map[uint64]trust.Root{}
+	for _, root := range slices.Concat(d.Roots, after.Roots()) {
+		if _, err := after.Chain().OpenRoot(root.Note); err != nil {
+			continue
+		}
+		if other, met := accepted[root.Version]; met && other != root.Root {
+			return fmt.Errorf("version %d has two contents", root.Version)
+		}
+		accepted[root.Version] = root.Root
+	}
+	for _, root := range after.Roots() {
+		if d.uncommitted[root.ID()] || !d.isWhole(root) || accepted[root.Version] != root.Root {
+			return fmt.Errorf("version %d is kept, though it is uncommitted, incomplete or withdrawn", root.Version)
+		}
+	}
+	return nil
+}
+
+func (d *disaster) checkAdoption(p plan.Plan, _ origin) error {
+	_, err := d.log.Chain().OpenRoot(p.Content.Note)
+	contradicted := d.Log.Complete && err == nil && !d.descends(d.log.Head(), p.Content.ID())
+	if contradicted && d.Adopt == "" && d.UpTo == 0 {
+		return fmt.Errorf("version %d may be a thief's, and nobody named it", p.Content.Version)
+	}
+	return nil
+}
+
+func (d *disaster) checkIDs(p plan.Plan, after origin) error {
+	for id, root := range d.landedAs {
+		included := d.descends(p.Content, root)
+		witnessed := d.descends(d.log.Head(), root) || slices.ContainsFunc(d.Accounts, func(a plan.Account) bool {
+			return slices.ContainsFunc(a.Versions, func(v checkpoint.Version) bool { return v.Root == root })
+		})
+		switch fate := after.fateOf(id); {
+		case fate == state.Included && !included:
+			return fmt.Errorf("%s is said to have landed, and the head lacks it", id)
+		case fate == state.Dropped && included && (witnessed || p.IDsUnknown == 0) && !(d.forked && d.oldMirrors && !witnessed):
+			return fmt.Errorf("%s would land twice", id)
+		case fate == state.Unknown && d.plain && !d.oldMirrors:
+			return fmt.Errorf("%s is refused, though the checkpoints tell its fate", id)
+		}
+	}
+	return nil
+}
+
+func (d *disaster) checkTakedowns(_ plan.Plan, after origin) error {
+	known := slices.Clone(d.log.Takedowns().Orders)
+	for _, orders := range d.Orders {
+		known = append(known, must(trust.ParseTakedowns(orders.Note)).Orders...)
+	}
+	for _, order := range known {
+		stands := after.Takedowns().Check(order.File) != nil
+		if !stands && !d.lifted[order.File] && !slices.Contains(d.DropOrders, order.File.String()) {
+			return fmt.Errorf("the takedown of %s is lost", order.File)
+		}
+		if stands && d.lifted[order.File] && d.plain {
+			return fmt.Errorf("the lift of %s is lost", order.File)
+		}
+	}
+	return nil
+}
+
+func (d *disaster) checkKeys(p plan.Plan, after origin) error {
+	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
+	for _, account := range append(slices.Clone(d.Accounts), d.Log.Ends[0].Account) {
+		for _, g := range account.Grants {
+			states[g.Key] = max(states[g.Key], g.State)
+		}
+	}
+	for _, key := range d.keys {
+		seen, known := states[checkpoint.HashKey(key.Key)]
+		switch revoked := seen == checkpoint.Revoked; {
+		case revoked && (after.admits(key) || slices.Contains(p.Resumable, key.Name)):
+			return fmt.Errorf("%s is revived", key.Name)
+		case key.Role == credential.Publisher && after.admits(key):
+			return fmt.Errorf("%s is not suspended", key.Name)
+		case key.Role == credential.Mirror && d.plain && known && !revoked && !after.admits(key) && !d.oldMirrors:
+			return fmt.Errorf("%s can't check in", key.Name)
+		}
+	}
+	return nil
+}
+
+func (d *disaster) checkOrderOfAnswers(p plan.Plan, _ origin) error {
+	d.Roots = slices.Clone(d.Roots)
+	slices.Reverse(d.Roots)
+	slices.Reverse(d.Accounts)
+	slices.Reverse(d.Orders)
+	again, _, _ := d.decide()
+	p.Rekey.Chain, again.Rekey.Chain = nil, nil // which holds functions
+	if !reflect.DeepEqual(p, again) {
+		return errors.New("the plan depends on which server answered first")
+	}
+	return nil
+}
+
+func TestDecisionsAgainstModel(t *testing.T) {
+	outcomes := map[string]int{}
+	count := func(outcome string, happened bool) {
+		outcomes[outcome] += 0
+		if happened {
+			outcomes[outcome]++
+		}
+	}
+	for seed := range *histories {
+		d := newDisaster(seed)
+		p, rounds, err := d.answer()
+		if p != nil {
+			after := d.execute(*p)
+			for _, check := range []func(plan.Plan, origin) error{
+				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkOrderOfAnswers,
+			} {
+				err = errors.Join(err, check(*p, after))
+			}
+			count("no question", rounds == 0)
+			count("fork", p.Forked > 0)
+			count("export", len(p.Exports) > 0)
+			count("--adopt", d.Adopt != "")
+			count("--up-to", d.UpTo > 0)
+			count("--stolen", d.Stolen)
+			count("renumbered", p.Renumbered > 0)
+			count("resumable", len(p.Resumable) > 0)
+		}
+		if err != nil {
+			t.Errorf("seed %d, with %+v: %v", seed, d.Choices, err)
+		}
+	}
+	t.Log(outcomes)
+	for outcome, times := range outcomes {
+		if times == 0 {
+			t.Errorf("no history ended with: %s", outcome)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A foundOrder is a takedown that some witness knows of.
+type foundOrder struct {
+	trust.Order
+	// doubtful says that no believed witness stands for it, and maybeLifted the same of its lifting.
+	doubtful, maybeLifted bool
+}
+
+// An orderSet gathers the witnesses' orders. None takes an order away, and only a believed one lifts any.
+type orderSet struct {
+	found []foundOrder
+	// A file may be taken down, lifted and taken down again under one stamp.
+	places map[orderIdentity][]int
+}
+
+type orderIdentity struct {
+	file  object.ID
+	stamp int64
+}
+
+func (s *orderSet) add(orders []trust.Order, believed bool) {
+	met := map[orderIdentity]int{}
+	lastAgainst := map[object.ID]int{}
+	for i, order := range orders {
+		lastAgainst[order.File] = i
+	}
+	for i, order := range orders {
+		id := orderIdentity{order.File, order.Stamp}
+		if met[id] == len(s.places[id]) {
+			s.places[id] = append(s.places[id], len(s.found))
+			found := foundOrder{Order: order, doubtful: !believed}
+			// The last order against a file decides, so its lift is weighed below like any other.
+			found.Lifted = order.Lifted && lastAgainst[order.File] != i
+			s.found = append(s.found, found)
+		}
+		if known := &s.found[s.places[id][met[id]]]; order.Lifted && !known.Lifted {
+			known.Lifted = believed
+			known.maybeLifted = !believed
+		}
+		met[id]++
+	}
+}
+
+// loggedOrders returns the log's orders, less the lifts that nothing shows to have been committed.
+func (d *decision) loggedOrders() []trust.Order {
+	orders := slices.Clone(d.log.orders())
+	committed := d.Log.Committed.orders()
+	decided := map[object.ID]bool{}
+	for i, order := range slices.Backward(orders) {
+		if !decided[order.File] && !d.Log.Elected {
+			orders[i].Lifted = i < len(committed) && committed[i].Lifted
+		}
+		decided[order.File] = true
+	}
+	return orders
+}
+
+// mergeOrders numbers the takedowns that are to stand. To keep a false one would erase
+// a sound file, and to drop a true one would serve a bad file, so neither is a default.
+func (d *decision) mergeOrders() error {
+	set := orderSet{places: map[orderIdentity][]int{}}
+	set.add(d.loggedOrders(), true)
+	for _, w := range d.witnesses() {
+		// Whoever drops an order doubts the online key, whatever the evidence says.
+		set.add(w.orders(), w.believed && (w.KeySeq == 0 || len(d.DropOrders) == 0))
+	}
+	for _, name := range slices.Concat(d.KeepOrders, d.DropOrders) {
+		if name != OtherOrders && !slices.ContainsFunc(set.found, func(order foundOrder) bool { return order.File.String() == name }) {
+			return fail.As(fail.ErrUsage, "nothing has changed, because %q is not the SHA-256 of any takedown that was found: "+
+				"run this without --keep-takedown and --drop-takedown to see those in doubt", name)
+		}
+	}
+	p := &d.plan
+	var questions []Question
+	for _, order := range set.found {
+		file := order.File.String()
+		ask := func(remark string) {
+			questions = append(questions, Question{fmt.Sprintf("%s  %q%s", file, order.Reason, remark), []Answer{{flagKeep, file}, {flagDrop, file}}})
+		}
+		name := file
+		if !slices.Contains(d.KeepOrders, name) && !slices.Contains(d.DropOrders, name) {
+			name = OtherOrders
+		}
+		keep, drop := slices.Contains(d.KeepOrders, name), slices.Contains(d.DropOrders, name)
+		undecided := keep == drop
+		switch {
+		case order.doubtful && order.maybeLifted && undecided:
+			ask(" was given and then lifted; to keep it undoes the lift")
+		case order.doubtful && undecided:
+			ask("")
+		case order.doubtful && drop:
+		// "--drop-takedown others" never lifts an order that is believed.
+		case !order.doubtful && order.maybeLifted && (undecided || drop && name == OtherOrders):
+			ask(" was lifted; to drop it, name it")
+		default:
+			order.Lifted = order.Lifted || order.maybeLifted && drop
+			order.ID = uint64(len(p.Takedowns)) + 1
+			p.Takedowns = append(p.Takedowns, order.Order)
+		}
+	}
+	if err := d.ask(questions...); err != nil {
+		return err
+	}
+	p.FoundOrders = p.Takedowns[len(d.log.orders()):]
+	return nil
+}

@@ -1,0 +1,92 @@
+// Package plan decides what a recovery keeps. It has no socket, disk or clock.
+//
+// Invariants, which the model test checks on random histories:
+//   - No version that is known of is dropped, unless the operator gave it up or its changes are exported.
+//   - A number that keeps its root was committed with that root, and is not known to have another.
+//   - A version that the log speaks against becomes the head only if the operator names it.
+//   - An id counts as landed only if the head descends from its version, and may land again only if it doesn't.
+//   - A takedown or revocation that any believed witness knows of stands.
+package plan
+
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A Plan is all that a recovery will do, and what it has to tell the operator.
+type Plan struct {
+	// Recover follows the log's entries up to LogIndex. It has no keys or retention yet.
+	state.Recover
+	LogIndex uint64
+	Time     time.Time
+	Rekey    Rekey
+	// Kept are the versions that keep their numbers, oldest first.
+	Kept []trust.SignedRoot
+	// LostRefs are the trees, other than versions, that nobody has whole.
+	LostRefs []refs.Ref
+	// Exports are the histories whose changes are left out of the head.
+	Exports []Export
+
+	// Seen is the newest version that is known to have existed.
+	Seen uint64
+	// Renumbered, unless 0, is the first of the content's versions that nothing showed to be committed.
+	Renumbered uint64
+	// Forked, unless 0, is the first number that is known to have two contents. The
+	// histories may have parted earlier, so the numbers from Withdrawn on are withdrawn.
+	Forked, Withdrawn uint64
+	// Unreadable are the versions before the content that would have been kept, had they been whole.
+	Unreadable []uint64
+	// FoundOrders are the takedowns that the log lacked.
+	FoundOrders []trust.Order
+	// UnmirroredBehind says that the origin went on after the last log or backup
+	// that was found, so that only what mirrors keep is known of the rest.
+	UnmirroredBehind bool
+	// IDsUnknown counts the content's versions whose ids no witness gave.
+	IDsUnknown uint64
+	// ServersAhead, unless 0, is how far most clocks are from this machine's.
+	ServersAhead time.Duration
+}
+
+// A decision is the work of one call of [Decide]. Each step fills in its part, and reads those before it.
+type decision struct {
+	Evidence
+	Choices
+	plan Plan
+
+	// From settleKeys:
+	chain       *trust.Chain
+	believeFrom uint64             // the first key list whose online key is not known to have been retired
+	log         LogState           // as far as it agrees with chain
+	signed      []trust.SignedRoot // those of Roots that chain allows, once each, oldest first
+	sighted     []sighted          // the same of Sightings
+
+	// From chooseContent:
+	graph     *ancestry
+	own       []trust.SignedRoot // the log's versions that may be history
+	adopts    bool               // the content is not among them
+	ancestors lineage            // of the content
+}
+
+// Decide returns a plan. Or it fails with [Questions], or with another error if no choice would help.
+//
+// The plan takes every tree to be whole that the evidence doesn't call incomplete. So
+// fetch [Plan.Refs], and decide again if any of them is.
+func Decide(e Evidence, c Choices) (Plan, error) {
+	if err := c.CheckServers(e.Servers); err != nil {
+		return Plan{}, err
+	}
+	d := &decision{Evidence: e, Choices: c}
+	for _, step := range []func() error{d.settleKeys, d.openAccounts, d.chooseContent, d.checkNothingLater, d.checkAdoption, d.mergeOrders, d.chooseTrees} {
+		if err := step(); err != nil {
+			return Plan{}, err
+		}
+	}
+	d.mergeGrants()
+	d.mergeIDs()
+	d.chooseTime()
+	d.describeFirstCheckpoint()
+	return d.plan, nil
+}

@@ -1,0 +1,154 @@
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A Report says what a recovery kept and lost.
+type Report struct {
+	Version uint64 `json:"version"` // the new head; 0 after a dry run
+	From    uint64 `json:"from"`    // the version whose content it has
+	// Seen is the newest version that anybody knew. Those above From are left out.
+	Seen uint64 `json:"seen"`
+	// Adopted counts the versions that no log had, and that servers or a backup supplied.
+	Adopted int `json:"adopted"`
+	// Unreadable are versions before From that could not be kept.
+	Unreadable []uint64 `json:"unreadable,omitempty"`
+	// Renumbered, unless 0, is the first of the versions up to From that nothing showed
+	// to be committed. Their changes are kept, but not their numbers.
+	Renumbered uint64 `json:"renumbered,omitempty"`
+	// Forked, unless 0, is the first number known to have two different contents.
+	Forked uint64 `json:"forked,omitempty"`
+	// Parted, unless 0, is an earlier one at which the two histories may have parted.
+	Parted uint64 `json:"parted,omitempty"`
+	// Exports are the tars with the changes of the histories that were dropped.
+	Exports []string `json:"exports,omitempty"`
+	// IDsUnknown counts the versions whose --id, if they had one, would land again.
+	IDsUnknown uint64 `json:"ids_unknown,omitempty"`
+	// Behind names what mirrors never have, if the origin went on after the last log or backup. Lost is what nobody had whole.
+	Behind []string `json:"behind,omitempty"`
+	Lost   []string `json:"lost,omitempty"`
+
+	// Takedowns are the orders that the log lacked.
+	Takedowns []trust.Order `json:"takedowns,omitempty"`
+	// These count the keys in each state.
+	InForce   int `json:"in_force"`
+	Suspended int `json:"suspended"`
+	Revoked   int `json:"revoked"`
+	// ByName counts the suspended keys that "grant resume --all" leaves out.
+	ByName int `json:"by_name"`
+
+	Answered int `json:"answered"` // how many servers were heard
+	// Compared and Unheard are the other origin nodes, by whether they gave a log.
+	Compared []string `json:"compared,omitempty"`
+	Unheard  []string `json:"unheard,omitempty"`
+	// Untold are those that didn't confirm the news of the recovery, and so may go on working.
+	Untold []string `json:"untold,omitempty"`
+	// MirrorsKnow are the addresses at which mirrors look for the origin, unless this node's is among them.
+	MirrorsKnow []string `json:"mirrors_know,omitempty"`
+}
+
+func (r *run) describe(p plan.Plan, head uint64) Report {
+	report := Report{
+		Version: head, From: p.Content.Version, Seen: p.Seen, Unreadable: p.Unreadable, Renumbered: p.Renumbered,
+		Forked: p.Forked, IDsUnknown: p.IDsUnknown, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
+	}
+	if p.Withdrawn < p.Forked {
+		report.Parted = p.Withdrawn
+	}
+	for _, root := range p.Adopted {
+		if !slices.Contains(p.Unreadable, root.Version) {
+			report.Adopted++
+		}
+	}
+	for _, export := range p.Exports {
+		report.Exports = append(report.Exports, r.exportFile(export))
+	}
+	if p.UnmirroredBehind {
+		report.Behind = slices.Sorted(maps.Values(state.UnmirroredKinds))
+	}
+	for _, ref := range p.LostRefs {
+		report.Lost = append(report.Lost, state.UnmirroredKinds[ref.Kind])
+	}
+	keys := map[checkpoint.GrantState]int{}
+	for _, g := range p.Grants {
+		keys[g.State]++
+	}
+	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]
+	report.ByName = report.Suspended - len(p.Resumable)
+
+	for _, server := range r.servers.all() {
+		if server.answered() {
+			report.Answered++
+		}
+		another := server.address != "" && server.address != r.node.Address()
+		if another && server.untold {
+			report.Untold = append(report.Untold, server.address)
+		}
+		switch {
+		case server.log != nil:
+			report.Compared = append(report.Compared, server.address)
+		case another:
+			report.Unheard = append(report.Unheard, server.address)
+		}
+	}
+	return report
+}
+
+// lines is a text that grows by sentences.
+type lines []string
+
+func (l *lines) addIf(applies bool, format string, args ...any) {
+	if applies {
+		*l = append(*l, fmt.Sprintf(format, args...))
+	}
+}
+
+// Text returns the report for a person, ending with what to do next.
+func (r Report) Text() string {
+	var text lines
+	dryRun := r.Version == 0
+	text.addIf(dryRun, "This was a dry run. A recovery would keep the content of version %d, and say:", r.From)
+	text.addIf(!dryRun, "Version %d holds the content of version %d.", r.Version, r.From)
+	text.addIf(len(r.Compared) > 0, "This node's log was compared with that of %s.", strings.Join(r.Compared, " and "))
+	text.addIf(len(r.Unheard) > 0, "No log came from %s.", strings.Join(r.Unheard, " or "))
+	text.addIf(r.Adopted > 0, "Versions that the log lacked, and that were fetched: %d.", r.Adopted)
+	for _, order := range r.Takedowns {
+		text.addIf(!order.Lifted, "Takedown %d, of SHA-256 %s, was not in the log, and stands: %q.", order.ID, order.File, order.Reason)
+		text.addIf(order.Lifted, "Takedown %d, of SHA-256 %s, was not in the log, and was lifted: %q.", order.ID, order.File, order.Reason)
+	}
+	text.addIf(r.InForce+r.Suspended+r.Revoked > 0, "Keys: %d in force, %d suspended, %d revoked.", r.InForce, r.Suspended, r.Revoked)
+	r.addLosses(&text)
+	text.addIf(len(r.MirrorsKnow) > 0, "No mirror knows this node's address: add a member at one of %s, or give each mirror the new repo.toml.", strings.Join(r.MirrorsKnow, ", "))
+	if dryRun {
+		return strings.Join(append(text, "Nothing was signed, and the node's log and config are as they were."), "\n")
+	}
+	text.addIf(len(r.Untold) > 0, "The news of this recovery didn't reach %s. Keep each such node stopped: until it hears, it may acknowledge publishes that are lost.", strings.Join(r.Untold, " or "))
+	text = append(text, `Start this node, and add members with "slipway member add".`)
+	text.addIf(r.Suspended > r.ByName, `Then let publishers in again with "slipway grant resume --all".`)
+	text.addIf(r.ByName > 0, `A revocation may have been missed. Check the suspended keys in "slipway grants", and resume each by name.`)
+	return strings.Join(text, "\n")
+}
+
+func (r Report) addLosses(text *lines) {
+	text.addIf(len(r.Unreadable) > 0, "These earlier versions could not be kept, so they have expired: %v.", r.Unreadable)
+	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
+	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)
+	text.addIf(r.Parted > 0, "The two may have parted as early as version %d, so the numbers are withdrawn from there on.", r.Parted)
+	for _, file := range r.Exports {
+		text.addIf(true, "The changes of a history that was dropped are in %s, and its deletions in %[1]s%s. Publish what you want of them, and delete both.", file, deletedSuffix)
+	}
+	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
+	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")
+	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
+	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
+	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
+}
