@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/setup"
+	"github.com/harborline/slipway/packaging/dnf"
 )
 
 func init() { register(newSetupCommand) }
@@ -90,7 +91,7 @@ func (o *setupOptions) run(cmd *cobra.Command, tool string) (setup.Result, error
 	if o.Repo, err = config.LoadRepo(path); err != nil {
 		return setup.Result{}, err
 	}
-	o.Timeout = timeout()
+	o.Timeout, o.DnfPlugin = timeout(), dnf.Plugin
 	return system.Install(cmd.Context(), o.Request)
 }
 

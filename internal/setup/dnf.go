@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup/pin"
-	dnf4 "github.com/harborline/slipway/packaging/dnf"
 )
 
 // pythonDirs matches the folders that may hold dnf 4, whose plugins are beside it.
@@ -67,7 +66,7 @@ func (dnf) install(p *plan, r *Request) error {
 		p.notes = append(p.notes, "dnf 4 isn't installed here, so this works with dnf 5 only.")
 	}
 	for _, dir := range installed {
-		p.write(dir+"-plugins/slipway_"+r.Name+".py", "# "+notice+"\n"+dnf4.Plugin)
+		p.write(dir+"-plugins/slipway_"+r.Name+".py", "# "+notice+"\n"+r.DnfPlugin)
 	}
 	p.writeKey(files.key, r.key)
 	p.writeScript(files.action, stub(`exec slipway hook dnf "${0%/*/*}"`))

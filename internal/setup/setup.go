@@ -30,6 +30,8 @@ type Request struct {
 	Suites, Components []string
 	// SourcePackages adds apt's deb-src.
 	SourcePackages bool
+	// DnfPlugin is the text of the plugin for dnf 4.
+	DnfPlugin string
 	// Offline asks no server, and so can neither check the path nor look anything up.
 	Offline bool
 	Timeout time.Duration
