@@ -19,4 +19,13 @@ a burst of changes, a slow clock and a crash. The time is now a counter that usu
 | Refusing lists from the future | A client whose own clock is slow would have no list. |
 | Waking every watch for every list | Freshness changes it every 5 s. Only a change of origin nodes can't wait. |
 
-One case is left. A new leader with a slow clock may lack the last list, while only clients and keyless mirrors hold it. They keep it until a majority of the members are up with right clocks.
+One case was left. A new leader with a slow clock may lack the last list, while only clients and keyless mirrors hold it.
+
+## In 0.6.0 the log gives the date
+
+The order that was wanted is key, Raft term, counter. A line for those would make every 0.5.0 client refuse the list. But the log has that order already, so the leader
+commits a command with its time, and the state answers with that time or a millisecond after the last answer, whichever is later. Only the date goes in the log, not the list.
+The objection above was overrated: the entry has about 100 bytes, and one cluster version now gates all new commands.
+
+That deleted the first three rules' code: mirrors no longer send lists back, and no leader dates one again. An origin whose *log* went back, by a backup without `recover`, and whose clock
+is also behind the lost lists, is no longer corrected by its mirrors. `rotate` or `recover` starts the dates again.
