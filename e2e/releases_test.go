@@ -211,6 +211,7 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			stopStale()
 
 			a.startOrigin()
+			a.sh("slipway member vouch %s --key admin.key", a.originAddr) // it has no mark
 			a.awaitLatest(a.originAddr, head)
 			a.wantVersions(a.originAddr)
 			if hasPatch {

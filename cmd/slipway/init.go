@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -24,10 +25,11 @@ func newInitCommand() *cobra.Command {
 		Short: "Make a new repository's keys and config files",
 		Long: `Make a new repository's keys and config files in DIR:
 
-  repo.toml      public: where the origin is, and what to trust
-  origin-N.toml  secret: one for each origin node
-  admin.key      secret: grants keys, and may do all but rotate and recover
-  root.key       secret: keep it offline; only rotate and recover need it
+  repo.toml       public: where the origin is, and what to trust
+  origin-N.toml   secret: one for each origin node
+  admin.key       secret: grants keys, and may do all but rotate and recover
+  root.key        secret: keep it offline; only rotate and recover need it
+  founding.token  has the first command with admin.key found the origin
 
 Give one, three or five origin nodes. Each uses its PORT and PORT+1.`,
 		Example: "  slipway init harborline --origin a.example:7000 --origin b.example:7000 --origin c.example:7000",
@@ -39,14 +41,15 @@ Give one, three or five origin nodes. Each uses its PORT and PORT+1.`,
 			if err := admin.Init(args[0], name, origins, time.Duration(retention)); err != nil {
 				return err
 			}
-			files := []string{admin.RepoFile, admin.AdminKeyFile, admin.RootKeyFile}
+			files := []string{admin.RepoFile, admin.AdminKeyFile, admin.RootKeyFile, control.FoundingTokenFile}
 			for i := range origins {
 				files = append(files, admin.NodeFile(i))
 			}
 			for i, file := range files {
 				files[i] = filepath.Join(args[0], file)
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Move %s offline. Start each node with: slipway origin --config origin-N.toml --data DIR\n", admin.RootKeyFile)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Move %s offline. Start each node with: slipway origin --config origin-N.toml --data DIR\n"+
+				"Your first grant or publish with %s then founds the origin.\n", admin.RootKeyFile, admin.AdminKeyFile)
 			return printResult(cmd, map[string][]string{"files": files}, strings.Join(files, "\n"))
 		},
 	}

@@ -44,14 +44,18 @@ func newMemberCommand() *cobra.Command {
 	vouch := &cobra.Command{
 		Use:   "vouch HOST:PORT",
 		Short: "Let a rebooted node count without a missing member",
-		Long: `After a reboot, a node can't tell its own disk from an old copy of it, so
-publishing may wait for a member that is down. "slipway status" says when.
+		Long: `After a reboot, or a stop of over a minute, a node can't tell its own disk from
+an old copy of it. So publishing may wait for a member that is down or, on one
+node, for the mirrors. "slipway status" says when.
 
 This gives your word that the node's disk has not been replaced, restored or
 rolled back since status last showed the node as leader or follower. Then
-nothing is lost. If the disk is old after all, acknowledged publishes may be.`,
+nothing is lost. If the disk is old after all, acknowledged publishes may be.
+
+A node whose folder has been moved takes it 75 s after its start. This waits.`,
 		Args: cobra.ExactArgs(1),
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+			a.OnWait(func(reason string) { fmt.Fprintln(cmd.ErrOrStderr(), "slipway: waiting:", reason) })
 			if err := a.Vouch(cmd.Context(), args[0]); err != nil {
 				return err
 			}

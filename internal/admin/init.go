@@ -82,6 +82,7 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 		return err
 	}
 	err = errors.Join(credential.SaveSigner(filepath.Join(dir, RootKeyFile), rootSecret), authority.Save(filepath.Join(dir, AdminKeyFile)))
+	err = errors.Join(err, control.WriteFoundingToken(dir, authority.Identity))
 	for i, node := range nodes {
 		err = errors.Join(err, node.Save(filepath.Join(dir, NodeFile(i))))
 	}
@@ -89,7 +90,7 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 		err = repo.Save(filepath.Join(dir, RepoFile))
 	}
 	if err != nil { // a part is of no use, and would make the next try refuse
-		names := []string{RootKeyFile, AdminKeyFile, RepoFile}
+		names := []string{RootKeyFile, AdminKeyFile, RepoFile, control.FoundingTokenFile}
 		for i := range nodes {
 			names = append(names, NodeFile(i))
 		}

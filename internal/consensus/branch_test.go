@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store/disk"
 )
 
@@ -35,7 +37,7 @@ func TestAStartOnACopyDoesNotLockASoleVoterOutOfItsFolder(t *testing.T) {
 					for range 3 {
 						c.reboot(m)
 						c.start(m)
-						c.awaitProven(m)
+						c.expectNoQuorum()
 					}
 
 					c.stop(m)
@@ -45,7 +47,7 @@ func TestAStartOnACopyDoesNotLockASoleVoterOutOfItsFolder(t *testing.T) {
 					if offered := m.status().Vouchable; len(offered) != 1 {
 						t.Errorf("the status offers a vouch for %v", offered)
 					}
-					c.must(m.node.Load().Vouch())
+					c.vouch(m)
 					c.commit("c")
 					c.stop(m)
 					c.start(m)
@@ -56,9 +58,35 @@ func TestAStartOnACopyDoesNotLockASoleVoterOutOfItsFolder(t *testing.T) {
 	}
 }
 
+// Either folder may then have numbers that the other has given out too.
+func TestOnceACopyHasGoneOnTheOriginalNeedsARecovery(t *testing.T) {
+	onTrustingNode(t, func(t *testing.T, c *cluster) {
+		m, _ := c.commit("a")
+		own, copied := m.dir, c.copyFolder(m)
+		c.commit("b")
+		c.reboot(m)
+		m.dir = copied
+		c.start(m)
+		c.commit("other")
+
+		c.stop(m)
+		m.dir = own
+		c.start(m)
+		c.expectNoQuorum()
+		if err := m.node.Load().Vouch(); !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("a vouch got %v", err)
+		}
+		c.stop(m)
+		c.name = "recovered"
+		c.must(Recover(c.config(m), Survivors{}, new(list), func(Choice) ([]byte, error) { return []byte("r"), nil }))
+		c.start(m)
+		c.expect("a", "b", "r")
+	})
+}
+
 // To the node this looks the same as a return to the right folder.
 func TestABackupThatWasOnceStartedDoesNotLeadEvenAfterAReboot(t *testing.T) {
-	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+	onTrustingNode(t, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		own, backup := m.dir, c.copyFolder(m)
 		for _, dir := range []string{backup, own} {
@@ -79,7 +107,7 @@ func TestABackupThatWasOnceStartedDoesNotLeadEvenAfterAReboot(t *testing.T) {
 }
 
 func TestAPlainBackupIsNoBranchAndTakesNoVouch(t *testing.T) {
-	onCluster(t, 1, func(t *testing.T, c *cluster) {
+	onTrustingNode(t, func(t *testing.T, c *cluster) {
 		var backups []string
 		m := c.machines[0]
 		for _, end := range []func(...*machine){c.stop, c.reboot, c.stop, c.reboot} {

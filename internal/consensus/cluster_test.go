@@ -82,6 +82,8 @@ type cluster struct {
 	name     string
 	machines []*machine
 	listed   []Member
+	founded  bool // until then, each start is given the admin's word
+	trusting bool // see [Config.TrustOwnDisk]
 	tls      *tls.Config
 	listen   func() net.Listener
 	dial     func(ctx context.Context, network, address string) (net.Conn, error)
@@ -108,6 +110,14 @@ func onCluster(t *testing.T, size int, test func(*testing.T, *cluster)) {
 	simulate(t, size, func(t *testing.T, c *cluster) {
 		c.start(c.machines...)
 		c.awaitProven(c.machines...)
+		test(t, c)
+	})
+}
+
+// onTrustingNode is onCluster for one node that trusts its own disk, and so has only its own evidence to stop it.
+func onTrustingNode(t *testing.T, test func(*testing.T, *cluster)) {
+	onCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.trusting = true
 		test(t, c)
 	})
 }
@@ -152,7 +162,7 @@ func (s signingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (c *cluster) config(m *machine) Config {
 	return Config{
-		ID: m.ID, Members: c.listed, Cluster: c.name, Dir: m.dir, MarkDir: m.markDir, Logger: slog.New(slog.DiscardHandler),
+		ID: m.ID, Members: c.listed, Cluster: c.name, Dir: m.dir, MarkDir: m.markDir, TrustOwnDisk: c.trusting, Logger: slog.New(slog.DiscardHandler),
 		Client: &http.Client{Transport: signingTransport{&http.Transport{DialContext: c.dial, TLSClientConfig: c.tls.Clone()}, m.ID}},
 	}
 }
@@ -171,6 +181,9 @@ func (c *cluster) start(machines ...*machine) {
 		node, err := Start(c.config(m), m.state)
 		c.must(err)
 		m.node.Store(node)
+		if !c.founded {
+			node.Found()
+		}
 	}
 }
 
@@ -211,6 +224,7 @@ func (c *cluster) awaitProven(machines ...*machine) {
 	for _, m := range machines {
 		c.await("a node to be proven", func() bool { return m.status().Proven })
 	}
+	c.founded = true
 }
 
 // onLeader calls f on the leader until it is not told to go elsewhere.

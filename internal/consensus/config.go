@@ -5,7 +5,7 @@
 // unproven. A quorum is a majority of the membership counting only proven
 // nodes, or every member. A node is proven once its log is known to be current
 // and its store holds every object that the log retains. The log is current if
-// it matches the mark that the node keeps in memory-backed storage, or once the
+// it matches the mark that the node keeps in memory-backed storage for a minute, or once the
 // node has applied a committed entry that names its boot id.
 //
 // Bulk bytes travel beside the log: a node counts for an entry or a snapshot
@@ -50,7 +50,7 @@ type (
 type Config struct {
 	ID uint64
 	// Members is the membership as the operator knows it, this node included.
-	// Empty nodes with equal lists found a cluster once all of them are up.
+	// Empty nodes with equal lists found a cluster at [Node.Found], once all of them are up.
 	// After that the log decides who the members are, but keep the list current:
 	// it is what stops an old disk from acting on an old membership, and its
 	// addresses override the log's.
@@ -63,6 +63,9 @@ type Config struct {
 	// MarkDir holds the mark, and must be lost when the machine restarts. The
 	// default is $SLIPWAY_MARK_DIR, or else a private directory in /dev/shm.
 	MarkDir string
+	// TrustOwnDisk lets a sole voter go on with no mark and no outsider's word, unless it can
+	// tell that its disk is a copy or has been altered. On a snapshot it then loses entries.
+	TrustOwnDisk bool
 	// Client reaches peers and authenticates them. It must have no Timeout.
 	Client *http.Client
 	// Identify, if set, says which node a connection has reached. Nothing is sent

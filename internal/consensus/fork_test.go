@@ -28,7 +28,7 @@ func (c *cluster) addVoter(founder *machine) {
 
 func (m *machine) name() string { return fmt.Sprintf("node %d at %s", m.ID, m.Addr) }
 
-// A founder gets an empty disk and its first config while the others are down.
+// A founder gets an empty disk and its first config while the others are down, and is wrongly founded again.
 func TestAFounderWithAHistoryOfItsOwnIsFoundOut(t *testing.T) {
 	for _, test := range []struct {
 		name        string
@@ -60,6 +60,7 @@ func TestAFounderWithAHistoryOfItsOwnIsFoundOut(t *testing.T) {
 				listed := c.listed
 				c.listed = listed[:1]
 				c.start(founder)
+				founder.node.Load().Found()
 				c.listed = listed
 				for range test.forkEntries {
 					c.commit("forked")
@@ -106,7 +107,7 @@ func TestOldDisksThatWereVouchedForDoNotMergeWithTheCurrentOne(t *testing.T) {
 		for _, m := range restored {
 			m.dir = backups[m]
 			c.start(m)
-			c.must(m.node.Load().Vouch())
+			c.vouch(m)
 		}
 		c.commit("c")
 

@@ -38,13 +38,13 @@ func (h host) save(w replica.Write) error {
 	if !w.Marked {
 		return h.node.log.write(w)
 	}
+	h.node.log.claimFolder(h.node.mark.place)
 	if err := h.node.mark.set(w.MarkBefore()); err != nil {
 		return err
 	}
 	if err := h.node.log.write(w); err != nil {
 		return err
 	}
-	h.node.log.claimFolder()
 	return h.node.mark.set(w.MarkAfter())
 }
 

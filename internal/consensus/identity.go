@@ -16,12 +16,13 @@ const (
 
 func (l *logFile) identityPath() string { return filepath.Join(filepath.Dir(l.path), IdentityFile) }
 
-// claimFolder notes that the folder is the node's own, even if it came here as a copy.
+// claimFolder notes that the folder is the node's own, and runs here, even if it came as a copy.
 // Call it only for a log that is known to be current. After a failure the next call tries again.
-func (l *logFile) claimFolder() {
+func (l *logFile) claimFolder(here place) {
 	if !l.claimed.IsZero() && time.Since(l.claimed) < renewIdentityAfter {
 		return
 	}
+	_ = l.recordPlace(here) // tried again with the identity file
 	renew := disk.WriteIdentity
 	if !disk.KeepsCreation(filepath.Dir(l.path)) {
 		renew = removeIfPresent // or every reboot might ask for a vouch

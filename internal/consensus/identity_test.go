@@ -17,7 +17,7 @@ func onSoleVoter(t *testing.T, test func(*testing.T, *cluster, *machine)) {
 	if !disk.KeepsCreation(t.TempDir()) {
 		t.Skip("this file system keeps no times of creation")
 	}
-	onCluster(t, 1, func(t *testing.T, c *cluster) {
+	onTrustingNode(t, func(t *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		time.Sleep(time.Second) // for its last write
 		test(t, c, m)
@@ -33,10 +33,10 @@ func (c *cluster) copyFiles(m *machine) string {
 	return dir
 }
 
-func (c *cluster) expectWaitOnCopy(m *machine, vouchable int) {
+func (c *cluster) expectWaitOnCopy(m *machine) {
 	c.Helper()
 	c.expectNoQuorum()
-	if status := m.status(); !strings.Contains(status.Waiting, "is a copy") || len(status.Vouchable) != vouchable {
+	if status := m.status(); !strings.Contains(status.Waiting, "is a copy") || len(status.Vouchable) != 1 {
 		c.Fatalf("its status is %+v", status)
 	}
 }
@@ -49,7 +49,7 @@ func TestASoleVoterDoesNotLeadFromACopiedBackupAfterAReboot(t *testing.T) {
 		for range 2 {
 			c.reboot(m)
 			c.start(m)
-			c.expectWaitOnCopy(m, 1)
+			c.expectWaitOnCopy(m)
 		}
 		c.stop(m)
 		m.dir = own
@@ -70,7 +70,7 @@ func TestABackupOfARunningNodeThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
 			c.must(os.WriteFile(filepath.Join(m.dir, name), data, 0o600))
 		}
 		c.start(m)
-		c.expectWaitOnCopy(m, 1)
+		c.expectWaitOnCopy(m)
 	})
 }
 
@@ -85,8 +85,8 @@ func TestAMovedFolderNeedsAMarkOrOneVouch(t *testing.T) {
 				}
 				c.start(m)
 				if rebooted {
-					c.expectWaitOnCopy(m, 1)
-					c.must(m.node.Load().Vouch())
+					c.expectWaitOnCopy(m)
+					c.vouch(m)
 				}
 				c.commit("b")
 				c.reboot(m)
@@ -119,7 +119,10 @@ func TestACopyWithoutItsLogOffersNoVouch(t *testing.T) {
 		m.dir = c.copyFiles(m)
 		c.must(os.Remove(filepath.Join(m.dir, "log")))
 		c.start(m)
-		c.expectWaitOnCopy(m, 0)
+		c.expectNoQuorum()
+		if status := m.status(); !strings.Contains(status.Waiting, "slipway recover") || len(status.Vouchable) > 0 {
+			c.Fatalf("its status is %+v", status)
+		}
 	})
 }
 
@@ -136,6 +139,6 @@ func TestAFounderThatHearsNobodyDoesNotLeadFromACopiedBackup(t *testing.T) {
 
 		founder.dir, c.listed = backup, c.listed[:1]
 		c.start(founder)
-		c.expectWaitOnCopy(founder, 1)
+		c.expectWaitOnCopy(founder)
 	})
 }

@@ -116,6 +116,7 @@ type logFile struct {
 	file    *disk.Log
 	reserve *disk.Reserve // for file systems that copy on write
 	claimed time.Time     // when the identity file was last replaced
+	place   place         // as the folder records it
 }
 
 // openLog locks cfg.Dir and reads its log, whoever that belongs to.
@@ -134,6 +135,7 @@ func openLog(cfg Config, logger *slog.Logger) (*logFile, logContents, error) {
 		return nil, logContents{}, fmt.Errorf("%s is in use by another process", cfg.Dir)
 	}
 	l.use(disk.OS)
+	l.place = l.readPlace()
 	contents, err := l.read(logger)
 	if err != nil {
 		return nil, contents, errors.Join(fmt.Errorf("read %s: %w", l.path, err), l.close())

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -9,35 +9,66 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
 )
 
-const markFormat = "slipway mark 3" // a storedMark, as JSON
+const (
+	markFormat = "slipway mark 3" // a storedMark, as JSON
+	// renewMarkEvery is how much of [replica.MarkLifetime] a crash may cost.
+	renewMarkEvery = 5 * time.Second
+)
 
 // A markFile keeps a [replica.Mark] in memory-backed storage, where it outlives
 // the process but can't be rolled back with the disk. It is never synced, and
 // absence is always safe: what must never happen is that a stale mark stays. So a
 // node has one mark on a machine, whichever folder it is started on.
 type markFile struct {
-	node        uint64
-	listed      []Member
-	path        string
-	machineBoot string
-	lock        *flock.Flock
-	seal        seal // of the mark that was set last
+	path  string
+	place place
+	lock  *flock.Flock
+
+	mu      sync.Mutex
+	current *replica.Mark // the mark that was set last, if any
+	seal    seal          // its seal
 }
 
 type storedMark struct {
 	replica.Mark
 	// MachineBoot is the kernel's boot id. With it a mark ends at a reboot even
 	// if its directory is on a disk, and may have been rolled back with the log.
-	MachineBoot string `json:"machine_boot"`
-	Seal        seal   `json:"seal"`
+	MachineBoot string  `json:"machine_boot"`
+	Seal        seal    `json:"seal"`
+	Renewed     instant `json:"renewed"`
+}
+
+// An instant is a reading of two clocks, in nanoseconds. The wall clock can be set
+// back, and the monotonic one stands still while the machine sleeps.
+type instant struct {
+	Wall      int64 `json:"wall"`
+	Monotonic int64 `json:"monotonic"`
+}
+
+func now() instant {
+	var monotonic unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic) // it fails only for an unknown clock
+	return instant{Wall: time.Now().UnixNano(), Monotonic: monotonic.Nano()}
+}
+
+// lapsed reports whether either clock has moved by more than a mark's lifetime since it was renewed.
+func (s storedMark) lapsed(at instant) bool {
+	outlived := func(from, to int64) bool { return time.Duration(to-from).Abs() > replica.MarkLifetime }
+	if s.Renewed == (instant{}) { // 0.5.0 wrote it, at its last write to the log
+		return outlived(s.Seal.Changed, at.Wall)
+	}
+	return outlived(s.Renewed.Wall, at.Wall) || outlived(s.Renewed.Monotonic, at.Monotonic)
 }
 
 // A seal tells a mark from a copy that was put back in its place. It is an empty file
@@ -59,71 +90,75 @@ func openMark(cfg Config) (*markFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	here := thisMachine()
+	if here.MarkDir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
 	cluster := sha256.Sum256([]byte(cfg.Cluster))
 	path := filepath.Join(dir, fmt.Sprintf("node%d.%x.mark", cfg.ID, cluster[:12]))
-	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only Linux has it
-	m := &markFile{node: cfg.ID, listed: cfg.Members, path: path, machineBoot: string(bytes.TrimSpace(machineBoot)), lock: flock.New(path + ".lock")}
-
-	old, hasOld := m.readOldMark(cfg) // before the lock file exists
-	if locked, err := m.lock.TryLock(); err != nil {
+	m := &markFile{path: path, place: here, lock: flock.New(path + ".lock")}
+	locked, err := m.lock.TryLock()
+	if err != nil {
 		return nil, err
-	} else if !locked {
+	}
+	if !locked {
 		return nil, fmt.Errorf("node %d of %s is already running on this machine", cfg.ID, cfg.Cluster)
-	}
-	if hasOld {
-		err = m.set(old)
-	}
-	if err = errors.Join(err, m.retireOldMarks(cfg)); err != nil {
-		return nil, errors.Join(err, m.close())
 	}
 	return m, nil
 }
 
-// check compares the mark with the disk. Unless they match, it is of no more use as a proof.
-func (m *markFile) check(disk replica.Image) (replica.Evidence, error) {
+// check compares the mark with the disk. Unless they match, and the disk last ran
+// here, the mark is of no more use as a proof.
+func (m *markFile) check(disk replica.Image, ranHere bool) (_ replica.Evidence, found bool, _ error) {
 	mark, found := m.read()
 	if !found {
-		return replica.Evidence{}, m.erase()
+		return replica.Evidence{}, false, m.erase()
 	}
-	if mark.Lineage.ID == 0 {
-		lineage, settled := disk.LastLineage(m.node)
-		mark.Lineage = lineage
-		mark.Void = mark.Void || !settled
-	}
-	mark.Void = mark.Void || disk.Outgrown(m.listed)
+	mark.Void = mark.Void || !ranHere
 	evidence, keep := mark.Check(disk)
-	if keep == nil {
-		return evidence, m.erase()
-	}
-	err := m.set(*keep)
+	evidence.Disputed = evidence.Disputed || !ranHere
+	err := m.set(keep)
 	m.removeStraySeals()
-	return evidence, err
+	return evidence, true, err
 }
 
 // read takes a mark that it can't read for none.
 func (m *markFile) read() (mark replica.Mark, found bool) {
-	format, body := readMarkRecords(m.path)
+	data, _ := os.ReadFile(m.path)
+	format, rest, _ := cutRecord(data)
+	body, _, _ := cutRecord(rest)
 	var stored storedMark
-	if format != markFormat || json.Unmarshal(body, &stored) != nil || stored.MachineBoot != m.machineBoot {
+	if string(format) != markFormat || json.Unmarshal(body, &stored) != nil || stored.MachineBoot != m.place.Boot {
 		return mark, false
 	}
-	if actual, err := readSeal(m.beside(stored.Seal.Name)); err != nil || actual != stored.Seal {
-		stored.Void = true
-	}
+	actual, _ := readSeal(m.beside(stored.Seal.Name)) // one that is missing has no time
+	stored.Void = stored.Void || actual != stored.Seal || stored.lapsed(now())
 	return stored.Mark, true
-}
-
-func readMarkRecords(path string) (format string, body []byte) {
-	data, _ := os.ReadFile(path)
-	first, rest, _ := cutRecord(data)
-	body, _, _ = cutRecord(rest)
-	return string(first), body
 }
 
 // set replaces the mark, or failing that erases it.
 func (m *markFile) set(mark replica.Mark) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current = &mark
+	return m.store()
+}
+
+// keepRenewing keeps the mark from lapsing until ctx ends.
+func (m *markFile) keepRenewing(ctx context.Context) {
+	for delay.For(ctx, renewMarkEvery) {
+		m.mu.Lock()
+		if m.current != nil {
+			_ = m.store() // a mark that can be neither renewed nor erased is still true
+		}
+		m.mu.Unlock()
+	}
+}
+
+// store needs mu.
+func (m *markFile) store() error {
 	previous := m.seal
-	if m.write(mark) != nil {
+	if m.write(*m.current) != nil {
 		return m.erase()
 	}
 	if previous.Name != "" {
@@ -148,7 +183,7 @@ func (m *markFile) write(mark replica.Mark) error {
 	if m.seal, err = readSeal(empty.Name()); err != nil {
 		return err
 	}
-	body, err := json.Marshal(storedMark{Mark: mark, MachineBoot: m.machineBoot, Seal: m.seal})
+	body, err := json.Marshal(storedMark{Mark: mark, MachineBoot: m.place.Boot, Seal: m.seal, Renewed: now()})
 	if err != nil {
 		return err
 	}

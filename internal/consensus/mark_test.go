@@ -1,12 +1,9 @@
 package consensus
 
 import (
-	"bytes"
-	"encoding/binary"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,65 +32,53 @@ func wantMarked(t *testing.T, cfg Config, what string, want bool) {
 	t.Helper()
 	marks, err := openMark(cfg)
 	must(t, err)
-	evidence, err := marks.check(markedDisk)
+	evidence, _, err := marks.check(markedDisk, true)
 	must(t, errors.Join(err, marks.close()))
 	if evidence.Marked != want {
 		t.Fatalf("%s gave %+v", what, evidence)
 	}
 }
 
-// writeOldMark leaves a mark of markedDisk as release 0.4.0 did, some time ago.
-func writeOldMark(t *testing.T, cfg Config, age time.Duration) string {
-	t.Helper()
-	name, err := oldMarkName(cfg)
-	must(t, err)
-	machineBoot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	at := `{"Term":2,"Vote":0,"LastIndex":1,"LastTerm":2}`
-	body := fmt.Sprintf(`{"from":%s,"to":%s,"witnesses":[2],"machine_boot":%q}`, at, at, bytes.TrimSpace(machineBoot))
-	path := filepath.Join(cfg.MarkDir, name)
-	must(t, os.WriteFile(path, appendText(appendText(nil, secondMarkFormat), body), 0o600))
-	must(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
-	return path
-}
-
 func TestAMarkCountsOnlyUntilTheMachineRestarts(t *testing.T) {
 	cfg := markConfig(t)
 	marks, err := openMark(cfg)
 	must(t, err)
-	marks.machineBoot = "an earlier one"
+	marks.place.Boot = "an earlier one"
 	must(t, errors.Join(marks.set(markOf(markedDisk)), marks.close()))
 	wantMarked(t, cfg, "a mark that was kept on a disk", false)
 }
 
-func TestMarksOfEarlierReleasesAreCarriedOver(t *testing.T) {
-	for _, format := range []string{firstMarkFormat, secondMarkFormat} {
+func TestAMarkLapsesByEitherClock(t *testing.T) {
+	const soon, late = int64(replica.MarkLifetime / 10), int64(replica.MarkLifetime + time.Second)
+	for name, test := range map[string]struct {
+		age    instant
+		marked bool
+	}{
+		"a quick restart":           {instant{Wall: soon, Monotonic: soon}, true},
+		"a long stop":               {instant{Wall: late, Monotonic: late}, false},
+		"a clock that was set back": {instant{Wall: soon, Monotonic: late}, false},
+		"a machine that slept":      {instant{Wall: late, Monotonic: soon}, false},
+	} {
 		cfg := markConfig(t)
-		path := writeOldMark(t, cfg, 0)
-		if format == firstMarkFormat {
-			positions, _ := binary.Append(nil, binary.LittleEndian, [2]replica.Position{markedDisk.Position(), markedDisk.Position()})
-			must(t, os.WriteFile(path, appendText(appendText(nil, format), string(positions)), 0o600))
-		}
-		wantMarked(t, cfg, format, true)
-		wantMarked(t, cfg, format+", rewritten", true)
-		if _, err := os.Stat(path); err == nil {
-			t.Errorf("%s is still there to prove a backup to its release", format)
-		}
+		marks, err := openMark(cfg)
+		must(t, err)
+		must(t, errors.Join(marks.set(markOf(markedDisk)), marks.close()))
+		at := now()
+		renewed := instant{Wall: at.Wall - test.age.Wall, Monotonic: at.Monotonic - test.age.Monotonic}
+		body, err := json.Marshal(storedMark{Mark: markOf(markedDisk), MachineBoot: marks.place.Boot, Seal: marks.seal, Renewed: renewed})
+		must(t, err)
+		must(t, os.WriteFile(marks.path, appendText(appendText(nil, markFormat), string(body)), 0o600))
+		wantMarked(t, cfg, name, test.marked)
 	}
 }
 
-func TestAnEarlierReleasesMarkOfAnOldFolderProvesNothing(t *testing.T) {
-	for _, upgradedFirst := range []bool{false, true} {
-		old := markConfig(t)
-		current := old
-		current.Dir = t.TempDir()
-		writeOldMark(t, old, time.Hour)
-		writeOldMark(t, current, time.Minute)
-		if upgradedFirst {
-			marks, err := openMark(current)
-			must(t, err)
-			must(t, errors.Join(marks.erase(), marks.close()))
+func TestAMarkOfTheLastReleaseLapsesAfterItsLastWrite(t *testing.T) {
+	var old storedMark
+	must(t, json.Unmarshal([]byte(`{"machine_boot":"b","seal":{"name":"s","changed":1800000000000000000},"trail":{}}`), &old))
+	for age, want := range map[time.Duration]bool{time.Minute: false, 2 * time.Minute: true} {
+		if got := old.lapsed(instant{Wall: old.Seal.Changed + int64(age), Monotonic: int64(time.Hour)}); got != want {
+			t.Errorf("after %v, lapsed is %v", age, got)
 		}
-		wantMarked(t, old, "the old folder", false)
 	}
 }
 
@@ -116,7 +101,7 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 			must(t, os.WriteFile(marks.beside(name), data, 0o600))
 		}
 		wantMarked(t, cfg, "a copy of "+restored, false)
-		if left := marks.namesLike(marks.sealPattern()); len(left) > 0 {
+		if left := marks.namesLike(marks.sealPattern()); len(left) > 1 { // the void mark has one
 			t.Errorf("%q are left", left)
 		}
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/store/disk"
 )
 
 const (
@@ -71,6 +70,7 @@ func Start(cfg Config, sm StateMachine) (*Node, error) {
 	}
 	n.workers.Go(n.tick)
 	n.workers.Go(n.report)
+	n.workers.Go(func() { n.mark.keepRenewing(n.ctx) })
 	<-replayed
 	return n, nil
 }
@@ -86,16 +86,9 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	if n.mark, err = openMark(cfg); err != nil {
 		return fmt.Errorf("open the mark: %w", err)
 	}
-	evidence, err := n.mark.check(contents.image)
+	evidence, err := n.gatherEvidence(cfg, contents)
 	if err != nil {
-		return fmt.Errorf("erase the mark: %w", err)
-	}
-	evidence.Altered = evidence.Altered || contents.damaged
-	if evidence.Altered {
-		n.logger.Warn("the disk is not as this node left it; catching up before voting or answering", "dir", cfg.Dir)
-	}
-	if evidence.Copied, err = disk.IsCopy(n.log.identityPath()); err != nil {
-		n.logger.Warn("this node's folder is taken for a copy", "cause", err)
+		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -113,15 +106,25 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	return err
 }
 
-// Vouch takes the admin's word that this node's disk has not been replaced or
-// restored since the node was last proven. It refuses if the node can tell otherwise.
+// Found takes the admin's word that the cluster has never acknowledged anything. Empty nodes elect nobody without it.
+func (n *Node) Found() { n.do((*replica.Replica).Found) }
+
+// Vouch takes the admin's word that this node's disk has not been replaced or restored since the
+// node was last proven. It refuses if the node can tell otherwise. For a while after a move it
+// fails with [fail.ErrUnavailable].
 func (n *Node) Vouch() error {
 	err := ErrStopped
 	n.do(func(r *replica.Replica) { err = r.Vouch() })
 	return err
 }
 
-// Close stops the node. The mark stays, so that the next Start can trust the log.
+// Corroborate tells a sole voter that its mirrors have seen nothing that its state machine lacks.
+func (n *Node) Corroborate() { n.do((*replica.Replica).Corroborate) }
+
+// Dispute tells a sole voter that a mirror has. Corroborate does nothing from then on.
+func (n *Node) Dispute() { n.do((*replica.Replica).Dispute) }
+
+// Close stops the node. The mark stays, so that a Start within its lifetime can trust the log.
 func (n *Node) Close() (err error) {
 	n.closing.Do(func() {
 		n.mu.Lock()
@@ -130,11 +133,6 @@ func (n *Node) Close() (err error) {
 		n.status.Proven = false
 		n.status.Waiting = ErrStopped.Error()
 		n.announce()
-		if n.replica != nil {
-			for to, e := range n.replica.Farewells() {
-				n.workers.Go(func() { n.sendLast(to, e) })
-			}
-		}
 		n.mu.Unlock()
 		n.workers.Wait()
 		if n.mark != nil {

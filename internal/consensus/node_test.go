@@ -124,7 +124,7 @@ func TestEmptyAndDamagedDisksHeal(t *testing.T) {
 }
 
 func TestFailedWriteIsNotAcknowledged(t *testing.T) {
-	onCluster(t, 1, func(t *testing.T, c *cluster) {
+	onTrustingNode(t, func(t *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		node := m.node.Load()
 		// Without its directory the log can't be replaced, which a snapshot asks for.

@@ -151,7 +151,7 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	if err := log.replace(image); err != nil {
 		return err
 	}
-	log.claimFolder()
+	log.claimRecovered()
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -34,6 +35,115 @@ func (c *cluster) move(m *machine) (old string) {
 	c.start(m)
 	c.awaitProven(m)
 	return old
+}
+
+// vouch tries for as long as the node says that it is too early, and returns how long that was.
+func (c *cluster) vouch(m *machine) time.Duration {
+	c.Helper()
+	for began := time.Now(); ; time.Sleep(tickInterval) {
+		if err := m.node.Load().Vouch(); !errors.Is(err, fail.ErrUnavailable) {
+			c.must(err)
+			return time.Since(began)
+		}
+	}
+}
+
+func TestAMarkLastsWhileItsProcessRunsAndAMinuteMore(t *testing.T) {
+	onCluster(t, 3, func(t *testing.T, c *cluster) {
+		_, others := c.commit("a")
+		m := others[0]
+		c.stop(others[1])
+		time.Sleep(2 * replica.MarkLifetime) // with nothing to write
+		c.stop(m)
+		time.Sleep(time.Minute)
+		c.start(m)
+		c.commit("b")
+
+		c.stop(m)
+		time.Sleep(replica.MarkLifetime + time.Second)
+		c.start(m)
+		c.expectNoQuorum()
+		if waited := c.vouch(m); waited > 0 {
+			t.Errorf("a node that has not moved took %v over its vouch", waited)
+		}
+		c.expect("a", "b")
+	})
+}
+
+func TestANodeThatWasVouchedForElsewhereDoesNotCountOnTheMachineThatItLeft(t *testing.T) {
+	onCluster(t, 3, func(_ *testing.T, c *cluster) {
+		leader, others := c.commit("a")
+		laggard, moved := others[0], others[1]
+		c.expect("a")
+		c.stop(laggard, moved)
+		oldDir, oldMarks := moved.dir, moved.markDir
+		moved.dir, moved.markDir = c.copyFolder(moved), c.TempDir() // block by block
+		c.start(moved)
+		c.vouch(moved)
+		c.commit("b")
+
+		c.stop(leader, moved)
+		moved.dir, moved.markDir = oldDir, oldMarks
+		c.start(laggard, moved)
+		c.expectNoQuorum()
+		c.start(leader)
+		c.expect("a", "b")
+	})
+}
+
+func TestAVouchWaitsOnlyIfTheFolderLastRanOnAnotherMachine(t *testing.T) {
+	for name, moved := range map[string]bool{"rebooted": false, "moved": true} {
+		t.Run(name, func(t *testing.T) {
+			onCluster(t, 1, func(t *testing.T, c *cluster) {
+				m, _ := c.commit("a")
+				c.reboot(m)
+				c.editPlace(m, func(last *place) {
+					last.Boot = "an earlier one"
+					if moved {
+						last.Machine = "another"
+					}
+				})
+				c.start(m)
+				if waited := c.vouch(m); (waited > replica.MarkLifetime) != moved || (waited > 0) != moved {
+					t.Errorf("the vouch took %v", waited)
+				}
+				c.expect("a")
+			})
+		})
+	}
+}
+
+func (c *cluster) editPlace(m *machine, edit func(*place)) {
+	log := &logFile{path: filepath.Join(m.dir, "log")}
+	last := log.readPlace()
+	edit(&last)
+	c.must(log.recordPlace(last))
+}
+
+func TestARecoveredLogNeedsNoVouchOnlyAtItsFirstStartBeforeAReboot(t *testing.T) {
+	for _, fault := range []string{"rolled back", "rolled back and rebooted"} {
+		t.Run(fault, func(t *testing.T) {
+			onCluster(t, 1, func(_ *testing.T, c *cluster) {
+				m, _ := c.commit("a")
+				c.stop(m)
+				c.name = "recovered"
+				c.must(Recover(c.config(m), Survivors{}, new(list), func(Choice) ([]byte, error) { return []byte("r"), nil }))
+				snapshot := c.copyFolder(m)
+				time.Sleep(time.Hour)
+				c.start(m)
+				c.commit("b")
+
+				c.stop(m)
+				m.dir = snapshot
+				if fault == "rolled back and rebooted" {
+					c.reboot(m)
+					c.editPlace(m, func(last *place) { last.Boot = "an earlier one" })
+				}
+				c.start(m)
+				c.expectNoQuorum()
+			})
+		})
+	}
 }
 
 func TestTheFolderThatANodeLeftIsAnOldDisk(t *testing.T) {
@@ -70,7 +180,10 @@ func TestAFounderOnTheMachineThatItLeftWaitsForTheNodesThatItLists(t *testing.T)
 		c.stop(founder)
 		oldMarks := founder.markDir
 		founder.markDir = c.TempDir()
-		oldDir := c.move(founder)
+		oldDir := founder.dir
+		founder.dir = c.copyFolder(founder)
+		c.start(founder)
+		c.vouch(founder)
 		for range 2 {
 			m := c.addMachine()
 			_, err := c.onLeader(func(n *Node) error { return n.AddMember(c.Context(), m.Member) })
@@ -90,7 +203,7 @@ func TestAFounderOnTheMachineThatItLeftWaitsForTheNodesThatItLists(t *testing.T)
 }
 
 func TestASoleVoterWontLeadFromABackupAtAnotherPath(t *testing.T) {
-	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+	onTrustingNode(t, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		c.stop(m)
 		backup := c.copyFolder(m)
@@ -108,7 +221,7 @@ func TestASoleVoterWontLeadFromABackupAtAnotherPath(t *testing.T) {
 }
 
 func TestANodeRunsOnceOnAMachine(t *testing.T) {
-	onCluster(t, 1, func(t *testing.T, c *cluster) {
+	onTrustingNode(t, func(t *testing.T, c *cluster) {
 		cfg := c.config(c.machines[0])
 		cfg.Dir = t.TempDir()
 		second, err := Start(cfg, new(list))

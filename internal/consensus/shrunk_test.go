@@ -6,7 +6,7 @@ import "testing"
 func onSoleMemberWithAPast(t *testing.T, test func(*cluster, *machine)) {
 	for _, past := range []string{"moved", "mistyped"} {
 		t.Run(past, func(t *testing.T) {
-			onCluster(t, 1, func(_ *testing.T, c *cluster) {
+			onTrustingNode(t, func(_ *testing.T, c *cluster) {
 				gone, _ := c.commit("a")
 				stays := gone
 				if past == "moved" {
@@ -49,15 +49,15 @@ func TestAStartOnACopyDoesNotLockOutASoleMemberThatHasHadAPeer(t *testing.T) {
 		own, copied := m.dir, c.copyFolder(m)
 		c.commit("b", "b", "b")
 		c.reboot(m)
-		m.dir = copied
+		m.dir, c.trusting = copied, false
 		c.start(m)
-		c.awaitProven(m)
+		c.expectNoQuorum()
 		c.stop(m)
 
 		m.dir = own
 		c.start(m)
 		c.expectNoQuorum()
-		c.must(m.node.Load().Vouch())
+		c.vouch(m)
 		c.expect("a", "b", "b", "b")
 	})
 }

@@ -30,7 +30,6 @@ const (
 	// snapshotTimeout takes its place for a snapshot, whose receiver stops reading
 	// whenever it has to find more memory.
 	snapshotTimeout = 30 * time.Second
-	lastWordTimeout = time.Second
 	redialDelay     = 50 * time.Millisecond
 	queueDepth      = 1024
 )
@@ -106,13 +105,6 @@ func (n *Node) stream(to Member, first replica.Envelope, queue <-chan replica.En
 	defer cancel()
 	writing.Go(func() { writeEnvelopes(ctx, pipe, first, queue) })
 	return n.post(ctx, cancel, to, body, streamTimeout)
-}
-
-// sendLast tries once to send an envelope from a node that has stopped.
-func (n *Node) sendLast(to Member, e replica.Envelope) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(n.ctx), lastWordTimeout)
-	defer cancel()
-	_ = n.post(ctx, cancel, to, bytes.NewReader(appendFrame(nil, e)), lastWordTimeout) // as if the node had crashed
 }
 
 // post sends a stream's body, and calls cancel if the peer reads none for timeout.

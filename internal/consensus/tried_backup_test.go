@@ -11,7 +11,7 @@ import (
 func TestABackupThatWasTriedOnAnotherMachineWaitsForAVouch(t *testing.T) {
 	for _, since := range []int{1, 10} {
 		t.Run(fmt.Sprintf("%d entries since", since), func(t *testing.T) {
-			onCluster(t, 1, func(_ *testing.T, c *cluster) {
+			onTrustingNode(t, func(_ *testing.T, c *cluster) {
 				m, _ := c.commit("a")
 				backup, ownMarks := c.copyFolder(m), m.markDir
 				c.commit(slices.Repeat([]string{"b"}, since)...)
@@ -29,7 +29,7 @@ func TestABackupThatWasTriedOnAnotherMachineWaitsForAVouch(t *testing.T) {
 					c.reboot(m)
 				}
 				c.start(m)
-				c.must(m.node.Load().Vouch())
+				c.vouch(m)
 				c.commit("c")
 				c.expect("a", "c")
 			})
@@ -37,15 +37,21 @@ func TestABackupThatWasTriedOnAnotherMachineWaitsForAVouch(t *testing.T) {
 	}
 }
 
-func TestASoleVoterThatComesBackFromAnotherMachineNeedsNoVouch(t *testing.T) {
-	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+func TestASoleVoterThatComesBackFromAnotherMachineNeedsAVouch(t *testing.T) {
+	onTrustingNode(t, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")
-		for _, marks := range []string{c.TempDir(), m.markDir} {
-			c.stop(m)
-			m.markDir = marks
-			c.start(m)
-			c.commit("b")
-		}
+		home := m.markDir
+		c.stop(m)
+		m.markDir = c.TempDir()
+		c.start(m)
+		c.commit("b")
+
+		c.stop(m)
+		m.markDir = home
+		c.start(m)
+		c.expectNoQuorum()
+		c.vouch(m)
+		c.commit("b")
 		c.expect("a", "b", "b")
 	})
 }
@@ -61,7 +67,7 @@ func TestATriedBackupWithTheSameTermAsTheMarkWaitsForAVouch(t *testing.T) {
 		"longer, after a reboot": {own: 1, tried: 5, reboot: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onCluster(t, 1, func(_ *testing.T, c *cluster) {
+			onTrustingNode(t, func(_ *testing.T, c *cluster) {
 				m, _ := c.commit("a")
 				c.stop(m)
 				backup, ownMarks := c.copyFolder(m), m.markDir
@@ -81,7 +87,7 @@ func TestATriedBackupWithTheSameTermAsTheMarkWaitsForAVouch(t *testing.T) {
 				m.markDir = ownMarks
 				c.start(m)
 				c.expectNoQuorum()
-				c.must(m.node.Load().Vouch())
+				c.vouch(m)
 				c.commit("c")
 			})
 		})
@@ -89,7 +95,7 @@ func TestATriedBackupWithTheSameTermAsTheMarkWaitsForAVouch(t *testing.T) {
 }
 
 func TestATriedBackupThatWasCompactedPastTheMarkWaitsForAVouch(t *testing.T) {
-	onCluster(t, 1, func(_ *testing.T, c *cluster) {
+	onTrustingNode(t, func(_ *testing.T, c *cluster) {
 		m, _ := c.commit("a")
 		backup, ownMarks := c.copyFolder(m), m.markDir
 		c.commit("b")
@@ -105,7 +111,7 @@ func TestATriedBackupThatWasCompactedPastTheMarkWaitsForAVouch(t *testing.T) {
 		m.markDir = ownMarks
 		c.start(m)
 		c.expectNoQuorum()
-		c.must(m.node.Load().Vouch())
+		c.vouch(m)
 		c.expect("a", "tried")
 	})
 }

@@ -16,6 +16,9 @@ import (
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
 type Client struct {
+	// OnWait, if set, is told why a node makes a vouch wait.
+	OnWait func(reason string)
+
 	http          *http.Transport
 	origins       atomic.Pointer[[]string]
 	timeout       time.Duration
@@ -26,6 +29,8 @@ type Client struct {
 	ids           sync.Map              // see idOf
 	leaderChecks  sync.Map              // by the id of a request that has begun
 	connected     sync.Once             // see connectAhead
+
+	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
 }
 
 // Open returns a client that uses the credential in keyFile. Each call keeps
@@ -41,6 +46,7 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 	}
 	c := NewClient(repo.Origins, secure, timeout)
 	c.http.Proxy = http.ProxyFromEnvironment
+	c.foundingToken.Store(findFoundingToken(keyFile, key.Identity))
 	return c, nil
 }
 

@@ -62,6 +62,9 @@ func noFields() io.Reader { return strings.NewReader("{}") }
 // retry runs call against the leader until it gives anything but a RetryError,
 // or nothing has advanced for the client's timeout.
 func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) error {
+	if err := s.spendFoundingToken(parent); err != nil {
+		return err
+	}
 	c := s.client
 	timeout := s.client.scaled(s.client.timeout)
 	ctx, cancel := context.WithCancelCause(parent)

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
@@ -12,20 +13,32 @@ import (
 // Any node answers it, whether or not there is a leader.
 const Vouch Call[None, None] = "/v1/members/vouch"
 
-// Vouch makes that call to the node at address. It keeps trying until the client's timeout.
+// Vouch makes that call to the node at address. A node that has been moved says to try again for
+// about a minute. The client's timeout counts only the time since the node last answered.
 func (c *Client) Vouch(ctx context.Context, address string) error {
-	node := NewPeer(address, c.http, c.timeout)
-	node.http.Proxy = c.http.Proxy
-	defer node.Close()
-	trying, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
+	search := c.newLeaderSearch(string(Vouch))
+	heard := time.Now()
+	told := false
 	for {
-		_, err := Vouch.Do(ctx, node, None{})
-		if _, again := errors.AsType[*RetryError](err); !again {
+		try := search.attempt(ctx, route{node: address})
+		err := try.post(string(Vouch), noFields(), &None{})
+		_, unreachable := errors.AsType[*RetryError](err)
+		if !unreachable && !errors.Is(err, fail.ErrUnavailable) {
 			return err
 		}
-		if !delay.For(trying, longestPause/10) {
+		search.noteFailure(try, err)
+		if try.answered {
+			heard = time.Now()
+		}
+		if try.answered && !told && c.OnWait != nil {
+			told = true
+			c.OnWait(err.Error())
+		}
+		if time.Since(heard) >= c.timeout {
 			return fail.As(fail.ErrUnavailable, "%s did not answer for %v: %v", address, c.timeout, err)
+		}
+		if !delay.For(ctx, longestPause/10) {
+			return ctx.Err()
 		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
@@ -221,6 +222,19 @@ func (o *Options) hasLeft(c Cluster, i int) bool {
 	return !slices.Contains(repo.Origins, o.originAddress(i)) || credential.IsRemoved(repo.Authority, origin.NodeName(node.ID))
 }
 
+// trustOwnDisk has a node go on after a reboot with no vouch, even if it is the only one.
+func trustOwnDisk(configFile string) error {
+	var node origin.Config
+	if err := config.Decode(configFile, &node); err != nil {
+		return err
+	}
+	if node.TrustOwnDisk {
+		return nil
+	}
+	node.TrustOwnDisk = true
+	return node.Save(configFile)
+}
+
 func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error {
 	repo, err := config.LoadRepo(c.Repo)
 	if err != nil {
@@ -229,6 +243,9 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 	for i := range o.Origins { // whoever added a member also runs it
 		if o.hasLeft(*c, i) {
 			continue
+		}
+		if err := trustOwnDisk(filepath.Join(o.Dir, admin.NodeFile(i))); err != nil {
+			return err
 		}
 		name := fmt.Sprint("origin-", i)
 		if err := nodes.start(name, "origin", "--config", filepath.Join(o.Dir, admin.NodeFile(i)), "--data", filepath.Join(o.Dir, name)); err != nil {
@@ -241,6 +258,11 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 		return err
 	}
 	defer a.Close()
+	if _, err := os.Stat(filepath.Join(o.Dir, control.FoundingTokenFile)); err == nil { // however long ago a first run was cut short
+		if err := a.Found(ctx); err != nil {
+			return err
+		}
+	}
 	for i := range o.Mirrors {
 		name := fmt.Sprint("mirror-", i)
 		url := "http://" + o.mirrorAddress(i)

@@ -142,6 +142,7 @@ func TestAPublisherThatKnowsOfPeersRefusesALoneFounder(t *testing.T) {
 		founder.Wipe()
 		check(t, os.WriteFile(founder.ConfigFile, firstConfig, 0o600))
 		founder.Start()
+		check(t, c.Admin.Found(t.Context())) // by mistake
 		_, err = change{Files: files{"g": "lost"}}.Send(t.Context(), c.Client(c.AdminKey))
 		wantError(t, err, fail.ErrUnavailable)
 		if !strings.Contains(err.Error(), "never had a peer") {

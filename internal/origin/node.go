@@ -146,6 +146,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	})
 	loops := []func(context.Context){
 		n.leadership.run,
+		n.leadership.corroborate,
 		n.leadership.syncWithLeader,
 		n.registrar.saveReported,
 		n.registrar.late.run,
@@ -236,6 +237,7 @@ func startLog(c Config, host Host, r *replica) (*consensus.Node, error) {
 	cfg := c.logConfig(host.Dir, host.Logger)
 	cfg.MarkDir = host.MarkDir
 	cfg.Client = r.peers.HTTP
+	cfg.TrustOwnDisk = c.TrustOwnDisk
 	cfg.Identify = nodeID
 	raft, err := consensus.Start(cfg, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {

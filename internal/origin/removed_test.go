@@ -38,6 +38,7 @@ func stealRemovedNode(t *testing.T, c *cluster) (oldRepo string, thief *control.
 	thief, err = control.Open(own, c.AdminKey, time.Minute)
 	check(t, err)
 	t.Cleanup(thief.Close)
+	check(t, thief.Found(ctx))
 	_, err = control.AddMember.Do(ctx, thief, control.Member{ID: 99, Address: "127.0.0.77:60000"})
 	check(t, err)
 

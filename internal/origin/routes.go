@@ -43,6 +43,7 @@ func (n *node) routes() http.Handler {
 	control.ReadCluster.Handle(mux, n.admin.readCluster)
 	control.AddMember.Handle(mux, n.admin.addMember)
 	control.RemoveMember.Handle(mux, n.admin.removeMember)
+	control.Found.Handle(mux, n.admin.found)
 	control.Vouch.Handle(mux, n.admin.vouch)
 
 	control.Fence.Handle(mux, n.fence.serve)

@@ -85,7 +85,7 @@ func (n *node) Status() wire.Status {
 			member.State = "unreachable"
 		case !m.Voter:
 			member.State = "joining"
-		case !m.Proven, m.CatchingUp, self && n.orders.checkInformed() != nil:
+		case !m.Proven, m.CatchingUp, m.Lagging, self && n.orders.checkInformed() != nil:
 			member.State = "catching up"
 		}
 		member.Healthy = member.State == ""

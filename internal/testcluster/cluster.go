@@ -85,6 +85,7 @@ func start(t testing.TB, o Options, simulated bool) *Cluster {
 		}
 		n.Start()
 	}
+	c.must(c.Admin.Found(t.Context()))
 	c.Leader()
 	for _, n := range c.Nodes {
 		n.AwaitVersion(0)

@@ -111,7 +111,9 @@ func (n *Node) Wipe() {
 }
 
 // PassAsSnapshot makes a stopped node's copied folder look like a snapshot of its volume, which it can't tell from the original.
+// It also sets TrustOwnDisk, so that even a sole voter goes on from there.
 func (n *Node) PassAsSnapshot() {
+	n.TrustOwnDisk = true
 	n.cluster.must(disk.WriteIdentity(filepath.Join(n.Dir, filepath.Dir(origin.LogPath), consensus.IdentityFile)))
 }
 

@@ -82,7 +82,7 @@ func (r *Replica) tickElection() {
 	if r.now < r.election.due || r.now < r.election.restUntil {
 		return
 	}
-	if r.listening() || r.awaitsChoice() || r.diskError() != nil || r.holdsLostEntry() {
+	if r.listening() || r.awaitsWord() || r.diskError() != nil || r.holdsLostEntry() {
 		return
 	}
 	firstTry := r.election.due == 0
@@ -118,14 +118,9 @@ func (r *Replica) listening() bool {
 	return r.now < listenTicks && len(r.otherVoters()) == 0
 }
 
-// awaitsChoice reports whether this node may have two histories, and has no peer to tell it which is the cluster's.
-func (r *Replica) awaitsChoice() bool {
-	return (r.proof.rival || r.proof.copied || r.proof.doubt.Branched) && len(r.otherVoters()) == 0
-}
-
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.awaitsChoice() || r.diskError() != nil || r.proof.doubt.Forked {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.awaitsWord() || r.diskError() != nil || r.proof.doubt.Forked {
 		return false
 	}
 	must(r.raft.Campaign())

@@ -18,11 +18,10 @@ type Envelope struct {
 	Addr    string // the sender's, for a receiver whose log doesn't name it yet
 	Sample  Sample // of the sender's history
 	Message *pb.Message
-	notice  notice // only ever sent: see farewell.go
 }
 
-// The header has no room to spare, so the sample is a field of the message that earlier
-// releases skip. A greeting has a stand-in message for it, which 0.4.0 takes for none.
+// The header has no room to spare, so the sample is a field of the message.
+// A greeting has a stand-in message for it.
 const (
 	sampleField protowire.Number = 100
 	standInType                  = pb.MsgUnreachable // raft never sends it
@@ -49,7 +48,7 @@ type Header struct {
 func (e Envelope) Append(dst []byte) []byte {
 	dst = value(binary.Append(dst, binary.LittleEndian, e.Header))
 	dst = appendField(dst, []byte(e.Addr))
-	m := cmp.Or(e.Message, &pb.Message{Type: standInType.Enum(), From: &e.From, Context: []byte(cmp.Or(e.notice, "null"))})
+	m := cmp.Or(e.Message, &pb.Message{Type: standInType.Enum(), From: &e.From})
 	dst = protowire.AppendTag(dst, sampleField, protowire.BytesType)
 	dst = protowire.AppendBytes(dst, value(binary.Append(nil, binary.LittleEndian, e.Sample)))
 	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))

@@ -8,7 +8,7 @@ import (
 )
 
 // Outside the restart rule a node can commit entries that the others never had: a
-// founder that starts alone on an empty disk does, and so do old disks that were
+// cluster that is founded twice does, and so do old disks that were
 // wrongly vouched for. Raft can't see such a fork. It matches entries by term and
 // index, and both histories may use the same terms.
 //

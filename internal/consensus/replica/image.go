@@ -84,7 +84,7 @@ func (im *Image) Add(part Image) error {
 // The values of an encoded image's RejectHint.
 const (
 	hintForked   = 1
-	hintBranched = 2
+	hintDisputed = 2
 )
 
 // Append appends the image's encoding to dst.
@@ -97,8 +97,8 @@ func (im Image) Append(dst []byte) []byte {
 	}
 	if im.Doubt.Forked {
 		m.RejectHint = new(uint64(hintForked))
-	} else if im.Doubt.Branched {
-		m.RejectHint = new(uint64(hintBranched))
+	} else if im.Doubt.Disputed {
+		m.RejectHint = new(uint64(hintDisputed))
 	}
 	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
 }
@@ -115,7 +115,7 @@ func ParseImage(b []byte) (Image, error) {
 			Altered:  m.GetReject(),
 			Former:   LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()},
 			Forked:   m.GetRejectHint() == hintForked,
-			Branched: m.GetRejectHint() == hintBranched,
+			Disputed: m.GetRejectHint() == hintDisputed,
 		},
 	}, err
 }

@@ -1,11 +1,10 @@
 package replica
 
-import "slices"
-
 // A mark proves a disk only against what has happened on one machine. If the node
-// has since run on another, the first still has an old disk and a mark that fits it.
+// has since run on another, the first still has an old disk and, for
+// MarkLifetime, a mark that fits it.
 //
-// But the boot on the other machine had no mark, so it was proven by an entry that
+// But no vouch is taken in that time, so the boot on the other machine was proven by an entry that
 // names it, and a majority without it holds that entry. So does whoever can win an
 // election. That is how the old mark is found out: boots that are linked by a mark
 // share a lineage, and a boot doesn't count if the log has gone on to another.
@@ -34,34 +33,12 @@ func (l Lineage) nextBoot(random uint64) uint64 {
 
 func lineageOf(boot uint64) Lineage { return Lineage{ID: uint32(boot >> 32), Named: boot%2 == 0} }
 
-// LastLineage returns that of the last boot of a node that the image names, if it names any.
-// A mark from a release that kept no lineages continues it, but only if that name is
-// settled, which means committed: until then the log may yet name a boot on another machine instead.
-func (im Image) LastLineage(node uint64) (l Lineage, settled bool) {
-	ms, _ := im.membershipAt(im.Position().LastIndex) // New refuses a bad snapshot
-	boot, named := ms.Boots[node]
-	committed, _ := im.membershipAt(im.Commit)
-	return Lineage{ID: lineageOf(boot).ID, Named: named}, committed.Boots[node] == boot
-}
-
-// Outgrown reports whether the image has one voter, and lacks a node that the operator lists.
-// The cluster may then have grown since that voter left this machine. Its mark must not
-// count, for a majority of one has nobody in it who would know.
-func (im Image) Outgrown(listed []Member) bool {
-	ms, _ := im.membershipAt(im.Commit) // New refuses a bad snapshot
-	logged, _ := im.membershipAt(im.Position().LastIndex)
-	return len(ms.confState().Voters) == 1 && slices.ContainsFunc(listed, func(m Member) bool {
-		_, known := logged.member(m.ID)
-		return !known && !logged.isRemoved(m.ID)
-	})
-}
-
 func sameLineage(a, b uint64) bool { return lineageOf(a).ID == lineageOf(b).ID }
 
 // checkLineage applies the rule to this node, after a change to its log.
 //
-// A boot that has said that it is proven never takes that back, and a leader on
-// 0.4.0 would never name it again. So the node goes on as a new boot of its lineage.
+// A boot that has said that it is proven never takes that back,
+// so the node goes on as a new boot of its lineage.
 func (r *Replica) checkLineage() {
 	wasProven := r.proven()
 	r.proof.superseded = r.superseded(r.id, r.proof.lineage)

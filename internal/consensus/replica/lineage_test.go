@@ -13,12 +13,12 @@ import (
 // returns to the first machine, with the disk and the mark that were left there.
 func (n *node) moveAway() (moveBack func()) {
 	n.stop()
-	disk, mark := n.backups[len(n.backups)-1], n.mark
+	disk, mark, stoppedAt, moved := n.backups[len(n.backups)-1], n.mark, n.stoppedAt, n.moved
 	n.logf("move %d to a spare machine", n.ID)
-	n.mark, n.owedProof = nil, false
+	n.mark, n.owedProof, n.moved = nil, false, true
 	return func() {
 		n.rollBack(disk)
-		n.mark = mark
+		n.mark, n.stoppedAt, n.moved = mark, stoppedAt, moved
 	}
 }
 
@@ -103,6 +103,7 @@ func (w *world) growElsewhere() (founder *node) {
 	founder = w.found()[0]
 	moveBack := founder.moveAway()
 	founder.start()
+	founder.vouchPatiently()
 	w.commit(5 * second)
 	for _, n := range w.addLearners(2) {
 		n.start()

@@ -235,7 +235,7 @@ func (r *Replica) AddMember(m Member, done func(any, error)) error {
 }
 
 // guardLearners guards the learners if there are several. It doesn't while a voter is
-// missing, which would keep them from their votes, or runs 0.4.0, which would not.
+// missing, which would keep them from their votes.
 func (r *Replica) guardLearners(members []member) []member {
 	var learners int
 	for _, s := range members {
@@ -243,7 +243,7 @@ func (r *Replica) guardLearners(members []member) []member {
 		switch {
 		case !s.Voter:
 			learners++
-		case p != nil && (!p.sendsSamples || !r.isLevel(p)):
+		case p != nil && !r.isLevel(p):
 			return members
 		}
 	}

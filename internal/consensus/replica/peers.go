@@ -31,7 +31,6 @@ type peer struct {
 	// node's log shows that its mark has been superseded.
 	saysProven, superseded bool
 	forked                 bool // it has another history: see fork.go
-	sendsSamples           bool // which release 0.4.0 doesn't
 	unvouchable            bool // as its latest sample says
 }
 
@@ -105,7 +104,6 @@ func (r *Replica) admit(e Envelope) *peer {
 	p.heard = r.now
 	p.last = e.Header
 	p.disconnected = false
-	p.sendsSamples = p.sendsSamples || e.Sample != Sample{}
 	p.unvouchable = e.Sample.Unvouchable
 	p.saysProven = p.saysProven || e.Proven
 	p.superseded = r.superseded(p.id, lineageOf(p.boot))

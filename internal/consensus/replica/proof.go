@@ -4,8 +4,6 @@ import (
 	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/harborline/slipway/internal/fail"
 )
 
 // ErrLost is how a [FetchLogged] fails when this node lacks one of the entry's
@@ -20,21 +18,23 @@ var ErrLost = errors.New("no member has its objects")
 // show two things, in either order:
 //
 //   - Its log is current: it holds every promise of earlier boots that can still
-//     matter. Any one of these shows it: a matching mark; the admin's word; or
+//     matter. Any one of these shows it: a matching mark; the admin's word (word.go); or
 //     applying an entry that names this boot, since that entry was committed after
 //     all those promises.
 //   - Its store is whole: it holds the objects of the entries in that log, and of
 //     every retained version. Nothing is taken on trust here, since a store can be
 //     lost apart from its log. The check costs little if nothing is missing.
 //
-// All of the booleans but superseded, rival and copied only ever go from false to true.
+// All of the booleans but superseded only ever go from false to true.
 type proof struct {
 	doubt   Doubt // none once the log is current, unless it has forked
 	lineage Lineage
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
-	rival      bool // see [Evidence]
-	copied     bool // likewise, unless a mark has shown how old the copy is
+	// copied, moved and trusted are the start's [Evidence].
+	copied, moved, trusted bool
+	// founding and corroborated are outsiders' words: see word.go.
+	founding, corroborated bool
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
 
@@ -56,10 +56,12 @@ type proof struct {
 }
 
 func newProof(disk Image, evidence Evidence, boot uint64) proof {
-	p := proof{lineage: lineageOf(boot), rival: evidence.Rival, logCurrent: evidence.Marked, marked: evidence.Marked}
+	p := proof{
+		lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked,
+		copied: evidence.Copied, moved: evidence.Moved, trusted: evidence.Trusted,
+	}
 	if !evidence.Marked || disk.Doubt.Forked {
 		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
-		p.copied = evidence.Copied && p.doubt.Former == LogEnd{}
 	}
 	for _, e := range disk.Entries {
 		if _, isCommand := payload(e); isCommand && e.GetIndex() > disk.Commit {
@@ -81,8 +83,6 @@ func (r *Replica) trustLog() {
 	}
 	r.proof.logCurrent = true
 	r.proof.doubt = Doubt{}
-	r.proof.rival = false
-	r.proof.copied = false
 	r.disk.dirty = true
 }
 
@@ -97,26 +97,6 @@ func (r *Replica) noteMembership(applied membership) {
 		r.disk.dirty = true // for the mark
 	}
 }
-
-// Vouch takes the admin's word that the disk has not been replaced or restored
-// since this node was last proven. It refuses if the node can tell otherwise.
-func (r *Replica) Vouch() error {
-	defer r.advance()
-	switch {
-	case r.proof.doubt.Forked:
-		return fail.As(fail.ErrUsage, "%s", r.forkProblem())
-	case r.proof.superseded:
-		return fail.As(fail.ErrUsage, "this node has run on another machine since it last ran here, so this disk may lack acknowledged publishes")
-	case r.proof.doubt.Altered:
-		return fail.As(fail.ErrUsage, "this node found its log empty, damaged or not as it left it, and has not caught up since, "+
-			"so it may have forgotten acknowledged publishes")
-	}
-	r.trustLog()
-	return nil
-}
-
-// unvouchable reports whether Vouch would refuse. A log that has forked counts as altered.
-func (r *Replica) unvouchable() bool { return r.proof.doubt.Altered || r.proof.superseded }
 
 // runProof starts the next check of the store, if one is due.
 func (r *Replica) runProof() {

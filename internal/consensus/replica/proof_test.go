@@ -190,6 +190,7 @@ func TestAMajorityThatKnowsItsDisksAreOldElectsNobody(t *testing.T) {
 			run(t, size, true, func(w *world) {
 				nodes := w.found()
 				for _, n := range nodes {
+					n.trusted = true // so that only its mark stops a sole voter
 					n.backUp()
 				}
 				w.commit(second)

@@ -18,8 +18,6 @@ type Write struct {
 	From, To Position // the disk's, before and after
 	failed   Position
 	lineage  Lineage
-	history  bootName
-	trail    trail
 }
 
 // MarkBefore returns the mark of a disk that may or may not have taken the write.
@@ -32,7 +30,7 @@ func (w Write) MarkBefore() Mark {
 
 // MarkAfter returns the mark of a disk that has taken the write.
 func (w Write) MarkAfter() Mark {
-	return Mark{From: w.To, To: w.To, Lineage: w.lineage, History: w.history, Trail: w.trail}
+	return Mark{From: w.To, To: w.To, Lineage: w.lineage}
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -158,8 +156,6 @@ func (r *Replica) nextWrite() Write {
 		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt.and(Doubt{Altered: r.proof.superseded})},
 		failed:  r.disk.failed,
 		lineage: r.proof.lineage,
-		history: r.membership.history(),
-		trail:   r.trail(),
 		Whole:   r.disk.rewrite,
 		Marked:  r.proof.marked || r.proof.logCurrent,
 		From:    r.disk.saved,

@@ -267,7 +267,8 @@ func TestRestartsResume(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			run(t, size, false, func(w *world) {
-				for _, n := range w.found() { // rolling, the leader first
+				w.nodes[0].trusted = size == 1 // or it would need an outsider's word
+				for _, n := range w.found() {  // rolling, the leader first
 					n.reboot()
 					w.heal(5 * second)
 				}
@@ -308,7 +309,7 @@ func TestMarkCoversTermAndVote(t *testing.T) {
 		if matches(mark, older) || matches(Mark{}, older) {
 			t.Errorf("%+v passes for current", older.Position())
 		}
-		if _, kept := mark.Check(older); kept != nil && matches(*kept, disk) {
+		if _, kept := mark.Check(older); matches(kept, disk) {
 			t.Errorf("the mark outlived a start on %+v", older.Position())
 		}
 	}

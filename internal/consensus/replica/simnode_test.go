@@ -28,6 +28,8 @@ type node struct {
 	writing              *Write // under way
 	objects              map[uint64]bool
 	mark                 *Mark
+	stoppedAt            time.Duration // when the mark was last renewed, while the node is down
+	moved, trusted       bool          // see [Evidence]
 	backups              []backup
 	rolledBack           bool   // and not yet proven again
 	owedProof            bool   // it was proven when it stopped, and has lost nothing
@@ -64,9 +66,14 @@ func (n *node) start() {
 	}
 	var evidence Evidence
 	if n.mark != nil {
-		n.mark.Void = n.mark.Void || n.disk.Outgrown(n.listed)
-		evidence, n.mark = n.mark.Check(n.disk)
+		mark := *n.mark
+		if n.now-n.stoppedAt > MarkLifetime {
+			mark.Void, n.owedProof = true, false
+		}
+		evidence, mark = mark.Check(n.disk)
+		n.mark = &mark
 	}
+	evidence.Moved, evidence.Trusted = n.moved, n.trusted
 	if n.stock {
 		evidence = Evidence{Marked: true}
 	}
@@ -80,6 +87,9 @@ func (n *node) start() {
 		Evidence: evidence, KeepEntries: 16,
 	}, n))
 	n.replica = r
+	if n.acknowledged == 0 { // the admin has yet to spend the token
+		r.Found()
+	}
 	period := tick - tick/20 + n.upTo(tick/10)
 	var ticker func()
 	ticker = func() {
@@ -138,6 +148,7 @@ func (n *node) crash() {
 	}
 	n.replica, n.writing, n.paused, n.backlog = nil, nil, false, nil
 	n.stops++
+	n.stoppedAt = n.now
 }
 
 // stop ends the process on purpose, and backs the disk up as an operator might.
@@ -249,7 +260,7 @@ func (n *node) Save(w Write, done func(error)) {
 		n.write(w)
 		n.synced = n.disk
 		if w.Marked {
-			n.mark = new(w.MarkAfter())
+			n.mark, n.moved = new(w.MarkAfter()), false
 		}
 		done(nil)
 	})

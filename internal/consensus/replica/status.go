@@ -27,6 +27,8 @@ type Status struct {
 	// Vouchable lists the voters that are up but not proven, if the cluster waits
 	// for a missing node only because of that. See [Replica.Vouch].
 	Vouchable []Member
+	// AwaitsMirrors says that this node would go on after [Replica.Corroborate].
+	AwaitsMirrors bool
 	// LastLoss says in words why the last leader stopped being this node's.
 	LastLoss string
 }
@@ -48,7 +50,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(), Forked: r.proof.doubt.Forked,
 		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
-		LastLoss: r.election.lastLoss, Former: r.membership.Removed,
+		LastLoss: r.election.lastLoss, Former: r.membership.Removed, AwaitsMirrors: r.awaitsMirrors(),
 	}
 	s.Proven = s.Proven && !s.Removed && !r.toldSuperseded()
 	if r.leader != 0 {
@@ -92,12 +94,11 @@ func (r *Replica) waiting(s Status) string {
 	if err := r.localError(); err != nil {
 		return fmt.Sprintf("this node can't %v", err)
 	}
-	if r.awaitsChoice() {
-		return r.choice()
+	if r.leader == 0 && r.alone() && r.awaitsWord() {
+		return r.missingWord()
 	}
 	if r.leader == 0 && r.election.regressed {
-		return "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
-			"put the current disks back, or run slipway recover"
+		return majorityRegressed
 	}
 	if r.leader == 0 || r.leaderState != nil {
 		if why := r.missingQuorum(s.Members); why != "" {
@@ -113,6 +114,8 @@ func (r *Replica) waiting(s Status) string {
 		return fmt.Sprintf("this node can't fetch the retained objects: %v", r.proof.checkStore.err)
 	case r.leader == 0 && r.toldSuperseded():
 		return "this node has run on another machine since it last ran here, and must reach a leader to catch up"
+	case r.leader == 0 && r.awaitsWord() && !slices.ContainsFunc(r.peers, r.knowsMore):
+		return notFounded
 	case r.leader == 0:
 		return "electing a leader"
 	case r.proof.logCurrent && !r.proof.storeWhole, r.gate.held.GetSnapshot() != nil:
@@ -121,19 +124,6 @@ func (r *Replica) waiting(s Status) string {
 		return "catching up with the log, to be proven"
 	}
 	return r.heldPromotion(s.Members)
-}
-
-// choice says what the admin must decide, for a node that [Replica.awaitsChoice].
-func (r *Replica) choice() string {
-	switch {
-	case r.proof.rival || r.proof.doubt.Branched:
-		return "this node last ran on another folder, with a history of its own: " +
-			"start it on that one or, if this is the right one, vouch for it"
-	case r.unvouchable():
-		return "this node's folder is a copy, and its log may lack acknowledged publishes: start it on the original, or run slipway recover"
-	}
-	return "this node's folder is a copy: a backup may lack acknowledged publishes, and needs slipway recover, " +
-		"but a folder that was only moved counts as the node's own disk"
 }
 
 // heldPromotion says which missing voter keeps a guarded learner from its vote, if any does.
@@ -184,7 +174,7 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 		missing = append(missing, describe(r.locate(id)))
 	}
 	if len(missing) > 0 {
-		return fmt.Sprintf("waiting for %s: it has no vote in this node's log, but that log may be old", strings.Join(missing, " and "))
+		return waitingForNonVoters(missing)
 	}
 	return ""
 }
@@ -217,7 +207,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			candidates = append(candidates, m.Member)
 		}
 	}
-	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0 && !r.awaitsChoice()
+	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0 && !(r.alone() && r.awaitsWord())
 	majority := majorityOf(voters)
 	if everyoneWillDo || proven >= majority || proven+len(candidates) < majority {
 		return nil

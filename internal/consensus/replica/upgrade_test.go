@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
-// A leader on 0.4.0 names only the boots that have never said that they are proven.
+// Peers remember that a boot has said so.
 func TestABootNeverTakesBackThatItIsProven(t *testing.T) {
 	run(t, 3, false, func(w *world) {
 		moved := w.found()[2]
@@ -72,33 +69,4 @@ func TestALongerLogThatHasForgottenAVoteIsAltered(t *testing.T) {
 			t.Errorf("%+v gave %+v", hard, evidence)
 		}
 	}
-}
-
-func TestOnlyPeersOnTheEarlierReleaseGetAFarewell(t *testing.T) {
-	run(t, 3, false, func(w *world) {
-		n := w.found()
-		r, old := n[0].replica, n[1]
-		r.peer(old.ID).sendsSamples = false
-		farewells := r.Farewells()
-		e, found := farewells[old.Member]
-		if !found || len(farewells) != 1 || e.ToBoot != old.replica.boot {
-			violated("the farewells are %+v", farewells)
-		}
-
-		// This is how 0.4.0 reads it.
-		_, rest, err := cutField(e.Append(nil)[binary.Size(Header{}):])
-		must(err)
-		var m pb.Message
-		must(proto.Unmarshal(rest, &m))
-		var got struct {
-			Farewell struct {
-				Disk      Position
-				Witnesses []uint64
-			}
-		}
-		must(json.Unmarshal(m.Context, &got))
-		if m.GetType() != pb.MsgUnreachable || got.Farewell.Disk.LastIndex != r.lastIndex() || got.Farewell.Witnesses != nil {
-			violated("the farewell is %v", &m)
-		}
-	})
 }

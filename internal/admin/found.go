@@ -1,0 +1,9 @@
+package admin
+
+import "context"
+
+// Found starts the history of an origin whose nodes are all empty, and waits for it to have a leader.
+func (a *Admin) Found(ctx context.Context) error { return a.origin.Found(ctx) }
+
+// OnWait sets whom to tell if a node makes [Admin.Vouch] wait.
+func (a *Admin) OnWait(tell func(reason string)) { a.origin.OnWait = tell }
