@@ -55,11 +55,16 @@ func (l *list) Restore(_ uint64, snapshot []byte) error {
 	return json.Unmarshal(snapshot, &l.entries)
 }
 
-func (l *list) FetchEntry(ctx context.Context, _ Member, _ uint64, data []byte) error {
+func (l *list) FetchEntries(ctx context.Context, _ Member, entries []Entry) error {
 	if l.fetch == nil {
 		return nil
 	}
-	return l.fetch(ctx, string(data))
+	for _, e := range entries {
+		if err := l.fetch(ctx, string(e.Data)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *list) FetchSnapshot(context.Context, Member, uint64, []byte) error { return l.snapshotErr }

@@ -37,6 +37,8 @@ const MaxEntrySize = 4 << 20
 type (
 	// A Member is one node of a cluster.
 	Member = replica.Member
+	// An Entry is a command for the state machine, and its place in the log.
+	Entry = replica.Entry
 	// Status is what one node knows of its cluster.
 	Status = replica.Status
 	// MemberStatus is what a node has lately heard from a member.
@@ -108,13 +110,13 @@ type StateMachine interface {
 	// Restore replaces the state with a snapshot that was taken at index.
 	Restore(index uint64, snapshot []byte) error
 
-	// FetchEntry returns nil once the objects that an entry names are durable
-	// here, and will stay until an entry at or past index has been applied. Only
-	// then is the entry stored and acknowledged. It may take as long as it needs,
-	// but must end with ctx. It is called for one entry at a time, in order, never
+	// FetchEntries returns nil once the objects that each entry names are durable
+	// here, and will stay until an entry at or past its index has been applied. Only
+	// then are the entries stored and acknowledged. It may take as long as it needs,
+	// but must end with ctx. Calls come one at a time, in the log's order, never
 	// for this node's own proposals, and perhaps for entries that never commit.
-	FetchEntry(ctx context.Context, from Member, index uint64, data []byte) error
-	// FetchSnapshot is FetchEntry for all that a snapshot retains. If some of that
+	FetchEntries(ctx context.Context, from Member, entries []Entry) error
+	// FetchSnapshot is FetchEntries for all that a snapshot retains. If some of that
 	// has since expired it should fail, and is then given a newer snapshot. It
 	// fails with ErrForked if the applied state can't have led to the snapshot's.
 	FetchSnapshot(ctx context.Context, from Member, index uint64, snapshot []byte) error

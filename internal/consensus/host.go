@@ -83,7 +83,7 @@ func (h host) Fetch(f replica.Fetch, done func(error)) func() {
 		if f.Kind == replica.FetchSnapshot {
 			return h.machine.FetchSnapshot(ctx, f.From[0], f.Index, f.Data)
 		}
-		return h.machine.FetchEntry(ctx, f.From[0], f.Index, f.Data)
+		return h.machine.FetchEntries(ctx, f.From[0], f.Entries)
 	}, done)
 	return cancel
 }

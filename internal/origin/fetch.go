@@ -40,13 +40,65 @@ func (r *replica) noteFetch(job string, err error) {
 	}
 }
 
-// FetchEntry makes the tree that an entry names whole and durable. The log calls it on a
-// follower before it stores the entry, so no node acknowledges a version that it lacks.
-func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index uint64, data []byte) error {
-	command, err := state.DecodeCommand(data)
+// FetchEntries makes the trees that entries name whole and durable. The log calls it on a
+// follower before it stores them, so no node acknowledges a version that it lacks.
+func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entries []consensus.Entry) (err error) {
+	commands := make([]state.Command, len(entries))
+	for i, e := range entries {
+		if commands[i], err = state.DecodeCommand(e.Data); err != nil {
+			return err
+		}
+	}
+	if trees, orders := publishedBy(commands); len(trees) > 1 {
+		defer r.leases.Drop(catchUp)
+		defer r.leases.Use(catchUp)()
+		r.peers.Prefer(from)
+		if err := r.gather(ctx, trees, orders); err != nil {
+			return err
+		}
+	}
+	for i, command := range commands {
+		if err := r.fetchEntry(ctx, from, entries[i].Index, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishedBy returns the trees of the publishes among commands, and the serial of the latest orders that one was checked against.
+func publishedBy(commands []state.Command) (trees []object.ID, orders uint64) {
+	for _, command := range commands {
+		if tree := command.Tree(); command.Publish != nil && !tree.IsZero() {
+			trees = append(trees, tree)
+			orders = max(orders, command.Publish.Takedowns)
+		}
+	}
+	return trees, orders
+}
+
+// gather fetches for many trees in the round trips of two: first the newest, which has most
+// of the bytes, and then what the others had in place of its objects, a level of all at a time.
+func (r *replica) gather(ctx context.Context, trees []object.ID, orders uint64) error {
+	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
+		return err
+	}
+	err := r.fetcher.Tree(ctx, trees[len(trees)-1], r.peers.Pool)
+	r.noteFetch(catchUp, err)
 	if err != nil {
 		return err
 	}
+	var runs errgroup.Group
+	runs.SetLimit(historyRuns)
+	for run := range slices.Chunk(trees, gathered) {
+		runs.Go(func() error {
+			transfer.Gather(ctx, r.store, r.peers.Pool, run)
+			return nil
+		})
+	}
+	return runs.Wait()
+}
+
+func (r *replica) fetchEntry(ctx context.Context, from consensus.Member, index uint64, command state.Command) error {
 	tree := command.Tree()
 	if tree.IsZero() {
 		return nil
@@ -60,7 +112,7 @@ func (r *replica) FetchEntry(ctx context.Context, from consensus.Member, index u
 	}
 	upload := lease.UploadName(command.By, command.Publish.ID)
 	defer r.leases.Use(upload)()
-	err = r.fetchAndPin(ctx, tree, index)
+	err := r.fetchAndPin(ctx, tree, index)
 	if err == nil {
 		err = r.replaceDamaged(ctx, from)
 	}
@@ -86,7 +138,7 @@ func (r *replica) replaceDamaged(ctx context.Context, leader consensus.Member) e
 	return nil
 }
 
-// FetchSnapshot is FetchEntry for every version in a snapshot, and the record.
+// FetchSnapshot is FetchEntries for every version in a snapshot, and the record.
 func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, index uint64, snapshot []byte) error {
 	restored, err := state.Restore(r.first, snapshot)
 	if err != nil {

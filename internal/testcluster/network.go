@@ -70,6 +70,9 @@ func (n *Node) ThrottleAll(bytesPerSecond int) {
 	n.shared.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), packet))
 }
 
+// Delay holds up each read on the connections that this node makes, as distance would each reply.
+func (n *Node) Delay(roundTrip time.Duration) { n.latency.Store(int64(roundTrip)) }
+
 // packet is the most that a shared link lets through at once.
 const packet = 1500
 
@@ -90,7 +93,7 @@ type link struct {
 
 func (l link) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
-	time.Sleep(time.Duration(int64(n) * l.from.perByte.Load()))
+	time.Sleep(time.Duration(l.from.latency.Load() + int64(n)*l.from.perByte.Load()))
 	if shared := l.from.shared.Load(); shared != nil {
 		for part := range slices.Chunk(b[:n], packet) {
 			time.Sleep(shared.ReserveN(time.Now(), len(part)).Delay())

@@ -35,6 +35,8 @@ type Node struct {
 	Dir        string // its disk
 	MarkDir    string // what a restart of its machine would erase
 	FS         vfs.FS // under its store; nil for the real one
+	// TrustOwnDisk overrides the config's setting of that name, if true.
+	TrustOwnDisk bool
 	// ClockError is how many nanoseconds its clock is ahead.
 	ClockError atomic.Int64
 
@@ -42,6 +44,7 @@ type Node struct {
 	stop    func(cause error)
 	running atomic.Bool
 	cuts    sync.Map                     // the addresses that it can't reach
+	latency atomic.Int64                 // the nanoseconds that each read takes
 	perByte atomic.Int64                 // the nanoseconds that each takes to arrive
 	shared  atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
 }
@@ -70,6 +73,7 @@ func (n *Node) Start() {
 	c.t.Helper()
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
+	settings.TrustOwnDisk = settings.TrustOwnDisk || n.TrustOwnDisk
 	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
 	host.Now = func() time.Time { return time.Now().Add(time.Duration(n.ClockError.Load())) }
 	host.Listeners, err = n.listen()

@@ -13,14 +13,22 @@ type Fetch struct {
 	From  []Member // the leader, or for FetchRetained and FetchLogged every other voter
 	Index uint64
 	Data  []byte // the entry, or the state machine's snapshot
+	// Entries take the place of Index and Data for FetchEntries.
+	Entries []Entry
+}
+
+// An Entry is a command for the state machine, and its place in the log.
+type Entry struct {
+	Index uint64
+	Data  []byte
 }
 
 // FetchKind says which objects a [Fetch] is for.
 type FetchKind int
 
 const (
-	// FetchEntry is for those that an entry names.
-	FetchEntry FetchKind = iota
+	// FetchEntries is for those that some entries name.
+	FetchEntries FetchKind = iota
 	// FetchSnapshot is for those that a snapshot retains.
 	FetchSnapshot
 	// FetchRetained is for those that the applied state retains.
@@ -36,7 +44,7 @@ const (
 //
 // It is in one of three states:
 //   - Open: held is nil, and appends that need no fetch go straight to raft.
-//   - Holding an append, whose first entry is being fetched for. Later appends are
+//   - Holding an append, whose first entries are being fetched for. Later appends are
 //     joined to it, so none is lost and none restarts the fetch.
 //   - Holding a snapshot. Appends are dropped, and a newer snapshot replaces it.
 //
@@ -53,6 +61,22 @@ func (g *gate) clear() {
 		g.cancel()
 	}
 	*g = gate{serial: g.serial + 1}
+}
+
+// nextEntries returns the held entries to fetch for. Those that are committed go together, so
+// that a laggard's round trips don't grow with its backlog. One that isn't goes alone, or it
+// might hold up the commit of another. So does the first after a failure, since applying
+// it may be what makes room for the rest.
+func (g *gate) nextEntries() (entries []Entry) {
+	for i, e := range g.held.Entries {
+		if i > 0 && (g.err != nil || e.GetIndex() > g.held.GetCommit()) {
+			break
+		}
+		if data, isCommand := payload(e); isCommand {
+			entries = append(entries, Entry{Index: e.GetIndex(), Data: data})
+		}
+	}
+	return entries
 }
 
 // withEntries returns an append like m, of entries that follow (index, term).
@@ -145,9 +169,8 @@ func (r *Replica) runGate() {
 		f.Index = snapshot.GetMetadata().GetIndex()
 		_, f.Data, _ = decodeSnapshot(snapshot) // it was checked on arrival
 	} else {
-		f.Kind = FetchEntry
-		f.Index = g.held.GetIndex() + 1
-		f.Data, _ = payload(g.held.Entries[0])
+		f.Kind = FetchEntries
+		f.Entries = g.nextEntries()
 	}
 	serial := g.serial
 	g.cancel = r.host.Fetch(f, r.later(func(err error) {
@@ -168,7 +191,7 @@ func (r *Replica) runGate() {
 		if f.Kind == FetchSnapshot {
 			r.step(m)
 		} else {
-			r.pass(m, 1)
+			r.pass(m, int(f.Entries[len(f.Entries)-1].Index-m.GetIndex()))
 		}
 	}))
 }

@@ -25,6 +25,7 @@ type peer struct {
 	// The rest is about the boot that was accepted last.
 	boot         uint64 // zero until there is one
 	heard        int64  // when
+	pace         pace   // of its commit index against this node's
 	last         Header // the latest that it sent
 	disconnected bool   // its stream has closed since
 	// saysProven is its own word, and once true stays so. It counts unless this
@@ -35,6 +36,23 @@ type peer struct {
 }
 
 func (p *peer) proven() bool { return p.saysProven && !p.superseded && !p.forked }
+
+// A pace tells a commit index that keeps up with another from one that lags. To keep up is to reach, within
+// silenceTicks, where the other stood when it last did so.
+type pace struct {
+	goal    uint64
+	due     int64
+	lagging bool
+}
+
+func (p *pace) note(now int64, commit, other uint64) {
+	if commit >= cmp.Or(p.goal, other) {
+		p.goal = other
+		p.due = now + silenceTicks
+	}
+	p.goal = cmp.Or(p.goal, other)
+	p.lagging = now >= p.due
+}
 
 func (r *Replica) peer(id uint64) *peer {
 	for _, p := range r.peers {
@@ -103,6 +121,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	}
 	p.heard = r.now
 	p.last = e.Header
+	p.pace.note(r.now, e.Commit, r.hard.Commit)
 	p.disconnected = false
 	p.unvouchable = e.Sample.Unvouchable
 	p.saysProven = p.saysProven || e.Proven
@@ -114,6 +133,9 @@ func (r *Replica) admit(e Envelope) *peer {
 		return nil
 	}
 	r.heedSuperseded(e)
+	if e.Leads {
+		r.pace.note(r.now, r.hard.Commit, e.Commit)
+	}
 	if e.Message == nil && !e.Leads && e.Term >= r.hard.Term {
 		r.suspect(p.id, "it has stepped down")
 	}

@@ -69,6 +69,7 @@ type Replica struct {
 	// been applied, the state machine is behind where the last boot left it.
 	replayGoal uint64
 
+	pace        pace // of its commit index against its leader's
 	proof       proof
 	election    election
 	leaderState *leaderState // nil unless this node leads

@@ -309,7 +309,12 @@ func (n *node) Fetch(f Fetch, done func(error)) func() {
 	n.fetches++
 	wanted := n.state
 	switch f.Kind {
-	case FetchEntry, FetchLogged:
+	case FetchEntries:
+		wanted = state{}
+		for _, e := range f.Entries {
+			wanted.Retained = append(wanted.Retained, version{Object: binary.LittleEndian.Uint64(e.Data)})
+		}
+	case FetchLogged:
 		wanted = state{Retained: []version{{Object: binary.LittleEndian.Uint64(f.Data)}}}
 	case FetchSnapshot:
 		wanted = state{}
@@ -336,7 +341,7 @@ func (n *node) Fetch(f Fetch, done func(error)) func() {
 			done(nil)
 		case f.Kind == FetchLogged && n.reachesAll(f.From):
 			done(ErrLost)
-		case f.Kind == FetchEntry && n.chance(0.9):
+		case f.Kind == FetchEntries && n.chance(0.9):
 			n.soon(3*tick, try)
 		default:
 			done(errInjected)

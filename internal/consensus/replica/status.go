@@ -41,6 +41,8 @@ type MemberStatus struct {
 	Proven    bool
 	// CatchingUp says that this peer is, or may soon be, fetching the objects of old versions.
 	CatchingUp bool
+	// Lagging says that it lacks entries that were committed some time ago.
+	Lagging bool
 	// Forked says that this peer has another history, which shows as soon as it is reachable.
 	Forked bool
 }
@@ -74,11 +76,12 @@ func (r *Replica) Replaying() bool {
 }
 
 func (r *Replica) memberStatus(s member) MemberStatus {
-	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven()}
+	status := MemberStatus{Member: r.locate(s.ID), Voter: s.Voter, Reachable: true, Proven: r.proven(), Lagging: r.pace.lagging && r.leaderState == nil}
 	if p := r.peer(s.ID); p != nil {
 		status.Reachable = r.reachable(p) && !p.disconnected
 		status.Proven = status.Reachable && p.proven()
 		status.Forked = p.forked
+		status.Lagging = status.Reachable && p.pace.lagging
 		status.CatchingUp = status.Reachable && (!p.proven() || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status

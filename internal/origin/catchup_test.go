@@ -1,0 +1,57 @@
+package origin_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+func TestAFollowersRoundTripsDoNotGrowWithTheEntriesThatItMissed(t *testing.T) {
+	for _, missed := range []int{10, 150} {
+		t.Run(fmt.Sprint(missed), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				const roundTrip = 150 * time.Millisecond
+				far := follower(c)
+				far.AwaitVersion(c.Publish(files{"first": "1"}))
+				far.Stop()
+				var head uint64
+				for i := range missed {
+					head = c.Publish(files{fmt.Sprintf("pool/main/b%d/pkg%d/recipe", i%4, i): fmt.Sprint(i)})
+				}
+				far.Delay(roundTrip)
+				began := time.Now()
+				far.Start()
+				far.AwaitVersion(head)
+				trips := int(time.Since(began) / roundTrip)
+				t.Logf("it took %d round trips", trips)
+				if trips > 40 {
+					t.Fail()
+				}
+				wantFiles(t, far, 2, files{"first": "1", "pool/main/b0/pkg0/recipe": "0"})
+			})
+		})
+	}
+}
+
+func TestStatusShowsAProvenFollowerThatLags(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		slow := follower(c)
+		slow.AwaitVersion(c.Publish(files{"first": "1"}))
+		slow.ThrottleAll(100_000)
+		head := c.Publish(files{"large": testrepo.Binary(1, 2_000_000)})
+		time.Sleep(5 * time.Second)
+		for _, asked := range []*testcluster.Node{c.Leader(), slow} {
+			members := testrepo.Must(asked.Reader().Status(t.Context())).Members
+			m := members[slices.IndexFunc(members, func(m wire.Member) bool { return m.Address == slow.Address })]
+			if m.State != "catching up" || m.Version != 1 {
+				t.Errorf("%s shows it as %+v", asked.Address, m)
+			}
+		}
+		slow.AwaitVersion(head)
+	})
+}
