@@ -20,8 +20,8 @@ const drillJob = `base=$(slipway pin --origin); mkdir -p job; { slipway cat list
 slipway publish job --prefix . --base $base --id job-1 --key builder.key --state "$(mktemp -dp .)"`
 
 // newDrill leaves the head at version 3. The first mirror has skipped version 2, which drillJob made.
-func newDrill(t *testing.T) *drill {
-	need(t, "curl")
+func newDrill(t *testing.T, programs ...string) *drill {
+	need(t, append(programs, "curl")...)
 	d := &drill{site: newShell(t), stopOrigins: make([]func(), 3), stopMirrors: make([]func(), 3)}
 	d.env = append(d.env, "SLIPWAY_REPO="+d.dir+"/conf/repo.toml", "SLIPWAY_KEY="+d.dir+"/conf/admin.key")
 	for i := range 3 {

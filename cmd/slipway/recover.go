@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/backup"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/session"
@@ -17,8 +18,9 @@ func init() { register(newRecoverCommand) }
 
 func newRecoverCommand() *cobra.Command {
 	var o recovery.Options
+	var backups []string
 	cmd := &cobra.Command{
-		Use:   "recover --config FILE --data DIR [--root-key FILE] [--mirror URL]",
+		Use:   "recover --config FILE --data DIR [--root-key FILE] [--mirror URL] [--backup DIR]",
 		Short: "Start the origin again on one node, after losing a majority",
 		Long: `Start the origin again on one node, after losing a majority of its disks.
 Stop this node, and leave any other survivors running. DIR may be empty.
@@ -41,6 +43,14 @@ origin for good, as soon as word of it gets there.`,
 			o.AdminKeyFile, _ = keyPath()
 			o.ReadState = savedNotes
 			o.Logger = newLogger()
+			for _, dir := range backups {
+				source, err := backup.Open(dir, o.Logger)
+				if err != nil {
+					return err
+				}
+				defer source.Close()
+				o.Sources = append(o.Sources, source)
+			}
 			report, err := o.Run(cmd.Context())
 			if err != nil {
 				return err
@@ -52,6 +62,7 @@ origin for good, as soon as word of it gets there.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.RootKeyFile, "root-key", "", "the offline key's `file` (default: root.key beside --config)")
 	flags.StringArrayVar(&o.Mirrors, "mirror", nil, "also ask this `URL`, and the mirrors that it lists (repeatable)")
+	flags.StringArrayVar(&backups, "backup", nil, "also use what \"slipway backup\" wrote in this `folder` (repeatable)")
 	flags.StringArrayVar(&o.Without, "without", nil, "give up `WHAT` an earlier run named: a server, or something that none had (repeatable)")
 	flags.Uint64Var(&o.UpTo, "up-to", 0, "give up every version above `N`")
 	flags.StringVar(&o.Adopt, "adopt", "", "keep the history that leads to version `N`, though the log speaks against it")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/backup"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/mirror"
@@ -24,25 +25,41 @@ func newVerifyCommand() *cobra.Command {
 	var data string
 	cmd := &cobra.Command{
 		Use:   "verify --data DIR",
-		Short: "Check a stopped node's data folder, or a backup of one",
+		Short: "Check a stopped node's data folder, or a backup",
 		Long: `Verify hashes every object in a stopped mirror's or origin node's store, and
 checks that each retained version has all that it needs. For an origin node it
 also checks the permanent record, the log, and that the store isn't older than
 the log. It prints a line for each problem and then exits with 7. The node
 fetches what is wrong from others when it next runs. A damaged index is rebuilt
-on the spot.`,
+on the spot.
+
+It checks a folder that "slipway backup" wrote in the same way, and leaves it as it is.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, data) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if backup.Exists(data) {
+				return verifyBackup(cmd, data)
+			}
+			return verifyNode(cmd, data)
+		},
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the node's data `folder`")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	return cmd
 }
 
-func runVerify(cmd *cobra.Command, data string) (err error) {
+func verifyBackup(cmd *cobra.Command, dir string) (err error) {
+	b, err := backup.Open(dir, newLogger())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.Close()) }()
+	return printVerdict(cmd, b.Stats, func(report func(store.Problem)) error { return b.Verify(cmd.Context(), report) })
+}
+
+func verifyNode(cmd *cobra.Command, data string) (err error) {
 	dir := filepath.Join(data, store.DirName)
 	if !store.Exists(dir) {
-		return fail.As(fail.ErrUsage, "%q is not a node's data folder: it has no store", data)
+		return fail.As(fail.ErrUsage, "%q is not a node's data folder: it has no store. Nor is it a finished backup", data)
 	}
 	options := store.Options{Logger: newLogger(), MemoryBudget: 128 << 20}
 	if errors.Is(unix.Access(dir, unix.W_OK), unix.EROFS) { // as a snapshot is
@@ -61,16 +78,23 @@ func runVerify(cmd *cobra.Command, data string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	return printVerdict(cmd, s.Stats, func(report func(store.Problem)) error {
+		err := s.Verify(cmd.Context(), report)
+		if err != nil && !errors.Is(err, fail.ErrCorrupt) {
+			return err
+		}
+		return errors.Join(err, verifyLog(data, s, report))
+	})
+}
+
+// printVerdict prints each problem that verify finds, or else what the store holds.
+func printVerdict(cmd *cobra.Command, describe func() store.Stats, verify func(report func(store.Problem)) error) error {
 	var printErr error
-	report := func(p store.Problem) { printErr = errors.Join(printErr, printResult(cmd, p, p.String())) }
-	err = s.Verify(cmd.Context(), report)
-	if err == nil || errors.Is(err, fail.ErrCorrupt) {
-		err = errors.Join(err, verifyLog(data, s, report))
-	}
+	err := verify(func(p store.Problem) { printErr = errors.Join(printErr, printResult(cmd, p, p.String())) })
 	if err = errors.Join(err, printErr); err != nil {
 		return err
 	}
-	stats := s.Stats()
+	stats := describe()
 	return printResult(cmd,
 		map[string]int64{"versions": int64(stats.Versions), "objects": stats.Objects, "bytes": stats.LiveBytes},
 		fmt.Sprintf("all whole: %d versions, %d objects, %v", stats.Versions, stats.Objects, units.Bytes(stats.LiveBytes)))

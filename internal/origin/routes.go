@@ -51,6 +51,7 @@ func (n *node) routes() http.Handler {
 	port := http.NewServeMux()
 	port.Handle("/", n.orProxy(mux))
 	n.peerRoutes(port, mux)
+	n.backupRoutes(port, mux)
 	port.Handle("POST "+consensus.Path, guardMessages(n.gate(standing.Vote), n.raft.Handler(peerID)))
 	return port
 }

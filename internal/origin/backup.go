@@ -1,0 +1,64 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// backupRoutes serves slipway backup. Objects go by TLS, since the permanent record's aren't public.
+func (n *node) backupRoutes(port, calls *http.ServeMux) {
+	control.ReadInventory.Handle(calls, n.admin.readInventory)
+	control.ReadRoots.Handle(calls, n.admin.readRoots)
+	port.HandleFunc(control.BackupPrefix+"/", func(w http.ResponseWriter, r *http.Request) {
+		if credential.Peer(*r.TLS).Role != credential.Admin {
+			http.Error(w, "for the admin only", http.StatusForbidden)
+			return
+		}
+		http.StripPrefix(control.BackupPrefix, n.public).ServeHTTP(w, r)
+	})
+}
+
+func (s *adminService) readInventory(ctx context.Context, from control.Caller, _ control.None) (inventory control.Inventory, err error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return inventory, err
+	}
+	var unmirrored state.Unmirrored
+	signed := view(s.replica, func(s *state.State) *checkpoint.Checkpoint {
+		inventory.KeyLists = state.Lists(s.Chain())
+		for _, root := range s.Roots() {
+			inventory.Versions = append(inventory.Versions, root.Version)
+		}
+		unmirrored = s.Unmirrored()
+		return s.Checkpoint()
+	})
+	if signed == nil {
+		return control.Inventory{}, &control.RetryError{Reason: "the origin signs no checkpoint until every member has been upgraded"}
+	}
+	inventory.Checkpoint = signed.Encode(0)
+	inventory.Mirrors = s.replica.board.State().MirrorsNote
+	inventory.Refs = unmirrored.Refs()
+	inventory.Unmirrored, err = json.Marshal(unmirrored)
+	return inventory, err
+}
+
+func (s *adminService) readRoots(ctx context.Context, from control.Caller, versions []uint64) (notes [][]byte, _ error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+		return nil, err
+	}
+	if len(versions) > control.MaxRoots {
+		return nil, fail.As(fail.ErrUsage, "ask for at most %d roots at a time", control.MaxRoots)
+	}
+	for _, version := range versions {
+		if root, retained := s.replica.root(version); retained {
+			notes = append(notes, root.Note)
+		}
+	}
+	return notes, nil
+}
