@@ -42,6 +42,7 @@ func (s *State) beforeCheckpoints() Restart {
 func (s *State) restartCheckpoints(r Restart) error {
 	s.Version = NewestVersion
 	s.Cluster = r.Cluster
+	s.HaltedAt = checkpoint.Position{}
 	s.Late = late{}
 	if !r.Stolen {
 		s.Late = late{KeySeq: s.chain.Seq() - 1, Since: s.Head().Stamp}

@@ -122,6 +122,9 @@ func TestACheckpointThatTheOriginLacksStopsPublishing(t *testing.T) {
 		}
 		old.must(Command{Witness: shown})
 		old.fails(old.change(builder, ""), nil)
+		if at := old.restored().HaltedAt; at != f.Checkpoint().Position() {
+			t.Errorf("it was halted at %v", at)
+		}
 	}
 	f.must(Command{Witness: backup.Checkpoint().Signed().Note})
 	f.must(f.change(admin, ""))

@@ -151,6 +151,7 @@ func (s *State) witness(note []byte) {
 		s.Halt = fmt.Sprintf(haltFormat, shown.Version, s.Head().Version)
 	}
 	if shown, lacks := s.LacksCheckpoint(note); lacks {
+		s.HaltedAt = checkpoint.PositionOf(shown.Checkpoint)
 		s.Halt = fmt.Sprintf("publishing has stopped: the origin was shown a signed checkpoint %d that it lacks, "+
 			"so it has lost data or its key is in other hands; run slipway recover", shown.Seq)
 	}

@@ -48,6 +48,8 @@ type stored struct {
 	Version  ClusterVersion     `json:"cluster_version,omitempty"`
 	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
 	Late     late               `json:"late,omitzero"`
+	// HaltedAt is the checkpoint that stopped publishing, if one did.
+	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
 	// ListDate is the last that was given to a mirror list under the current key.
 	ListDate time.Time `json:"list_date,omitzero"`
 	// Suspended are the grants that a recovery took out of force. See suspended.go.

@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+// awaitCheckpoint waits until a mirror has the checkpoint of every origin node.
+func (d *drill) awaitCheckpoint(mirror int) {
+	d.t.Helper()
+	servers := strings.Join(append(d.origins[:3:3], d.mirrors[mirror]), " ")
+	d.awaitOutput("alike", `[ $(for s in %s; do curl -s http://$s/checkpoint | sha256sum; done | uniq | wc -l) = 1 ] && echo alike`, servers)
+}
+
+// recoverWithoutTheLastActs leaves a revocation, a takedown and its own new key only on mirror 1, which is stopped.
+func (d *drill) recoverWithoutTheLastActs() {
+	d.stopMirrors[0]()
+	d.stopMirrors[2]()
+	d.sh("slipway revoke builder; slipway takedown news --reason late; slipway grant mirror newcomer -o newcomer.key")
+	d.awaitCheckpoint(1)
+	d.stopMirrors[1]()
+	d.sh("mv newcomer.key m1.key")
+	d.destroyOrigin()
+	d.startMirror(0)
+	d.recover("--without silent-mirrors --mirror http://" + d.mirrors[0])
+	d.startOrigin(0)
+	d.awaitStatus("200", d.origins[0]+"/v/1000000001/news")
+	d.sh("slipway grant resume builder")
+}
+
+const publishAsBuilder = `mkdir -p new; echo text >new/file; slipway publish new --state "$(mktemp -dp .)" --key builder.key`
+
+func TestACheckpointThatTurnsUpAfterARecoveryComesIntoForce(t *testing.T) {
+	d := newDrill(t)
+	d.recoverWithoutTheLastActs()
+	d.startMirror(1)
+	for _, server := range []string{d.origins[0], d.mirrors[0], d.mirrors[1]} {
+		d.awaitStatus("451", server+"/v/1000000001/news")
+	}
+	d.awaitOutput("newcomer", "curl -fs http://%s/mirrors", d.origins[0])
+	if out, err := d.try(publishAsBuilder); err == nil || !strings.Contains(out, "revoked") {
+		t.Errorf("the revoked key got %v: %s", err, out)
+	}
+	if acts := d.sh("slipway log --all --publisher builder | head -2"); !strings.Contains(acts, "revoke") || !strings.Contains(acts, "recover") {
+		t.Errorf("the record ends with:\n%s", acts)
+	}
+}
+
+func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {
+	d := newDrill(t)
+	restartOrigin := func(meanwhile string) {
+		for _, stop := range d.stopOrigins {
+			stop()
+		}
+		d.sh("%s", meanwhile)
+		for i := range d.origins {
+			d.startOrigin(i)
+		}
+	}
+	restartOrigin("mkdir backup; cp -a origin-? backup")
+	d.sh("slipway revoke builder")
+	d.awaitCheckpoint(0)
+	restartOrigin("rm -r origin-? marks; mv backup/* .")
+	if out, err := d.try(publishAsBuilder); err == nil || !strings.Contains(out, "signed checkpoint") {
+		t.Errorf("the revoked key got %v: %s", err, out)
+	}
+}
