@@ -112,6 +112,7 @@ func TestAOneNodeOriginGoesOnAfterARebootOnlyIfItsMirrorHasNoMore(t *testing.T) 
 				node.Wipe()
 				s.sh("mv snapshot %s", node.Dir)
 				node.PassAsSnapshot()
+				node.TrustOwnDisk = false
 			}
 			stopMirror()
 			node.Reboot()

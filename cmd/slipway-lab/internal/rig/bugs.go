@@ -30,7 +30,7 @@ var bugs = map[string][]edit{
 
 		func (g *gateway) reallyPropose(command state.Command) state.Result {`}},
 	// Every node believes its disk, as in stock Raft.
-	"vote-while-unproven": {{"consensus/replica/proof.go", "p := proof{lineage:", "evidence.Marked = true\np := proof{lineage:"}},
+	"vote-while-unproven": {{"consensus/replica/proof.go", "p := proof{", "evidence.Marked = true\np := proof{"}},
 	// A server offers a version as soon as it hears of it.
 	"switch-early": {{"serve/versions.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, s.Board.State().Newest.Version)"}},
 	// A client doesn't find the highest version that it has seen.
