@@ -14,6 +14,8 @@ var (
 	word = regexp.MustCompile(`[\w+/%-]{12,}`)
 	// key is a signing key, or any Ed25519 key in PEM, whose first bytes are fixed.
 	key = regexp.MustCompile(`PRIVATE\+KEY\+[\w./-]+\+[0-9a-f]{8}\+[\w+/]{8,}|MC4CAQAwBQYDK2VwBCIEI[\w+/]{8,}`)
+	// public is the name before a signing key, and the hash that stands for none in a key list.
+	public = regexp.MustCompile(`[a-z0-9._-]+\+[0-9a-f]{8}\+|\b0{64}\b`)
 	// hexKey is as long as a line of xxd -p. A git commit's hash is shorter.
 	hexKey    = regexp.MustCompile(`^[[:xdigit:]]{60,}$`)
 	plainText = regexp.MustCompile(`^[ -~\r\n]{30,}$`)
@@ -35,6 +37,7 @@ func isEncodedText(w string) bool {
 
 // randomWords returns the words that look random, and those that go on with one after a line's end.
 func randomWords(input string) (found []string) {
+	input = public.ReplaceAllLiteralString(input, ":")
 	end := -1 // of the last word, if it was one of them
 	for _, at := range word.FindAllStringIndex(input, -1) {
 		w := trimExisting(input[at[0]:at[1]])

@@ -51,8 +51,9 @@ func (w writer) Write(message []byte) (int, error) {
 }
 
 var (
-	// These take what a URL parser would refuse, since that is what gets quoted.
-	userInURL     = regexp.MustCompile(`(?m)^.*://(.+)@`)
+	// These take what a URL parser would refuse, since that is what gets quoted. The first
+	// goes on past spaces, and so is only for a URL that starts a value, not for one in a sentence.
+	userInURL     = regexp.MustCompile(`(?m)^(?:.*[='"])?\s*\w+://(.+)@`)
 	userInEachURL = regexp.MustCompile(`://([^\s@/]+)@`)
 	userInAddress = regexp.MustCompile(`([^\s:/"'=]+:[^\s/]\S*)@`)
 	queryInURL    = regexp.MustCompile(`://[^\s?]+\?([^\s"']+)`)

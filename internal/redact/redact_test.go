@@ -107,12 +107,26 @@ func TestOrdinaryInputIsShown(t *testing.T) {
 		"https://mirror.example.org:8443/harborline",
 		`! grep -r "BEGIN PRIVATE KEY" .`,
 		"aB3xQz7LmP0wRt5YkN2v/missing.key",
+		"Fix https://example.org/1: rebuild pool/curl_8.1.deb (thanks @bob)",
 	} {
 		f := newFilter()
 		f.learn(input)
 		if got := f.hide(input); got != input || HoldsKey(input) {
 			t.Errorf("%s is shown as %s, or taken for a key", input, got)
 		}
+	}
+}
+
+func TestTheNameInAKeyIsShown(t *testing.T) {
+	const (
+		secret  = "q7Zk2LwP9xVb4TnR8cYh1JmD6sGf3Ae5q7Zk2LwP9xVb"
+		message = "/srv/example-packages lacks the key example-packages-online-1, and has 1000000000000 bytes"
+	)
+	f := newFilter()
+	f.learn("root_key = 'example-packages-root+0123abcd+" + secret + "'\nprevious " + strings.Repeat("0", 64))
+	f.learn("PRIVATE+KEY+example-packages-online-1+0123abcd+" + secret)
+	if got, want := f.hide(message+": "+secret), message+": "+hidden; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
