@@ -26,14 +26,14 @@ func (c *Copy) AfterOverlay(sent *Edits, deletes func(path string, isDir bool) (
 		return nil, err
 	}
 	edits := c.NewEdits()
-	if err := addOverlaid(edits, align(recorded, sent), deletes); err != nil {
+	if err := c.addOverlaid(edits, align(recorded, sent), deletes); err != nil {
 		edits.Close()
 		return nil, err
 	}
 	return edits, nil
 }
 
-func addOverlaid(into *Edits, pairs iter.Seq2[pairing, error], deletes func(string, bool) (bool, error)) error {
+func (c *Copy) addOverlaid(into *Edits, pairs iter.Seq2[pairing, error], deletes func(string, bool) (bool, error)) error {
 	gone := "" // the last directory to be deleted or replaced
 	for pair, err := range pairs {
 		if err != nil {
@@ -54,6 +54,7 @@ func addOverlaid(into *Edits, pairs iter.Seq2[pairing, error], deletes func(stri
 				return err
 			}
 			if !deleted {
+				c.syncCures = notStale // the tree may still be out of date here
 				continue
 			}
 			e.Path = recorded.Path

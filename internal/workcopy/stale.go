@@ -58,6 +58,7 @@ const (
 )
 
 // SetSync says that this publish makes the repository equal to the tree, whatever the record has.
+// [Copy.AfterOverlay] takes that back if the publish leaves out a recorded path.
 func (c *Copy) SetSync() (err error) {
 	c.syncCures, err = c.staleness()
 	return err
