@@ -40,8 +40,8 @@ type Spelling struct {
 type Exclusions struct {
 	Patterns []string     `json:"patterns,omitempty"` // which override the files
 	Files    []IgnoreFile `json:"files,omitempty"`
-	// Changed says that they differ from those of this source's last publish.
-	Changed bool `json:"changed,omitempty"`
+	// Changed are the folders, relative to Scope, whose unpublished rules differ from those of this source's last publish.
+	Changed []Path `json:"changed,omitempty"`
 }
 
 // An IgnoreFile is one of a source's. Its text is encoded as a path is, since a comment may hold any bytes.

@@ -14,6 +14,7 @@ import (
 type pattern struct {
 	text       string
 	expression *regexp.Regexp
+	suffix     string // which every name that it matches has
 	dir        string // that it is relative to
 	anchored   bool   // it matches a path from dir, and not a name at any depth
 	deep       bool   // that path may have several names
@@ -24,7 +25,7 @@ type pattern struct {
 // matches judges a name in dir, which lies within the pattern's own.
 func (p pattern) matches(dir, name string, isDir bool) bool {
 	switch {
-	case p.dirsOnly && !isDir:
+	case p.dirsOnly && !isDir, !strings.HasSuffix(name, p.suffix):
 		return false
 	case p.deep:
 		name = strings.TrimPrefix(manifest.Join(dir, name)[len(p.dir):], "/")
@@ -57,6 +58,7 @@ func compilePattern(dir, text string) (p pattern, err error) {
 	text = strings.TrimPrefix(text, "/")
 	p.deep = strings.Contains(text, "/") || (p.anchored && anyDepth(text))
 	p.dir = dir
+	p.suffix = text[strings.LastIndexAny(text, `*?]\/`)+1:]
 	if !utf8.ValidString(text) {
 		return p, errors.New("the pattern is not UTF-8")
 	}

@@ -34,7 +34,9 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
-	d.exclusionsChanged = wc.Recorded() && s.exclusionsChanged()
+	if wc.Recorded() {
+		d.exclusionsChanged = s.changedExclusions()
+	}
 	if !copies.Found() {
 		return nil
 	}

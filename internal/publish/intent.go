@@ -77,7 +77,7 @@ func (d *draft) noteExclusions(obeyed *pathlist.Transcript) error {
 	files := obeyed.Files()
 	unneeded := maps.Clone(files)
 	delete(unneeded, "")
-	if r := d.request; r.Sync || r.Intact || r.Expect != nil || d.exclusionsChanged {
+	if r := d.request; r.Sync || r.Intact || r.Expect != nil || len(d.exclusionsChanged) > 0 {
 		clear(unneeded)
 	}
 	if err := dropParents(unneeded, d.edits); err != nil {

@@ -2,47 +2,68 @@ package publish
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // The origin sees a published ignore file change, and then names what that leaves public. It can't see
-// that of --exclude, or of a top ignore file that lists itself. So a working copy remembers those.
+// that of --exclude, or of an ignore file that is itself excluded. So a working copy remembers those.
 
-// exclusionsChanged reports whether the copy has other such rules than at its last publish.
-func (s *copySource) exclusionsChanged() bool {
-	var last object.ID
-	_ = durable.ReadJSON(s.exclusionsFile(), &last) // without it, the warnings come once more
-	return last != s.exclusionsDigest()
+// changedExclusions returns the folders with other such rules than at the copy's last publish.
+func (s *copySource) changedExclusions() (dirs []control.Path) {
+	last := s.lastExclusions()
+	for digest, dir := range s.unpublishedExclusions() {
+		if _, same := last[digest]; !same {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }
 
+// rememberExclusions follows a publish. If it fails, the warnings only come once more.
 func (s *copySource) rememberExclusions() {
-	if !s.Request.DryRun && s.exclusionsChanged() {
-		_ = durable.MkdirAll(filepath.Dir(s.exclusionsFile()), 0o700) // likewise
-		_ = durable.WriteJSON(s.exclusionsFile(), s.exclusionsDigest())
+	last := s.lastExclusions()
+	now := s.unpublishedExclusions()
+	if s.tree.only != nil { // which reads only some ignore files
+		maps.Copy(now, last)
 	}
+	if !s.Request.DryRun && !maps.Equal(now, last) {
+		_ = durable.MkdirAll(filepath.Dir(s.exclusionsFile()), 0o700)
+		_ = durable.WriteJSON(s.exclusionsFile(), now)
+	}
+}
+
+func (s *copySource) lastExclusions() (last map[string]control.Path) {
+	_ = durable.ReadJSON(s.exclusionsFile(), &last) // without it, all are new
+	return last
 }
 
 func (s *copySource) exclusionsFile() string {
 	return filepath.Join(s.StateDir, "exclusions", workcopy.ShortHash(s.Repo.RootKey+"\x00"+s.tree.name+"\x00"+*s.Prefix))
 }
 
-// exclusionsDigest is zero if there are no rules.
-func (s *copySource) exclusionsDigest() object.ID {
+// unpublishedExclusions returns the folders that have such rules, by a digest of those.
+func (s *copySource) unpublishedExclusions() map[string]control.Path {
+	dirs := map[string]control.Path{}
 	if s.obeyed == nil {
-		return object.ID{}
+		return dirs
 	}
-	top := ""
-	listsItself, _ := workcopy.Filter(s.tree.dir, s.Exclude).Excludes(pathlist.IgnoreFile, false) // a scan reports a faulty one
-	if listsItself {
-		top = s.obeyed.Files()[""]
+	if patterns := s.obeyed.CommandLine; len(patterns) > 0 {
+		dirs[workcopy.ShortHash(fmt.Sprintf("%q", patterns))] = ""
 	}
-	if top == "" && len(s.obeyed.CommandLine) == 0 {
-		return object.ID{}
+	filter := workcopy.Filter(s.tree.dir, s.Exclude)
+	files := s.obeyed.Files()
+	for _, dir := range slices.SortedFunc(maps.Keys(files), manifest.ComparePaths) {
+		if excluded, _ := filter.Excludes(manifest.Join(dir, pathlist.IgnoreFile), false); excluded { // the scan has reported a faulty one
+			dirs[workcopy.ShortHash(dir+"\x00"+files[dir])] = control.Path(dir)
+		}
 	}
-	return object.Sum(fmt.Appendf(nil, "%q %q", s.obeyed.CommandLine, top))
+	return dirs
 }

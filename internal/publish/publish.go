@@ -135,7 +135,7 @@ type draft struct {
 	// deletesListed says that the edits delete listed paths of which no record knows.
 	deletesListed bool
 	// exclusionsChanged is for [control.Exclusions].
-	exclusionsChanged bool
+	exclusionsChanged []control.Path
 }
 
 func discard() manifest.Sink { return manifest.Discard }

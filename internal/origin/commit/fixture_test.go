@@ -140,8 +140,8 @@ func (m *memory) request(base Head, text, flags string) Request {
 		}
 	}
 	r.Changes = sequence(m.parse(strings.Join(sent, " ")))
-	switches := map[string]*bool{"overwrite": &r.Overwrite, "sync": &r.Sync, "intact": &r.Intact, "older": &r.AllowOlderIndex, "changed": &x.Changed}
-	lists := map[string]*[]control.Path{"delete": &r.Intent.Delete, "unlink": &r.Intent.Unlink, "depends": &r.Intent.Depends, "grant": &r.Grant.Prefixes}
+	switches := map[string]*bool{"overwrite": &r.Overwrite, "sync": &r.Sync, "intact": &r.Intact, "older": &r.AllowOlderIndex}
+	lists := map[string]*[]control.Path{"delete": &r.Intent.Delete, "unlink": &r.Intent.Unlink, "depends": &r.Intent.Depends, "grant": &r.Grant.Prefixes, "changed": &x.Changed}
 	for flag := range strings.FieldsSeq(flags) {
 		switch name, value, _ := strings.Cut(flag, "="); name {
 		case "base":

@@ -37,6 +37,13 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	if !earlier.Made && (c.Undoes != "" || earlier.Expired) { // nothing says what it asked for
 		return nil
 	}
+	touched, err := anyWithin(earlier.Paths, string(c.Scope))
+	if err != nil {
+		return err
+	}
+	if earlier.Made && !touched {
+		return differs("changed nothing in %q", c.Scope)
+	}
 	if c.Undoes != "" {
 		// A script that reverts the head names its own revert when it is run again.
 		switch {
@@ -57,7 +64,22 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	if path := m.difference(); path != "" {
 		return differs("didn't change %q", path)
 	}
+	if c.Sync && m.lacking.plain != "" { // which it would delete
+		return differs("has %q", m.lacking.plain)
+	}
 	return nil
+}
+
+func anyWithin(paths iter.Seq2[control.Path, error], dir string) (bool, error) {
+	for path, err := range paths {
+		if err != nil {
+			return false, err
+		}
+		if manifest.Within(string(path), dir) {
+			return true, nil
+		}
+	}
+	return dir == "", nil
 }
 
 // A pathMatch compares a request's paths with an earlier one's.

@@ -93,8 +93,8 @@ func (s *survey) refuseSync(context.Context) error {
 
 // search goes through the folders whose rules have changed. Of a later head it reads only what is new.
 func (s *survey) search(ctx context.Context) error {
-	if s.given.Changed {
-		s.edited[string(s.Scope)] = true
+	for _, dir := range s.given.Changed {
+		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
 	}
 	folders := slices.SortedFunc(maps.Keys(s.edited), manifest.ComparePaths)
 	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(parentOf(dir)) })

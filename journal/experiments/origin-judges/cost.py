@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Times publishes by several builds, in turns, each with its own three-node origin.
 
-Usage, as root: unshare -n cost.py small|large ROUND_TRIP_MS ROUNDS BINARY...
+Usage, as root: unshare -n cost.py small|large ROUNDS BINARY...
 """
 import io, os, statistics, subprocess, sys, tarfile, tempfile, time
 
-size, round_trip, rounds, binaries = sys.argv[1], float(sys.argv[2]), int(sys.argv[3]), sys.argv[4:]
+size, rounds, binaries = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
 FILES = 10_000 if size == "small" else 500_000
 
 
@@ -43,7 +43,7 @@ class Site:
     def tree(self, name, text):
         with open(f"{self.dir}/tree/{name}", "w") as file:
             file.write(text)
-        return self.publish("tree", "--prefix", "copy")
+        return self.publish("tree", "--prefix", "copy", "--allow-mass-delete")
 
     def small(self, n):
         yield "working copy adds", self.tree("new", f"a{n}")
@@ -69,8 +69,6 @@ with tempfile.TemporaryDirectory() as top:
     try:
         for site in sites:
             site.publish("--tar", "../all.tar")
-        if round_trip:
-            subprocess.run(f"tc qdisc add dev lo root netem delay {round_trip / 2}ms".split(), check=True)
         times = {}
         for n in range(rounds):
             for site in sites:
