@@ -144,3 +144,14 @@ func TestPublishersAreResumedTogetherIfEveryMirrorWasHeard(t *testing.T) {
 	d.sh("slipway grant resume --all")
 	d.wantPublishing()
 }
+
+func TestRevokeSaysWhetherAMirrorHasHeard(t *testing.T) {
+	d := newDrill(t)
+	if out := d.sh("slipway revoke m1 --json"); !strings.Contains(out, `"m0"`) || strings.Contains(out, "no mirror") {
+		t.Errorf("beside a mirror it said %q", out)
+	}
+	d.stopMirrors[0]()
+	if out := d.sh("slipway revoke builder"); !strings.Contains(out, "no mirror has this revocation") {
+		t.Errorf("with the mirror down it said %q", out)
+	}
+}

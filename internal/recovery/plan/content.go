@@ -61,11 +61,16 @@ func (d *decision) witnessedAncestry() *ancestry {
 	for _, root := range roots {
 		known = append(known, versionOf(root))
 	}
+	keys := d.chain.Latest().Keys
 	for _, account := range d.Accounts {
-		if d.keyIsSound(account) {
-			graph.addHistory(d.inRange(account.Versions)...)
-			known = append(known, account.Versions...)
+		if d.Stolen || len(account.Versions) == 0 {
+			continue
 		}
+		// A retired key's checkpoint counts as far as its roots do.
+		beyond := func(v version) bool { return v.Number > keys[account.KeySeq-1].Last }
+		history := slices.DeleteFunc(d.inRange(account.Versions), beyond)
+		graph.addHistory(history...)
+		known = append(known, history...)
 	}
 	numbers := map[object.ID]uint64{}
 	for _, v := range known {

@@ -119,6 +119,7 @@ func TestWhichVersionsAreKept(t *testing.T) {
 		"a fork where a copy started":   {onOwnDisks(a[3]).withMirror(b[6], 6).edit(restoredAt(2)), "b6, keeping [1 2], forked at 3, withdrawn from 3, saving a3 since a2"},
 		"a fork between mirrors":        {onBackup(none).withMirror(a[4], 4).withMirror(b[5], 2, 5), "asks [{--adopt 5} {--adopt 4} {--up-to 2}]"},
 		"a fork whose start is unknown": {onBackup(a[5]).withOldMirror(b[5], 5), "a5, keeping [], forked at 4, withdrawn from 1, saving b5 since a5"},
+		"a fork under a retired key":    {onBackup(a[6].clone().rotate()).withMirror(b[5], 5), "a6, keeping [1 2], forked at 3, withdrawn from 3, saving b5 since a2"},
 
 		"a rotation on a backup":  {onOwnDisks(rotatedOnBackup).withMirror(a[4], 3, 4), "a2, keeping [1 2], saving a4 since a2"},
 		"and nobody has the rest": {onOwnDisks(rotatedOnBackup).edit(sawVersion(a[4])).edit(lacks(a[4], false)), giveUp},
@@ -205,6 +206,7 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 		"--up-to casts no doubt on it":  {onBackup(later).withMirror(tookDown, 1).with("--up-to", "1"), "--all revoked in-force, down"},
 		"it is kept":                    {onOwnDisks(later).withMirror(lifted, 1).with("--keep-takedown", plan.OtherOrders), "--all revoked in-force, down"},
 		"it is dropped":                 {onOwnDisks(later).withMirror(tookDown, 1).with("--drop-takedown", plan.OtherOrders), "--all revoked in-force, closed"},
+		"nothing else doubts it":        {onBackup(later).withMirror(tookDown, 1).with("--drop-takedown", plan.OtherOrders), "--all revoked in-force, closed"},
 		"a mirror has its lift":         {onBackup(tookDown).withMirror(lifted, 1), "--all revoked in-force"},
 		"others lifts nothing":          {onOwnDisks(tookDown).withMirror(lifted, 1).with("--drop-takedown", plan.OtherOrders), keepOrDrop},
 		"its lift may be uncommitted":   {withTail(tookDown, lifted), "by-name revoked in-force, down"},

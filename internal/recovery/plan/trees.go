@@ -169,7 +169,7 @@ func (d *decision) isOfOtherHistory(root trust.SignedRoot) bool {
 	switch {
 	case d.ancestors.includes(v):
 		return false
-	case v.Number > d.plan.Content.Version, d.ancestors.excludes(v):
+	case v.Number > d.plan.Content.Version, len(d.graph.contents[v.Number]) > 1:
 		return true
 	}
 	return d.ancestors.contradicts(d.graph.lineageOf(v))

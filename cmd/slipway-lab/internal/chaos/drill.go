@@ -226,7 +226,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 // mayGiveUp reports whether a refusal, and the flags that it advises, concern only what
 // the script took away. The liar counts as that, and so do the versions since a backup.
 func (d *drill) mayGiveUp(refusal, flags string) bool {
-	allowed := map[string]bool{"--without": true, "incomplete-versions": d.fromBackup}
+	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && !strings.Contains(refusal, "permanent record")}
 	for _, n := range append(slices.Clone(d.takenAway), d.liar) {
 		allowed[n.URL] = true
 		allowed[address(n)] = true
