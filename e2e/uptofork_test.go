@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testrepo"
 )
 
 func TestUpToReportsAForkBelowIt(t *testing.T) {
@@ -26,4 +27,31 @@ func TestUpToDoesNotChooseBetweenTwoHistoriesUnasked(t *testing.T) {
 	d.recover(false, "--adopt 3:", flags+" --up-to 3")
 	d.recover(true, "was published twice", flags+" --up-to 3 --adopt 4 --dry-run")
 	d.recover(true, "content of version 1", flags+" --up-to 1")
+}
+
+func TestTheTarOfADroppedHistoryHasEveryKindOfChangeButNoTakenDownFile(t *testing.T) {
+	d := newDisaster(t)
+	d.write("tree/large", testrepo.Binary(1, 900_000))
+	d.sh("cd tree; mkdir void; ln -s large link; echo text >tool; chmod +x tool; : >empty; echo backdoor >bad; rm file; slipway publish .")
+	d.awaitLatest(d.mirror, 2)
+	d.sh("slipway takedown bad --reason backdoor")
+	d.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/v/2/bad", d.mirror)
+	d.startOnBackup()
+	d.sh(runJob)
+	node := d.origin.Nodes[0]
+	node.Stop()
+	d.startMirror()
+	d.awaitLatest(d.mirror, 2)
+	d.recover(true, "Version 2 was published twice", "--keep-takedown others --mirror http://"+d.mirror)
+	d.sh("mkdir got; tar -C got -xf %s/dropped-2-*.tar; rm tree/bad tree/index; diff -r --no-dereference tree got; test -x got/tool", node.Dir)
+	if got := d.sh("cat %s/dropped-2-*.deleted | xargs -0", node.Dir); got != "file" {
+		t.Errorf("the deletions are %q", got)
+	}
+}
+
+func TestARecoveryRefusesAFolderThatHoldsSomethingElse(t *testing.T) {
+	d := newDisaster(t)
+	d.loseDisk()
+	d.recover(false, "neither empty nor", "--data tree")
+	d.sh("test ! -e tree/store")
 }

@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -32,7 +34,14 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 	if newest.at.Seq == 0 {
 		return ""
 	}
-	mirrors := trust.Shuffle(newest.mirrors, rand.ExpFloat64)
+	grants, err := a.Grants(ctx)
+	if err != nil {
+		return ""
+	}
+	revoked := func(m trust.Mirror) bool { // a follower's list may still have it
+		return !slices.ContainsFunc(grants, func(g control.Grant) bool { return g.Name == m.Name })
+	}
+	mirrors := trust.Shuffle(slices.DeleteFunc(newest.mirrors, revoked), rand.ExpFloat64)
 	return firstOf(ctx, mirrors[:min(len(mirrors), mirrorsAsked)], func(ctx context.Context, m trust.Mirror) (string, error) {
 		for mirror := wire.NewClient(m.URL, client); !hasCheckpoint(ctx, mirror, newest.chain, newest.at); {
 			if !delay.For(ctx, mirroredPoll) {

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
 
+	"github.com/harborline/slipway/internal/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -24,5 +27,19 @@ func TestALostOrderIsKeptOnlyIfItIsTheLastWordOnItsFile(t *testing.T) {
 		if got := lostOrders(c.held, c.noted); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
+	}
+}
+
+func TestTheNotesOfAnEarlierReleaseAreRead(t *testing.T) {
+	key := filepath.Join(t.TempDir(), AdminKeyFile)
+	for suffix, text := range map[string]string{
+		".takedowns": `{"format": 1, "root_key": "root", "orders": [{"id": 1, "reason": "bad"}]}`,
+		".revoked":   "0a1b builder\n\n2c3d mirror\n",
+	} {
+		testrepo.Must(0, os.WriteFile(key+suffix, []byte(text), 0o644))
+	}
+	notes := testrepo.Must(ReadNotes("root", key))
+	if len(notes) != 2 || notes[0].Orders[0].Reason != "bad" || !reflect.DeepEqual(notes[1].Revoked, []string{"0a1b", "2c3d"}) {
+		t.Errorf("got %+v", notes)
 	}
 }

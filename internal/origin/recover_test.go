@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/recovery"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -188,7 +189,11 @@ func TestAHaltThatARecoveryCuredStaysCured(t *testing.T) {
 		wantError(t, err, nil)
 
 		node.Stop()
-		_, err = recoveryOf(c, node).Run(t.Context())
+		recovery := recoveryOf(c, node)
+		_, err = recovery.Run(t.Context())
+		wantRefusal(t, err, "was shown another version 2")
+		recovery.Without = []string{plan.AcknowledgedVersions}
+		_, err = recovery.Run(t.Context())
 		check(t, err)
 		node.Start()
 		_, err = showLost.Send(t.Context(), c.Client(c.AdminKey))

@@ -114,3 +114,40 @@ func TestRotateRefusesAnOriginThatLacksANotedTakedown(t *testing.T) {
 		awaitStatus(t, node.URL+"/v/1000000001/bad", http.StatusUnavailableForLegalReasons)
 	})
 }
+
+// Both disks lack a version that a mirror has. Only one is known to have been started as a backup.
+func TestARecoveryAsksAboutVersionsThatACompleteLogLacks(t *testing.T) {
+	for name, startedAsCopy := range map[string]bool{"the node's own disk": false, "a copy that was vouched for": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				ctx, node := t.Context(), c.Nodes[0]
+				c.Publish(files{"f": "one"})
+				other, client := startThief(t, c)
+				testrepo.Must(change{Files: files{"g": "foreign"}}.Send(ctx, client))
+				other.AwaitVersion(2)
+				mirror := newStandIn(t, c, "m", other, honestly)
+				node.Stop()
+				if startedAsCopy {
+					replaceByCopy(t, node)
+					node.Start()
+					time.Sleep(2 * time.Minute)
+					check(t, c.Admin.Vouch(ctx, node.Address))
+					node.AwaitVersion(1)
+					node.Stop()
+				}
+				recovery := recoveryOf(c, node)
+				recovery.Mirrors, recovery.DryRun = []string{mirror.url}, true
+				recovery.Without = []string{other.Address}
+				done, err := recovery.Run(ctx)
+				if !startedAsCopy {
+					wantRefusal(t, err, "--adopt 2")
+					recovery.Adopt = "2"
+					done, err = recovery.Run(ctx)
+				}
+				if err != nil || done.From != 2 {
+					t.Errorf("%+v, %v", done, err)
+				}
+			})
+		})
+	}
+}

@@ -88,7 +88,7 @@ func (r *run) chooseLog() (plan.Log, error) {
 	if len(best.Voters) == 1 && best.EndsAs(r.folder.Log) {
 		log.RestoredAt = r.folder.RestoredAt()
 	}
-	if slices.ContainsFunc(r.servers.originNodes(), func(node *server) bool { return node.working }) {
+	if slices.ContainsFunc(r.servers.originNodes(), func(node *server) bool { return node.working && !node.stranger }) {
 		log.Complete = false // it has gone on since it was copied
 	}
 	return log, err

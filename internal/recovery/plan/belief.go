@@ -30,8 +30,8 @@ func (d *decision) objection(keyList uint64) string {
 		return fmt.Sprintf("version %d was published twice", d.plan.Forked)
 	case keyList > d.log.Chain.Seq():
 		return "" // the root key says that the origin went on
-	case d.log.HaltedBy > 0:
-		return fmt.Sprintf("the origin was running when it was shown version %d", d.log.HaltedBy)
+	case d.log.HaltedBy > 0 || d.log.HaltedAt.Seq > 0:
+		return "the origin halted when it was shown what it lacks"
 	case d.Log.Complete:
 		return "the log is a majority's, on what seem to be the nodes' own disks"
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// unknownRoot stands for the root that halted an origin, of which the log has only the number.
+var unknownRoot = object.Sum(nil)
+
 // chooseContent picks the version that the fresh range begins with: the newest that is wanted.
 //
 // The end of a log may never have been committed, and the lost nodes may have given those numbers
@@ -37,6 +40,9 @@ func (d *decision) chooseContent() error {
 			p.Renumbered = p.Certain + 1
 		}
 		d.ancestors = d.graph.lineageOf(d.logHistory(p.Content.Version)...)
+	}
+	if shown := d.log.HaltedBy; shown > 0 && shown <= p.Certain && len(d.graph.contents[shown]) == 1 {
+		d.graph.addHistory(version{Number: shown, Root: unknownRoot})
 	}
 	p.Forked, p.Withdrawn = d.graph.fork(d.Limit())
 
@@ -194,7 +200,7 @@ func (d *decision) checkNothingLater() error {
 		questions = append(questions, missing(AcknowledgedVersions, "%s version %d, and no server that was found has any from %d to %d: name a mirror with --mirror",
 			witness, p.Seen, found+1, wanted))
 	}
-	if err := d.ask(questions...); err != nil {
+	if err := d.ask(append(questions, d.askAboutHalt()...)...); err != nil {
 		return err
 	}
 	switch {
@@ -203,6 +209,21 @@ func (d *decision) checkNothingLater() error {
 		return fail.As(fail.ErrNotFound, "no version up to %d is left", min(p.Seen, d.Limit()))
 	case !d.log.Founded && !slices.ContainsFunc(d.Accounts, func(a Account) bool { return a.Seq > 0 }):
 		return fail.As(fail.ErrUnavailable, "the log is empty, and no other server has a version: name a mirror with --mirror")
+	}
+	return nil
+}
+
+// askAboutHalt asks if nobody has the other history's version, or the checkpoint, that halted the origin.
+func (d *decision) askAboutHalt() []Question {
+	const advice = "and no server that was found has it: name a mirror with --mirror"
+	at := d.log.HaltedAt
+	reaches := func(a Account) bool { return a.Position == at || (a.Seq > 0 && a.After(at) && a.After(d.log.Position)) }
+	switch {
+	case d.Stolen:
+	case d.graph.has(version{Number: d.log.HaltedBy, Root: unknownRoot}):
+		return []Question{missing(AcknowledgedVersions, "the origin was shown another version %d, "+advice, d.log.HaltedBy)}
+	case at.Seq > 0 && !slices.ContainsFunc(d.Accounts, reaches):
+		return []Question{missing(AcknowledgedVersions, "the origin was shown checkpoint %d, which may have revocations or takedowns, "+advice, at.Seq)}
 	}
 	return nil
 }

@@ -84,8 +84,9 @@ type LogState struct {
 	Founded bool
 	Chain   *trust.Chain
 	Roots   []trust.SignedRoot // the retained versions, oldest first
-	// HaltedBy, unless 0, is a version that the origin was shown and lacks.
+	// HaltedBy, unless 0, is a version that the origin was shown and lacks. HaltedAt is such a checkpoint.
 	HaltedBy uint64
+	HaltedAt checkpoint.Position
 	Account
 }
 
@@ -94,7 +95,10 @@ func StateOf(index uint64, s *state.State) (LogState, error) {
 	contents, err := s.Contents()
 	account := Account{Position: s.Checkpoint().Position(), Contents: contents, Unmirrored: new(s.Unmirrored())}
 	account.KeySeq = s.Chain().Seq() // even if it has no checkpoint
-	return LogState{Index: index, Founded: s.Founded(), Chain: s.Chain(), Roots: s.Roots(), HaltedBy: s.HaltedBy(), Account: account}, err
+	return LogState{
+		Index: index, Founded: s.Founded(), Chain: s.Chain(), Roots: s.Roots(),
+		HaltedBy: s.HaltedBy(), HaltedAt: s.HaltedAt, Account: account,
+	}, err
 }
 
 func (l LogState) head() uint64 { return last(l.Roots).Version }

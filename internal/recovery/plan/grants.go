@@ -57,7 +57,8 @@ func (d *decision) mergeGrants() {
 // grantsLookCurrent reports whether nothing points to a revocation that was missed: every
 // mirror was heard, and one has a checkpoint that is as late as all that anybody knows.
 func (d *decision) grantsLookCurrent() bool {
-	if d.plan.Forked > 0 || d.StateErr != nil || slices.ContainsFunc(d.Servers, func(s Server) bool { return !s.Origin && s.Err != nil }) {
+	unheard := func(s Server) bool { return !s.Origin && s.Err != nil }
+	if d.plan.Forked > 0 || d.StateErr != nil || d.askAboutHalt() != nil || slices.ContainsFunc(d.Servers, unheard) {
 		return false
 	}
 	all := append(slices.Clip(d.Accounts), d.log.Account)

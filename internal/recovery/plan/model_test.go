@@ -296,7 +296,11 @@ func TestDecisionsAgainstModel(t *testing.T) {
 			outcomes[outcome]++
 		}
 	}
+	seeds := []uint64{4497, 8981} // which have failed
 	for seed := range *histories {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		d := newDisaster(seed)
 		p, rounds, err := d.answer()
 		if p != nil {

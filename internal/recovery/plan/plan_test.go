@@ -65,6 +65,11 @@ func TestWhichVersionsAreKept(t *testing.T) {
 	none := a[0].empty()
 	halted := a[2].clone()
 	halted.do(state.Command{Witness: a[4].Head().Note})
+	haltedByFork := a[3].clone()
+	haltedByFork.do(state.Command{Witness: b[3].Head().Note})
+	haltedAt := func(of origin) func(*scene) {
+		return func(s *scene) { s.Log.Ends[0].HaltedAt = of.Checkpoint().Position() }
+	}
 	rotatedOnBackup := a[2].clone().rotate()
 	sawVersion := func(of origin) func(*scene) {
 		return func(s *scene) { s.Sightings = []plan.Sighting{{By: "somebody saw", Note: of.Head().Note}} }
@@ -120,7 +125,11 @@ func TestWhichVersionsAreKept(t *testing.T) {
 		"a fork between mirrors":        {onBackup(none).withMirror(a[4], 4).withMirror(b[5], 2, 5), "asks [{--adopt 5} {--adopt 4} {--up-to 2}]"},
 		"a fork whose start is unknown": {onBackup(a[5]).withOldMirror(b[5], 5), "a5, keeping [], forked at 4, withdrawn from 1, saving b5 since a5"},
 		"a fork under a retired key":    {onBackup(a[6].clone().rotate()).withMirror(b[5], 5), "a6, keeping [1 2], forked at 3, withdrawn from 3, saving b5 since a2"},
+		"a fork that only a halt shows": {onOwnDisks(haltedByFork), giveUp},
+		"and the other is given up":     {onOwnDisks(haltedByFork).with("--without", plan.AcknowledgedVersions), "a3, keeping [], forked at 3, withdrawn from 1"},
 
+		"a checkpoint halted it":  {onBackup(a[2]).withMirror(a[4], 4).edit(haltedAt(a[3])), "asks [{--adopt 4} {--up-to 2}]"},
+		"and nobody has that":     {onBackup(a[2]).edit(haltedAt(a[3])), giveUp},
 		"a rotation on a backup":  {onOwnDisks(rotatedOnBackup).withMirror(a[4], 3, 4), "a2, keeping [1 2], saving a4 since a2"},
 		"and nobody has the rest": {onOwnDisks(rotatedOnBackup).edit(sawVersion(a[4])).edit(lacks(a[4], false)), giveUp},
 	}.check(t, func(p plan.Plan, after origin) string {
