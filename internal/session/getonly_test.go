@@ -21,7 +21,7 @@ func TestAMirrorThatTakesOnlyGETIsRead(t *testing.T) {
 		mirror := repo.NewMirror()
 		repo.Publish(tree, mirror)
 		repo.List(mirror)
-		for _, status := range []int{http.StatusForbidden, http.StatusMethodNotAllowed} {
+		for _, status := range []int{http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusRequestEntityTooLarge} {
 			mirror.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 				time.Sleep(roundTrip)
 				if r.Method == http.MethodPost {

@@ -23,7 +23,7 @@ var ErrGetOnly = fail.As(fail.ErrUnavailable, "the server takes only GET")
 var errWithheld = fail.As(fail.ErrUnavailable, "withheld")
 
 func refusesPost(resp *http.Response) bool {
-	refusals := []int{http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+	refusals := []int{http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusRequestEntityTooLarge, http.StatusNotImplemented}
 	return slices.Contains(refusals, resp.StatusCode) && resp.Request != nil && resp.Request.Method == http.MethodPost
 }
 

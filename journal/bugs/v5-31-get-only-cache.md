@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** Clients ask for objects by POST. The origin's check read only as a stock client does.
 
-**Fix** After a 403, 405 or 501 for a POST, a client asks that server for `GET /objects/HEX` for two minutes. The scheduler then puts one object in each request, so its own window
+**Fix** After a 403, 405, 413 or 501 for a POST, a client asks that server for `GET /objects/HEX` for two minutes. The scheduler then puts one object in each request, so its own window
 runs them side by side. A tree of 1,000 files took 1,078 round trips without that, and under 150 with it. The origin's check also reads the top node by hash, whole and in two parts.
 
 **Test** `TestAMirrorThatTakesOnlyGETIsRead` and `TestAMirrorPassesOnlyIfSlipwaysClientCanReadIt`, seen to fail without the fix.
