@@ -20,28 +20,28 @@ const (
 // A step is one byte of a path against one place in a pattern: at worst about 10 ns, and mostly far less.
 const (
 	freeSteps    = 1 << 30
-	stepsPerPath = 1 << 14 // enough for about 100 patterns like "*.tmp"
+	stepsPerPath = 1 << 14 // enough for several hundred usual patterns
 	compileSteps = 256     // for each byte of a pattern
 )
 
 // A Budget bounds the memory and time that someone else's patterns take. Its zero value is ready for use.
 type Budget struct{ overdrawn int64 }
 
-// A cost is the sum of what some patterns may take.
-type cost struct {
-	bytes, lines int
-	// These are the steps for each byte of a path's last name, and of all of it.
-	perNameByte, perPathByte int64
-}
+// A cost is the size of the text that some rules came from.
+type cost struct{ bytes, lines int }
 
-// add counts a pattern. A matcher may be at every place from its first star on at once.
-func (c *cost) add(p pattern) {
-	_, afterStar, _ := strings.Cut(p.text, "*")
+// steps bounds the work of matching a name in dir. A matcher may be at every place from its first star on at once.
+func (p pattern) steps(dir, name string) int64 {
+	length := int64(len(name))
 	if p.deep {
-		c.perPathByte += 1 + int64(len(afterStar))
-	} else {
-		c.perNameByte += 1 + int64(len(afterStar))
+		length += int64(len(dir))
 	}
+	steps := 2 + length/4
+	if p.mayMatch(dir, name) {
+		_, afterStar, _ := strings.Cut(p.text, "*")
+		steps += length * int64(1+len(afterStar))
+	}
+	return steps
 }
 
 // NewRules is like the function of that name.
@@ -70,22 +70,21 @@ func (b *Budget) compile(above *Rules, text string, compile func() (*Rules, erro
 		return nil, err
 	}
 	rules.cost = size
-	for _, patterns := range [][]pattern{rules.overrides, rules.patterns} {
-		for _, p := range patterns {
-			rules.cost.add(p)
-		}
-	}
 	return rules, nil
 }
 
-// match pays for judging one path.
-func (b *Budget) match(rules *Rules, path, name string) error {
+// match pays for judging a name in dir.
+func (b *Budget) match(rules *Rules, dir, name string) error {
 	if b == nil || rules == nil {
 		return nil
 	}
-	const perPattern = 8
-	c := rules.cost
-	return b.spend(int64(perPattern*c.lines) + c.perNameByte*int64(len(name)) + c.perPathByte*int64(len(path)) - stepsPerPath)
+	steps := int64(-stepsPerPath)
+	for _, patterns := range [][]pattern{rules.overrides, rules.patterns} {
+		for _, p := range patterns {
+			steps += p.steps(dir, name)
+		}
+	}
+	return b.spend(steps)
 }
 
 func (b *Budget) spend(steps int64) error {

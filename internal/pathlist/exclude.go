@@ -183,7 +183,7 @@ func (f *Filter) Outermost(p string, isDir bool) (string, error) {
 	if parent.excluded != "" {
 		return parent.excluded, nil
 	}
-	if err := f.Budget.match(parent.rules, p, name); err != nil {
+	if err := f.Budget.match(parent.rules, parent.dir, name); err != nil {
 		return "", err
 	}
 	if parent.rules.Excludes(parent.dir, name, isDir) {

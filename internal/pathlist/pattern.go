@@ -14,7 +14,7 @@ import (
 type pattern struct {
 	text       string
 	expression *regexp.Regexp
-	suffix     string // which every name that it matches has
+	literal    string // a part of some name of every path that it matches
 	dir        string // that it is relative to
 	anchored   bool   // it matches a path from dir, and not a name at any depth
 	deep       bool   // that path may have several names
@@ -25,7 +25,7 @@ type pattern struct {
 // matches judges a name in dir, which lies within the pattern's own.
 func (p pattern) matches(dir, name string, isDir bool) bool {
 	switch {
-	case p.dirsOnly && !isDir, !strings.HasSuffix(name, p.suffix):
+	case p.dirsOnly && !isDir, !p.mayMatch(dir, name):
 		return false
 	case p.deep:
 		name = strings.TrimPrefix(manifest.Join(dir, name)[len(p.dir):], "/")
@@ -33,6 +33,24 @@ func (p pattern) matches(dir, name string, isDir bool) bool {
 		return false
 	}
 	return p.expression.MatchString(bytesAsRunes(name))
+}
+
+// mayMatch rules out most paths, in a small part of the time that the expression takes.
+func (p pattern) mayMatch(dir, name string) bool {
+	return strings.Contains(name, p.literal) || (p.deep && strings.Contains(dir, p.literal))
+}
+
+// longestLiteral returns the longest run of plain bytes before a pattern's first set or escape, or after its last.
+func longestLiteral(text string) (longest string) {
+	if first := strings.IndexAny(text, `[\`); first >= 0 {
+		text = text[:first] + "*" + text[strings.LastIndexAny(text, `[]\`)+1:]
+	}
+	for run := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("*?/", r) }) {
+		if len(run) > len(longest) {
+			longest = run
+		}
+	}
+	return longest
 }
 
 // bytesAsRunes makes a character of each byte, since git's patterns match bytes.
@@ -58,7 +76,7 @@ func compilePattern(dir, text string) (p pattern, err error) {
 	text = strings.TrimPrefix(text, "/")
 	p.deep = strings.Contains(text, "/") || (p.anchored && anyDepth(text))
 	p.dir = dir
-	p.suffix = text[strings.LastIndexAny(text, `*?]\/`)+1:]
+	p.literal = longestLiteral(text)
 	if !utf8.ValidString(text) {
 		return p, errors.New("the pattern is not UTF-8")
 	}

@@ -247,7 +247,7 @@ func TestWorkFollowsTheChange(t *testing.T) {
 func TestCostlyPatternsAreRefusedOnlyWhereTheyAreNeeded(t *testing.T) {
 	m := newMemory(t)
 	head := m.force(Head{}, wide(5, strings.Repeat("a", 200)))
-	rules := ".slipwayignore=" + strings.Repeat("z"+strings.Repeat("*a", 100)+",", 500)
+	rules := ".slipwayignore=" + strings.Repeat("a*[z]"+strings.Repeat("*a", 100)+",", 500)
 	_, err := New(m, m.request(head, "!"+rules, "base sync")).Apply(t.Context(), head, 2)
 	wantRefusal(t, err, fail.ErrUsage, "too long to match")
 	_, err = New(m, m.request(head, "-pool !"+rules, "base delete=pool")).Apply(t.Context(), head, 2)
@@ -256,6 +256,17 @@ func TestCostlyPatternsAreRefusedOnlyWhereTheyAreNeeded(t *testing.T) {
 	if m.check(err); !result.Notes.Unsearched {
 		t.Error("nothing says that the search was cut short")
 	}
+}
+
+func TestHundredsOfUsualPatternsAreWithinTheBudget(t *testing.T) {
+	m := newMemory(t)
+	head := m.force(Head{}, wide(100, strings.Repeat("libfoo_", 9)))
+	rules := "!.slipwayignore="
+	for i := range 150 {
+		rules += fmt.Sprintf("**/build%d/**,*.tmp%[1]d,", i)
+	}
+	_, err := New(m, m.request(head, rules, "base sync")).Apply(t.Context(), head, 2)
+	m.check(err)
 }
 
 func TestUndoLeavesTheFoldersAboveAGrant(t *testing.T) {
