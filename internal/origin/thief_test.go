@@ -128,6 +128,7 @@ func TestARecoveryAsksAboutVersionsThatACompleteLogLacks(t *testing.T) {
 				mirror := newStandIn(t, c, "m", other, honestly)
 				node.Stop()
 				if startedAsCopy {
+					node.Reboot()
 					replaceByCopy(t, node)
 					node.Start()
 					time.Sleep(2 * time.Minute)
