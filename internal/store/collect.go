@@ -314,6 +314,9 @@ func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
 	for _, p := range s.packs.all() {
 		s.mu.Lock()
 		idleBelow := min(quietSince, s.oldestLeaseEpoch())
+		if p.Suspect {
+			idleBelow = s.oldestLeaseEpoch() // a takedown is waiting, so there is no grace
+		}
 		allIdle := p.seen < idleBelow
 		// A full store can't wait for the last of a pack's objects to fall idle.
 		someIdle := s.full.Load() && p.sweptBelow < idleBelow

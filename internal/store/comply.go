@@ -1,10 +1,14 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"slices"
 
+	"github.com/harborline/slipway/internal/delta"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/pack"
 )
 
 // [Store.Erase] removes what it can tie to an order, and waits for no writer. Two things may be left:
@@ -12,7 +16,7 @@ import (
 //   - remnants, which a publish that the order overtook still keeps (remnants.go);
 //   - objects that no tree needs yet, which a lease keeps. Nothing tells whose bytes an upload
 //     holds, or which chunks are a file's if its chunk list is unknown. Their packs are suspect
-//     until each has joined a tree, or has been freed and erased.
+//     until each has joined a tree, or has been freed and erased. Manifest nodes don't count.
 //
 // Until then the store gives neither by hash, and doesn't say that it has complied.
 
@@ -72,6 +76,68 @@ func (s *Store) mayHoldWithdrawn(p *packFile) bool {
 	default:
 		return s.options.TakesUploads && p.Loose > p.spared
 	}
+}
+
+// clearSuspects clears the packs whose unreferenced objects have all joined a tree or been freed.
+func (s *Store) clearSuspects() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	anyLeft := false
+	for _, p := range s.packs.view() {
+		p.Suspect = p.Suspect && p.Loose > 0
+		anyLeft = anyLeft || p.Suspect
+	}
+	s.erasure.listMissed = s.erasure.listMissed && anyLeft
+}
+
+// reviewSuspects clears the packs whose unreferenced objects are all manifest nodes, as a publish
+// that was worked out twice leaves them. It stops at the first that stays suspect. The collector must be kept out.
+func (s *Store) reviewSuspects(ctx context.Context) {
+	for _, p := range s.packs.all() {
+		s.mu.Lock()
+		due := p.Suspect && s.mayHoldWithdrawn(p)
+		s.mu.Unlock()
+		if !due {
+			continue
+		}
+		if s.mayBePiece(ctx, p, p.piece) {
+			return
+		}
+		intact, err := s.scan(p, func(item pack.Item) error {
+			if s.mayBePiece(ctx, p, item.ID) {
+				p.piece = item.ID
+				return errStaysSuspect
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return
+		}
+		s.mu.Lock()
+		p.Suspect = !intact
+		s.mu.Unlock()
+	}
+}
+
+var errStaysSuspect = errors.New("the pack may have a piece of a withdrawn file")
+
+// mayBePiece reports whether a pack has an unreferenced object that may be, or keep, a part of an unknown file.
+func (s *Store) mayBePiece(ctx context.Context, p *packFile, id object.ID) bool {
+	found, err := s.index.Get(id)
+	if err != nil {
+		return true
+	}
+	s.mu.Lock()
+	known := s.spares.ids[id] && !s.erasure.listMissed
+	s.mu.Unlock()
+	if found.Pack != p.Number || found.Refs > 0 || known {
+		return false
+	}
+	node, err := s.storedNode(ctx, id)
+	if err != nil {
+		return true
+	}
+	return found.Sealed && (node.ChunkList || delta.IsTree(node))
 }
 
 // Contained reports whether all of a file that has been taken down stays, as a part of another.

@@ -107,6 +107,28 @@ func TestAnUploadHoldsTheReportBackOnlyUntilItLands(t *testing.T) {
 	wantComplied(t, s, file)
 }
 
+func TestLeftoverManifestsHoldNoReportBack(t *testing.T) {
+	t.Parallel()
+	options, file, kept := onePack(), noise(1, 3000), noise(2, 3000)
+	options.TakesUploads = true
+	s := open(t, options)
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": file, "kept": kept}))
+	check(t, errors.Join(s.Lease("uploads"), s.Seal(ctx, putLater(t, s, "sealed", kept))))
+	putLater(t, s, "unsealed", kept)
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+	wantComplied(t, s, file)
+}
+
+func TestASuspectUploadGetsNoGraceAfterItsLease(t *testing.T) {
+	t.Parallel()
+	s, left := breakOffPatch(t, false)
+	check(t, errors.Join(s.Release("upload"), s.collect(ctx, 0)))
+	if len(left()) > 0 || !s.Complied() {
+		t.Fatalf("%d pieces are left, and complied is %v", len(left()), s.Complied())
+	}
+}
+
 func TestAFileIsContainedUntilItsContainerEnds(t *testing.T) {
 	t.Parallel()
 	outer, inner := nested(t)

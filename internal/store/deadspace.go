@@ -70,18 +70,6 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 	return nil
 }
 
-// clearSuspects clears the packs whose unreferenced objects have all joined a tree or been freed.
-func (s *Store) clearSuspects() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	anyLeft := false
-	for _, p := range s.packs.view() {
-		p.Suspect = p.Suspect && p.Loose > 0
-		anyLeft = anyLeft || p.Suspect
-	}
-	s.erasure.listMissed = s.erasure.listMissed && anyLeft
-}
-
 // liveExtents returns the frames that the index points to in the given packs.
 func (s *Store) liveExtents(packs map[uint32]int64) (map[uint32][]extent, error) {
 	live := map[uint32][]extent{}

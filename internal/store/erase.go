@@ -72,6 +72,7 @@ func (s *Store) Erase(ctx context.Context) error {
 			return err
 		}
 		s.noteErased(withdrawn)
+		s.reviewSuspects(ctx)
 		return nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -46,17 +47,18 @@ func (p packState) waste() int64 { return max(0, p.Size-int64(len(pack.Header))-
 type packFile struct {
 	packState
 	file       *disk.File
-	synced     int64  // the bytes known to be durable
-	attempted  int64  // the furthest that any write may have reached; one that was given up leaves bytes past Size
-	open       bool   // a pack writer may append to it
-	syncFailed bool   // a sync failed, so it can never be trusted past synced
-	recounted  bool   // for the objects that it lost then; under [Store.syncing]
-	drained    bool   // compaction has moved all that it could read
-	reported   bool   // damage in it has been logged
-	seen       uint32 // the last epoch in which a writer used an unreferenced object in it
-	swept      bool   // it has gained no loose object since it was last searched for them
-	sweptBelow uint32 // the last search freed only those that were last used before this epoch
-	spared     int64  // its unreferenced objects that an incomplete tree is known to need
+	synced     int64     // the bytes known to be durable
+	attempted  int64     // the furthest that any write may have reached; one that was given up leaves bytes past Size
+	open       bool      // a pack writer may append to it
+	syncFailed bool      // a sync failed, so it can never be trusted past synced
+	recounted  bool      // for the objects that it lost then; under [Store.syncing]
+	drained    bool      // compaction has moved all that it could read
+	reported   bool      // damage in it has been logged
+	seen       uint32    // the last epoch in which a writer used an unreferenced object in it
+	swept      bool      // it has gained no loose object since it was last searched for them
+	sweptBelow uint32    // the last search freed only those that were last used before this epoch
+	spared     int64     // its unreferenced objects that an incomplete tree is known to need
+	piece      object.ID // what last kept it suspect; under [Store.collecting]
 }
 
 // sweepAgain has the collector search the pack for unreferenced objects once more.
