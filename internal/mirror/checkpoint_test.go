@@ -145,6 +145,7 @@ func TestARelayWithoutCheckpointsCostsOnlyTime(t *testing.T) {
 				time.Sleep(2 * probeEvery)
 				m.wantCheckpointOf(u)
 
+				u.refuse(wire.PathWatch, wire.PathHead) // so only the version tells of the next one
 				published := time.Now()
 				m.await(u.publishWithID(files{"a": noise(2, 100)}))
 				if lag := time.Since(published); lag > time.Second {

@@ -43,25 +43,23 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { l.gateway.fence.ask(asked, members) })
-	return errors.Join(askMirrors(asked, l, func(url string, e evidence, _ error) error {
+	return errors.Join(askMirrors(l, func(mirror *wire.Client) error {
+		e, _ := l.replica.askMirror(asked, mirror) // any part counts
 		l.gateway.fence.observe(e.keyList)
-		l.registrar.late.consider(url, e)
+		l.registrar.late.consider(mirror.String(), e)
 		return l.gateway.haltIfLost(ctx, e)
 	})...)
 }
 
-// askMirrors asks some mirrors at once, and returns what use makes of each one's answer as it comes.
-func askMirrors[T any](ctx context.Context, l *leadership, use func(url string, e evidence, err error) T) []T {
+// askMirrors puts a question to some mirrors at once.
+func askMirrors[T any](l *leadership, ask func(*wire.Client) T) []T {
 	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
 	defer client.CloseIdleConnections()
 	urls := l.mirrorsToSurvey()
 	results := make([]T, len(urls))
 	var asking sync.WaitGroup
 	for i, url := range urls {
-		asking.Go(func() {
-			e, err := l.replica.askMirror(ctx, wire.NewClient(url, client))
-			results[i] = use(url, e, err)
-		})
+		asking.Go(func() { results[i] = ask(wire.NewClient(url, client)) })
 	}
 	asking.Wait()
 	return results

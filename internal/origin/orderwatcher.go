@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 const (
@@ -109,7 +110,7 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, heard, su
 	ahead := map[uint64]bool{}
 	for _, m := range w.probe.askAll(ctx) {
 		if m.answered {
-			serials[m.id] = max(m.Serial, m.Erased) // release 0.4.0 gives only Erased
+			serials[m.id] = m.Serial
 			proven[m.id] = m.Proven
 			w.versions.Store(m.address, m.Whole)
 			ahead[m.id] = w.checkInformed() != nil && m.Whole > w.replica.board.State().Whole
@@ -140,7 +141,8 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, heard, su
 func (w *orderWatcher) askMirrors(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	answered := askMirrors(ctx, w.leadership, func(_ string, e evidence, err error) bool {
+	answered := askMirrors(w.leadership, func(mirror *wire.Client) bool {
+		e, err := w.replica.askMirror(ctx, mirror)
 		if w.replica.compare(e).takedowns {
 			w.replica.saveShownOrders(e.takedowns)
 		}

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -69,16 +68,7 @@ func (l *leadership) corroborate(ctx context.Context) {
 func (l *leadership) hearMirrors(ctx context.Context) []testimony {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
-	defer client.CloseIdleConnections()
-	urls := l.mirrorsToSurvey()
-	answers := make([]testimony, len(urls))
-	var asking sync.WaitGroup
-	for i, url := range urls {
-		asking.Go(func() { answers[i] = l.replica.hearMirror(ctx, wire.NewClient(url, client)) })
-	}
-	asking.Wait()
-	return answers
+	return askMirrors(l, func(mirror *wire.Client) testimony { return l.replica.hearMirror(ctx, mirror) })
 }
 
 // hearMirror compares the applied state with all that a mirror has heard of. One that gives

@@ -22,11 +22,11 @@ func (s *Server) checkpointAfter(w *reply, _ *http.Request, number string) error
 	if err != nil {
 		return refusal{http.StatusBadRequest, "give a checkpoint's number, or 0 for all of it"}
 	}
-	return sendCheckpoint(w, s.Board.State().Checkpoint, after)
+	return s.sendCheckpoint(w, s.Board.State().Checkpoint, after)
 }
 
 func (s *Server) displaced(w *reply, _ *http.Request, _ string) error {
-	return sendCheckpoint(w, s.Board.State().Displaced, 0)
+	return s.sendCheckpoint(w, s.Board.State().Displaced, 0)
 }
 
 func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
@@ -36,8 +36,12 @@ func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
 	return w.send(plainText, c.Signed().Note)
 }
 
-// sendCheckpoint streams, so that a slow reader holds no copy.
-func sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
+// sendCheckpoint streams, so that a slow reader holds no copy. Anyone may ask for
+// the whole megabyte, so it counts as reading and doesn't go ahead of relaying.
+func (s *Server) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
+	if err := s.silenced(); err != nil {
+		return unavailable{err}
+	}
 	if c == nil {
 		return errNoCheckpoint
 	}
