@@ -1,5 +1,7 @@
 # Recovery: what it keeps, and how the old cluster is stopped
 
+This is the design up to 0.5.0. [The next page](recovery-plan.md) replaces what it says of thieves, forks, revocations and ids.
+
 0.3.0 recovered from one disk, which the operator chose by `newest_known`. Following its manual lost data in three ways:
 
 - With only the leader's disk gone, both survivors showed the same number, though one had an acknowledged publish in its log.

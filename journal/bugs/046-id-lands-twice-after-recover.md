@@ -1,6 +1,6 @@
 # 46. After `recover`, an `--id` lands twice
 
-State: partly fixed (where no root gives its id, a job that is run again and makes other bytes, or whose change came and went in versions that no mirror had)
+State: partly fixed (where no log, checkpoint or root of 0.5.0 has the id)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -20,3 +20,9 @@ and the revert, nothing at hand shows the change either. See [the options](../re
 **Cost** The state holds a digest of each change, which [0.4.0 refuses to read](new-old-member-drops-notes-of-lost-ids.md). A new job that puts the same bytes back at such a path is refused too.
 
 **For the changelog** After a recovery from mirrors, a job with an `--id` returns its version, or at least no longer redoes a change that had been undone.
+
+## In 0.6.0
+
+In 0.5.0 any `--up-to` was taken for a theft and dropped every id, though `recover` itself advises that flag. Now it only gives versions up, and a theft is `--stolen`, under which such ids are refused.
+Ids come from the checkpoint, so a job gets its version whatever bytes it makes, and whichever versions the mirrors skipped. The comparing of changes is deleted. So where no source has the id, as with only mirrors of 0.4.0,
+the job lands again even if it undoes a revert, and `recover` counts those versions. `e2e/keptid_test.go` has the tests, with `TestKnownAnIDThatNoCheckpointHasDoesNotLandAgain` as an expected failure.

@@ -1,6 +1,6 @@
 # 60. `recover` brings a revoked key back
 
-State: partly fixed (`grant resume --all` resumes a key whose revocation is in no log and not in `admin.key.revoked`)
+State: partly fixed (a revocation that reached no mirror, whose note is lost, and after which nothing that survives moved on)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -21,3 +21,9 @@ which 0.4.0 can do without.
 
 **For the changelog** `recover` suspends every publisher's and mirror's key: run `slipway grant resume --all` once the node is up. Keep `admin.key.revoked` with
 `admin.key`. After a recovery with 0.4.0, check `slipway grants` for keys that you had revoked.
+
+## In 0.6.0
+
+Mirrors keep revocations in the checkpoint. `grant resume --all` [resumes publishers only](../recovery-plan.md#grant-resume---all) if every mirror answered, and one had a checkpoint as late as all other evidence.
+`revoke` says so if no mirror has it within 5 s. Mirrors' keys are no longer suspended, so one whose revocation nobody kept is in force again.
+`TestResumingAllRevivesNoKeyWhoseRevocationNothingRecords` replaces the expected failure. `TestWhatBecomesOfKeysAndTakedowns` has a row for each kind of evidence.

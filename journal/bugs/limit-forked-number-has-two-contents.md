@@ -1,6 +1,6 @@
 # After a fork, one number has two contents until it expires
 
-State: open (no fix is possible)
+State: fixed
 
 **Found by** a model's reading of `recover`, and then shown on the real programs. It follows from [bug 25](025-one-node-backup-reuses-numbers.md).
 
@@ -16,3 +16,9 @@ has them too, and no signed note can withdraw one of two roots that the same key
 **Cost** None.
 
 **For the changelog** Nothing.
+
+## In 0.6.0
+
+"No fix is possible" was wrong. A key list can't withdraw one of the two roots, but it can withdraw both. `recover` [closes the old key's range](../recovery-plan.md#forks) after the last shared version,
+so every server gives 410, and first saves the dropped history's changes as a tar. The cost is that pins on those numbers end early.
+`TestBothContentsOfAForkAreWithdrawnAndTheDroppedChangesSaved` replaces the expected failure, and the model test checks it on random forks.

@@ -1,6 +1,6 @@
 # `recover` without `--up-to` adopts a thief's versions
 
-State: open (no fix is possible)
+State: partly fixed (on an empty folder, a backup or a minority's log, nothing shows a theft, so the admin must say `--stolen`)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -18,3 +18,9 @@ operator's word.
 **Cost** None.
 
 **For the changelog** If the online key may have been stolen, give `recover` an `--up-to`.
+
+## In 0.6.0
+
+That two histories look the same is a reason to ask, not to pick the worse one. `recover` [asks for `--adopt N` or `--up-to N`](../recovery-plan.md#when-to-ask-about-a-version-that-the-log-lacks)
+if a majority's logs lack the version, the origin has halted, or there is a fork. The cost is one question after a volume's snapshot was restored.
+The tests are `TestARecoveryAsksAboutVersionsThatACompleteLogLacks`, rows of `TestWhichVersionsAreKept`, and the model test.

@@ -1,6 +1,6 @@
 # A version that `rotate` cut off can't be copied once its number is used again
 
-State: open (`status` now names it while it can still be copied)
+State: fixed
 
 **Found by** a model's independent test of [the fix that caused it](new-cut-off-version-served-under-reused-number.md). That fix stays, since a mirror served a thief's files without it.
 
@@ -15,3 +15,8 @@ State: open (`status` now names it while it can still be copied)
 **What failed, and wrong guesses** To halt the origin would keep the numbers free. But then a thief could stop publishing with the very key that `rotate` had retired. A URL for a tree by its hash would do, and is a new feature.
 
 **For the changelog** `status` names a mirror's version that `rotate` has cut off.
+
+## In 0.6.0
+
+`recover` fetches such a version by hash from its mirror, and saves its changes as a tar, also after the number has been used again. That lasts until the mirror lets it expire, and needs its root:
+from the mirror, the origin's note of it, or a state folder. `TestAVersionThatARotationCutOffIsSavedAfterItsNumberIsReused` replaces the expected failure.

@@ -1,6 +1,6 @@
 # After `recover` drops the log's own history, its ids still count as landed
 
-State: partly fixed (a fork that no root shows; and where its start is unknown, ids are refused, and don't land again)
+State: partly fixed (after 20,000 further decisions, the permanent record calls a doubtful id landed)
 
 **Found by** a model's independent test in the last round.
 
@@ -21,3 +21,9 @@ If servers have skipped the versions between that one and the first that differs
 If the gap reaches past the log's end, nothing tells a fork from a node that was merely behind, and its ids still count (`TestKnownAForkIsFoundAcrossAGap`). To doubt them all would fail old jobs after most recoveries from a backup.
 
 **For the changelog** A job whose version `recover` dropped with a second history can be run again with its `--id`.
+
+## In 0.6.0
+
+An id counts as landed only if [the head is shown to descend](../recovery-plan.md#one-graph-in-place-of-the-merges) from its version. A checkpoint names the last 10,000 roots, so a fork shows across a gap, and its ids land again.
+With no checkpoint and a gap, the log's ids are refused, even if the log was merely behind.
+The tests are `TestAnIDCountsAsLandedOnlyIfTheHeadDescendsFromIt`, `TestAnIDOfAForkThatTheMirrorSkippedCanLandAgain` and the model test.

@@ -1,6 +1,6 @@
 # After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors
 
-State: partly fixed (where no root gives the ids, a new job of the same publisher is still refused until its id names the recovery)
+State: fixed
 
 **Found by** a model's independent test of this round's fixes. It came with [the fix for ids that a recovery loses](046-id-lands-twice-after-recover.md); 0.4.0 publishes it.
 
@@ -26,3 +26,7 @@ now expect exit 1 where they expected 3. `TestKnownANewIDMayDeleteAPathThatAReco
 **Cost** Where ids are used, each root is up to about 300 bytes longer, takes a second signature to make and to check, and shows the ids' digests to anyone. A job that is still refused must be given another id.
 
 **For the changelog** Roots carry the last eight ids, so that a recovery from upgraded mirrors keeps them. Where it can't, a publish with `--id` exits 1 if it repeats an undone change of its publisher's in the versions taken from them. If the job is new, end its id as the error says.
+
+## In 0.6.0
+
+The checkpoint has the ids, and the comparing of changes is deleted, so an id that was never used is never refused. `TestARecoveryFromAMirrorTellsNewIDsFromUsedOnes` checks it.

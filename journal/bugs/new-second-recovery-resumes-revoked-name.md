@@ -17,3 +17,7 @@ State: fixed
 **What failed, and wrong guesses** Noting the name alone would also end a key that it is granted later, and notes that are joined from several machines have no order.
 
 **For the changelog** Keep `admin.key.granted` with `admin.key`.
+
+## In 0.6.0
+
+`admin.key.granted` is gone. From a backup alone no publisher is resumed unless it is named, which `TestANameThatWasRevokedOnAnOlderBackupIsNotResumedUnnamedOnANewerOne` checks.
