@@ -36,7 +36,7 @@ func TestAnEmptyFolderIsFoundedOnceAndOnlyOnTheAdminsWord(t *testing.T) {
 	}
 	s.sh(`cp -r keys backup; sed -i 's/"expires": *"[0-9]*/"expires":"2001/' backup/founding.token`)
 	stop := start("volume")
-	s.sh("echo 1 >tree/f; slipway publish tree; test ! -e keys/founding.token")
+	s.sh("slipway status; test ! -e keys/founding.token; echo 1 >tree/f; slipway publish tree")
 	stop()
 
 	s.sh("rm -r marks")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/progress"
@@ -40,6 +42,9 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := foundIfNew(cmd.Context(), repo); err != nil {
+				return err
+			}
 			var status admin.Status
 			if goal.Version > 0 {
 				status, err = admin.AwaitFleet(cmd.Context(), repo, goal, timeout())
@@ -56,6 +61,17 @@ func newStatusCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&goal.Fraction, "fraction", 0, "wait only for this share `F` of all mirrors, silent ones included, such as 0.95")
 	cmd.Flags().DurationVar(&goal.Deadline, "deadline", 0, "exit 6 after this `TIME`, and not before (default: after --timeout with no progress)")
 	return cmd
+}
+
+// foundIfNew lets status be the admin's first command, as it is in scripts that wait for a new origin.
+func foundIfNew(ctx context.Context, repo config.Repo) error {
+	key, _ := keyPath()
+	origin, err := control.Open(repo, key, timeout())
+	if err != nil {
+		return nil //nolint:nilerr // status needs no key
+	}
+	defer origin.Close()
+	return origin.SpendFoundingToken(ctx)
 }
 
 func checkGoal(cmd *cobra.Command, goal admin.Goal) error {

@@ -70,15 +70,23 @@ func (c *Client) Found(ctx context.Context) error {
 // spendFoundingToken comes before every call. So the origin has acknowledged nothing
 // while the token is good, and a founding that was cut short is safe to repeat.
 func (s *leaderSearch) spendFoundingToken(ctx context.Context) error {
-	token := s.client.foundingToken.Load()
-	if token == nil || time.Now().After(token.Expires) || s.probe == string(Found) {
+	if s.probe == string(Found) {
+		return nil
+	}
+	return s.client.SpendFoundingToken(ctx)
+}
+
+// SpendFoundingToken founds the origin if a good token lies beside the client's key.
+func (c *Client) SpendFoundingToken(ctx context.Context) error {
+	token := c.foundingToken.Load()
+	if token == nil || time.Now().After(token.Expires) {
 		return nil
 	}
 	if _, err := os.Lstat(token.path); errors.Is(err, fs.ErrNotExist) { // another command has spent it
-		s.client.foundingToken.Store(nil)
+		c.foundingToken.Store(nil)
 		return nil
 	}
-	return s.client.Found(ctx)
+	return c.Found(ctx)
 }
 
 func removeDurably(path string) error {

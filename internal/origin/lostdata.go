@@ -31,7 +31,7 @@ const (
 // A mirror that doesn't answer in time is done without. So are the members, who are asked meanwhile whether a recovery has replaced them.
 func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) error {
 	var members []string
-	if !l.isSoleVoter() {
+	if !l.members.SoleVoter() {
 		if doubt := l.gateway.fence.doubt(); doubt != nil && !doubt.Recent {
 			members = doubt.Members
 		} else if time.Since(l.provenAt) > newlyProven && !l.registrar.late.expected() {
@@ -68,7 +68,7 @@ func askMirrors[T any](l *leadership, ask func(*wire.Client) T) []T {
 // firstSurveyPatience returns how long changes wait for the mirrors under a new leader.
 func (l *leadership) firstSurveyPatience() time.Duration {
 	switch {
-	case l.isSoleVoter():
+	case l.members.SoleVoter():
 		return peer.Timeout
 	case time.Since(l.provenAt) < justProven && !l.gateway.fence.missesMember():
 		return startSurvey
@@ -80,15 +80,6 @@ func (l *leadership) firstSurveyPatience() time.Duration {
 func (l *leadership) keepSurveying(ctx context.Context) {
 	warn := warnOnce(l.replica.log, "can't record what a mirror has")
 	every(ctx, surveyEvery, func() { warn(ctx, l.surveyMirrors(ctx, peer.Timeout)) })
-}
-
-func (l *leadership) isSoleVoter() bool {
-	for _, m := range l.raft.Status().Members {
-		if m.Voter && m.ID != l.members.Self {
-			return false
-		}
-	}
-	return true
 }
 
 // mirrorsToSurvey picks at random among those that the origin or its config lists.
