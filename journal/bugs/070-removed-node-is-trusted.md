@@ -1,6 +1,6 @@
 # 70. A removed node is still believed, and can get the new online key
 
-State: partly fixed (a publisher with the old `repo.toml`, if the node has a version to show)
+State: fixed, for a `repo.toml` that lists three nodes or more
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -8,17 +8,14 @@ State: partly fixed (a publisher with the old `repo.toml`, if the node has a ver
 
 **Cause** Its credential is void only in the new `repo.toml`, and a client believed any node that said that it led.
 
-**Fix** `rotate` sends the key only to a leader that half of the nodes in `repo.toml` name. A publisher or admin asks for the same when the node has no version
-(`control/confirm.go`). The removed node needn't cooperate.
+**Fix** `rotate`, `publish` and `revert` believe only a leader that half of the nodes in `repo.toml` name (`control/confirm.go`). The removed node needn't cooperate.
+A publisher asks all the nodes when it begins, and goes on as soon as half agree, so a silent one adds no wait. They may agree by the leader's credential, since a client may know it by another address.
 
-**What remains** A thief who also changes the program, or has the admin's key, can show a version. To a publisher with the old `repo.toml`, and the other nodes
-out of reach, that looks the same as an origin whose other members have been replaced, which the manual promises will work. Asking half the nodes at every
-publish would end that promise, and still fail once half had been removed. Remembering removals was weighed too: a new state folder has none, and a thief's word
-would void the real nodes.
+0.5.0 asked only when the node had no version, to keep the promise that an old `repo.toml` works while one of its addresses is a member. That now holds for readers alone.
+Remembering removals was weighed too: a new state folder has none, and a thief's word would void the real nodes. A strict majority would stop a one-node origin while its second node is being added.
 
-**Test** `TestARemovedNodeDoesNotPassForTheOriginUnderAnOldRepoToml`. Seen to fail with the fix taken out. The case removed-node-is-trusted passes.
-`TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml` is an expected failure.
+**What remains** Of two listed nodes, one is half. A recovered origin's only voter is believed alone, if its number is from after a recovery. So is a node that was removed after that recovery, if its program is changed to say so.
 
-**Cost** `rotate`, and the very first publish, need a `repo.toml` of which half the addresses are running members.
+**Test** `TestARemovedNodeDoesNotPassForTheOriginUnderAnOldRepoToml`, `TestAPublishGoesOnlyToAConfirmedLeader`, and `TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml`, which was an expected failure.
 
-**For the changelog** `rotate` no longer gives the new key to a removed node under an old `repo.toml`. Still hand out the new one after `member remove`.
+**Cost** Publishing needs a `repo.toml` of which half the addresses are running members, and one more call to each node.

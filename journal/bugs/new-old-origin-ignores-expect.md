@@ -10,7 +10,7 @@ State: fixed
 
 **Fix** Such a request goes to `publish3`, which it refuses.
 
-**Test** `TestAnOriginThatCannotExpectIsRefused`, against a stand-in. The tester's script passes against 0.4.0 itself.
+**Test** `TestALeaderThatCannotJudgeIsRefused`, against a stand-in. The tester's script passes against 0.4.0 itself.
 
 **Cost** `revert --to`, and `--check` in a working copy, fail while the leader is on 0.4.0.
 
