@@ -14,6 +14,6 @@ Two more of the kind turned up during the fix. A working copy's or a revert's `-
 **Fix** [The origin judges](../origin-judges.md) every request by one list of rules, against the head that it replaces.
 
 **Test** `TestNoWayInOverwritesWhatIsGuardedJustBeforeItsRequest`, `TestAnOverwriteNoticesALateDeletionFromItsSet`, and the scripts `dry_run` and `linked_folder`. All fail on 0.5.0.
-The tables in `origin/commit` fail if any one of its own rules is taken out.
+The tables in `origin/commit` fail if any one rule is taken out.
 
 **Cost** Publishers must be upgraded after the origin, and their patterns have limits.

@@ -32,8 +32,6 @@ type Request struct {
 	BaseTree *object.ID
 	// Changes starts from the first change at each call.
 	Changes func(context.Context) Changes
-	// Admit, if set, is one more rule. It sees each change that takes effect, and its error is a refusal.
-	Admit func(manifest.Change) error
 }
 
 // A Head is what a request is applied to. It need not be a version.

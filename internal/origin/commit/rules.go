@@ -10,7 +10,6 @@ import (
 // they run in this order, and the first refusal counts.
 var rules = []func(*trial) rule{
 	withinGrant,
-	callersRule,
 	nothingTakenDown,
 	scopeAsExpected,
 	dependenciesIntact,
@@ -52,16 +51,4 @@ func each[T any](ctx context.Context, rules []rule, step func(rule) hook[T]) fun
 		}
 		return ctx.Err()
 	}
-}
-
-func callersRule(t *trial) rule {
-	if t.Admit == nil {
-		return rule{}
-	}
-	return rule{changed: func(_ context.Context, c manifest.Change) error {
-		if err := t.Admit(c); err != nil {
-			return Refusal{err}
-		}
-		return nil
-	}}
 }
