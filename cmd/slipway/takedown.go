@@ -129,7 +129,7 @@ func describeOrder(order trust.Order, report control.Compliance) string {
 // describeCompliance counts the servers that have complied, and names the others.
 func describeCompliance(servers []control.ServerCompliance) string {
 	explanations := map[control.ComplianceState]string{
-		control.Pending: "has not finished erasing, or has an unfinished upload or transfer that may hold a piece",
+		control.Pending: "has not finished erasing, or has an unfinished transfer that may hold a piece",
 		control.Silent:  "is not in touch; it erases the bytes when it is back",
 		control.Misled:  "holds orders that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
 		control.TooOld:  "runs release 0.3.0 and can't comply; it is unlisted while an order is in force",
@@ -137,9 +137,12 @@ func describeCompliance(servers []control.ServerCompliance) string {
 	var complied int
 	var others strings.Builder
 	for _, s := range servers {
-		if s.State == control.Complied {
+		switch {
+		case s.State == control.Complied:
 			complied++
-		} else {
+		case s.AwaitsUploads:
+			fmt.Fprintf(&others, "\n  %s %s has erased the file, but an unfinished upload may hold a piece; that ends when it lands, or after an idle hour", s.Role, s.Name)
+		default:
 			fmt.Fprintf(&others, "\n  %s %s %s", s.Role, s.Name, explanations[s.State])
 		}
 	}

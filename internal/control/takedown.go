@@ -31,6 +31,8 @@ type ServerCompliance struct {
 	Name  string          `json:"name"`
 	Role  string          `json:"role"` // "origin" or "mirror"
 	State ComplianceState `json:"state"`
+	// AwaitsUploads says that a pending node has erased the file, and that an upload from before the order may hold a piece.
+	AwaitsUploads bool `json:"awaits_uploads,omitempty"`
 }
 
 // ComplianceState says whether a server has erased what the orders name.

@@ -91,7 +91,10 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 		check(t, err)
 		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
 		takeDownBad(t, c)
-		wantReport(t, c, control.Pending)
+		began := time.Now()
+		if report := wantReport(t, c, control.Pending); !report.Servers[0].AwaitsUploads || time.Since(began) > 5*time.Second {
+			t.Errorf("after %v the report is %+v", time.Since(began), report.Servers)
+		}
 		if !packsHave(node, bad[1:64]) || packsHave(node, bad[len(bad)-64:]) {
 			t.Error("the erasure took the upload, or waited for it")
 		}

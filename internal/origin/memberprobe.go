@@ -18,6 +18,8 @@ type memberProgress struct {
 	Erased uint64 `json:"erased"`           // see [bulletin.State]; 0 until the store has complied
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has
 	Whole  uint64 `json:"whole,omitempty"`  // the newest version that it holds
+	// Searched is Erased, whether or not an unfinished upload or publish may still hold a piece.
+	Searched uint64 `json:"searched,omitempty"`
 	// Follows is the newest cluster version that it can follow.
 	Follows state.ClusterVersion `json:"follows,omitempty"`
 	// Proven says that its disk is known to be current.
@@ -46,7 +48,7 @@ func (p *memberProbe) serveProgress(context.Context, control.Caller, control.Non
 	return memberProgress{
 		Erased: erased, Serial: posted.Takedowns.Serial, Whole: posted.Whole, Follows: state.NewestVersion,
 		LacksOrders: p.replica.checkOrdersNotLost() != nil, Proven: p.members.Status().Proven,
-		ScrubbedAt: p.replica.store.Stats().ScrubbedAt,
+		Searched: posted.Erased, ScrubbedAt: p.replica.store.Stats().ScrubbedAt,
 	}, nil
 }
 

@@ -152,7 +152,9 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		}
 	}
 	for _, m := range members {
-		report.Servers = append(report.Servers, control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, false, m.Erased)})
+		server := control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, false, m.Erased)}
+		server.AwaitsUploads = server.State == control.Pending && m.Searched >= orders.Serial
+		report.Servers = append(report.Servers, server)
 	}
 	sum := object.Sum(orders.Note)
 	states := map[string]control.ComplianceState{}
