@@ -1,6 +1,6 @@
 # 62. Some taken-down bytes are never erased
 
-State: partly fixed (a file that is still listed when its container expires stays until the next `takedown`)
+State: fixed
 
 **Found by** a model's independent test of 0.4.0, and the project's own journal.
 
@@ -14,8 +14,9 @@ with its objects, in one log entry. With incomplete trees, erasure walks their u
 
 If the file and its container are both deleted, each server erases the file as it frees it, when their last version expires. No mirror of any release needs it by then.
 
-**What remains** If only the container is deleted, the bytes stay until an admin runs `takedown` again, for that file or any other. So do those of a contained file of several chunks, whose list the order doesn't name.
-The report lists the order as "not erased" in every case. `TestKnownAContainedFileIsErasedWhenItsContainerExpires` shows it.
+**Since 0.6.0** With that fix, the bytes stayed until the next `takedown` if only the container was deleted. Now every order names its objects, and each server's counts keep the file for as long as its container.
+The leader replaces stored orders that name none. `TestAContainedFileIsErasedWhenItsContainerExpires` and `TestAStoredOrderThatErasesNothingIsReplaced` show it, and replace the two tests of replacement named below.
+Mirrors on 0.4.0 are no longer catered for.
 
 No fix is safe while mirrors may run 0.4.0. The file and the container's chunk are one object, and that release knows two kinds of order. One that names the object makes a mirror erase it from a container that it still serves.
 One that doesn't leaves the mirror needing it for every version that lists the file, so the origin must keep it. Both were built, as below.

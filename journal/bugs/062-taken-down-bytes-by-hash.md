@@ -1,6 +1,6 @@
 # 62. Servers give taken-down bytes by hash
 
-State: partly fixed (the chunks of a large file that a publish was adding just as the order came, until that publish is refused)
+State: fixed
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -16,8 +16,8 @@ counts it: that file's readers and mirrors need it. Origin nodes still give each
 An order doesn't list a large file's chunks, and a publisher may upload them again. So while an order is in force, an origin node's public port treats every object that no tree needs as absent.
 It gives them all while its counts can't tell, as during a recount or beside a lost node.
 
-**What remains** A publish that had built its tree before the order came pins the file's chunks, until a few seconds after it is refused. They then look like any other file's. Telling them apart needs
-each chunk's parents, which only a census of the whole store finds. `TestKnownTheChunksThatAnOvertakenPublishPinsAreWithheld` shows it.
+**Since 0.6.0** A publish that had built its tree before the order still kept the chunks, and they were given. The store now works out what would be freed if the file's entries counted nothing.
+It withholds that from the moment of the order, and [reports `pending`](../refs.md#complied) until it has gone. No census was needed. `TestWhatAnOvertakenPublishKeepsIsWithheldAndPending` shows it.
 
 **Test** `internal/serve/takedowns_test.go` and `TestNoChunkOfATakenDownFileIsGivenOnceItIsUploadedAgain`, seen to fail without their fixes. `TestNothingIsWithheldWhileAVersionLacksANode` guards the other side. The four cases pass.
 

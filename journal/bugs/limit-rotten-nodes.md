@@ -13,6 +13,8 @@ was lost.
 reboot, and a bit can flip just after it is read. No check can make "sound" true at the moment when the operator acts on it. Two damaged disks of three are also
 beyond the promise. The scrub bounds how long rot goes unseen, and `slipway verify` on a stopped follower checks it on demand.
 
+Since 0.6.0 the file is [repaired from a mirror](v5-08-origin-never-repairs-from-mirror.md), and `status` gives the age of each node's scrub.
+
 **Test** `TestNodesWithRottenCopiesDoNotAllCountAsSound`, which is expected to fail.
 
 **Cost** None.

@@ -1,6 +1,6 @@
 # A patch whose upload broke off outlasted a takedown
 
-State: partly fixed (a 0.4.0 publisher's patch, and an unpublished edition of the file, stay until their upload's lease ends)
+State: fixed (pieces that nothing ties to the order stay until their upload's lease ends, and since 0.6.0 [the report says `pending`](../refs.md#complied) until then)
 
 **Found by** a model's independent test of the fix for [bug 100](100-complied-with-bytes-in-a-pack.md). 0.4.0 has it too.
 
@@ -15,7 +15,7 @@ A 0.4.0 publisher's chunks can't be told from those of any other upload, and are
 
 **Test** `TestAPatchIsSentFromTheTopDown`, seen to fail without the fix, and `TestAPatchThatBrokeOffIsErased`. On the real programs, a killed run's patch was left before the
 fix and not after it. The tester's own script still fails, for the reason below.
-`TestKnownAPatchThatBrokeOffBeforeItsFolderIsErased` shows what remains, and is expected to fail.
+`TestAPatchThatBrokeOffBeforeItsFolderIsPendingUntilItIsErased` and `TestTheReportIsPendingUntilAnAbandonedUploadIsErased` cover the rest.
 
 **Cost** None.
 
