@@ -100,7 +100,7 @@ linters:
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]
         decisions:
-          files: ["**/internal/{object,manifest,delta,trust,checkpoint,retention,schedule,fleet,origin/state,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,checkpoint,retention,schedule,fleet,origin/state,origin/commit,origin/standing,recovery/plan,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
