@@ -31,6 +31,9 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	defer s.activity.reportTo(from)()
 	defer s.activity.begin()()
+	if err := s.requireAllObey(ctx); err != nil {
+		return trust.Order{}, err
+	}
 	path, file, err := s.findFile(ctx, string(request.Path), request.Version)
 	if err != nil {
 		return trust.Order{}, err

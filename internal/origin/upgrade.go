@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/harborline/slipway/internal/checkpoint"
@@ -59,4 +60,12 @@ func (l *leadership) updateCluster(ctx context.Context) error {
 		}
 	}
 	return l.gateway.recordMembers(l.config.Cluster)
+}
+
+// requireAllObey refuses a takedown while a member might go on giving the file.
+func (s *adminService) requireAllObey(ctx context.Context) error {
+	if view(s.replica, (*state.State).AllObeyTakedowns) || commonVersion(s.probe.askAll(ctx)) >= state.Version6 {
+		return nil
+	}
+	return errors.New("an origin node may still run release 0.3.0, which knows nothing of takedowns: start every member on this release, or remove it")
 }

@@ -29,3 +29,8 @@ func checkFormat(found ClusterVersion) error {
 	}
 	return nil
 }
+
+// AllObeyTakedowns is false only for a log that release 0.3.0 wrote, until its version is raised.
+func (s *State) AllObeyTakedowns() bool {
+	return s.Version >= Version6 || s.Upgraded || s.takedowns.Serial > 0
+}
