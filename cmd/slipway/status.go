@@ -68,7 +68,7 @@ func foundIfNew(ctx context.Context, repo config.Repo) error {
 	key, _ := keyPath()
 	origin, err := control.Open(repo, key, timeout())
 	if err != nil {
-		return nil //nolint:nilerr // status needs no key
+		return nil // status needs no key
 	}
 	defer origin.Close()
 	return origin.SpendFoundingToken(ctx)

@@ -1,6 +1,6 @@
 # 3. An old data folder keeps a mark of its own
 
-State: partly fixed (three histories remain that no node can tell from a restart)
+State: fixed (but for two nodes of five that both return within 70 s)
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -25,9 +25,18 @@ If one has a version that the leader lacks, publishing stops before a number is 
 The cases old-folder-keeps-its-mark and one-node-backup-at-another-path pass, and so does a spare machine on the real programs. A real cluster of
 0.4.0, and one of 0.3.0, was upgraded at a bare majority with no vouch.
 `TestAMajorityOnOldDisksAsksItsMirrorsBeforeItSigns` fails without the mirrors' check, and `TestASilentMirrorCostsABareMajorityLittle` bounds its cost.
-`TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere` shows what remains, as an expected failure.
 
 **Cost** A new format of mark; going back to 0.4.0 looks like a reboot. One log entry after a vouch. Nodes on 0.4.0 don't check lineages.
 Beside a member that has been absent for some seconds, a change of leader takes up to half a second more.
 
 **For the changelog** An origin node that was started on a folder or machine that it had left could lose acknowledged publishes. If you ever did that, compare `/roots/N` on all nodes and a mirror. Marks are carried over by the upgrade.
+
+## In 0.6.0
+
+The text above was wrong that the vouched history can't be closed. A model reproduced it on 0.5.0, where version 2 was acknowledged twice.
+
+**Fix** A mark lapses 70 s after its process ends, and a node that has moved takes a vouch only 75 s after its start. Marks of 0.3.0 and 0.4.0 are no longer read. [The design entry](../old-disks.md) has the options.
+
+**Test** `TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere`, `TestRandomHistoriesWithVouchedMoves` and `TestANodeThatWasVouchedForElsewhereDoesNotCountOnTheMachineThatItLeft`, each seen to fail without the fix.
+
+**Cost** A stop of over a minute counts as a reboot. A moved node's vouch takes 75 s.

@@ -1,6 +1,6 @@
 # 25. A one-node origin on a backup uses numbers again
 
-State: partly fixed (not on a volume's snapshot, after a reboot, if nobody who saw the lost versions is heard in time)
+State: fixed (unless the lost change reached none of the mirrors that answer)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -23,7 +23,6 @@ Three kinds of copy also leave no trace: one that 0.4.0 made, one from a file sy
 **Test** `TestASoleVoterOnABackupAsksItsMirrorsBeforeItSigns` and `TestAPublishersKeyListHaltsAnOriginThatLostTheRotation` fail on 0.4.0. The cases rebooted-backup-reuses-number and backup-before-rotation-never-halts pass.
 `TestASoleVoterDoesNotLeadFromACopiedBackupAfterAReboot`, `TestABackupOfARunningNodeThatIsWrittenOverItsFolderIsACopy` and `TestAOneNodeOriginOnACopyTakesNoPublishUntilItIsRecoveredOrVouchedFor` fail without the check for copies.
 The older tests of backups now make their copies pass for snapshots, so that they still reach the marks and the mirrors.
-`TestASoleVoterDoesNotLeadFromASnapshotOfItsVolumeAfterAReboot` shows what remains, as an expected failure.
 
 **Cost** Each start of a one-node origin takes up to 3 s more if a mirror is silent. After a rotation each publish carries the key list. A one-node origin that is copied to another machine, or to another disk across a reboot, answers nobody until one `member vouch`.
 
@@ -31,3 +30,13 @@ The older tests of backups now make their copies pass for snapshots, so that the
 A change time would catch more, but `chown -R` and `cp -al` move it on the original.
 
 **For the changelog** A one-node origin that is started on a copy of its folder waits for `recover`, or for `member vouch` if it was only moved. On a volume's snapshot it asks its mirrors first, and stops publishing if they have more. Always run `recover` after restoring one.
+
+## In 0.6.0
+
+"It must publish with no command, and with its mirrors down" was our own promise, and is withdrawn.
+
+**Fix** A sole voter with no mark goes on only when three in four of the mirrors that it asks have answered and none has more, or after a vouch. [The design entry](../old-disks.md) has the options.
+
+**Test** `TestASoleVoterDoesNotLeadFromASnapshotOfItsVolumeAfterAReboot` and `TestRandomHistoriesOfASoleVoter`, seen to fail without the fix. `TestAOneNodeOriginGoesOnAfterARebootOnlyIfItsMirrorHasNoMore` has a real mirror.
+
+**Cost** With no mirrors, each reboot needs a vouch, or `trust_own_disk`.

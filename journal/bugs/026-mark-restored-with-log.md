@@ -1,6 +1,6 @@
 # 26. A mark that was restored with its log proves an old disk
 
-State: partly fixed (not for restored memory, nor for a mark on a disk that the file system itself rolls back)
+State: partly fixed (not for restored memory, nor for a mark on a disk that is rolled back to a snapshot under 70 s old)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -19,3 +19,7 @@ No fix is possible among the nodes: a machine that is paused and resumed has the
 **Cost** About a dozen more system calls for each write of the mark, in memory-backed storage. `chown -R` or `chmod -R` on a stopped node's marks counts as a reboot.
 
 **For the changelog** A mark that is copied back along with an old data folder no longer passes for current.
+
+## In 0.6.0
+
+A mark [lapses](../old-disks.md) 70 s after it was last renewed, by the wall clock or the monotonic one. So a snapshot of a mark folder proves nothing once it is older than that. `TestAMarkLapsesByEitherClock` was seen to fail without the lapse.

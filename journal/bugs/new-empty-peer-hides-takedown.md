@@ -1,6 +1,6 @@
 # A peer on an empty disk keeps a starting node from asking its mirrors
 
-State: partly fixed (not for a node that reaches nobody who has the order)
+State: fixed for a node that starts (one that is cut off while it runs goes on serving)
 
 **Found by** a model's independent test of the fix for [new-lone-node-serves-taken-down](new-lone-node-serves-taken-down.md). 0.4.0 gives the file too.
 
@@ -22,10 +22,19 @@ The other way out is for `takedown` to fail while any node is down, which would 
 `TestANodeThatStartsAloneServesIfItHasMissedNoOrder` holds it to the first row.
 
 **Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown` and `TestALoneNodeHeedsAnOrderThatAMirrorShowsLater`, both seen to fail without their fix. The tester's script passes.
-`TestKnownANodeThatReachesNobodyGivesNoTakenDownFile` shows what remains, as an expected failure.
 
 **Cost** A node with no majority, or a sole voter, makes up to 16 small requests every 30 s. Whoever has stolen the online key, and can feed a listed mirror, can stop such a node while it runs, until `rotate`.
 
 **What failed, and wrong guesses** The first fix asked only at a start, so that a mirror's word could not stop a running node. But a root shown by a mirror already stops publishing, and the same thief could wait for a restart.
 
 **For the changelog** An origin node that missed a takedown, and can reach no other node, stops giving files once a mirror shows it the order.
+
+## In 0.6.0
+
+The first row of that table was a choice: after a reboot the same node already gave 503 for everything.
+
+**Fix** A node that starts gives no file, by path or by hash, until a quorum, a proven voter or a mirror has told it of the orders. A proven sole voter can have missed none. A mirror that missed the order too still counts.
+
+**Test** `TestANodeThatReachesNobodyGivesNoTakenDownFile`, seen to fail without the fix.
+
+**Cost** A node that restarts with every peer and mirror down serves nothing.

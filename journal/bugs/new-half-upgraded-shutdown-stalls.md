@@ -15,3 +15,7 @@ State: fixed
 **Cost** A stop takes up to 1 s more while a peer on 0.4.0 is slow to answer.
 
 **For the changelog** Nothing: no release had it.
+
+## In 0.6.0
+
+This fix is deleted, since a node no longer runs beside 0.4.0 or reads its marks.

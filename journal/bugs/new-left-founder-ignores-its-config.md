@@ -1,6 +1,6 @@
 # A founder on the machine that it left ignores its config
 
-State: partly fixed (not if it hears nobody, and its config lists only nodes that its old log has)
+State: fixed
 
 **Found by** a model's independent test of this round's fixes. 0.4.0 has it too.
 
@@ -12,8 +12,13 @@ State: partly fixed (not if it hears nobody, and its config lists only nodes tha
 once any node knows of a commit that it lacks. In what remains its disk, mark and config are those of a plain restart, after which it must go on. It still asks its mirrors.
 
 **Test** `TestAFounderOnTheMachineThatItLeftWaitsForTheNodesThatItLists` and `TestAFounderOnTheMachineThatItLeftHeedsPeersThatItsListLacks` fail without the fix. The tester's script passes.
-`TestAFounderThatHearsNobodyDoesNotLeadOnTheMachineThatItLeft` shows what remains, as an expected failure.
 
 **Cost** Each restart of a one-node origin takes half a second more to lead. One whose config is edited to list a node before `member add` needs a vouch, or the edit undone.
 
 **For the changelog** The first node of a cluster that has grown no longer publishes alone on a machine that it had left, if its config names the others or it hears them.
+
+## In 0.6.0
+
+**Fix** A sole voter that has moved goes on only after the mark that it left has lapsed, and then the old machine [waits as after a reboot](../old-disks.md). The check of the config's list is deleted.
+
+**Test** `TestAFounderThatHearsNobodyDoesNotLeadOnTheMachineThatItLeft`, seen to fail without the wait.

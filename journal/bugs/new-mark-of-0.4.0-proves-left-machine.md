@@ -16,3 +16,7 @@ State: fixed
 quorum has named it again. Beside a dead node, publishing then waits for that one, or for `recover`.
 
 **For the changelog** Part of bug 3. Let a node catch up before you stop it for the upgrade.
+
+## In 0.6.0
+
+This fix is deleted, since a node no longer runs beside 0.4.0 or reads its marks.

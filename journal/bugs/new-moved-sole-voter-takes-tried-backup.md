@@ -17,3 +17,7 @@ and used numbers again. After [one start on a copy](new-start-on-copy-locks-out-
 **Cost** As for a node that was always alone: one vouch after it has run on a copy or on another machine.
 
 **For the changelog** Nothing beyond the two pages above.
+
+## In 0.6.0
+
+This fix is deleted. A lone node [no longer goes on unasked](../old-disks.md#one-node) from an empty folder or a copy, and any folder that differs from its mark waits for the admin.

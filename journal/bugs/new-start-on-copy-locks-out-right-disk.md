@@ -19,3 +19,7 @@ A folder that has logged nothing since it was copied is a true earlier state of 
 A branch from before both lists is refused too, and needs `recover`.
 
 **For the changelog** A one-node origin that has run on a copy of its folder may ask for `member vouch` when it is back on its own.
+
+## In 0.6.0
+
+This fix is deleted. A lone node [no longer goes on unasked](../old-disks.md#one-node) from an empty folder or a copy, and any folder that differs from its mark waits for the admin.

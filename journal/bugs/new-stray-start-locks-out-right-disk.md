@@ -18,3 +18,7 @@ Nothing is saved against it. If it has a lower term or fewer entries than the ma
 **What failed, and wrong guesses** The first plan was to ignore a mark of another history. But the node can't tell which folder is the stray one, and would then have taken publishes on it at the next mistake.
 
 **For the changelog** A one-node origin that has run on two folders with different histories may ask for `member vouch` before it publishes.
+
+## In 0.6.0
+
+This fix is deleted. A lone node [no longer goes on unasked](../old-disks.md#one-node) from an empty folder or a copy, and any folder that differs from its mark waits for the admin.

@@ -23,3 +23,7 @@ The tester's script passes, as do those of the two lock-outs.
 from another machine to one that has not rebooted since it left. The mark has one more field. After a reboot there is no mark, which is [bug 25](025-one-node-backup-reuses-numbers.md).
 
 **For the changelog** A one-node origin no longer leads unasked from a backup that was once started on another machine.
+
+## In 0.6.0
+
+This fix is deleted. A lone node [no longer goes on unasked](../old-disks.md#one-node) from an empty folder or a copy, and any folder that differs from its mark waits for the admin.

@@ -210,7 +210,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			candidates = append(candidates, m.Member)
 		}
 	}
-	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0 && !(r.alone() && r.awaitsWord())
+	everyoneWillDo := prompt == voters && len(r.awaitedNonVoters()) == 0 && (!r.alone() || !r.awaitsWord())
 	majority := majorityOf(voters)
 	if everyoneWillDo || proven >= majority || proven+len(candidates) < majority {
 		return nil
