@@ -72,20 +72,32 @@ type ID struct {
 	Name    [NameSize]byte
 	Version uint64
 	Made    bool // or else it changed nothing, and Version was the head
+	// Doubtful says that a recovery couldn't tell whether the head descends from Version.
+	Doubtful bool
 }
 
+// The bits of an id's flags.
+const (
+	idMade = 1 << iota
+	idDoubtful
+)
+
 func (id ID) encode() []byte {
-	var made byte
+	var flags byte
 	if id.Made {
-		made = 1
+		flags |= idMade
 	}
-	return append(binary.AppendUvarint(id.Name[:], id.Version), made)
+	if id.Doubtful {
+		flags |= idDoubtful
+	}
+	return append(binary.AppendUvarint(id.Name[:], id.Version), flags)
 }
 
 func readID(in *reader) (id ID) {
 	in.fill(id.Name[:])
 	id.Version = in.number()
-	id.Made = in.number() == 1
+	flags := in.number()
+	id.Made, id.Doubtful = flags&idMade != 0, flags&idDoubtful != 0
 	return id
 }
 

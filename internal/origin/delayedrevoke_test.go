@@ -71,7 +71,7 @@ func TestADelayedCopyOfARevocationSparesTheNamesNextKey(t *testing.T) {
 		release := make(chan struct{})
 		repo := c.Repo
 		repo.Origins = []string{relayLate(t, c.Nodes[0], func() (holds bool) {
-			if _, err := os.Stat(c.AdminKey + ".revoked"); err == nil { // that is written just before the call
+			if _, err := os.Stat(c.AdminKey + ".notes"); err == nil { // that is written just before the call
 				first.Do(func() { holds, held = true, true })
 			}
 			return holds

@@ -20,6 +20,8 @@ type Report struct {
 	Seen uint64 `json:"seen"`
 	// Adopted counts the versions that no log had, and that servers or a backup supplied.
 	Adopted int `json:"adopted"`
+	// Damaged says that the new head has files of which nobody had a sound copy.
+	Damaged bool `json:"damaged,omitempty"`
 	// Unreadable are versions before From that could not be kept.
 	Unreadable []uint64 `json:"unreadable,omitempty"`
 	// Renumbered, unless 0, is the first of the versions up to From that nothing showed
@@ -59,7 +61,7 @@ type Report struct {
 func (r *run) describe(p plan.Plan, head uint64) Report {
 	report := Report{
 		Version: head, From: p.Content.Version, Seen: p.Seen, Unreadable: p.Unreadable, Renumbered: p.Renumbered,
-		Forked: p.Forked, IDsUnknown: p.IDsUnknown, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
+		Damaged: p.Damaged, Forked: p.Forked, IDsUnknown: p.IDsUnknown, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
 	}
 	if p.Withdrawn < p.Forked {
 		report.Parted = p.Withdrawn
@@ -139,6 +141,7 @@ func (r Report) Text() string {
 }
 
 func (r Report) addLosses(text *lines) {
+	text.addIf(r.Damaged, `Some of its files are damaged. Publish those that "slipway verify" finds again: until then no new member can catch up.`)
 	text.addIf(len(r.Unreadable) > 0, "These earlier versions could not be kept, so they have expired: %v.", r.Unreadable)
 	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
 	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)

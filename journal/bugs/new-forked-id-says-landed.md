@@ -1,6 +1,6 @@
 # After `recover` drops the log's own history, its ids still count as landed
 
-State: partly fixed (after 20,000 further decisions, the permanent record calls a doubtful id landed)
+State: fixed, unless the dropped history had over 20,000 later requests (the permanent record then calls the id landed)
 
 **Found by** a model's independent test in the last round.
 
@@ -25,5 +25,5 @@ If the gap reaches past the log's end, nothing tells a fork from a node that was
 ## In 0.6.0
 
 An id counts as landed only if [the head is shown to descend](../recovery-plan.md#one-graph-in-place-of-the-merges) from its version. A checkpoint names the last 10,000 roots, so a fork shows across a gap, and its ids land again.
-With no checkpoint and a gap, the log's ids are refused, even if the log was merely behind.
+With no checkpoint and a gap, the log's ids are refused, even if the log was merely behind. They stay refused once the origin has forgotten them.
 The tests are `TestAnIDCountsAsLandedOnlyIfTheHeadDescendsFromIt`, `TestAnIDOfAForkThatTheMirrorSkippedCanLandAgain` and the model test.

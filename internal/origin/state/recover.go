@@ -34,8 +34,8 @@ type Recover struct {
 
 	// Descent says which of the log's requests the content includes.
 	Descent Descent
-	// IDs are others that it includes, and DoubtfulIDs those that it may.
-	IDs, DoubtfulIDs []checkpoint.ID
+	// IDs are others that it includes, or may.
+	IDs []checkpoint.ID
 
 	// These replace the state's.
 	Takedowns  []trust.Order
@@ -160,21 +160,25 @@ func (s *State) restoreRequests(r Recover) {
 		return version
 	}
 	for _, request := range q.Records {
+		if request.Refusal != nil {
+			continue
+		}
 		switch r.Descent.Of(request.Version) {
 		case Included:
 			request.Version = numberOf(request.Version)
 		case Unknown:
-			*request = record{ID: request.ID, Name: request.Name, Refusal: doubtOf(request.Version)}
+			request.Refusal = doubtOf(request.Version)
 		case Dropped:
 			delete(q.byDigest, request.Name)
 			*request = record{ID: request.ID, Refusal: &control.Failure{Message: "the request was lost when the origin was recovered"}}
 		}
 	}
-	for _, id := range r.DoubtfulIDs {
-		q.restore(id, record{Refusal: doubtOf(id.Version)})
-	}
 	for _, id := range r.IDs {
-		q.restore(id, record{Version: numberOf(id.Version), Made: id.Made})
+		if id.Doubtful {
+			q.restore(id, record{Version: id.Version, Refusal: doubtOf(id.Version)})
+		} else {
+			q.restore(id, record{Version: numberOf(id.Version), Made: id.Made})
+		}
 	}
 }
 

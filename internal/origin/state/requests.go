@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"strconv"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	// 500,000 of them it mistakes one new name in 2,000 for a used one.
 	filterBits   = 8 << 20
 	filterProbes = 8
+	// doubted ends a second entry in the filter, for a name whose fate a recovery couldn't tell.
+	doubted = "?"
 )
 
 // requests remembers what became of the latest requests. Nothing that it
@@ -40,7 +43,7 @@ type requests struct {
 
 type record struct {
 	ID      string           `json:"id"`             // a digest
-	Name    string           `json:"name,omitempty"` // a digest; only of requests that landed
+	Name    string           `json:"name,omitempty"` // a digest; only of requests that landed, or may have
 	Version uint64           `json:"v,omitempty"`
 	Made    bool             `json:"made,omitempty"`
 	Counts  Counts           `json:"n,omitzero"`
@@ -93,6 +96,9 @@ func (q *requests) find(publisher, id, name string) (r *record, byName bool, err
 		if r := q.byDigest[key]; r != nil {
 			return r, true, nil
 		}
+		if q.spent(key) && q.spent(key+doubted) { // the permanent record would call it landed
+			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
+		}
 		if q.spent(key) {
 			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, MaxRequests)
 		}
@@ -125,8 +131,8 @@ func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Records)) 
 func (q *requests) idsSince(count uint64) (ids []checkpoint.ID) {
 	for _, r := range q.Records[max(count, q.Forgotten)-q.Forgotten:] {
 		name, _ := base64.RawStdEncoding.DecodeString(r.Name) // digest made it
-		if len(name) == checkpoint.NameSize && r.Refusal == nil {
-			ids = append(ids, checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made})
+		if len(name) == checkpoint.NameSize {
+			ids = append(ids, checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made, Doubtful: r.Refusal != nil})
 		}
 	}
 	return ids
@@ -158,6 +164,9 @@ func (q *requests) add(r *record) {
 	if oldest.Name != "" {
 		delete(q.byDigest, oldest.Name)
 		q.spend(oldest.Name)
+	}
+	if oldest.Name != "" && oldest.Refusal != nil {
+		q.spend(oldest.Name + doubted)
 	}
 }
 

@@ -15,21 +15,19 @@ func (d *decision) mergeIDs() {
 	p := &d.plan
 	p.Descent = d.descentFrom(d.log.wholeHistory())
 	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
-	landed, doubtful := idSet{}, idSet{}
+	ids := idSet{}
 	for _, w := range slices.Backward(d.witnesses()) {
 		descent := d.descentFrom(w.Versions)
 		known = append(known, span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)})
 		for _, id := range w.IDs {
-			switch fate := descent.Of(id.Version); {
-			case fate == state.Dropped:
-			case fate == state.Included && w.believed:
-				landed[id.Name] = id
-			default: // a false one would pass for a publish that has landed
-				doubtful[id.Name] = id
+			fate := descent.Of(id.Version)
+			id.Doubtful = id.Doubtful || fate == state.Unknown || !w.believed // a false one would pass for a publish that has landed
+			if other, met := ids[id.Name]; fate != state.Dropped && (!met || other.Doubtful || !id.Doubtful) {
+				ids[id.Name] = id
 			}
 		}
 	}
-	p.IDs, p.DoubtfulIDs = landed.oldestFirst(), doubtful.oldestFirst()
+	p.IDs = ids.oldestFirst()
 	for _, key := range d.chain.Latest().Keys {
 		p.IDsUnknown += span{key.First, min(key.Last, p.Content.Version)}.countOutside(known)
 	}

@@ -29,6 +29,10 @@ type disaster struct {
 	oldMirrors bool
 	// plain says that nothing is amiss but the loss of the disks.
 	plain bool
+	// everything is each state that any origin has been in.
+	everything []origin
+	// earlier is the origin that an earlier recovery made, if there was one.
+	earlier *origin
 }
 
 func (d *disaster) chance(percent int) bool { return d.random.IntN(100) < percent }
@@ -71,15 +75,34 @@ func newDisaster(seed uint64) *disaster {
 	first := newOrigin(!oldOrigin).publish(1)
 	d.world, d.forked, d.oldMirrors = first.world, d.chance(40), oldOrigin || d.chance(15)
 	past := append([]origin{first}, d.run(first, 14, true)...)
-	newest := past[len(past)-1]
-	everything := slices.Clone(past)
+	d.everything = slices.Clone(past)
 	for fork := d.forked; fork; fork = d.chance(20) {
-		everything = append(everything, d.run(pick(d, everything), 6, false)...)
+		d.everything = append(d.everything, d.run(pick(d, d.everything), 6, false)...)
 	}
 
+	d.strike(past)
+	return d
+}
+
+// again goes on from a recovery to the next disaster. Disks and mirrors from before the first may turn up in it.
+func (d *disaster) again(p plan.Plan, recovered origin) *disaster {
+	head := recovered.Head()
+	d.roots[head.ID()], d.recoveredFrom[head.ID()] = head, p.Content.ID()
+	next := &disaster{world: d.world, random: d.random, forked: d.forked, oldMirrors: d.oldMirrors, earlier: &recovered}
+	past := append([]origin{recovered}, next.run(recovered, 6, true)...)
+	// One with a rotation that the recovery never saw is of another chain of keys.
+	old := slices.DeleteFunc([]origin{pick(d, d.everything), pick(d, d.everything)}, func(o origin) bool { return o.Chain().Seq() > p.Rekey.Chain.Seq() })
+	next.everything = slices.Concat(past, past, old)
+	next.strike(past)
+	return next
+}
+
+// strike leaves a log and some mirrors. The origin's true states are in past.
+func (d *disaster) strike(past []origin) {
+	everything, newest := d.everything, past[len(past)-1]
 	switch log := pick(d, everything); d.random.IntN(5) {
 	case 0:
-		d.scene = onBackup(first.empty())
+		d.scene = onBackup(log.empty())
 	case 1:
 		d.scene = onBackup(log)
 	case 2: // which may be a snapshot
@@ -98,8 +121,8 @@ func newDisaster(seed uint64) *disaster {
 		}
 		d.scene = withTail(log, end)
 	}
-	d.plain = !d.forked && !d.Log.Complete && d.chance(60)
-	if d.plain {
+	d.plain = !d.forked && !d.Log.Complete && d.earlier == nil && d.chance(60)
+	if d.plain || d.earlier != nil {
 		d.addMirror(newest)
 	}
 	for range d.random.IntN(4) {
@@ -112,7 +135,7 @@ func newDisaster(seed uint64) *disaster {
 		d.Sightings = []plan.Sighting{{By: "a publisher has seen", Note: pick(d, everything).Head().Note}}
 	}
 	for _, root := range d.roots {
-		held := func(other trust.SignedRoot) bool { return other.Root == root.Root }
+		held := func(other trust.SignedRoot) bool { return other.Tree == root.Tree }
 		if !slices.ContainsFunc(d.Roots, held) && !slices.ContainsFunc(d.log.Roots(), held) {
 			d.Incomplete[root.Tree] = plan.Damage{Err: errors.New("nobody has it")}
 		}
@@ -123,15 +146,14 @@ func newDisaster(seed uint64) *disaster {
 	if !d.plain && d.chance(15) {
 		d.Servers = append(d.Servers, plan.Server{Name: "http://silent", Err: errors.New("no answer")})
 	}
-	return d
 }
 
 // addMirror adds one that has an origin's head, and has skipped some earlier versions.
 func (d *disaster) addMirror(of origin) {
 	versions := []uint64{of.Head().Version}
-	for version := range of.Head().Version {
+	for version := range of.Head().Version % trust.EpochSize {
 		if d.chance(50) {
-			versions = append(versions, version)
+			versions = append(versions, version, version+trust.EpochSize)
 		}
 	}
 	if d.oldMirrors && d.chance(70) {
@@ -183,6 +205,7 @@ func (d *disaster) checkNothingIsDroppedInSilence(p plan.Plan, _ origin) error {
 	for _, root := range d.Roots {
 		exported := slices.ContainsFunc(p.Exports, func(e plan.Export) bool { return d.descends(e.Head, root.ID()) })
 		givenUp := root.Version > d.Limit() || (!d.isWhole(root) && slices.Contains(d.Without, plan.AcknowledgedVersions))
+		givenUp = givenUp || (d.earlier != nil && root.Version < d.earlier.Head().Version)
 		if !d.descends(p.Content, root.ID()) && !exported && !givenUp {
 			return fmt.Errorf("version %d is dropped in silence", root.Version)
 		}
@@ -226,6 +249,7 @@ func (d *disaster) checkIDs(p plan.Plan, after origin) error {
 			return slices.ContainsFunc(a.Versions, func(v checkpoint.Version) bool { return v.Root == root })
 		})
 		switch fate := after.fateOf(id); {
+		case fate == state.Dropped && d.earlier != nil && d.earlier.fateOf(id) == state.Dropped: // that one has answered for it
 		case fate == state.Included && !included:
 			return fmt.Errorf("%s is said to have landed, and the head lacks it", id)
 		case fate == state.Dropped && included && (witnessed || p.IDsUnknown == 0) && !(d.forked && d.oldMirrors && !witnessed):
@@ -302,13 +326,21 @@ func TestDecisionsAgainstModel(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		d := newDisaster(seed)
-		p, rounds, err := d.answer()
-		if p != nil {
+		for recovery := 1; recovery <= 2; recovery++ {
+			p, rounds, err := d.answer()
+			if err != nil {
+				t.Errorf("seed %d, recovery %d, with %+v: %v", seed, recovery, d.Choices, err)
+			}
+			if p == nil {
+				break
+			}
 			after := d.execute(*p)
 			for _, check := range []func(plan.Plan, origin) error{
 				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkOrderOfAnswers,
 			} {
-				err = errors.Join(err, check(*p, after))
+				if err := check(*p, after); err != nil {
+					t.Errorf("seed %d, recovery %d, with %+v: %v", seed, recovery, d.Choices, err)
+				}
 			}
 			count("no question", rounds == 0)
 			count("fork", p.Forked > 0)
@@ -318,9 +350,7 @@ func TestDecisionsAgainstModel(t *testing.T) {
 			count("--stolen", d.Stolen)
 			count("renumbered", p.Renumbered > 0)
 			count("resumable", len(p.Resumable) > 0)
-		}
-		if err != nil {
-			t.Errorf("seed %d, with %+v: %v", seed, d.Choices, err)
+			d = d.again(*p, after)
 		}
 	}
 	t.Log(outcomes)

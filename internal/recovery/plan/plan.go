@@ -37,6 +37,8 @@ type Plan struct {
 	// Forked, unless 0, is the first number that is known to have two contents. The
 	// histories may have parted earlier, so the numbers from Withdrawn on are withdrawn.
 	Forked, Withdrawn uint64
+	// Damaged says that the content is kept though it isn't whole.
+	Damaged bool
 	// Unreadable are the versions before the content that would have been kept, had they been whole.
 	Unreadable []uint64
 	// FoundOrders are the takedowns that the log lacked.

@@ -102,7 +102,7 @@ func TestWhichVersionsAreKept(t *testing.T) {
 
 		"the newest is not whole":   {onBackup(a[1]).withMirror(a[4], 2, 4).edit(lacks(a[4], false)), "asks [{--up-to 2}]"},
 		"the newest is damaged":     {onBackup(a[2]).edit(lacks(a[2], true)), "asks [{--up-to 1} {--without damaged-files}]"},
-		"and is kept as it is":      {onBackup(a[2]).edit(lacks(a[2], true)).with("--without", plan.DamagedFiles), "a2, keeping [1 2]"},
+		"and is kept as it is":      {onBackup(a[2]).edit(lacks(a[2], true)).with("--without", plan.DamagedFiles), "a2, keeping [1 2], damaged"},
 		"an earlier one is damaged": {onBackup(a[2]).edit(lacks(a[1], true)), "asks [{--without damaged-files}]"},
 		"and is given up":           {onBackup(a[2]).edit(lacks(a[1], true)).with("--without", plan.DamagedFiles), "a2, keeping [2]"},
 
@@ -141,6 +141,9 @@ func TestWhichVersionsAreKept(t *testing.T) {
 		text := fmt.Sprintf("%s, keeping %v", name(p.Content), kept[:len(kept)-1])
 		if after.Head().Tree != p.Content.Tree {
 			text += ", with another tree"
+		}
+		if p.Damaged {
+			text += ", damaged"
 		}
 		if p.Renumbered > 0 {
 			text += fmt.Sprint(", renumbered from ", p.Renumbered)

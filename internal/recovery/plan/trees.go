@@ -105,6 +105,7 @@ func (d *decision) checkContentWhole() error {
 	content := d.plan.Content
 	damage, incomplete := d.Incomplete[content.Tree]
 	if !incomplete || (damage.WasWhole && d.gaveUp(DamagedFiles)) {
+		d.plan.Damaged = incomplete
 		return nil
 	}
 	q := Question{Why: fmt.Sprintf("no server that answered has all of version %d (%v): start the other survivors, or name more mirrors with --mirror", content.Version, damage.Err)}

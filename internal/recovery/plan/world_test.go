@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,11 +30,12 @@ type world struct {
 	first   *trust.Chain
 	serial  int
 
-	roots       map[object.ID]trust.SignedRoot // by ID
-	uncommitted map[object.ID]bool
-	landedAs    map[string]object.ID // by --id
-	keys        []credential.Identity
-	lifted      map[object.ID]bool // by file
+	roots         map[object.ID]trust.SignedRoot // by ID
+	recoveredFrom map[object.ID]object.ID        // the content of each recovery's first version
+	uncommitted   map[object.ID]bool
+	landedAs      map[string]object.ID // by --id
+	keys          []credential.Identity
+	lifted        map[object.ID]bool // by file
 }
 
 // An origin is one history.
@@ -57,7 +59,10 @@ func (w *world) unique(kind string) string {
 
 // newOrigin founds an origin of this release, or one that signs no checkpoints.
 func newOrigin(checkpoints bool) origin {
-	w := &world{roots: map[object.ID]trust.SignedRoot{}, uncommitted: map[object.ID]bool{}, landedAs: map[string]object.ID{}, lifted: map[object.ID]bool{}}
+	w := &world{
+		recoveredFrom: map[object.ID]object.ID{}, roots: map[object.ID]trust.SignedRoot{}, uncommitted: map[object.ID]bool{},
+		landedAs: map[string]object.ID{}, lifted: map[object.ID]bool{},
+	}
 	_, w.rootKey = w.newKey()
 	secret, online := w.newKey()
 	w.first = must(must(trust.NewChain("test", w.rootKey.Public())).Extend(must(w.rootKey.SignKeyList(trust.FirstKeyList("test", online.Public())))))
@@ -124,7 +129,7 @@ func (o origin) rotate() origin {
 
 // descends reports whether a version is another, or really comes from it.
 func (w *world) descends(later trust.SignedRoot, earlier object.ID) bool {
-	for ; later.Version > 0; later = w.roots[later.Parent] {
+	for ; later.Version > 0; later = w.roots[cmp.Or(w.recoveredFrom[later.ID()], later.Parent)] {
 		if later.ID() == earlier {
 			return true
 		}
