@@ -53,7 +53,7 @@ func (d *disaster) step(o origin) {
 	case n == 5:
 		o.expire()
 	default:
-		o.publish(1)
+		o.publish()
 	}
 }
 
@@ -72,7 +72,7 @@ func (d *disaster) run(from origin, steps int, mayRotate bool) (past []origin) {
 func newDisaster(seed uint64) *disaster {
 	d := &disaster{random: rand.New(rand.NewPCG(seed, 0))}
 	oldOrigin := d.chance(10)
-	first := newOrigin(!oldOrigin).publish(1)
+	first := newOrigin(!oldOrigin).publish()
 	d.world, d.forked, d.oldMirrors = first.world, d.chance(40), oldOrigin || d.chance(15)
 	past := append([]origin{first}, d.run(first, 14, true)...)
 	d.everything = slices.Clone(past)
@@ -117,7 +117,7 @@ func (d *disaster) strike(past []origin) {
 	case 4: // a deposed leader
 		end := log.clone()
 		for range 1 + d.random.IntN(2) {
-			d.uncommitted[end.publish(1).Head().ID()] = true
+			d.uncommitted[end.publish().Head().ID()] = true
 		}
 		d.scene = withTail(log, end)
 	}
@@ -252,7 +252,7 @@ func (d *disaster) checkIDs(p plan.Plan, after origin) error {
 		case fate == state.Dropped && d.earlier != nil && d.earlier.fateOf(id) == state.Dropped: // that one has answered for it
 		case fate == state.Included && !included:
 			return fmt.Errorf("%s is said to have landed, and the head lacks it", id)
-		case fate == state.Dropped && included && (witnessed || p.IDsUnknown == 0) && !(d.forked && d.oldMirrors && !witnessed):
+		case fate == state.Dropped && included && (witnessed || p.IDsUnknown == 0) && (witnessed || !d.forked || !d.oldMirrors):
 			return fmt.Errorf("%s would land twice", id)
 		case fate == state.Unknown && d.plain && !d.oldMirrors:
 			return fmt.Errorf("%s is refused, though the checkpoints tell its fate", id)

@@ -51,11 +51,11 @@ func (s *scene) edit(change func(*scene)) *scene {
 func twoHistories() (a, b []origin) {
 	a = []origin{newOrigin(true)}
 	for range 6 {
-		a = append(a, a[len(a)-1].clone().publish(1))
+		a = append(a, a[len(a)-1].clone().publish())
 	}
 	b = slices.Clone(a[:3])
 	for range 4 {
-		b = append(b, b[len(b)-1].clone().publish(1))
+		b = append(b, b[len(b)-1].clone().publish())
 	}
 	return a, b
 }
@@ -109,7 +109,7 @@ func TestWhichVersionsAreKept(t *testing.T) {
 		"a complete log lacks it":      {onOwnDisks(a[2]).withMirror(b[4], 4), "asks [{--adopt 4} {--up-to 2}]"},
 		"and it is adopted":            {onOwnDisks(a[2]).withMirror(b[4], 4).with("--adopt", "4"), "b4, keeping [1 2 4]"},
 		"and a later one has come":     {onOwnDisks(a[2]).withMirror(b[5], 4, 5).with("--adopt", "4"), "asks [{--adopt 5} {--up-to 2}]"},
-		"but a later key signed it":    {onOwnDisks(a[2]).withMirror(rotatedOnBackup.clone().publish(1), 3), "?3, keeping [1 2 3]"},
+		"but a later key signed it":    {onOwnDisks(a[2]).withMirror(rotatedOnBackup.clone().publish(), 3), "?3, keeping [1 2 3]"},
 		"but it was started as a copy": {onOwnDisks(a[2]).withMirror(b[4], 4).edit(restoredAt(2)), "b4, keeping [1 2 4]"},
 		"though it was once moved":     {onOwnDisks(a[2]).withMirror(b[4], 4).edit(restoredAt(1)), "asks [{--adopt 4} {--up-to 2}]"},
 		"it halted the origin":         {onBackup(halted).withMirror(a[4], 4), "asks [{--adopt 4} {--up-to 2}]"},
@@ -182,7 +182,7 @@ func TestAnIDCountsAsLandedOnlyIfTheHeadDescendsFromIt(t *testing.T) {
 }
 
 func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
-	backup := newOrigin(true).publish(1)
+	backup := newOrigin(true).publish()
 	builder, leaked := backup.grant(credential.Publisher), backup.grant(credential.Publisher)
 	later := backup.clone()
 	volunteer := later.grant(credential.Mirror)
@@ -222,7 +222,7 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 		"a mirror has its lift":         {onBackup(tookDown).withMirror(lifted, 1), "--all revoked in-force"},
 		"others lifts nothing":          {onOwnDisks(tookDown).withMirror(lifted, 1).with("--drop-takedown", plan.OtherOrders), keepOrDrop},
 		"its lift may be uncommitted":   {withTail(tookDown, lifted), "by-name revoked in-force, down"},
-	}.check(t, func(p plan.Plan, after origin) string {
+	}.check(t, func(_ plan.Plan, after origin) string {
 		var words []string
 		for _, key := range []credential.Identity{builder, leaked, volunteer} {
 			_, refusal := after.Authorize(key, key.Role)

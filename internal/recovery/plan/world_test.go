@@ -86,15 +86,13 @@ func (o origin) clone() origin {
 // empty is a node that has lost its disk.
 func (o origin) empty() origin { return origin{o.world, state.New(o.first)} }
 
-// publish makes versions, each with an id of its own.
-func (o origin) publish(count int) origin {
-	for range count {
-		id := o.unique("job")
-		next := &state.Draft{Tree: object.Sum([]byte(id)), Stamp: o.Head().Stamp + 1, Retention: time.Hour, Message: id}
-		o.do(state.Command{Publish: &state.Publish{ID: o.NewRequestID(), Name: id, Head: o.Head().Version, Takedowns: o.Takedowns().Serial, Next: next}})
-		o.roots[o.Head().ID()] = o.Head()
-		o.landedAs[id] = o.Head().ID()
-	}
+// publish makes a version with an id of its own.
+func (o origin) publish() origin {
+	id := o.unique("job")
+	next := &state.Draft{Tree: object.Sum([]byte(id)), Stamp: o.Head().Stamp + 1, Retention: time.Hour, Message: id}
+	o.do(state.Command{Publish: &state.Publish{ID: o.NewRequestID(), Name: id, Head: o.Head().Version, Takedowns: o.Takedowns().Serial, Next: next}})
+	o.roots[o.Head().ID()] = o.Head()
+	o.landedAs[id] = o.Head().ID()
 	return o
 }
 
