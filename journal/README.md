@@ -12,13 +12,19 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [collector](collector.md) | Reference counts, or mark and sweep? |
 | | [full-disks](full-disks.md) | How is an expiry recorded when there is no room to write it? |
 | | [recounts](recounts.md) | What may a seal be trusted for after a takedown or a lost pack? |
+| | [refs](refs.md) | What must a store keep, how does clean-up pass damage, and what does "complied" mean? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
 | | [old-evidence](old-evidence.md) | What must end a proof, why did witnesses go, and what can't be told from a restart? |
+| | [old-disks](old-disks.md) | Whose word lets an old or empty disk count? |
 | | [stuck-nodes](stuck-nodes.md) | How does a node that is behind, full or hung obey orders, make room and give way? |
 | | [retained-versions](retained-versions.md) | What makes a restart, a rejoin and memory grow with the versions kept? |
 | | [recovery](recovery.md) | What does a recovery keep, and what stops the nodes that it left behind? |
+| | [recovery-plan](recovery-plan.md) | How is a recovery decided with no I/O, and what must it still ask? |
+| | [checkpoint](checkpoint.md) | How does all of the origin's state reach mirrors, in under 2 kB a publish? |
+| | [backup](backup.md) | How is a running origin backed up in files that never change? |
+| | [origin-judges](origin-judges.md) | Who judges a publish, and against which head? |
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
@@ -29,6 +35,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |
 | | [records](records.md) | What is a record of, and when does a command refuse to guess? |
+| | [copy-tokens](copy-tokens.md) | How does a working copy know that it has not been refilled? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | | [whole-sets](whole-sets.md) | How does a publish that sends part of a tree avoid signing a broken one? |
 | | [source-trees](source-trees.md) | What do real trees and archives need: exclusions, times, secrets and the guard on deletions? |
@@ -51,6 +58,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
+| | [rebooted-mirrors](rebooted-mirrors.md) | What may a mirror offer after a reboot? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
 | | [whole-sessions](whole-sessions.md) | Do a second HTTP server and an allocator pay in whole sessions, and where is the roofline? |
@@ -66,6 +74,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [client-walks](client-walks.md) | How is a distant tree walked in few round trips? |
 | | [client-mount](client-mount.md) | How can rsync read whole versions without a second copy? |
 | | [mount-only-answers](mount-only-answers.md) | Why does the mount no longer push pages into the kernel? |
+| | [symlink-times](symlink-times.md) | What time does the mount give a file behind a symlink? |
+| | [read-timeout](read-timeout.md) | When does a read give up? |
 | | [takedowns](takedowns.md) | How is a file erased from signed, whole versions, and where does a record live that never stops growing? |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |

@@ -10,8 +10,8 @@ A number with several causes has a page for each.
 | Bug | State |
 |---|---|
 | [1. A file that is published again after a lift is freed](001-republished-file-freed.md) | fixed |
-| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed on servers of this release |
-| [3. An old data folder keeps a mark of its own](003-old-folder-keeps-its-mark.md) | partly fixed |
+| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed |
+| [3. An old data folder keeps a mark of its own](003-old-folder-keeps-its-mark.md) | fixed |
 | [4. A checkout through a repointed link mixes two versions](004-checkout-through-repointed-link.md) | fixed |
 | [5. `--sync --overwrite` undoes publishes in an excluded folder](005-sync-overwrite-undoes-excluded.md) | fixed |
 | [6. `checkout` deletes ignored local files](006-checkout-deletes-ignored.md) | fixed |
@@ -32,8 +32,8 @@ A number with several causes has a page for each.
 | [21. A `recover` that refuses has already erased files](021-failed-recover-erases-files.md) | fixed |
 | [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed |
 | [23. A node with another history counts as a follower, and can lead](023-forked-node-counts.md) | fixed |
-| [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | partly fixed |
-| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | partly fixed |
+| [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | fixed |
+| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed |
 | [26. A mark that was restored with its log proves an old disk](026-mark-restored-with-log.md) | partly fixed |
 | [27. A publish is acknowledged over a rotten chunk](027-publish-acknowledged-over-rot.md) | fixed |
 | [28. `verify` passes a backup that can't be used, and a hard-linked backup is spoilt](028-verify-passes-unusable-backup.md) | fixed |
@@ -53,14 +53,14 @@ A number with several causes has a page for each.
 | [41. A deletion or revert through a symlink does nothing](041-undo-through-symlink.md) | fixed |
 | [42. `revert --run` drops what it writes to an ignored path](042-revert-run-drops-ignored.md) | fixed |
 | [43. Deletions are dropped with exit 0](043-deletions-dropped.md) | fixed |
-| [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | partly fixed |
+| [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed |
 | [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed |
 | [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
 | [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | partly fixed |
 | [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
 | [48. A mirror that ran `--once` calls live versions expired](048-once-mirror-says-expired.md) | fixed |
 | [49. `pin --write` can race to a lower version](049-pin-write-race.md) | fixed |
-| [50. A restored mirror offers an older version](050-restored-mirror-goes-back.md) | partly fixed |
+| [50. A restored mirror offers an older version](050-restored-mirror-goes-back.md) | fixed |
 | [51. 0.3.0 goes below the floor that a later release stored](051-old-release-ignores-floor.md) | fixed |
 | [52. `get` exits 0 without a named file, or with one name's bytes under another](052-get-wrong-success.md) | fixed |
 | [53. `fs.Glob` takes an outage for no matches](053-glob-hides-outage.md) | fixed |
@@ -74,8 +74,8 @@ A number with several causes has a page for each.
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
 | [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
-| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | partly fixed |
-| [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | partly fixed |
+| [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
+| [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | fixed |
 | [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
 | [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | partly fixed |
@@ -84,7 +84,7 @@ A number with several causes has a page for each.
 | [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
 | [68. A tar's ignored members are uploaded](068-ignored-tar-member-uploaded.md) | fixed |
 | [69. Slipway's own keys can be published](069-secret-guard-holes.md) | partly fixed |
-| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | partly fixed |
+| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | fixed |
 | [71. A false takedown outlasts `rotate`, and a false serial blocks real orders](071-false-takedown-outlasts-rotate.md) | fixed |
 | [72. A mirror can redirect origin nodes to their own loopback](072-mirror-redirects-origin.md) | fixed |
 | [73. A publish that is refused in the log strands every node that must replay it](073-refused-entry-strands-follower.md) | fixed |
@@ -147,11 +147,11 @@ Some were in 0.4.0, and some came from a fix.
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
 | [A cluster that starts whole on old disks forgets a takedown](new-all-on-old-disks-forget-takedown.md) | fixed |
 | [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
-| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | partly fixed |
+| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | fixed |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [`recover` counts a backup's log as a vote](new-backups-log-counts-as-vote.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
-| [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | partly fixed |
+| [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | fixed |
 | [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | fixed |
 | [A change of case deletes published files through a disk that ignores case](new-case-rename-deletes-published.md) | fixed |
 | [A change of case is half checked out](new-case-rename-half-checked-out.md) | fixed |
@@ -166,7 +166,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A working copy forgets which run was interrupted](new-copy-forgets-which-run-was-interrupted.md) | fixed |
 | [The curl recipe hangs on a frozen mirror](new-curl-recipe-hangs-on-frozen-mirror.md) | fixed |
 | [A node whose catalog was cut calls retained versions expired](new-cut-catalog-expires-retained-version.md) | fixed |
-| [A version that `rotate` cut off can't be copied once its number is used again](new-cut-off-copy-advice-fails.md) | open |
+| [A version that `rotate` cut off can't be copied once its number is used again](new-cut-off-copy-advice-fails.md) | fixed |
 | [A follower that is cut off swallows a session's holds](new-cut-off-follower-swallows-holds.md) | fixed |
 | [A mirror serves a retired key's versions under numbers that the new key has used](new-cut-off-version-served-under-reused-number.md) | fixed |
 | [`recover` on a damaged log drops acts from the record unasked](new-damaged-log-drops-record.md) | fixed |
@@ -179,13 +179,13 @@ Some were in 0.4.0, and some came from a fix.
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [dnf takes one release's index for another's](new-dnf-cache-shared-between-paths.md) | fixed |
 | [`dnf search` answers from an old index, and can mix two versions](new-dnf-search-keeps-old-index.md) | fixed |
-| [One dripping mirror holds a read up beside a healthy origin](new-dripping-mirror-sets-its-own-deadline.md) | partly fixed |
+| [One dripping mirror holds a read up beside a healthy origin](new-dripping-mirror-sets-its-own-deadline.md) | fixed |
 | [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`recover --dry-run` refuses at random beside a working origin](new-dry-run-refuses-beside-working-origin.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
-| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | partly fixed |
+| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | fixed |
 | [A publish with nothing to change prints someone else's number](new-empty-publish-prints-head.md) | fixed |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
 | [`--exclude out/db/` excludes nothing](new-exclude-spelled-from-outside-tree.md) | fixed |
@@ -208,9 +208,9 @@ Some were in 0.4.0, and some came from a fix.
 | [A follower counts for a version that it knows to be damaged](new-follower-counts-over-known-damage.md) | fixed |
 | [A node with another history gives a taken-down file by its hash](new-fork-gives-taken-down-by-hash.md) | fixed |
 | [A node with another history spreads its takedown orders](new-fork-spreads-its-orders.md) | fixed |
-| [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | partly fixed |
+| [After `recover` drops the log's own history, its ids still count as landed](new-forked-id-says-landed.md) | fixed |
 | [A recovery that missed a rotation doesn't stop the old nodes](new-forked-recovery-stops-no-old-node.md) | fixed |
-| [A read whose servers freeze in mid-transfer ignores `--timeout`](new-frozen-server-outlasts-timeout.md) | open |
+| [A read whose servers freeze in mid-transfer ignores `--timeout`](new-frozen-server-outlasts-timeout.md) | fixed |
 | [A full mirror gives up a target that would fit](new-full-mirror-chases-newest.md) | fixed |
 | [A full mirror keeps a target that never fits](new-full-mirror-keeps-target-that-never-fits.md) | fixed |
 | [A full state disk stops the mount's copiers](new-full-state-stops-mounts-copiers.md) | fixed |
@@ -236,7 +236,7 @@ Some were in 0.4.0, and some came from a fix.
 | [An adoption that is killed early loses its guard](new-killed-adoption-restores-deleted.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |
 | [A healthy mirror says that its disk has gone back, at a switch](new-latest-503-at-a-switch.md) | fixed |
-| [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | partly fixed |
+| [A founder on the machine that it left ignores its config](new-left-founder-ignores-its-config.md) | fixed |
 | [A revoked mirror stays in clients' lists by claiming a later mirror list](new-liar-freezes-clients-mirror-list.md) | fixed |
 | [A refused lift stops an origin node that runs 0.3.0](new-lift-stops-old-origin-node.md) | fixed |
 | [An old entry of a lifted file breaks off, and doesn't give 451](new-lifted-file-cut-not-451.md) | fixed |
@@ -272,7 +272,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A one-node origin that once had a peer takes a tried backup, or is locked out](new-moved-sole-voter-takes-tried-backup.md) | fixed |
 | [One named mirror's false 410 makes the newest version "expired"](new-named-mirrors-410-is-believed.md) | fixed |
 | [`recover` loses the ids that an upgraded mirror has, if one on 0.4.0 answers sooner](new-nearer-old-mirror-costs-the-ids.md) | fixed |
-| [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | partly fixed |
+| [After a recovery, a new `--id` can never repeat a change of the versions taken from mirrors](new-new-id-refused-for-good-after-recover.md) | fixed |
 | [A revert with a new `--id` is refused after a recovery](new-new-id-revert-refused-after-recover.md) | fixed |
 | [An origin that has lost a takedown takes changes, and its next takedown ends the guard](new-next-takedown-hides-missed-order.md) | fixed |
 | [Notes beside a symlink hide those beside the key](new-notes-beside-link-hide-others.md) | fixed |
@@ -286,7 +286,7 @@ Some were in 0.4.0, and some came from a fix.
 | [One lying mirror ends a client's wait for the origin](new-one-liar-ends-clients-wait.md) | fixed |
 | [One failed lookup of the origin loosens the rule on addresses for good](new-origin-scope-kept-after-failed-lookup.md) | fixed |
 | [A command that asks for more is taken for a retry](new-other-command-taken-for-retry.md) | fixed |
-| [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | partly fixed |
+| [Using another working copy makes a checkout fail](new-other-copy-breaks-checkout.md) | fixed |
 | [Another copy's damaged record stops a checkout](new-other-copys-damage-breaks-checkout.md) | fixed |
 | [An outage is reported as a takedown that was lifted](new-outage-blamed-on-lifted-order.md) | fixed |
 | [`--overwrite` of a file deletes the excluded paths of a folder that has replaced it](new-overwrite-of-a-leaf-deletes-excluded.md) | fixed |
@@ -351,7 +351,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
 | [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | fixed |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
-| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes.md) |
+| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged |
 | [An `--id` that a recovery restored is refused for good after `--up-to`](new-restored-id-refused-after-up-to.md) | fixed |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A node back from a spare machine offers its old head, though its peer knows better](new-returned-node-offers-old-head.md) | fixed |
@@ -362,7 +362,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | fixed |
 | [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
-| [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | partly fixed |
+| [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | closed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
 | [A second `--check` silently replaces the first](new-second-flag-replaces-first.md) | fixed |
 | [A second recovery resumes a key whose name was revoked](new-second-recovery-resumes-revoked-name.md) | fixed |
@@ -372,8 +372,8 @@ Some were in 0.4.0, and some came from a fix.
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [Easy slips exit 0, having done something else](new-slips-exit-0.md) | fixed |
-| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | partly fixed |
-| [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | partly fixed |
+| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | fixed |
+| [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | fixed |
 | [A mirror's slow clock dates a recovery before a lost version](new-slow-mirror-dates-recovery-before-lost-index.md) | fixed |
 | [One slow mirror hides a publish from `recover`](new-slow-mirror-reopens-recover-window.md) | fixed |
 | [Slow read errors stall a one-node origin for long after they end](new-slow-read-errors-stall-tenfold.md) | fixed |
@@ -403,7 +403,7 @@ Some were in 0.4.0, and some came from a fix.
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [Beside a switched-off node, the loss of the leader makes a publish wait 6.7 s](new-two-dark-nodes-publish-waits-over-5s.md) | fixed |
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
-| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | partly fixed |
+| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
@@ -421,17 +421,52 @@ Some were in 0.4.0, and some came from a fix.
 | [Counting a listing's length lets one host keep every core busy](new-wide-listing-burns-cpu.md) | fixed |
 | [A reader with a wrong clock waits ten seconds beside a frozen server](new-wrong-clock-read-waits.md) | fixed |
 
-## With no known fix
+## Known in 0.5.0
+
+Those that had no page above.
+
+| Bug | State |
+|---|---|
+| [The publisher's guards see an old head, and a dry run passes what a publish refuses](v5-02-guards-see-an-old-head.md) | fixed |
+| [One dead address hides a mirror from every safety check](v5-06-dead-address-hides-mirror.md) | fixed |
+| [A reused id drops another change](v5-07-reused-id-drops-another-change.md) | fixed |
+| [The origin never repairs from a mirror that has the file](v5-08-origin-never-repairs-from-mirror.md) | fixed |
+| [A restore orphans every key that was granted after the backup](v5-09-restore-orphans-keys.md) | fixed |
+| [A running mount keeps a version that a recovery gave up](v5-10-mount-keeps-given-up-version.md) | fixed |
+| [A second apt source freezes the first](v5-12-second-apt-source.md) | fixed |
+| [An index lands without a package that another job has deleted](v5-13-index-lands-without-its-package.md) | fixed |
+| [dnf 5 misses a new version, and prints expired URLs](v5-16-dnf5-recipe.md) | fixed |
+| [17. Some HTTP clients stop at the first Zstandard frame](v5-17-zstd-frames-cut-a-download.md) | fixed |
+| [A key that is given in place of a file's name is printed](v5-20-key-in-variable-is-printed.md) | fixed |
+| [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | fixed |
+| [systemd never restarts a server that has crashed](v5-26-crash-exits-as-a-config-mistake.md) | fixed |
+| [27. A far follower replays an entry a second](v5-27-far-follower-stalls-failover.md) | fixed |
+| [28. A busy mirror looks dead](v5-28-busy-mirror-looks-dead.md) | fixed |
+| [A mirror drops its only live source for a list of dead ones](v5-30-mirror-drops-live-source.md) | fixed |
+| [A mirror behind a cache that takes only GET is listed, and can't be read](v5-31-get-only-cache.md) | fixed |
+| [Recipes that assumed one kind of machine](v5-32-recipes-proxy-and-outage.md) | fixed |
+| [33. A container's restart counts as a reboot](v5-33-container-restart.md) | fixed |
+| [34. pip can't read a published Python index](v5-34-pip-cant-read-index.md) | fixed |
+| [A state folder needs chmod](v5-34-state-folder-needs-chmod.md) | fixed |
+
+## Found while 0.6.0 was made
+
+| Bug | State |
+|---|---|
+| [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
+| [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
+
+## Limits, and what was once taken for one
 
 | Bug | State |
 |---|---|
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | open |
-| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | open |
-| [An excluded path stays published](limit-excluded-path-stays.md) | open |
-| [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | open |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed |
+| [An excluded path stays published](limit-excluded-path-stays.md) | fixed |
+| [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
-| [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | open |
-| [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | open |
+| [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed |
+| [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | fixed |
 | [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | open |
-| [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | open |
-| [rsync through a repointed symlink keeps the old folder's file](limit-rsync-through-repointed-link.md) | open |
+| [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | partly fixed |
+| [rsync through a repointed symlink keeps the old folder's file](limit-rsync-through-repointed-link.md) | fixed |

@@ -1,6 +1,6 @@
 # Nodes whose copies have rotted count as sound
 
-State: open
+State: partly fixed (rot still goes unseen until a read or the scrub meets it)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 

@@ -1,6 +1,6 @@
 # After `recover` drops the log's own history, its ids still count as landed
 
-State: fixed, unless the dropped history had over 20,000 later requests (the permanent record then calls the id landed)
+State: fixed
 
 **Found by** a model's independent test in the last round.
 
