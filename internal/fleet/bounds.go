@@ -13,7 +13,7 @@ import (
 // Bounds on a report. With them a mirror takes under 4 KiB of the register, and
 // under 2 KiB of a [View].
 const (
-	// MaxEntries bounds [Report.Earlier] and [Report.Received].
+	// MaxEntries bounds each table and list in a [Report].
 	MaxEntries = 64
 
 	maxRelease  = 40
@@ -40,6 +40,12 @@ func (r Report) bounded() (Report, error) {
 	}
 	if len(r.Received) > MaxEntries {
 		r.Received = nil
+	}
+	if len(r.Waited) > MaxEntries {
+		r.Waited = nil
+	}
+	if len(r.PassedOver) > MaxEntries {
+		r.PassedOver = nil
 	}
 	r.Root = nil
 	r.Checkpoint, r.Displaced = nil, nil

@@ -69,10 +69,19 @@ type Report struct {
 	SourcesSum uint64 `json:"sources_sum,omitempty"`
 	// Received counts the verified bytes from each source, by URL, since its last report.
 	Received map[string]uint64 `json:"received,omitempty"`
+	// Waited is how long each source has owed it something, by URL, since its last report.
+	// Requests that overlap count once.
+	Waited map[string]time.Duration `json:"waited,omitempty"`
+	// PassedOver names the relays that it has given up on since then, as silent, slow or wrong.
+	PassedOver []string `json:"passed_over,omitempty"`
+	// PlanSum is [Plan.Sum] of the plan that it follows.
+	PlanSum uint64 `json:"plan_sum,omitempty"`
 }
 
 // Advice is the origin's answer to a check-in.
 type Advice struct {
+	// Plan replaces the mirror's last one. It is nil when that stands.
+	Plan *Plan `json:"plan,omitempty"`
 	// Sources are the relays to fetch from, best first. If there are none, the
 	// mirror keeps those that it has. They are left out when they haven't changed.
 	Sources []string `json:"sources,omitempty"`
