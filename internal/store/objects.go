@@ -21,7 +21,7 @@ var errUnreadable = fail.As(fail.ErrCorrupt, "the disk can't be read")
 // Get returns an object, checked against its hash. It fails with
 // [fail.ErrNotFound], or with [fail.ErrCorrupt] after noting the damage.
 func (s *Store) Get(_ context.Context, id object.ID) (o object.Object, err error) {
-	_, err = s.read(id, nil, func(r object.Record) (err error) {
+	_, _, err = s.read(id, nil, func(r object.Record) (err error) {
 		o, err = r.Verify()
 		return err
 	})
@@ -31,22 +31,23 @@ func (s *Store) Get(_ context.Context, id object.ID) (o object.Object, err error
 // Record returns an object as it is stored, checked only against its CRC, for a
 // receiver that will verify it. The data is in buf's memory if buf has room.
 func (s *Store) Record(id object.ID, buf []byte) (object.Record, error) {
-	return s.read(id, buf, nil)
+	r, _, err := s.read(id, buf, nil)
+	return r, err
 }
 
 // read returns an object's record, which must pass verify unless that is nil. It takes no
 // lock, so it starts again if compaction moves the object meanwhile. A frame that fails
 // where the index still points to it is damage: see damage.go.
-func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error) (object.Record, error) {
+func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error) (object.Record, index.Item, error) {
 	for {
 		found, err := s.index.Get(id)
 		if err != nil {
 			s.wakeMaintenance()
-			return object.Record{}, errors.Join(err, s.usable())
+			return object.Record{}, index.Item{}, errors.Join(err, s.usable())
 		}
 		if !found.Exists() {
 			if err := s.absent(found); err != nil {
-				return object.Record{}, err
+				return object.Record{}, index.Item{}, err
 			}
 			continue
 		}
@@ -58,13 +59,13 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 			if found.Damaged && verify != nil {
 				s.setDamaged(found.Item, false) // the disk has recovered
 			}
-			return r, nil
+			return r, found.Item, nil
 		}
 		if err := s.usable(); err != nil {
-			return object.Record{}, err
+			return object.Record{}, index.Item{}, err
 		}
 		if disk.IsBusy(err) {
-			return object.Record{}, fail.As(fail.ErrUnavailable, "read object %s: %w", id, err)
+			return object.Record{}, index.Item{}, fail.As(fail.ErrUnavailable, "read object %s: %w", id, err)
 		}
 		current := s.setDamaged(found.Item, true)
 		if current {
@@ -72,7 +73,7 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 			if errors.Is(err, syscall.EIO) {
 				kind = errUnreadable
 			}
-			return object.Record{}, fail.As(kind, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
+			return object.Record{}, index.Item{}, fail.As(kind, "object %s is damaged in %s: %v", id, pack.Name(found.Pack), err)
 		}
 	}
 }

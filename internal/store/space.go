@@ -8,13 +8,17 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/units"
 )
+
+// SetDiskLimit replaces [Options.DiskLimit].
+func (s *Store) SetDiskLimit(limit units.Bytes) { s.diskLimit.Store(int64(limit)) }
 
 // admit decides whether that many bytes of new objects may be written.
 func (s *Store) admit(size int) error {
 	err := s.checkpointIfDue()
 	used := s.diskBytes() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
-	if limit := s.options.DiskLimit; err == nil && limit > 0 && used+int64(size) > int64(limit) {
+	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+int64(size) > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
 	if err == nil {
@@ -37,10 +41,11 @@ func (s *Store) room() int64 {
 
 // roomUnderLimit is how many bytes the store's files may grow by.
 func (s *Store) roomUnderLimit() int64 {
-	if s.options.DiskLimit == 0 {
+	limit := s.diskLimit.Load()
+	if limit == 0 {
 		return math.MaxInt64
 	}
-	return int64(s.options.DiskLimit) - s.diskBytes() - s.catalog.Footprint() - s.reserve.Size()
+	return limit - s.diskBytes() - s.catalog.Footprint() - s.reserve.Size()
 }
 
 // makeRoomUnderLimit spends the reserve if clean-up needs that to write so many bytes, as it

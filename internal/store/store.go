@@ -129,6 +129,7 @@ type Store struct {
 	unsyncedBytes    atomic.Int64  // bytes put since a caller last asked for a sync
 	compactionWriter packWriter    // for objects moved by compaction, which tend to live long
 	reserve          *disk.Reserve // for clean-up on a full disk
+	diskLimit        atomic.Int64  // 0 for none
 	full             atomic.Bool   // the last new object found no room
 	leasing          sync.Mutex    // orders changes to leases
 	refs             *refs.List    // may be read under mu
@@ -188,6 +189,7 @@ func newStore(dir string, o Options, minPack int64) *Store {
 		helpers:    make(chan struct{}, parallelism()-1),
 		arrivals:   map[object.ID]*arrival{},
 	}
+	s.SetDiskLimit(o.DiskLimit)
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)
 	s.damage.changed = make(chan struct{})
