@@ -88,9 +88,9 @@ func (m *member) rerate() {
 	}
 }
 
-func (m *member) alive(now time.Time) bool { return now.Sub(m.seen) < silentAfter }
+func (m *member) alive(now time.Time) bool { return !m.Leaving && now.Sub(m.seen) < silentAfter }
 
 // usable reports whether other mirrors can be told to fetch from m.
 func (m *member) usable(now time.Time) bool {
-	return m.Mesh && m.Relay && m.checks.passed != nil && !m.Stopped && now.Sub(m.expected) < lateAfter
+	return m.Mesh && m.Relay && m.checks.passed != nil && !m.Stopped && !m.Leaving && now.Sub(m.expected) < lateAfter
 }

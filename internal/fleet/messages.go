@@ -56,6 +56,8 @@ type Report struct {
 	Left uint64 `json:"left,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
 	Stopped bool `json:"stopped,omitempty"`
+	// Leaving says that it has been told to stop, and is only finishing its downloads.
+	Leaving bool `json:"leaving,omitempty"`
 	// Problem is the first of the problems on its own status page.
 	Problem string `json:"problem,omitempty"`
 
