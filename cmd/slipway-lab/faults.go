@@ -43,6 +43,7 @@ func newFaultsCommand() *cobra.Command {
 		Short: "Break a cluster under load, and check every promise (as root)",
 		Example: `  slipway-lab rig -o slipway-rigged
   slipway-lab faults --binary ./slipway-rigged --seed 1 --runs 200 --parallel 12
+  slipway-lab faults --binary ./slipway --far --farm 24
   slipway-lab faults --binary ./slipway --drill all --runs 4 --parallel 6`,
 		Args: cobra.NoArgs,
 	}
@@ -55,6 +56,8 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&o.Out, "out", "", "the `folder` for histories and logs (default: a new temporary one)")
 	flags.StringSliceVar(&o.drills, "drill", nil, "run each seed on these `disasters`, not on random faults: all, "+strings.Join(chaos.Drills(), ", "))
 	flags.StringVar(&o.UpgradeFrom, "upgrade-from", "", "start on this earlier `program`, and upgrade under load before the random faults")
+	flags.BoolVar(&o.Far, "far", false, "put the origin nodes in three regions, 80 to 150 ms apart")
+	flags.IntVar(&o.Farm, "farm", 0, "add this many `builders` that publish at the same moments, and strike leaders while they commit")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
 	flags.Lookup("child").Hidden = true
@@ -72,6 +75,9 @@ func newFaultsCommand() *cobra.Command {
 		}
 		if len(o.drills) == 0 {
 			o.drills = []string{""}
+		}
+		if o.Farm > 0 && o.drills[0] != "" {
+			return errors.New("--farm can't be used with --drill")
 		}
 		if o.Binary, err = findProgram(o.Binary); err != nil {
 			return err
@@ -160,7 +166,7 @@ func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
-			"--upgrade-from", o.UpgradeFrom, "--out", o.Out}}
+			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), "--farm", fmt.Sprint(o.Farm)}}
 	if _, err := child.Output(ctx); err != nil {
 		return judge.Verdict{}, err
 	}

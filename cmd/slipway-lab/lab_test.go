@@ -97,6 +97,16 @@ func TestCommands(t *testing.T) {
 		shell(t, "slipway-lab faults --drill survivors,backup,backup-expired --parallel 2 --out drills")
 	})
 
+	t.Run("farm", func(t *testing.T) {
+		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "tuntap", "add", "mode", "tun").Run() != nil {
+			t.Skip("needs root, namespaces, ip and TUN devices")
+		}
+		// No publish is acknowledged in less than the round trip to the nearer follower.
+		shell(t, `
+			slipway-lab farm burst failover --seed 1 --burst 4 --behind 2 > farm.txt
+			awk '$1 == "burst" && $3 >= 0.08 {far = 1} END {exit !far}' farm.txt`)
+	})
+
 	t.Run("shaped fleet", func(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1mbit", "burst", "4k", "limit", "8k").Run() != nil {
 			t.Skip("needs root, namespaces and tc")

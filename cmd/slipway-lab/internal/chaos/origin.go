@@ -19,6 +19,9 @@ func (l *lane) breakOrigin() {
 	if l.oneIn(2) {
 		episodes = append(episodes, l.replaceMember)
 	}
+	if l.Farm > 0 { // then it is every other episode
+		episodes = append(episodes, slices.Repeat([]func(){l.interruptWave}, len(episodes))...)
+	}
 	for l.awaitCatchUp(l.members...) && l.next(300*time.Millisecond) {
 		pick(l, episodes)()
 		l.awaitPublishing()
@@ -67,6 +70,16 @@ func (l *lane) interruptUpload() {
 	leader := l.shuffled(true)[0]
 	l.await(3*time.Second, l.load.Uploading)
 	heal := l.strike(leader, pick(l, anyFault))
+	l.awaitPublishing()
+	heal()
+}
+
+// interruptWave takes the leader away, most often by a kill, while it commits a wave of the farm's publishes.
+func (l *lane) interruptWave() {
+	leader := l.shuffled(true)[0]
+	l.await(3*time.Second, l.load.MidWave)
+	l.sleep(pick(l, []time.Duration{time.Millisecond, 150 * time.Millisecond}))
+	heal := l.strike(leader, pick(l, []history.FaultKind{history.Kill, pick(l, anyFault)}))
 	l.awaitPublishing()
 	heal()
 }

@@ -47,6 +47,8 @@ type Options struct {
 	Seed   uint64 // odd seeds get three origin nodes, and even ones five
 	Length time.Duration
 	Drill  string // one of [Drills], in place of random faults
+	Far    bool   // the origin nodes are in three [network.Sites]
+	Farm   int    // builders that publish at the same moments, beside the usual publishers
 	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
 	UpgradeFrom string
 	Scratch     string // a private tmpfs
@@ -100,7 +102,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
 	users := r.cluster.CLI
 	users.State = filepath.Join(o.Scratch, "users")
-	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned}
+	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm}
 	if script != nil {
 		return r.runDrill(ctx, load, script)
 	}
@@ -178,6 +180,11 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 	r.spare = r.nodes[origins]
 	r.mirrors = r.nodes[origins+1:]
 	r.fragile = r.members[0]
+	if r.Far {
+		if err := spread(ctx, r.nodes[:origins+1]); err != nil {
+			return err
+		}
+	}
 	o := cluster.Options{Binary: r.firstBinary(), Dir: r.Scratch, Logs: r.Out, Origins: addrs[:origins], Retention: retention}
 	if r.cluster, err = cluster.Init(ctx, o); err != nil {
 		return err
@@ -213,6 +220,22 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 		return err
 	}
 	return r.startLiar(ctx)
+}
+
+// spread deals nodes out to the sites.
+func spread(ctx context.Context, nodes []*node) error {
+	var hosts []*network.Host
+	for _, n := range nodes {
+		hosts = append(hosts, n.host)
+	}
+	sites, err := network.NewSites(ctx, hosts...)
+	if err != nil {
+		return err
+	}
+	for i, host := range hosts {
+		sites.Move(host, i%network.SiteCount)
+	}
+	return nil
 }
 
 // inspect stops the servers, and looks at what they leave.

@@ -45,9 +45,9 @@ func NewInternet(ctx context.Context, paths Paths) (*Internet, error) {
 		os.WriteFile("/proc/sys/net/ipv4/conf/default/rp_filter", []byte("0"), 0),
 		os.WriteFile("/proc/sys/net/ipv4/conf/"+exitDevice+"/rp_filter", []byte("0"), 0),
 		batch(ctx, nil, "ip", "link set "+exitDevice+" up",
-			"rule add pref 1 iif "+exitDevice+" lookup main",
-			"rule add pref 2 iif lo lookup main",
-			fmt.Sprint("rule add pref 3 lookup ", internetTable)))
+			"rule add pref 32001 iif "+exitDevice+" lookup main", // after the rules of [Drop]
+			"rule add pref 32002 iif lo lookup main",
+			fmt.Sprint("rule add pref 32003 lookup ", internetTable)))
 }
 
 // Join puts a host behind the Internet until ctx ends.

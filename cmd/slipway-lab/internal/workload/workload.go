@@ -38,6 +38,8 @@ type Options struct {
 	Lifts bool
 	// Mounts has two users read through FUSE.
 	Mounts bool
+	// Farm is how many more builders publish, all at the same moments.
+	Farm int
 }
 
 // Workload is a run's publishers and clients.
@@ -50,6 +52,7 @@ type Workload struct {
 	serial    atomic.Uint64 // numbers changes and scratch folders
 
 	importBegan atomic.Int64 // on the recorder's clock
+	farm        farm
 
 	mu        sync.Mutex
 	acked     uint64
@@ -80,6 +83,9 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	w.publishers.Go(func() { w.actor("importer").importBulk(publishing) })
 	w.publishers.Go(func() { w.actor("indexer").reviseLists(publishing) })
 	w.publishers.Go(func() { w.actor("mover").moveSuites(publishing) })
+	for i := range o.Farm {
+		w.publishers.Go(func() { w.actor(fmt.Sprint("farm-", i)).buildInFarm(publishing, i%2 == 0) })
+	}
 	if o.Takedowns {
 		w.publishers.Go(func() { w.actor("withdrawer").withdraw(publishing) })
 	}
