@@ -13,6 +13,7 @@ func TestAStoredOrderThatErasesNothingIsReplaced(t *testing.T) {
 	a.sh("tar --no-same-owner -xzf %s", must(filepath.Abs("testdata/contained-0.5.0.tar.gz")))
 	a.pointAtOrigin()
 	stop := a.startOrigin()
+	a.sh("slipway member vouch %s --key admin.key", a.originAddr) // it has no mark
 	a.awaitLatest(a.originAddr, 1)
 	a.sh(`timeout 60 sh -c 'until slipway takedown --key admin.key | grep "takedown 2 .* not erased"; do sleep 0.1; done'`)
 	a.want("exit 9", "slipway cat small")

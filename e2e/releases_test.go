@@ -224,7 +224,7 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.want("3", publishNamed)
 			a.awaitLatest(a.mirrorAddr, head+1)
 			a.sh("slipway rotate --key admin.key --root-key root.key; slipway checkout tree; cmp tree/extra v3/extra")
-			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference tree last", a.mirrorAddr)
+			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference -x .slipway-copy tree last; test ! -e last/.slipway-copy", a.mirrorAddr)
 		})
 	}
 }
