@@ -194,6 +194,8 @@ func readCluster(in *reader) Cluster {
 type Recovery struct {
 	Epoch uint64
 	Stamp int64
+	// HeedsFrom is the first of the retired key lists whose checkpoints count if they turn up after it, or 0 if none does.
+	HeedsFrom uint64
 }
 
 // RecoveredAt returns the stamp of the first version of a version's epoch.
@@ -246,7 +248,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:
-			all.Recoveries = append(all.Recoveries, Recovery{asNumber(r.key[1:]), int64(in.number())})
+			all.Recoveries = append(all.Recoveries, Recovery{asNumber(r.key[1:]), int64(in.number()), in.number()})
 		}
 		if in.err != nil {
 			return Contents{}, fmt.Errorf("the checkpoint's section %q: %w", r.key[0], in.err)

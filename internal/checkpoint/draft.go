@@ -62,7 +62,7 @@ func (d *Draft) Add(all Contents) {
 	d.SetCluster(all.Cluster)
 	d.SetTakedowns(all.Takedowns)
 	for _, r := range all.Recoveries {
-		d.setNumber(recoveries.numbered(r.Epoch), uint64(r.Stamp))
+		d.set(recoveries.numbered(r.Epoch), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom))
 	}
 }
 

@@ -29,8 +29,8 @@ type Restart struct {
 	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
 	// Cluster is the new one. The first leader corrects it.
 	Cluster checkpoint.Cluster `json:"cluster,omitzero"`
-	// Stolen says that nothing more may be believed of the key that the recovery retires. See late.go.
-	Stolen bool `json:"stolen,omitempty"`
+	// HeedsFrom is this recovery's [checkpoint.Recovery.HeedsFrom]. See late.go.
+	HeedsFrom uint64 `json:"heeds_from,omitempty"`
 }
 
 // beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
@@ -43,10 +43,8 @@ func (s *State) restartCheckpoints(r Restart) error {
 	s.Version = NewestVersion
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
-	s.Late = late{}
-	if !r.Stolen {
-		s.Late = late{KeySeq: s.chain.Seq() - 1, Since: s.Head().Stamp}
-	}
+	s.Late.KeySeq, s.Late.Since = r.HeedsFrom, s.Head().Stamp
+	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom})
 	return s.signFirst(r)
 }
 
@@ -69,7 +67,7 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 		}
 	}
 	all.Versions = union(all.Versions, r.Versions, func(v checkpoint.Version) uint64 { return v.Number })
-	all.Recoveries = union(all.Recoveries, r.Recoveries, func(r checkpoint.Recovery) uint64 { return r.Epoch })
+	all.Recoveries = union(r.Recoveries, all.Recoveries, func(r checkpoint.Recovery) uint64 { return r.Epoch })
 	slices.SortStableFunc(all.IDs, func(a, b checkpoint.ID) int { return cmp.Compare(a.Version, b.Version) })
 	return all
 }

@@ -19,14 +19,14 @@ import (
 //     suspended. Either is of use only with a certificate that the admin issued.
 //
 // Whoever has the retired key could thus revoke any key and erase any file. So this holds only
-// for the key that the last recovery retired, only if that was told of no theft, and only until
-// the next rotation, for a week at most.
+// for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
+// for a week after the last recovery at most.
 
 const lateWindow = 7 * 24 * time.Hour
 
 // late is the state's part in that.
 type late struct {
-	// KeySeq is the key list whose checkpoints still count, or 0.
+	// KeySeq is the first key list whose checkpoints still count, or 0.
 	KeySeq uint64 `json:"keys,omitempty"`
 	Since  int64  `json:"since,omitempty"` // the recovery's stamp
 	// Orders have been given again with a new stamp. Once lifted, they must not come back.
@@ -53,11 +53,16 @@ var errNotHeeded = errors.New("the checkpoints of that key no longer count")
 
 // AwaitsLate reports whether it is still time to look for checkpoints from before a recovery.
 func (s *State) AwaitsLate(now time.Time) bool {
-	return s.Late.KeySeq != 0 && now.Sub(time.Unix(s.Late.Since, 0)) < lateWindow
+	return s.Late.KeySeq != 0 && InLateWindow(s.Late.Since, now)
 }
 
-// Heeds reports whether such a checkpoint has the key that still counts.
-func (s *State) Heeds(p checkpoint.Position) bool { return p.KeySeq != 0 && p.KeySeq == s.Late.KeySeq }
+// InLateWindow reports whether a recovery with that stamp is recent enough for late checkpoints to count.
+func InLateWindow(stamp int64, now time.Time) bool { return now.Sub(time.Unix(stamp, 0)) < lateWindow }
+
+// Heeds reports whether such a checkpoint has a key that still counts.
+func (s *State) Heeds(p checkpoint.Position) bool {
+	return s.Late.KeySeq != 0 && s.Late.KeySeq <= p.KeySeq && p.KeySeq < s.chain.Seq()
+}
 
 // LateCommands returns those that take such a checkpoint into force. A takedown among them has
 // the order as it was given, and needs the search of any other.

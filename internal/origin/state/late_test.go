@@ -47,7 +47,7 @@ func TestWhatALateCheckpointDoesToKeys(t *testing.T) {
 	lost := newFixture(t)
 	lost.must(grantTo(mirrorKey("moved", "moved 1")))
 	lost.must(grantTo(mirrorKey("banned", "banned 1")))
-	f := lost.inNextEpoch(Restart{})
+	f := lost.inNextEpoch(Restart{HeedsFrom: 1})
 	for _, c := range []Command{
 		{By: admin, Revoke: builder.Name},
 		{By: admin, Revoke: "moved"}, grantTo(mirrorKey("moved", "moved 2")),
@@ -84,7 +84,7 @@ func TestALateCheckpointTakesFilesDownOnceAndLiftsNothing(t *testing.T) {
 	lost.must(lost.takedownOf("lifted late"))
 	lost.must(lost.takedownOf("down again"))
 	lost.must(Command{By: admin, Lift: 2})
-	f := lost.inNextEpoch(Restart{})
+	f := lost.inNextEpoch(Restart{HeedsFrom: 1})
 	lost.must(Command{By: admin, Lift: 1})
 	lost.must(lost.takedownOf("down again"))
 	lost.must(lost.takedownOf("new"))
@@ -104,8 +104,8 @@ func TestALateCheckpointTakesFilesDownOnceAndLiftsNothing(t *testing.T) {
 
 func TestARetiredKeyHasNoSayAfterATheftOrARotation(t *testing.T) {
 	thief := newFixture(t)
-	told, rotated := thief.inNextEpoch(Restart{Stolen: true}), thief.inNextEpoch(Restart{})
-	recoveredTwice := told.inNextEpoch(Restart{})
+	told, rotated := thief.inNextEpoch(Restart{}), thief.inNextEpoch(Restart{HeedsFrom: 1})
+	recoveredTwice := told.inNextEpoch(Restart{HeedsFrom: 2})
 	thief.must(Command{By: admin, Revoke: builder.Name})
 	underWay := rotated.lateCommands(thief)[0]
 	rotated.must(rotated.rotation(rotated.Head().Version))

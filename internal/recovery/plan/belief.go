@@ -46,8 +46,16 @@ func (d *decision) keyIsSound(a Account) bool {
 // believes reports whether an account counts with no word from the operator. Whoever
 // adopts a version that the log lacks has said that the log is behind.
 func (d *decision) believes(a Account) bool {
-	return a.KeySeq == 0 || (d.keyIsSound(a) && (d.adopts || d.objection(a.KeySeq) == ""))
+	return a.KeySeq == 0 || d.isOwnBackup(a) || (d.keyIsSound(a) && (d.adopts || d.objection(a.KeySeq) == ""))
 }
+
+// isOwnBackup reports whether an account is a backup from since the last recovery. The admin
+// had that from the origin's nodes themselves, so like a log it doesn't rest on the online key.
+func (d *decision) isOwnBackup(a Account) bool {
+	return a.Unmirrored != nil && d.epochOf(a.KeySeq) >= d.epochOf(d.believeFrom)
+}
+
+func (d *decision) epochOf(keyList uint64) uint64 { return d.chain.Through(keyList).Latest().Epoch() }
 
 // A witness is an account, and whether it counts with no word from the operator.
 type witness struct {

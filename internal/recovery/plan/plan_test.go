@@ -250,6 +250,53 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 	})
 }
 
+func TestALateCheckpointOutlastsFurtherRecoveries(t *testing.T) {
+	a, _ := twoHistories()
+	none, late := a[0].empty(), a[3].Checkpoint().Position()
+	recovered := func(s *scene) origin { return s.execute(must(plan.Decide(s.Evidence, s.Choices))) }
+	once, told := recovered(onBackup(a[2])), recovered(onBackup(a[2]).with("--stolen"))
+	rows{
+		"run again":                     {onBackup(once), "true"},
+		"and again":                     {onBackup(recovered(onBackup(once))), "true"},
+		"again on another folder":       {onBackup(a[2]).withListsOf(once), "true"},
+		"the first is abandoned":        {onBackup(a[2]).withListsOf(once).with("--abandon-list", "2"), "true"},
+		"again from a later backup":     {onBackup(none).withMirror(once).withBackup(once), "true"},
+		"the first was told of a theft": {onBackup(told), "false"},
+		"and only a backup says so":     {onBackup(none).withMirror(told).withBackup(told), "false"},
+		"the second is told of one":     {onBackup(once).with("--stolen"), "false"},
+		"a rotation came between":       {onBackup(once.clone().rotate()), "false"},
+		"over a week came between":      {onBackup(once).edit(func(s *scene) { s.Now = s.Now.AddDate(0, 0, 8) }), "false"},
+	}.check(t, func(_ plan.Plan, after origin) string { return fmt.Sprint(after.Heeds(late)) })
+}
+
+func TestABackupIsBelievedLikeALog(t *testing.T) {
+	o := newOrigin(true).publish()
+	volunteer, leaked := o.grant(credential.Mirror), o.grant(credential.Publisher)
+	o.do(state.Command{Revoke: leaked.Name})
+	file := o.takeDown()
+	alone := func() *scene { return onBackup(o.empty()).withBackup(o) }
+	rotated := o.clone().rotate()
+	rows{
+		"by itself":               {alone(), ""},
+		"before a rotation":       {alone().withListsOf(rotated), ""},
+		"beside a rotated mirror": {alone().withMirror(rotated, 1), ""},
+		"after a theft":           {alone().with("--up-to", "1", "--stolen"), ""},
+	}.check(t, func(p plan.Plan, after origin) (lost string) {
+		for what, kept := range map[string]bool{
+			"the record;":       p.Recorded.Head == 1,
+			"the mirror's key;": after.admits(volunteer),
+			"the revocation;":   len(after.Suspensions()) == 0,
+			"the takedown;":     after.Takedowns().Check(file) != nil,
+			"the id;":           after.fateOf(o.Head().Message) == state.Included,
+		} {
+			if !kept {
+				lost += what
+			}
+		}
+		return lost
+	})
+}
+
 func TestARotationWithNoAnswerCountsUnlessTheOldKeyWentOn(t *testing.T) {
 	a, _ := twoHistories()
 	unconfirmed := func(s *scene) { s.Keys.Remembered.Unconfirmed = a[3].clone().rotate().Chain().Note(2) }

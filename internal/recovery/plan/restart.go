@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -21,12 +23,29 @@ func (d *decision) describeFirstCheckpoint() {
 	}
 	first.Recoveries = slices.Clone(d.log.Recoveries)
 	// What was turned down here must not come back with the same checkpoint later.
-	first.Stolen = d.Stolen || len(d.DropOrders) > 0
+	doubted := d.Stolen || len(d.DropOrders) > 0
 	for _, w := range d.witnesses() {
 		if w.believed {
 			first.Recoveries = append(first.Recoveries, w.Recoveries...)
 		} else if d.keyIsSound(w.Account) && w.After(d.log.Position) && len(d.KeepOrders) == 0 {
-			first.Stolen = true
+			doubted = true
 		}
 	}
+	if !doubted {
+		first.HeedsFrom = d.firstHeeded(first.Recoveries)
+	}
+}
+
+// firstHeeded returns the first key list whose late checkpoints are to count. A recovery that follows
+// another, as when that was interrupted, goes on waiting for what the other was waiting for.
+func (d *decision) firstHeeded(earlier []checkpoint.Recovery) uint64 {
+	if !IsRecovery(d.chain.Latest(), d.believeFrom) {
+		return d.believeFrom
+	}
+	for _, r := range earlier {
+		if r.Epoch == d.epochOf(d.believeFrom) && r.HeedsFrom > 0 && state.InLateWindow(r.Stamp, d.plan.Time) {
+			return r.HeedsFrom
+		}
+	}
+	return d.believeFrom
 }

@@ -81,7 +81,7 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 		if w.After(newest) {
 			newest = w.Position
 		}
-		if w.Unmirrored != nil && w.After(from.Position) {
+		if w.Unmirrored != nil && w.After(from.Position) && (d.adopts || p.Forked == 0) {
 			from = w.Account
 		}
 	}

@@ -188,6 +188,21 @@ func (s *scene) withMirror(of origin, versions ...uint64) *scene {
 	return s.withOldMirror(of, versions...)
 }
 
+// withBackup adds what slipway backup wrote of an origin.
+func (s *scene) withBackup(of origin) *scene {
+	account := must(plan.AccountOf(of.Checkpoint()))
+	account.Unmirrored = new(of.Unmirrored())
+	s.Accounts = append(s.Accounts, account)
+	s.Roots = append(s.Roots, of.Roots()...)
+	return s
+}
+
+// withListsOf notes an origin's key lists beside the root key.
+func (s *scene) withListsOf(o origin) *scene {
+	s.Keys.Remembered.Lists = state.Lists(o.Chain())
+	return s
+}
+
 // with adds flags and their values.
 func (s *scene) with(flags ...string) *scene {
 	for pair := range slices.Chunk(flags, 2) {
