@@ -243,6 +243,28 @@ func TestDamageIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
+func TestACopyIsReadWithoutItsLockFile(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, r *rig) {
+		r.update(r.Publish(files{"f": "1"}))
+		must(0, os.Remove(filepath.Join(r.dir, lockName)))
+		if err := r.verify(); err != nil { // which must write nothing, since the copy may be read-only
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestDamageThatNoRunRepairsSaysTheWayOn(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, r *rig) {
+		r.update(r.Publish(files{"f": "1"}))
+		f := must(readFolder(r.dir))
+		must(0, os.Truncate(f.dataPath(contentsName(f.id)), 10))
+		r.options.Repair = true
+		if err := r.try(); !errors.Is(err, fail.ErrCorrupt) || !strings.Contains(err.Error(), "new folder") {
+			t.Fatalf("the repair gave %v", err)
+		}
+	})
+}
+
 func TestItIsNotReplacedByAnOriginThatLacksSomeOfIt(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, r *rig) {
 		read := func() inventory {

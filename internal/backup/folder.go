@@ -109,7 +109,8 @@ func parseContents(data []byte) (c contents, err error) {
 }
 
 func (f *folder) damaged(name string, cause error) error {
-	return fail.As(fail.ErrCorrupt, "the backup in %q is damaged, or was only partly copied: %s: %v", f.dir, name, cause)
+	return fail.As(fail.ErrCorrupt, "the backup in %q is damaged, or was only partly copied: %s: %v; "+
+		"no run can repair that file, so copy it again, or back up into a new folder", f.dir, name, cause)
 }
 
 func contentsName(id object.ID) string { return id.String() + ".json" }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func Open(dir string, log *slog.Logger) (_ *Reader, err error) {
 	if !Exists(dir) {
 		return nil, fail.As(fail.ErrUsage, "%q is not a finished backup: it has no %s", dir, headName)
 	}
-	r := &Reader{lock: flock.New(filepath.Join(dir, lockName))}
+	r := &Reader{lock: flock.New(filepath.Join(dir, lockName), flock.SetFlag(os.O_RDONLY))}
 	if err := r.open(dir, log); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -39,7 +40,8 @@ func Open(dir string, log *slog.Logger) (_ *Reader, err error) {
 }
 
 func (r *Reader) open(dir string, log *slog.Logger) (err error) {
-	if err := take(r.lock.TryRLock, dir); err != nil {
+	// A copy may have no lock file, and then no run is using it.
+	if err := take(r.lock.TryRLock, dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if r.folder, err = readFolder(dir); err != nil {

@@ -47,6 +47,8 @@ type Report struct {
 	Revoked   int `json:"revoked"`
 	// ByName counts the suspended keys that "grant resume --all" leaves out.
 	ByName int `json:"by_name"`
+	// KeysBehind says that the newest versions came with no checkpoint, so keys from that time are unknown.
+	KeysBehind bool `json:"keys_behind,omitempty"`
 
 	Answered int `json:"answered"` // how many servers were heard
 	// Compared and Unheard are the other origin nodes, by whether they gave a log.
@@ -86,6 +88,7 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	}
 	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]
 	report.ByName = report.Suspended - len(p.Resumable)
+	report.KeysBehind = p.GrantsBehind
 
 	for _, server := range r.servers.all() {
 		if server.answered() {
@@ -152,6 +155,7 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
 	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
+	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
 }

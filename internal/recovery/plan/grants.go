@@ -28,6 +28,7 @@ func (d *decision) mergeGrants() {
 		}
 	}
 	p := &d.plan
+	p.GrantsBehind = d.adopts && !slices.ContainsFunc(d.Accounts, func(a Account) bool { return a.Seq > 0 && a.head() >= p.Content.Version })
 	current := d.grantsLookCurrent()
 	met, named := map[checkpoint.KeyHash]bool{}, map[string]bool{}
 	for _, w := range witnesses {

@@ -48,6 +48,8 @@ type Plan struct {
 	UnmirroredBehind bool
 	// IDsUnknown counts the content's versions whose ids no witness gave.
 	IDsUnknown uint64
+	// GrantsBehind says that no log or checkpoint reaches the content, so keys may be unknown.
+	GrantsBehind bool
 	// ServersAhead, unless 0, is how far most clocks are from this machine's.
 	ServersAhead time.Duration
 }

@@ -250,6 +250,15 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 	})
 }
 
+func TestItSaysWhenKeysAreUnknown(t *testing.T) {
+	a, _ := twoHistories()
+	rows{
+		"the log has the content": {onBackup(a[3]).withOldMirror(a[3], 3), "false"},
+		"a checkpoint has it":     {onBackup(a[2]).withMirror(a[3], 3), "false"},
+		"only a mirror of 0.5.0":  {onBackup(a[0].empty()).withBackup(a[2]).withOldMirror(a[3], 3), "true"},
+	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.GrantsBehind) })
+}
+
 func TestALateCheckpointOutlastsFurtherRecoveries(t *testing.T) {
 	a, _ := twoHistories()
 	none, late := a[0].empty(), a[3].Checkpoint().Position()
