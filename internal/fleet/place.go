@@ -23,7 +23,7 @@ const LastLevel = math.MaxUint8
 type Place struct {
 	// Level is 1 for the holders that fetch from the origin, and grows with each hop.
 	Level uint8
-	// Weight is in proportion to its share of its cell's objects. It is at least 1.
+	// Weight is in proportion to its share of the objects. It is at least 1.
 	Weight uint16
 	// Seed tells it from other relays, and never changes.
 	Seed uint64

@@ -7,8 +7,8 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// A Holder is a relay that a plan has mirrors fetch from.
-type Holder struct {
+// A Relay is a mirror that a plan has others fetch from.
+type Relay struct {
 	URL   string `json:"url"`
 	Place Place  `json:"place"`
 }
@@ -18,12 +18,13 @@ type Holder struct {
 type Plan struct {
 	// Self is the mirror's own place.
 	Self Place `json:"self,omitzero"`
-	// Feeder, if there is one, gives a slow mirror everything. The holders then stand by.
-	Feeder Holder `json:"feeder,omitzero"`
-	// Holders divide the objects of the mirror's cell between them. It may be one of them.
-	Holders []Holder `json:"holders,omitempty"`
-	// Parents are the holders of the cell that those fetch from. With none they fetch from the origin.
-	Parents []Holder `json:"parents,omitempty"`
+	// Holders fetch from the origin, and divide the objects between them by rank. Only they
+	// and the relays of the next level have them. The mirror may be one of them.
+	Holders []Relay `json:"holders,omitempty"`
+	// Feeders are what any other mirror has. Each gets every object, so any will do for any object.
+	Feeders []Relay `json:"feeders,omitempty"`
+	// Standby are asked only when all of those have been passed over.
+	Standby []Relay `json:"standby,omitempty"`
 }
 
 // DrawnPlan is for a mirror that has no advice, and has drawn some relays from the signed
@@ -34,26 +35,24 @@ func DrawnPlan(self string, relays []string) Plan {
 		plan.Self = Place{LastLevel, 1, hashOf(self)}
 	}
 	for _, url := range relays {
-		plan.Holders = append(plan.Holders, Holder{url, Place{LastLevel - 1, 1, hashOf(url)}})
+		plan.Feeders = append(plan.Feeders, Relay{url, Place{LastLevel - 1, 1, hashOf(url)}})
 	}
 	return plan
 }
 
 // Route returns the relays to ask for an object, each when those before it have been passed
 // over. After the last comes the origin. All of them are above the mirror.
-func (p Plan) Route(id object.ID) []Holder {
-	route := make([]Holder, 0, 1+len(p.Holders)+len(p.Parents))
-	if p.Feeder.URL != "" {
-		route = append(route, p.Feeder)
+func (p Plan) Route(id object.ID) []Relay {
+	route := make([]Relay, 0, len(p.Holders)+len(p.Feeders)+len(p.Standby))
+	for _, relays := range [][]Relay{p.Holders, p.Feeders, p.Standby} {
+		route = appendRanked(route, relays, id)
 	}
-	route = appendRanked(route, p.Holders, id)
-	route = appendRanked(route, p.Parents, id)
-	return slices.DeleteFunc(route, func(h Holder) bool { return !h.Place.Above(p.Self, id) })
+	return slices.DeleteFunc(route, func(h Relay) bool { return !h.Place.Above(p.Self, id) })
 }
 
-// Holds reports whether the mirror is the first of its cell's holders for an object.
+// Holds reports whether the mirror is the first of the holders for an object.
 func (p Plan) Holds(id object.ID) bool {
-	return p.Share() > 0 && !slices.ContainsFunc(p.Holders, func(h Holder) bool { return h.Place.Above(p.Self, id) })
+	return p.Share() > 0 && !slices.ContainsFunc(p.Holders, func(h Relay) bool { return h.Place.Above(p.Self, id) })
 }
 
 // Share is the fraction of all objects that the mirror [Plan.Holds].
@@ -70,18 +69,19 @@ func (p Plan) Share() float64 {
 
 // FromOrigin reports whether the mirror fetches anything from the origin while all its relays work.
 func (p Plan) FromOrigin() bool {
-	return len(p.Parents) == 0 && p.Feeder.URL == "" && (len(p.Holders) == 0 || p.Share() > 0)
+	return len(p.Holders)+len(p.Feeders) == 0 || p.Share() > 0
 }
 
 // Sum tells two plans apart in a few bytes. A plan is about 1 kB, and sending each
 // mirror's at every check-in would cost the origin more than the versions do.
 func (p Plan) Sum() uint64 { return hashOf(fmt.Sprint(p)) }
 
-func appendRanked(route, holders []Holder, id object.ID) []Holder {
+func appendRanked(route, holders []Relay, id object.ID) []Relay {
 	start := len(route)
 	ranks := make([]rank, 0, 16)
 	for _, h := range holders {
 		own := h.Place.rank(id)
+		own.level = 0 // feeders of all levels share the work
 		at, _ := slices.BinarySearchFunc(ranks, own, rank.compare)
 		ranks = slices.Insert(ranks, at, own)
 		route = slices.Insert(route, start+at, h)

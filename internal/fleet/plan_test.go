@@ -12,10 +12,10 @@ import (
 
 func nthObject(n int) object.ID { return object.Sum(fmt.Append(nil, n)) }
 
-func holdersOf(level uint8, weights ...uint16) (holders []Holder) {
+func holdersOf(level uint8, weights ...uint16) (holders []Relay) {
 	for i, weight := range weights {
 		url := fmt.Sprintf("http://h%d-%d", level, i)
-		holders = append(holders, Holder{url, Place{level, weight, hashOf(url)}})
+		holders = append(holders, Relay{url, Place{level, weight, hashOf(url)}})
 	}
 	return holders
 }
@@ -23,7 +23,7 @@ func holdersOf(level uint8, weights ...uint16) (holders []Holder) {
 func TestEachObjectHasOneHolderInProportionToWeight(t *testing.T) {
 	const objects = 20_000
 	holders := holdersOf(1, 1, 4, 8, 8, 16)
-	held := map[Holder]float64{}
+	held := map[Relay]float64{}
 	for n := range objects {
 		first := Plan{Holders: holders}.Route(nthObject(n))[0]
 		held[first]++
@@ -41,13 +41,13 @@ func TestEachObjectHasOneHolderInProportionToWeight(t *testing.T) {
 	}
 }
 
-func TestARouteGoesByFeederThenCellThenParents(t *testing.T) {
-	plan := Plan{Feeder: holdersOf(3, 1)[0], Holders: holdersOf(2, 8, 8), Parents: holdersOf(1, 8, 8)}
+func TestARouteGoesByFeedersAndThenStandby(t *testing.T) {
+	plan := Plan{Feeders: holdersOf(2, 8, 8), Standby: holdersOf(1, 8, 8)}
 	var levels []uint8
 	for _, h := range plan.Route(nthObject(0)) {
 		levels = append(levels, h.Place.Level)
 	}
-	if want := []uint8{3, 2, 2, 1, 1}; !slices.Equal(levels, want) {
+	if want := []uint8{2, 2, 1, 1}; !slices.Equal(levels, want) {
 		t.Errorf("levels %v, want %v", levels, want)
 	}
 }
@@ -55,7 +55,7 @@ func TestARouteGoesByFeederThenCellThenParents(t *testing.T) {
 func TestAHolderThatLeavesMovesOnlyItsOwnObjects(t *testing.T) {
 	holders := holdersOf(1, 8, 4, 8, 2)
 	for n := range 1000 {
-		want := slices.DeleteFunc(Plan{Holders: holders}.Route(nthObject(n)), func(h Holder) bool { return h == holders[0] })
+		want := slices.DeleteFunc(Plan{Holders: holders}.Route(nthObject(n)), func(h Relay) bool { return h == holders[0] })
 		if got := (Plan{Holders: holders[1:]}).Route(nthObject(n)); !slices.Equal(got, want) {
 			t.Fatalf("object %d: route %v, want %v", n, got, want)
 		}
