@@ -14,4 +14,7 @@ In a fork whose kept side is the log's, the record still comes from the log.
 
 **Test** `TestABackupIsBelievedLikeALog`, seen to fail without the fix.
 
+**Also found** When a fork's record came from the backup, it lacked the log's takedowns, and listed others twice: orders were matched by their places in two lists.
+They are now matched by file and stamp (`TestABackupsRecordGainsTheTakedownsOfTheOtherHistory`). The dropped history's other acts still leave the record.
+
 **For the changelog** Nothing: it was never released.

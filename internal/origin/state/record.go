@@ -120,17 +120,19 @@ func orderSubject(order trust.Order) string {
 }
 
 // recordFoundOrders records the takedowns and lifts that a recovery has added to
-// the log's. An order doesn't say when it was given, or for which path.
-func (s *State) recordFoundOrders(logs []trust.Order, now time.Time) {
-	for i, order := range s.takedowns.Orders {
+// those recorded, which may be in another order. An order doesn't say when it was given, or for which path.
+func (s *State) recordFoundOrders(recorded []trust.Order, now time.Time) {
+	recordedIDs := identify(recorded)
+	for i, id := range identify(s.takedowns.Orders) {
+		order, at := s.takedowns.Orders[i], slices.Index(recordedIDs, id)
 		act := control.Act{Time: now, By: recoverer, Subject: orderSubject(order), Message: control.Path(order.Reason)}
-		if i >= len(logs) || (logs[i].Lifted && !order.Lifted) {
+		if at < 0 || (recorded[at].Lifted && !order.Lifted) {
 			given := act
 			given.Action = control.TookDown
 			given.PathsUnknown = true
 			s.Record.Pending = append(s.Record.Pending, Entry{Act: given})
 		}
-		if order.Lifted && (i >= len(logs) || !logs[i].Lifted) {
+		if order.Lifted && (at < 0 || !recorded[at].Lifted) {
 			act.Action = control.Lifted
 			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
 		}

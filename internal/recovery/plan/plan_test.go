@@ -250,6 +250,22 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 	})
 }
 
+func TestABackupsRecordGainsTheTakedownsOfTheOtherHistory(t *testing.T) {
+	a, b := twoHistories()
+	ofLog := a[3].takeDown()
+	b[4].takeDown()
+	s := onBackup(a[3]).withBackup(b[4]).with("--adopt", "4")
+	var added []string
+	for _, entry := range s.execute(must(plan.Decide(s.Evidence, s.Choices))).Record.Pending {
+		if entry.Action == control.TookDown && entry.By == "recover" {
+			added = append(added, entry.Subject)
+		}
+	}
+	if len(added) != 1 || !strings.Contains(added[0], ofLog.String()) {
+		t.Errorf("the record gained %q, want the order against %s", added, ofLog)
+	}
+}
+
 func TestItSaysWhenKeysAreUnknown(t *testing.T) {
 	a, _ := twoHistories()
 	rows{
