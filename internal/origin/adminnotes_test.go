@@ -21,7 +21,7 @@ import (
 func TestARevocationThroughASymlinkOutlastsARecovery(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, node := t.Context(), c.Nodes[0]
-		c.Grant(credential.Publisher, "leaked")
+		leaked := c.Grant(credential.Publisher, "leaked")
 		c.Publish(files{"f": "one"})
 		restore := backUp(t, node)
 		link := filepath.Join(t.TempDir(), "link.key")
@@ -35,13 +35,15 @@ func TestARevocationThroughASymlinkOutlastsARecovery(t *testing.T) {
 		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] []}" {
 			t.Errorf("%+v, %v", done, err)
 		}
+		_, err := c.Client(leaked).Begin(ctx)
+		wantError(t, err, control.ErrDenied)
 	})
 }
 
 func TestNotesBesideASymlinkHideNoneBesideTheKey(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, node := t.Context(), c.Nodes[0]
-		c.Grant(credential.Publisher, "leaked")
+		leaked := c.Grant(credential.Publisher, "leaked")
 		c.Publish(files{"bad": "backdoor"})
 		restore := backUp(t, node)
 		dir := t.TempDir()
@@ -70,6 +72,8 @@ func TestNotesBesideASymlinkHideNoneBesideTheKey(t *testing.T) {
 		if done, err := linked.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] []}" {
 			t.Errorf("%+v, %v", done, err)
 		}
+		_, err := c.Client(leaked).Begin(ctx)
+		wantError(t, err, control.ErrDenied)
 		if _, err := node.Reader().KeyList(ctx, 3); err != nil {
 			t.Errorf("the rotation was missed: %v", err)
 		}

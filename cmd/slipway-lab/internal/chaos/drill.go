@@ -50,6 +50,9 @@ var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
 // unheardServer is how it names each such server.
 var unheardServer = regexp.MustCompile(`(?:origin node|mirror) (\S+) may have later`)
 
+// otherDamage is what else "--without damaged-files" gives up, besides earlier versions.
+var otherDamage = regexp.MustCompile(`permanent record|which mirrors never have|has all of version`)
+
 // errAbandoned ends a drill whose record already says what went wrong.
 var errAbandoned = errors.New("the drill was abandoned")
 
@@ -226,7 +229,8 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 // mayGiveUp reports whether a refusal, and the flags that it advises, concern only what
 // the script took away. The liar counts as that, and so do the versions since a backup.
 func (d *drill) mayGiveUp(refusal, flags string) bool {
-	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && !strings.Contains(refusal, "permanent record")}
+	onlyEarlierVersions := strings.Contains(refusal, "earlier versions") && !otherDamage.MatchString(refusal)
+	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && onlyEarlierVersions}
 	for _, n := range append(slices.Clone(d.takenAway), d.liar) {
 		allowed[n.URL] = true
 		allowed[address(n)] = true
