@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -70,6 +71,18 @@ func TestAMarkLapsesByEitherClock(t *testing.T) {
 		must(t, os.WriteFile(marks.path, appendText(appendText(nil, markFormat), string(body)), 0o600))
 		wantMarked(t, cfg, name, test.marked)
 	}
+}
+
+func TestAMarkOfTheLastReleaseIsCarriedOver(t *testing.T) {
+	cfg := markConfig(t)
+	marks, err := openMark(cfg)
+	must(t, err)
+	must(t, errors.Join(marks.set(replica.Mark{}), marks.close())) // for its seal
+	const at = `{"Term":2,"Vote":0,"LastIndex":1,"LastTerm":2}`
+	body := fmt.Sprintf(`{"from":%s,"to":%s,"machine_boot":%q,"seal":{"name":%q,"changed":%d}}`, at, at, marks.place.Boot, marks.seal.Name, marks.seal.Changed)
+	must(t, os.WriteFile(marks.path, appendText(appendText(nil, "slipway mark 3"), body), 0o600))
+	wantMarked(t, cfg, "the mark of 0.5.0", true)
+	wantMarked(t, cfg, "the mark of 0.5.0, rewritten", true)
 }
 
 func TestAMarkOfTheLastReleaseLapsesAfterItsLastWrite(t *testing.T) {

@@ -30,3 +30,27 @@ func TestAStartOnAnEmptyFolderFoundsNothingAndLocksNobodyOut(t *testing.T) {
 		})
 	}
 }
+
+// The stray history was founded by mistake, and has had more elections.
+func TestASoleVoterDoesNotGoBackToAStrayFolderForItsHigherTerm(t *testing.T) {
+	onTrustingNode(t, func(_ *testing.T, c *cluster) {
+		m, _ := c.commit("a")
+		own, stray := m.dir, c.TempDir()
+		c.reboot(m)
+		m.dir, c.founded = stray, false
+		for range 4 {
+			c.start(m)
+			c.commit("stray")
+			c.reboot(m)
+		}
+		m.dir, c.founded = own, true
+		c.start(m)
+		for range 30 {
+			c.commit("more")
+		}
+		c.stop(m)
+		m.dir = stray
+		c.start(m)
+		c.expectNoQuorum()
+	})
+}
