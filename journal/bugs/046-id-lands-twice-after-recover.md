@@ -24,5 +24,6 @@ and the revert, nothing at hand shows the change either. See [the options](../re
 ## In 0.6.0
 
 In 0.5.0 any `--up-to` was taken for a theft and dropped every id, though `recover` itself advises that flag. Now it only gives versions up, and a theft is `--stolen`, under which such ids are refused.
-Ids come from the checkpoint, so a job gets its version whatever bytes it makes, and whichever versions the mirrors skipped. The comparing of changes is deleted. So where no source has the id, as with only mirrors of 0.4.0,
+Ids come from the checkpoint, so a job gets its version whatever bytes it makes, and whichever versions the mirrors skipped. The comparing of changes is deleted. So where no source has the id, as with only mirrors of 0.4.0, or of 0.5.0 once the origin is upgraded,
 the job lands again even if it undoes a revert, and `recover` counts those versions. `e2e/keptid_test.go` has the tests, with `TestKnownAnIDThatNoCheckpointHasDoesNotLandAgain` as an expected failure.
+That is a step back from 0.5.0, which refused such a job if it made the same bytes. Of the tests named above, those with a mirror that drops the ids went with the mechanism.
