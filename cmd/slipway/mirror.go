@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -20,9 +22,6 @@ import (
 )
 
 func init() { register(newMirrorCommand) }
-
-// mirrorHeapLimit is the Go runtime's soft memory limit, which keeps a mirror within 200 MiB.
-const mirrorHeapLimit = 165 << 20
 
 func newMirrorCommand() *cobra.Command {
 	var configFile string
@@ -37,7 +36,7 @@ clients are sent to it, and so are other mirrors unless --no-relay is given.
 
 A config file holds the same settings, with _ for -, as in
   download_limit = "50Mbit"
-Flags override it.`,
+Flags override it. SIGHUP rereads its limits and the certificate.`,
 		Example: `  slipway mirror --repo repo.toml --data /srv/slipway --listen :8080
   slipway mirror --config /etc/slipway/mirror.toml`,
 		Args: cobra.NoArgs,
@@ -52,7 +51,7 @@ Flags override it.`,
 			if dryRun {
 				return printDiskNeeded(cmd, settings)
 			}
-			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), mirrorHeapLimit))
+			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), settings.HeapLimit()))
 			m, err := mirror.Open(settings, newLogger())
 			if err != nil {
 				return err
@@ -61,6 +60,7 @@ Flags override it.`,
 				return errors.Join(syncOnce(cmd, m), m.Close())
 			}
 			relaxTimers()
+			reloadOnHangup(cmd, m, configFile)
 			listener, err := net.Listen("tcp", string(settings.Listen))
 			if err == nil {
 				err = m.Serve(cmd.Context(), listener)
@@ -84,6 +84,10 @@ func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.Var(&c.DownloadLimit, "download-limit", "the most to download, such as 50Mbit")
 	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, to clients and mirrors together")
 	flags.Var(&c.DiskLimit, "disk-limit", "stop syncing, and keep serving, at this size, such as 600GB")
+	flags.Var(&c.Memory, "memory", "the memory to use, such as 4GB; the default, 200MiB, holds 2,000 downloads")
+	flags.StringVar(&c.TLSCert, "tls-cert", c.TLSCert, "serve HTTPS, with the certificate chain in this PEM `file`")
+	flags.StringVar(&c.TLSKey, "tls-key", c.TLSKey, "the PEM `file` with that certificate's key")
+	flags.Var(&c.Drain, "drain", "how long downloads may go on after SIGTERM; 5s by default")
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
 	flags.BoolVar(&c.TrustOwnDisk, "trust-own-disk", c.TrustOwnDisk, "after a reboot, give /latest and unpinned URLs without asking anyone; on a restored disk they then go back")
 	flags.BoolVar(&c.Once, "once", c.Once, "sync, print the version and exit, without serving")
@@ -107,6 +111,22 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
 	c.Key = cmp.Or(shared.key, c.Key, os.Getenv("SLIPWAY_KEY"))
 	return c, errors.Join(err, applyServingFlags(given, &c.Settings))
+}
+
+// reloadOnHangup has each SIGHUP give the mirror its settings anew.
+func reloadOnHangup(cmd *cobra.Command, m *mirror.Mirror, configFile string) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			settings, err := mirrorSettings(configFile, cmd.Flags())
+			if err != nil {
+				newLogger().Warn("the settings were not reloaded", "cause", err)
+				continue
+			}
+			m.Reload(cmd.Context(), settings)
+		}
+	}()
 }
 
 // exactValue spells out a flag's value, where String may round it.

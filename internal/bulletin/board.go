@@ -90,6 +90,7 @@ type Board struct {
 	withdrawing sync.Mutex
 	withdrawn   uint64 // the serial of the orders that the store has
 	transfers   map[*transfer]struct{}
+	onTakedown  atomic.Pointer[func()]
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}

@@ -104,6 +104,16 @@ func (b *Board) CatchUpTakedowns(ctx context.Context, serial uint64, source *wir
 	return err
 }
 
+// OnTakedown has [Board.Erase] call forget before and after it erases what new orders name.
+// A server then drops whatever of that it has in memory, or on its way to a client.
+func (b *Board) OnTakedown(forget func()) { b.onTakedown.Store(&forget) }
+
+func (b *Board) tellServer(serial uint64) {
+	if forget := b.onTakedown.Load(); forget != nil && serial > b.State().Erased {
+		(*forget)()
+	}
+}
+
 // Erase takes the bytes that the orders name off the disk, and then raises
 // [State.Erased]. sweepPatches shreds the patches that they cover.
 func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
@@ -111,9 +121,12 @@ func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
 	if serial == 0 {
 		return nil
 	}
-	if err := errors.Join(b.withdraw(), b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
+	err := b.withdraw()
+	b.tellServer(serial)
+	if err := errors.Join(err, b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
 		return fmt.Errorf("erase what was taken down: %w", err)
 	}
+	b.tellServer(serial)
 	b.update(func(s *State) bool {
 		raised := serial > s.Erased
 		s.Erased = max(s.Erased, serial)

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -16,18 +17,22 @@ import (
 
 // Config holds a mirror's settings. Each is also a flag of the mirror command.
 type Config struct {
-	Repo          string      `toml:"repo"`
-	Key           string      `toml:"key"`
-	Data          string      `toml:"data"`
-	Listen        Address     `toml:"listen"`
-	Advertise     URL         `toml:"advertise"`
-	NoRelay       bool        `toml:"no_relay"`
-	DownloadLimit units.Rate  `toml:"download_limit"`
-	UploadLimit   units.Rate  `toml:"upload_limit"`
-	DiskLimit     units.Bytes `toml:"disk_limit"`
-	Seed          string      `toml:"seed"`
-	Once          bool        `toml:"once"`
-	TrustOwnDisk  bool        `toml:"trust_own_disk"`
+	Repo          string         `toml:"repo"`
+	Key           string         `toml:"key"`
+	Data          string         `toml:"data"`
+	Listen        Address        `toml:"listen"`
+	Advertise     URL            `toml:"advertise"`
+	NoRelay       bool           `toml:"no_relay"`
+	DownloadLimit units.Rate     `toml:"download_limit"`
+	UploadLimit   units.Rate     `toml:"upload_limit"`
+	DiskLimit     units.Bytes    `toml:"disk_limit"`
+	Memory        units.Bytes    `toml:"memory"`
+	TLSCert       string         `toml:"tls_cert"`
+	TLSKey        string         `toml:"tls_key"`
+	Drain         units.Duration `toml:"drain"`
+	Seed          string         `toml:"seed"`
+	Once          bool           `toml:"once"`
+	TrustOwnDisk  bool           `toml:"trust_own_disk"`
 	serve.Settings
 }
 
@@ -38,7 +43,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := config.Decode(path, &c); err != nil {
 		return Config{}, err
 	}
-	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed} {
+	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed, &c.TLSCert, &c.TLSKey} {
 		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(filepath.Dir(path), *setting)
 		}
@@ -56,11 +61,21 @@ func (c Config) Validate() error {
 		return fail.As(fail.ErrUsage, "give --data DIR, the folder for the mirror's copy")
 	case c.DiskLimit > 0 && c.DiskLimit < 1e6:
 		return fail.As(fail.ErrUsage, "a disk limit of %v holds nothing: give it a unit, as in 600GB", c.DiskLimit)
+	case c.Memory > 0 && c.Memory < serve.DefaultMemory:
+		return fail.As(fail.ErrUsage, "a mirror needs more memory than %v: give --memory 200MiB or more, as in 4GB", c.Memory)
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return fail.As(fail.ErrUsage, "give both --tls-cert and --tls-key, or neither")
 	case c.Seed != "" && inside(c.Seed, c.Data):
 		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
 	}
 	return nil
 }
+
+// storeMemory is the store's part of the memory, or 0 for its default. More than a GiB gains it nothing.
+func (c Config) storeMemory() units.Bytes { return min(c.Memory/25*4, 1<<30) }
+
+// HeapLimit is the Go runtime's soft limit, which keeps the mirror within its memory.
+func (c Config) HeapLimit() int64 { return int64(cmp.Or(c.Memory, serve.DefaultMemory) / 40 * 33) }
 
 func (c Config) loadRepo() (config.Repo, error) {
 	if err := c.Validate(); err != nil {

@@ -49,6 +49,8 @@ type Mirror struct {
 	floor   *floor
 	fleet   *membership // nil without a key
 	server  *serve.Server
+	tuning  serve.Tuning // the server's first
+	reloads chan Config
 
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
@@ -66,6 +68,10 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	}
 	m := &Mirror{config: c, log: log, health: &health{log: log}, listOffers: make(chan listOffer, 1)}
 	m.informed = make(chan struct{})
+	m.reloads = make(chan Config)
+	if m.tuning, err = c.tuning(); err != nil {
+		return nil, err
+	}
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	if c.TrustOwnDisk {
 		m.floor.bound(0)
@@ -78,7 +84,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		}
 		m.fleet = newMembership(origin)
 	}
-	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit})
+	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit, MemoryBudget: c.storeMemory()})
 	if err != nil {
 		return nil, err
 	}
@@ -144,13 +150,20 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	m.server = serve.New(serve.Config{
 		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Logger: m.log,
-		PublicURL: string(m.config.Advertise), UploadLimit: m.config.UploadLimit, Settings: m.config.Settings,
+		PublicURL: string(m.config.Advertise), Memory: m.config.Memory, Tuning: m.tuning, Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 
 	m.store.OnArrival(m.board.Arrived)
+	// All else outlasts the server, so that takedowns still arrive while downloads finish.
+	stopping := ctx
+	ctx, stopped := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopped()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve.Run(ctx, listener, m.server) })
+	group.Go(func() error {
+		defer stopped()
+		return m.serveUntil(ctx, stopping, listener)
+	})
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	m.sources.pool.SetRelays(m.config.relays())
 	tasks := []func(context.Context){
@@ -167,12 +180,13 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.askOriginIfSilent,
 		m.patches.Run,
 		m.enforceTakedowns,
+		m.applyReloads,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
 	}
 	if m.fleet != nil {
-		tasks = append(tasks, m.checkIns, m.askOriginIfUnannounced)
+		tasks = append(tasks, m.askOriginIfUnannounced)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })

@@ -43,7 +43,7 @@ func (f *membership) timing(ctx context.Context) context.Context {
 // peers. The caller holds the membership's lock.
 func (m *Mirror) describeLink(report *fleet.Report) {
 	f := m.fleet
-	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.config.UploadLimit}
+	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.server.CurrentUploadLimit()}
 	report.OriginRTT = f.roundTrips.least()
 	report.Received = map[string]uint64{}
 	verified := map[string]uint64{}

@@ -48,25 +48,42 @@ func (r Record) Verify() (Object, error) { return r.VerifyInto(nil) }
 // VerifyInto is [Record.Verify] with any decoded bytes in buf, if they fit. It may
 // overwrite any of buf's capacity.
 func (r Record) VerifyInto(buf []byte) (Object, error) {
-	if err := r.checkHeader(len(r.Data)); err != nil {
+	plain, err := r.Decode(buf)
+	if err != nil {
 		return Object{}, err
+	}
+	if Sum(plain) != r.ID {
+		return Object{}, r.mismatch()
+	}
+	return Object{r, plain}, nil
+}
+
+// Decode returns the plain bytes as [Record.VerifyInto] does, but doesn't hash them. It is for a
+// record that was verified before, and is known to be unchanged.
+func (r Record) Decode(buf []byte) ([]byte, error) {
+	if err := r.checkHeader(len(r.Data)); err != nil {
+		return nil, err
 	}
 	plain := r.Data
 	switch r.Codec {
 	case Missing:
-		return Object{}, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
+		return nil, fail.As(fail.ErrNotFound, "object %s is missing", r.ID)
 	case Zstd:
 		const slack = 32 // with this much to spare, the decoder copies in whole words
 		buf = slices.Grow(buf[:0], r.Size)
 		var err error
 		if plain, err = decoder.DecodeAll(r.Data, buf[:0:min(cap(buf), r.Size+slack)]); err != nil {
-			return Object{}, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
+			return nil, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
 		}
 	}
-	if len(plain) != r.Size || Sum(plain) != r.ID {
-		return Object{}, fail.As(fail.ErrCorrupt, "object %s does not match its hash", r.ID)
+	if len(plain) != r.Size {
+		return nil, r.mismatch()
 	}
-	return Object{r, slices.Clip(plain)}, nil
+	return slices.Clip(plain), nil
+}
+
+func (r Record) mismatch() error {
+	return fail.As(fail.ErrCorrupt, "object %s does not match its hash", r.ID)
 }
 
 // decoder is made at the start, since a channel made lazily would belong to one test's synctest bubble.

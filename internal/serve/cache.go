@@ -10,21 +10,9 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-const (
-	// cacheBytes has room for a 32 MB index beside the popular small files.
-	cacheBytes    = 56 << 20
-	minCacheBytes = 8 << 20
-	// entryBytes is what an entry takes beyond its value: its key twice, a list
-	// element and a map slot.
-	entryBytes = 192
-	// responseBytes is about what a download holds, in stacks and buffers.
-	responseBytes = 64 << 10
-)
-
-// cacheRoom is how large the cache may now be. It gives way to a crowd.
-func (l *limits) cacheRoom() int {
-	return max(cacheBytes-l.conns.allBusy()*responseBytes, minCacheBytes)
-}
+// entryBytes is what an entry takes beyond its value: its key twice, a list
+// element and a map slot.
+const entryBytes = 192
 
 // cacheKey is an object's ID, and what is kept of it.
 type cacheKey struct {

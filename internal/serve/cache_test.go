@@ -73,8 +73,8 @@ func TestTheCacheGivesBackWhatWasPutOrNothing(t *testing.T) {
 }
 
 func TestTheCacheYieldsToACrowd(t *testing.T) {
-	s := newSite(t)
-	c := s.server.cache
+	downloads := 0
+	c := newCache(func() int { return sizeFor(Config{}).cacheRoom(downloads) })
 	value := make([]byte, 1<<20)
 	for n := range byte(64) {
 		c.put(keyOf(object.ID{n}, keptChunk), value)
@@ -82,10 +82,10 @@ func TestTheCacheYieldsToACrowd(t *testing.T) {
 	if c.size < 50<<20 || c.size > 56<<20 {
 		t.Fatalf("with no crowd it kept %d bytes", c.size)
 	}
-	s.server.limits.conns.busy[reading].Store(500)
+	downloads = 800
 	c.put(keyOf(object.ID{}, keptChunk), value)
 	if c.size < 8<<20 || c.size > 25<<20 {
-		t.Errorf("beside 500 downloads it kept %d bytes", c.size)
+		t.Errorf("beside 800 downloads it kept %d bytes", c.size)
 	}
 }
 
@@ -113,7 +113,7 @@ func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
 
 func TestAChunkIsCachedOnlyIfReadAgainSoon(t *testing.T) {
 	s := newSite(t)
-	content := indexText(1000) + noise(600_000)
+	content := indexText(7000)
 	s.publish(files{"f": content})
 	fromStore := func() int {
 		before := s.server.chunkBytesRead.Load()
@@ -121,7 +121,7 @@ func TestAChunkIsCachedOnlyIfReadAgainSoon(t *testing.T) {
 		return int(s.server.chunkBytesRead.Load() - before)
 	}
 	fromStore()
-	s.server.chunkBytesRead.Add(cacheBytes)
+	s.server.chunkBytesRead.Add(1 << 30)
 	if got := []int{fromStore(), fromStore(), fromStore()}; !slices.Equal(got, []int{len(content), len(content), 0}) {
 		t.Errorf("three reads took %v bytes from the store", got)
 	}
@@ -138,7 +138,7 @@ func TestAnyChunksMayBeMissingFromTheCache(t *testing.T) {
 		}
 	}
 	for range 100 {
-		s.server.chunkBytesRead.Add(cacheBytes) // so that no gap is filled
+		s.server.chunkBytesRead.Add(1 << 30) // so that no gap is filled
 		from := random.IntN(len(content))
 		to := from + 1 + random.IntN(len(content)-from)
 		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])

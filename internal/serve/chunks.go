@@ -11,9 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// readAhead is how many chunks one response may have other cores verify.
-const readAhead = 4
-
 // readInto returns a verified object, in buf's memory as far as it fits, since
 // fresh memory would cost most of what the hash does.
 func readInto(ctx context.Context, store Store, id object.ID, buf []byte) (object.Object, error) {
@@ -31,19 +28,23 @@ func (s *Server) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (objec
 	if err != nil {
 		return o, fmt.Errorf("chunk at %d: %w", c.Offset, err)
 	}
-	if uint64(o.Size) != c.Size {
-		return o, fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, o.Size, c.Size)
-	}
-	return o, nil
+	return o, checkChunkSize(c, o.Size)
 }
 
-// noteRead caches a verified chunk if it was last read so recently that it would
+func checkChunkSize(c manifest.Chunk, size int) error {
+	if uint64(size) != c.Size {
+		return fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, size, c.Size)
+	}
+	return nil
+}
+
+// noteRead caches a decompressed chunk if it was last read so recently that it would
 // have been there still. A download larger than the cache so displaces nothing.
-func (s *Server) noteRead(chunk object.Object) {
-	now := s.chunkBytesRead.Add(uint64(chunk.Size))
-	key := keyOf(chunk.ID, keptLastRead)
+func (s *Server) noteRead(id object.ID, plain []byte) {
+	now := s.chunkBytesRead.Add(uint64(len(plain)))
+	key := keyOf(id, keptLastRead)
 	if last, ok := s.cache.get(key); ok && now-binary.LittleEndian.Uint64(last) < uint64(s.cache.room())*3/4 {
-		s.cache.put(keyOf(chunk.ID, keptChunk), chunk.Plain)
+		s.cache.put(keyOf(id, keptChunk), plain)
 	} else {
 		s.cache.put(key, binary.LittleEndian.AppendUint64(nil, now))
 	}
@@ -77,102 +78,75 @@ func (s *Server) sendCached(out *bufio.Writer, chunk manifest.Chunk, part extent
 	return part.from, nil
 }
 
-// earlyChunk is a chunk that is being verified before its turn.
-type earlyChunk struct {
-	buffer *object.Buffer
-	done   chan struct{}
-	data   []byte
-	err    error
-}
-
-// startEarly reads a chunk into a pooled buffer, on another core unless there is
-// nothing else to do. The caller has taken one of limits.earlyChunks.
-func startEarly(read func(buf []byte) ([]byte, error), inline bool) *earlyChunk {
-	early := &earlyChunk{buffer: object.BorrowBuffer(), done: make(chan struct{})}
-	work := func() {
-		defer close(early.done)
-		early.data, early.err = read(early.buffer[:])
-	}
-	if inline {
-		work()
-	} else {
-		go work()
-	}
-	return early
-}
-
-func (s *Server) finishEarly(early *earlyChunk) {
-	<-early.done
-	early.data = nil
-	early.buffer.Return()
-	s.limits.earlyChunks.Release(1)
-}
-
-// sendChunks writes a part of a file from its verified chunks.
-//
-// Hashing costs more than sending, so chunks are read ahead while the server
-// has slots for that. They are few and never waited for: slow clients that keep
-// them only make others read one chunk at a time.
-func (s *Server) sendChunks(ctx context.Context, out *bufio.Writer, file manifest.Entry, whole extent) error {
-	var queue []*earlyChunk
-	defer func() {
-		for _, early := range queue {
-			s.finishEarly(early)
-		}
-	}()
-	shorten := func(length int) error {
-		for ; len(queue) > length; queue = queue[1:] {
-			early := queue[0]
-			<-early.done
-			if early.err != nil {
-				return early.err
-			}
-			if err := writeThrough(out, early.data); err != nil {
-				return err
-			}
-			s.finishEarly(early)
-		}
-		return nil
-	}
-	send := func(chunk manifest.Chunk, part extent) (err error) {
-		if _, cached := s.cache.get(keyOf(chunk.ID, keptChunk)); cached {
-			err = shorten(0)
-			if err == nil {
-				part.from, err = s.sendCached(out, chunk, part)
-			}
-			if err != nil || part.from == part.to {
-				return err
-			}
-		}
-		read := func(buf []byte) ([]byte, error) {
-			o, err := s.chunk(ctx, chunk, buf)
-			if err != nil {
-				return nil, err
-			}
-			s.noteRead(o)
-			return o.Plain[part.from-chunk.Offset : part.to-chunk.Offset], nil
-		}
-		if s.limits.spare(s.limits.earlyChunks, 1) {
-			queue = append(queue, startEarly(read, part.to == whole.to))
-			return shorten(readAhead - 1)
-		}
-		if err := shorten(0); err != nil {
-			return err
-		}
-		return s.limits.send(ctx, out, read)
-	}
-
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, whole.from) {
-		part := extent{max(whole.from, chunk.Offset), min(whole.to, chunk.Offset+chunk.Size)}
-		if err == nil {
-			err = send(chunk, part)
-		}
+// sendChunks writes a part of a file.
+func (s *sender) sendChunks(file manifest.Entry, whole extent) error {
+	// The list is read some way ahead, so that the stack is shallow while the client is waited for.
+	chunks := make([]manifest.Chunk, 0, 16)
+	for whole.from < whole.to {
+		chunks, err := s.nextChunks(chunks, file, whole)
 		if err != nil {
 			return err
 		}
-		if part.to == whole.to {
+		for _, chunk := range chunks {
+			part := extent{whole.from, min(whole.to, chunk.Offset+chunk.Size)}
+			if err := s.sendChunk(chunk, part); err != nil {
+				return fmt.Errorf("chunk at %d: %w", chunk.Offset, err)
+			}
+			whole.from = part.to
+		}
+	}
+	return nil
+}
+
+// nextChunks appends the first chunks of a part of a file, as many as there is room for.
+func (s *sender) nextChunks(chunks []manifest.Chunk, file manifest.Entry, part extent) ([]manifest.Chunk, error) {
+	for chunk, err := range manifest.Chunks(s.ctx, s.server.Store.Nodes(), file, part.from) {
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, chunk)
+		if len(chunks) == cap(chunks) || chunk.Offset+chunk.Size >= part.to {
 			break
 		}
 	}
-	return shorten(0)
+	return chunks, nil
+}
+
+// sendChunk writes a part of the file that lies in one chunk.
+func (s *sender) sendChunk(chunk manifest.Chunk, part extent) (err error) {
+	if _, cached := s.server.cache.get(keyOf(chunk.ID, keptChunk)); cached {
+		if part.from, err = s.server.sendCached(s.body.writer(), chunk, part); err != nil {
+			return err
+		}
+	}
+	if part.from == part.to {
+		return nil
+	}
+	return s.send(func(buf []byte) (piece, error) {
+		p, err := s.plain(chunk.ID, buf)
+		if err != nil {
+			return piece{}, err
+		}
+		if err := checkChunkSize(chunk, len(p.data)); err != nil {
+			return piece{}, err
+		}
+		if p.at.Pack == nil {
+			s.server.noteRead(chunk.ID, p.data)
+		}
+		return p.slice(int(part.from-chunk.Offset), int(part.to-chunk.Offset)), nil
+	})
+}
+
+// plain returns an object's plain bytes. They were hashed when they arrived, and
+// their frame's CRC shows that they are the same now.
+func (s *sender) plain(id object.ID, buf []byte) (piece, error) {
+	record, at, err := s.cursor.Locate(id, buf)
+	if err != nil {
+		return piece{}, err
+	}
+	if record.Codec == object.Raw {
+		return piece{record.Data, at}, nil
+	}
+	plain, err := record.Decode(buf[min(len(buf), object.MaxHeaderSize+len(record.Data)):])
+	return piece{data: plain}, err
 }

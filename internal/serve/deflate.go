@@ -56,7 +56,7 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 					}
 				}
 				deflate(&piece, o.Plain[from:to])
-				if file.Size < 2*cacheBytes { // a larger one would displace itself
+				if file.Size < 2*uint64(s.cache.room()) { // a larger one would displace itself
 					s.cache.put(key, piece.Bytes())
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -57,9 +58,9 @@ func (s *Server) mirrors(w *reply, r *http.Request, _ string) error {
 	}
 	if s.limits.lists.hold(note) {
 		defer s.limits.lists.release(note)
-	} else if c := connOf(r.Context()); c != nil {
+	} else if w.conn != nil {
 		// Readers who never finish are keeping earlier lists, and this one must not join them.
-		defer time.AfterFunc(writePatience, c.reset).Stop()
+		defer time.AfterFunc(uplink.WritePatience, w.conn.Reset).Stop()
 	}
 	return s.sendText(w, r, plainText, note)
 }

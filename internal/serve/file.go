@@ -3,7 +3,6 @@ package serve
 import (
 	"bufio"
 	"context"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -26,7 +25,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string)
 	if c.text {
 		varyOnEncoding(h)
 	}
-	body := &fileBody{server: s, ctx: r.Context(), content: c}
+	body := &fileBody{server: s, ctx: r.Context(), reply: w, content: c}
 	coding := c.coding(r)
 	parts, partial := body.ranges(r, c.mayCompress(r))
 	if coding != "" && !partial {
@@ -46,22 +45,35 @@ func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string)
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	return body.writeSpan(w, extent{0, c.file.Size})
+	return body.sendSpan(extent{0, c.file.Size})
 }
 
 // fileBody writes a file's verified bytes.
 type fileBody struct {
 	server *Server
 	ctx    context.Context
+	reply  *reply
 	*content
 }
 
-func (b *fileBody) writeSpan(w io.Writer, part extent) error {
+// sendSpan sends a part of the file as the whole body.
+func (b *fileBody) sendSpan(part extent) error {
 	if b.small {
-		_, err := w.Write(b.plain[part.from:part.to])
+		_, err := b.reply.Write(b.plain[part.from:part.to])
 		return err
 	}
-	return b.server.limits.buffered(w, func(w *bufio.Writer) error { return b.server.sendChunks(b.ctx, w, b.file, part) })
+	return b.server.limits.withBody(b.reply, func(out *body) error { return b.writeSpan(out, part) })
+}
+
+// writeSpan adds a part of the file to a body of stated length.
+func (b *fileBody) writeSpan(out *body, part extent) error {
+	if b.small {
+		_, err := out.writer().Write(b.plain[part.from:part.to])
+		return err
+	}
+	s := &sender{server: b.server, ctx: b.ctx, reply: b.reply, body: out, cursor: b.server.Store.NewCursor(part.to - part.from)}
+	s.direct = b.reply.conn != nil && b.reply.conn.CanSendFile()
+	return s.sendChunks(b.file, part)
 }
 
 // mayCompress reports whether some server might answer this request with the file compressed.

@@ -217,7 +217,7 @@ func TestGzipIsOneStreamWhicheverPiecesAreCached(t *testing.T) {
 		t.Error("gzip changed the file")
 	}
 	for _, chunk := range s.chunks("f") {
-		s.broken.Store(chunk.ID, true)
+		s.damage(chunk.ID)
 	}
 	if gunzip("/v/2/f") != second {
 		t.Error("the cache changed the file")
@@ -229,9 +229,9 @@ func TestDamageNeverCompletesAResponse(t *testing.T) {
 	index, large := indexText(20000), noise(2<<20)
 	s.publish(files{"index": index, "large": large, "small": "small"})
 	chunks := s.chunks("index")
-	s.broken.Store(chunks[len(chunks)-1].ID, true)
-	s.broken.Store(object.Sum([]byte("small")), true)
-	s.broken.Store(s.chunks("large")[3].ID, true)
+	s.damage(chunks[len(chunks)-1].ID)
+	s.damage(object.Sum([]byte("small")))
+	s.damage(s.chunks("large")[3].ID)
 	if got := s.do("/v/1/large"); got.err == nil || !strings.HasPrefix(large, got.body) {
 		t.Errorf("damage midway gave %d bytes, %v", len(got.body), got.err)
 	}

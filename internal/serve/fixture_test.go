@@ -3,6 +3,8 @@ package serve
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,6 +12,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +35,7 @@ import (
 type site struct {
 	t      testing.TB
 	url    string
+	dir    string // the store's
 	server *Server
 	store  *store.Store
 	board  *bulletin.Board
@@ -43,7 +48,6 @@ type site struct {
 	notReady atomic.Pointer[error]
 	status   atomic.Pointer[wire.Status]
 	held     sync.Map // versions
-	broken   sync.Map // ids that Get finds damaged
 }
 
 const firstStamp = 1_700_000_000
@@ -66,7 +70,8 @@ func newSigner() trust.Signer {
 }
 
 func newSite(t testing.TB, configure ...func(*Config)) *site {
-	s := &site{t: t, signer: newSigner(), store: must(store.Open(t.TempDir(), store.Options{}))}
+	s := &site{t: t, signer: newSigner(), dir: t.TempDir()}
+	s.store = must(store.Open(s.dir, store.Options{}))
 	t.Cleanup(func() { check(s.store.Close()) })
 	check(s.store.Lease("test"))
 	rootKey := newSigner()
@@ -75,13 +80,16 @@ func newSite(t testing.TB, configure ...func(*Config)) *site {
 	s.board = must(bulletin.Open(s.store, must(must(trust.NewChain("harborline", rootKey.Public())).Extend(keys))))
 	s.status.Store(&wire.Status{Role: "mirror"})
 
-	c := Config{Store: faultyStore{s.store, s}, Board: s.board, Node: s, Logger: slog.New(slog.DiscardHandler)}
+	c := Config{Store: s.store, Board: s.board, Node: s, Logger: slog.New(slog.DiscardHandler)}
 	for _, change := range configure {
 		change(&c)
 	}
 	s.server = New(c)
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	s.url = "http://" + ln.Addr().String()
+	if c.Certificate != nil {
+		s.url = "https://" + ln.Addr().String()
+	}
 	s.client = wire.NewClient(s.url, nil)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
@@ -102,25 +110,23 @@ func (s *site) Latest(context.Context, bool) (uint64, error) { return s.board.St
 func (s *site) Hold(version uint64)                          { s.held.Store(version, true) }
 func (s *site) Status() wire.Status                          { return *s.status.Load() }
 
-type faultyStore struct {
-	*store.Store
-	site *site
-}
-
-func (f faultyStore) Get(ctx context.Context, id object.ID) (object.Object, error) {
-	if _, broken := f.site.broken.Load(id); broken {
-		return object.Object{}, fail.ErrCorrupt
+// damage changes a byte of an object in its pack.
+func (s *site) damage(id object.ID) {
+	record, err := s.store.Record(id, nil)
+	if errors.Is(err, fail.ErrCorrupt) {
+		return // a file may have a chunk twice
 	}
-	return f.Store.Get(ctx, id)
-}
-
-// Record passes damage on, as one that a CRC had missed would.
-func (f faultyStore) Record(id object.ID, buf []byte) (object.Record, error) {
-	rec, err := f.Store.Record(id, buf)
-	if _, broken := f.site.broken.Load(id); broken && err == nil {
-		rec.Data[len(rec.Data)/2] ^= 0x55
+	frame := record.Append(nil)
+	for _, path := range must(filepath.Glob(filepath.Join(s.dir, "packs", "*"))) {
+		if at := bytes.Index(must(os.ReadFile(path)), frame); at >= 0 {
+			middle := len(frame) - 1 - len(record.Data)/2
+			pack := must(os.OpenFile(path, os.O_WRONLY, 0))
+			must(pack.WriteAt([]byte{frame[middle] ^ 0x55}, int64(at+middle)))
+			check(pack.Close())
+			return
+		}
 	}
-	return rec, err
+	s.t.Fatalf("no pack has %s", id)
 }
 
 // files maps paths to contents. "-> TARGET" is a symlink, folder an empty
@@ -175,7 +181,7 @@ func (s *site) chunks(path string) (chunks []manifest.Chunk) {
 
 // plainClient shows responses as they were sent.
 var plainClient = &http.Client{
-	Transport:     &http.Transport{DisableCompression: true},
+	Transport:     &http.Transport{DisableCompression: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 

@@ -2,13 +2,10 @@ package serve
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
-	"net/http/httptest"
-	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,40 +60,47 @@ func TestATricklerCannotKeepAMirrorListThatHasNoRoom(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	list := trust.MirrorList{Repository: "harborline", Time: time.Unix(firstStamp, 0), Origins: []string{"http://origin.example"}}
+	for i := range 200 { // more than net/http buffers
+		list.Mirrors = append(list.Mirrors, trust.Mirror{Name: fmt.Sprintf("m%03d", i), URL: fmt.Sprintf("http://m%d.example", i)})
+	}
 	check(s.board.PostMirrors(must(s.signer.SignMirrors(list))))
 	for room, wantCut := range map[int]bool{1 << 20: false, 0: true} {
-		s.server.limits.lists = newSharedBodies(room)
 		testnet.Bubble(t, func(t *testing.T) {
+			listener := &onePipe{conns: make(chan net.Conn, 1)}
 			near, far := net.Pipe()
-			defer far.Close()
-			l := newLimits(8, false)
-			c := newConn(near, l, newUplink(l.conns, 0, nil))
-			defer c.uplink.stop()
-			go func() { // often enough not to count as stopped
-				for err := error(nil); err == nil; _, err = far.Read(make([]byte, 1)) {
-					time.Sleep(writeCheck / 2)
-				}
-			}()
-			w := &piped{ResponseRecorder: httptest.NewRecorder(), to: c}
-			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), connKey{}, c), http.MethodGet, "/mirrors", nil)
-			_ = s.server.mirrors(&reply{ResponseWriter: w, status: http.StatusOK}, r, "")
-			if cut := w.err != nil; cut != wantCut || errors.Is(w.err, os.ErrDeadlineExceeded) {
-				t.Errorf("with room for %d bytes: %v", room, w.err)
+			listener.conns <- near
+			server := New(Config{Store: s.store, Board: s.board, Node: s})
+			server.limits.lists = newSharedBodies(room)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go func() { _ = Run(ctx, listener, server) }()
+			fmt.Fprint(far, "GET /mirrors HTTP/1.0\r\n\r\n")
+			got := 0
+			for n, err := 0, error(nil); err == nil; n, err = far.Read(make([]byte, 1)) {
+				got += n
+				time.Sleep(2500 * time.Millisecond) // often enough not to count as stopped
 			}
-			c.reset()
-			time.Sleep(writeCheck)
+			check(far.Close())
+			time.Sleep(time.Minute)
+			if cut := got < len(s.board.State().MirrorsNote); cut != wantCut {
+				t.Errorf("with room for %d bytes it got %d", room, got)
+			}
 		})
 	}
 }
 
-// piped sends a reply's body down a connection.
-type piped struct {
-	*httptest.ResponseRecorder
-	to  net.Conn
-	err error
+// onePipe is a listener with connections that are ready.
+type onePipe struct {
+	conns  chan net.Conn
+	closed sync.Once
 }
 
-func (p *piped) Write(b []byte) (n int, _ error) {
-	n, p.err = p.to.Write(b)
-	return n, p.err
+func (p *onePipe) Accept() (net.Conn, error) {
+	if c, ok := <-p.conns; ok {
+		return c, nil
+	}
+	return nil, net.ErrClosed
 }
+
+func (p *onePipe) Close() error   { p.closed.Do(func() { close(p.conns) }); return nil }
+func (p *onePipe) Addr() net.Addr { return nil }

@@ -1,21 +1,14 @@
 package serve
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
-	"io"
-	"net"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -33,55 +26,21 @@ func TestStoppingEndsLongPolls(t *testing.T) {
 	s := newSite(t)
 	ended := make(chan error)
 	go func() { _, err := s.client.Watch(t.Context(), wire.Watch{}); ended <- err }()
-	eventually(t, func() bool { return s.server.limits.conns.allBusy() == 1 })
+	eventually(t, func() bool { return s.server.port.Busy() == 1 })
 	s.stop()
 	if err := <-ended; !errors.Is(err, fail.ErrUnavailable) {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
-	for _, crowded := range []bool{false, true} {
-		testnet.Bubble(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			defer far.Close()
-			l := newLimits(8, false)
-			c := newConn(near, l, newUplink(l.conns, 0, nil))
-			defer c.uplink.stop()
-			pause, patience := writePatience-writeCheck-time.Second, writePatience
-			if crowded {
-				l.conns.busy[reading].Store(8)
-				pause, patience = writeCheck-time.Second, writeCheck
-			}
-			const taken = 100
-			go func() {
-				for range taken {
-					time.Sleep(pause)
-					must(far.Read(make([]byte, 1)))
-				}
-			}()
-			start := time.Now()
-			n, err := c.Write(make([]byte, 2*taken))
-			if silence := time.Since(start) - taken*pause; n != taken || !errors.Is(err, os.ErrDeadlineExceeded) || silence < patience || silence > patience+writeCheck {
-				t.Errorf("crowded %v: cut after %d bytes and %v of silence: %v", crowded, n, silence, err)
-			}
-		})
-	}
-}
-
 func TestResponsesNeverWaitForMemory(t *testing.T) {
 	s := newSite(t)
-	contents := files{"large": noise(1 << 20), "mixed": indexText(1000) + noise(1<<20)}
+	contents := files{"large": noise(1 << 20), "sparse": "\x00" + indexText(9000), "mixed": indexText(1000) + noise(1<<20)}
 	s.publish(contents)
-	// Slow clients hold all that there is.
-	l := s.server.limits
-	for _, pool := range []*semaphore.Weighted{l.memory, l.buffers, l.earlyChunks} {
-		for n := int64(1 << 30); n > 0; n /= 2 {
-			pool.TryAcquire(n)
-		}
-	}
+	s.exhaustMemory()
 	s.wantBody(s.do("/v/1/large"), 200, contents["large"])
 	s.wantBody(s.do("/v/1/large", "Range: bytes=70000-"), 206, contents["large"][70000:])
+	s.wantBody(s.do("/v/1/sparse"), 200, contents["sparse"])
 	compressed := s.want(s.do("/v/1/mixed", "Accept-Encoding: gzip"), 200, "Content-Encoding: gzip").body
 	if decodeFirst("gzip", compressed) != contents["mixed"] {
 		t.Error("gzip changed the file")
@@ -100,15 +59,6 @@ func TestResponsesNeverWaitForMemory(t *testing.T) {
 	}))
 	if verified != len(contents["large"]) {
 		t.Errorf("the batch held %d bytes", verified)
-	}
-
-	reads := 0
-	err := l.send(t.Context(), bufio.NewWriterSize(io.Discard, 16), func([]byte) ([]byte, error) {
-		reads++
-		return fmt.Appendf(nil, "%-100d", reads), nil
-	})
-	if !errors.Is(err, errContentChanged) {
-		t.Errorf("content that changed between reads: %v", err)
 	}
 }
 
@@ -137,5 +87,16 @@ func TestACrowdOfDownloadsGetsExactBytes(t *testing.T) {
 	s.server.limits.writing.Add(int64(s.server.MaxConnections))
 	for range 3 { // from the store, and then the cache
 		s.wantBody(s.do("/v/1/f"), 200, content)
+	}
+}
+
+// net/http sends the end of a response after its handler has returned.
+func TestAResponseKeepsItsClassToItsLastByte(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"f": "content"})
+	s.want(s.do("/watch?after=0"), 200)
+	s.stop()
+	if sent := s.server.port.Link.SentAs; sent(uplink.Reading) != 0 || sent(uplink.Announcing) == 0 {
+		t.Errorf("%d bytes went as a reader's, and %d as an announcement", sent(uplink.Reading), sent(uplink.Announcing))
 	}
 }

@@ -1,17 +1,41 @@
 package serve
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
+
+	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/uplink"
+	"github.com/harborline/slipway/internal/units"
 )
 
-// shutdownGrace is how long responses under way get once the server is told to stop.
-const shutdownGrace = 2 * time.Second
+// defaultDrain is how long responses under way get once a server is told to stop.
+const defaultDrain = 2 * time.Second
+
+// Tuning is what may change while a server runs.
+type Tuning struct {
+	// UploadLimit caps everything that Run sends. Zero means no cap.
+	UploadLimit units.Rate
+	// Certificate, if the server starts with one, makes it speak HTTPS.
+	Certificate *tls.Certificate
+	// Drain is how long responses under way get once the server is told to stop; by default 2 s.
+	Drain time.Duration
+}
+
+// Tune replaces [Config.Tuning].
+func (s *Server) Tune(t Tuning) {
+	s.port.Link.SetLimit(t.UploadLimit)
+	s.port.SetCertificate(t.Certificate)
+	s.drain.Store(int64(cmp.Or(t.Drain, defaultDrain)))
+}
+
+// CurrentUploadLimit is that of the last [Server.Tune].
+func (s *Server) CurrentUploadLimit() units.Rate { return s.port.Link.Limit() }
 
 // Run serves on ln until ctx ends, within the limits on connections, time and
 // upload rate. When it returns, no request is using the store.
@@ -21,82 +45,18 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return errors.Join(err, ln.Close())
 	}
 	defer closeLog()
-	forgetting, stopForgetting := context.WithCancel(ctx)
-	defer stopForgetting()
-	go s.forgetTakenDown(forgetting)
-	var open sync.WaitGroup
-	server := &http.Server{
-		Handler:        s,
-		MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout:    readPatience,
-		IdleTimeout:    idlePatience,
-		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
-		// Every request must reach the handler, which tells the connection where its body ends.
-		DisableGeneralOptionsHandler: true,
-		ConnContext:                  func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ConnState: func(c net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				open.Add(1)
-			case http.StateIdle:
-				c.(*conn).endResponse()
-			case http.StateClosed:
-				c.(*conn).head.release()
-				open.Done()
-			}
-		},
-	}
-	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
-	err = server.Serve(listener{ln, s})
-	if ctx.Err() != nil {
-		err = nil
-	}
-	s.stop()
-	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
-	defer cancel()
-	if server.Shutdown(grace) != nil {
-		_ = server.Close() // can fail only to close ln again
-	}
-	open.Wait()
-	s.uplink.stop()
-	return err
-}
-
-// listener enters each connection in the server's table.
-type listener struct {
-	net.Listener
-	server *Server
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	c := newConn(socket, l.server.limits, l.server.uplink)
-	if evicted := c.limits.conns.add(c, time.Now()); evicted != nil {
-		_ = evicted.Close() // the client will connect again
-	}
-	return c, nil
+	s.Board.OnTakedown(s.forgetTakenDown)
+	return s.port.Serve(ctx, ln, s, func() time.Duration {
+		s.stop()
+		return time.Duration(s.drain.Load())
+	})
 }
 
 // admit finds room for a request, or refuses it.
-func (s *Server) admit(w *reply, r *http.Request, class trafficClass) error {
-	c := connOf(r.Context())
-	if c == nil {
-		return nil
-	}
-	c.head.expectBody(r.ContentLength)
-	h, evicted := s.limits.conns.begin(c, hostOf(w.client), class, w.asked)
-	if evicted != nil {
-		s.noteTurnedAway(w.asked)
-		evicted.reset()
-	}
-	if h == nil {
-		s.noteTurnedAway(w.asked)
+func (s *Server) admit(w *reply, r *http.Request, class uplink.Class) error {
+	if w.conn != nil && !w.conn.Admit(r, w.client, class, s.isProxy(conns.AddressOf(r.RemoteAddr))) {
 		w.last = true
 		return errBusy
 	}
-	c.sending = sending{host: h, class: class, proxied: s.isProxy(addressOf(r.RemoteAddr))}
 	return nil
 }

@@ -46,14 +46,12 @@ func (s *Server) parts(w *reply, r *http.Request, hex string) error {
 	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
-		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
-			record, err := s.record(id, buf)
-			if err != nil { // one that is damaged counts as absent; the store has noted it
-				record = object.Record{ID: id, Codec: object.Missing}
-			}
-			body := append(record.AppendHeader(buf[:0]), span.Cut(record.Data)...)
-			w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-			return body, nil
-		})
+		setLength := func(length int) { w.Header().Set("Content-Length", strconv.Itoa(length)) }
+		held, err := s.bufferedSender(r.Context(), w, out).sendRecord(id, span, setLength)
+		if held || err != nil {
+			return err
+		}
+		// One that is damaged counts as absent; the store has noted it.
+		return w.send(octetStream, object.Record{ID: id, Codec: object.Missing}.Append(nil))
 	})
 }

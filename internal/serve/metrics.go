@@ -12,17 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 // metrics counts what the HTTP reader does. docs/monitoring.md lists them all.
 type metrics struct {
-	requests   *prometheus.CounterVec
-	delay      *prometheus.HistogramVec
-	cutOff     prometheus.Counter
-	turnedAway prometheus.Counter
-	handler    http.Handler
-	logFault   rate.Sometimes // keeps a damaged, popular file from flooding the log
+	requests *prometheus.CounterVec
+	delay    *prometheus.HistogramVec
+	cutOff   prometheus.Counter
+	handler  http.Handler
+	logFault rate.Sometimes // keeps a damaged, popular file from flooding the log
 }
 
 func newMetrics(s *Server) *metrics {
@@ -38,9 +38,6 @@ func newMetrics(s *Server) *metrics {
 		}, []string{"route"}),
 		cutOff: auto.NewCounter(prometheus.CounterOpts{
 			Name: "slipway_http_cut_off_total", Help: "Responses left unfinished, because the client left or the store failed.",
-		}),
-		turnedAway: auto.NewCounter(prometheus.CounterOpts{
-			Name: "slipway_http_turned_away_total", Help: "Requests refused or cut off at the limit on connections.",
 		}),
 		handler:  promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
 		logFault: rate.Sometimes{Interval: 10 * time.Second},
@@ -92,7 +89,8 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 	out.add("store_versions", "Versions retained.", float64(st.Retained))
 	out.add("store_damaged_objects", "Objects that failed a check and await repair.", float64(st.Damaged))
 	out.add("http_sent_bytes_total", "Bytes sent, headers included.", float64(st.SentBytes))
-	out.add("http_connections", "Open connections.", float64(s.limits.conns.len()))
+	out.add("http_connections", "Open connections.", float64(s.port.Open()))
+	out.add("http_turned_away_total", "Requests refused or cut off at the limit on connections.", float64(s.port.TurnedAway()))
 	out.add("link_full", "1 if the uplink is full, and readers are being slowed.", flag(st.LinkFull))
 	for _, m := range st.Members {
 		if m.Address == st.Name {
@@ -111,13 +109,13 @@ func (s stateCollector) collectFleet(out samples) {
 	if err != nil || !view.Settled {
 		return // no figure is better than a low one
 	}
-	var counts [len(mirrorStates)]int
+	var counts [len(pages.MirrorStates)]int
 	for _, m := range view.Mirrors {
-		counts[stateOf(m)]++
+		counts[pages.StateOf(m)]++
 		out.add("fleet_mirror_lag_seconds", "Age of the oldest recent version that the mirror lacks.", m.Lag.Seconds(), "mirror", m.Name)
 	}
 	for state, n := range counts {
-		out.add("fleet_mirrors", "Mirrors that have checked in.", float64(n), "state", mirrorStates[state])
+		out.add("fleet_mirrors", "Mirrors that have checked in.", float64(n), "state", pages.MirrorStates[state])
 	}
 	// The newest version may still be spreading, which would flatter it.
 	if n := len(view.Spreads); n > 1 && view.Spreads[n-2].Reached > 0 {
@@ -139,7 +137,7 @@ func (out samples) add(name, help string, value float64, label ...string) {
 	}
 	labels := prometheus.Labels{}
 	if len(label) > 0 {
-		labels[label[0]] = visible(label[1])
+		labels[label[0]] = pages.Visible(label[1])
 	}
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("slipway_"+name, help, nil, labels), kind, value)
 }

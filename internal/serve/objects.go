@@ -24,22 +24,23 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	if order, banned := s.orderAgainst(id); banned {
 		return order.Err()
 	}
-	if s.withholds(id) {
-		return errNoSuchObject
-	}
 	h := w.Header()
 	h["Content-Type"] = octetStream
 	h["Cache-Control"] = forever
 	h["Content-Security-Policy"] = sandbox
 	h.Set("Etag", `"`+id.String()+`"`)
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
-		return s.limits.send(r.Context(), out, func(buf []byte) ([]byte, error) {
-			o, err := readInto(r.Context(), s.Store, id, buf)
-			if errors.Is(err, fail.ErrNotFound) {
-				return nil, errNoSuchObject
+		sender := s.bufferedSender(r.Context(), w, out)
+		return sender.send(func(buf []byte) (piece, error) {
+			if err := s.beginObject(w, id); err != nil {
+				return piece{}, err
 			}
-			h.Set("Content-Length", strconv.Itoa(o.Size))
-			return o.Plain, err
+			p, err := sender.plain(id, buf)
+			if errors.Is(err, fail.ErrNotFound) {
+				return p, errNoSuchObject
+			}
+			h.Set("Content-Length", strconv.Itoa(len(p.data)))
+			return p, err
 		})
 	})
 }
@@ -81,47 +82,22 @@ type batch struct {
 	ctx    context.Context
 	reply  *reply
 	out    *bufio.Writer
-	bytes  int // of the records sent
+	sender *sender // nil until it is needed
+	bytes  int     // of the records sent
 }
 
 // sendIfHeld sends an object's record if the store can give it. One that is
 // damaged counts as absent; the store has noted it.
 func (b *batch) sendIfHeld(id object.ID) (held bool, err error) {
-	limits := b.server.limits
-	if limits.spare(limits.buffers, 1) {
-		defer limits.buffers.Release(1)
-		buffer := object.BorrowBuffer()
-		defer buffer.Return()
-		if rec, err := b.server.record(id, buffer[:]); err == nil {
-			return true, b.write(rec)
-		}
-		return false, nil
+	if b.sender == nil {
+		b.sender = b.server.bufferedSender(b.ctx, b.reply, b.out)
 	}
-	// Slow receivers have all the pooled buffers, or are too many to be given any.
-	err = limits.send(b.ctx, b.out, func(buf []byte) ([]byte, error) {
-		rec, err := b.server.record(id, buf)
-		if err != nil {
-			return nil, err
-		}
-		if !held {
-			held = true
-			b.bytes = b.bytes + object.MaxHeaderSize + len(rec.Data)
-		}
-		return rec.Append(buf[:0]), nil // which is how it lies there already
-	})
-	if !held {
-		return false, b.ctx.Err()
-	}
-	return true, err
+	return b.sender.sendRecord(id, wholeRecord, func(length int) { b.bytes += length })
 }
 
 func (b *batch) write(rec object.Record) error {
-	b.bytes += object.MaxHeaderSize + len(rec.Data)
-	_, _ = b.out.Write(rec.AppendHeader(b.out.AvailableBuffer())) // an error sticks
-	if len(rec.Data) > b.out.Size() {
-		_ = b.out.Flush() // so that the data goes straight through, in one piece
-	}
-	_, err := b.out.Write(rec.Data)
+	n, err := b.out.Write(rec.Append(b.out.AvailableBuffer()))
+	b.bytes += n
 	return err
 }
 

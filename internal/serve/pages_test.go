@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -62,7 +63,7 @@ func TestEverybodysTextStaysText(t *testing.T) {
 	s.status.Store(&wire.Status{Role: "origin", Name: markup, Problems: []string{markup}, Sources: []string{markup}, Members: []wire.Member{{Name: markup, State: markup}}})
 	name := strings.ReplaceAll(markup, "/", "")
 	s.publish(files{name + "/" + name: "-> " + markup, "bad\xff\u202ebytes": "x"}, markup)
-	for _, path := range []string{"/", "/versions", "/changes/1", "/v/1/", "/v/1/" + escapePath(name) + "/"} {
+	for _, path := range []string{"/", "/versions", "/changes/1", "/v/1/", "/v/1/" + pages.EscapePath(name) + "/"} {
 		s.wantText(path, "&lt;script&gt;")
 	}
 	s.wantText("/v/1/", `bad\xff\u202ebytes`, `href="./bad%FF%E2%80%AEbytes"`)
@@ -95,7 +96,7 @@ func TestTheFleetShowsItsWorstMirrorsFirst(t *testing.T) {
 	}
 	view.Mirrors[300].Lag, view.Mirrors[400].Lag, view.Mirrors[500].Alive = time.Second, time.Hour, false
 	var worst []string
-	for _, m := range summarize(view, nil).Worst[:3] {
+	for _, m := range pages.Summarize(view, nil).Worst[:3] {
 		worst = append(worst, m.Name)
 	}
 	if got := strings.Join(worst, " "); got != "m500 m400 m300" {

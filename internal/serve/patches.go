@@ -3,8 +3,6 @@ package serve
 import (
 	"net/http"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -29,7 +27,7 @@ func (s *Server) patches(w *reply, r *http.Request, _ string) error {
 	if withObjects {
 		size += int64(last.Size)
 	}
-	release, err := acquireShare(r.Context(), 2*size, s.limits.bodies, func(h *host) *semaphore.Weighted { return h.bodies })
+	release, err := acquireShare(r.Context(), 2*size, s.limits.bodies)
 	if err != nil {
 		return err
 	}

@@ -167,5 +167,5 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		s.want(send(must(http.NewRequest(http.MethodPost, s.url+test.path, strings.NewReader(test.body)))), test.code)
 	}
 	s.want(s.do("/head", "Slipway-Protocol: 2"), 400)
-	s.want(s.do("/status", "Cookie: "+strings.Repeat("x", 2*maxHeaderBytes)), 431)
+	s.want(s.do("/status", "Cookie: "+strings.Repeat("x", 64<<10)), 431)
 }

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bufio"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,7 +10,7 @@ import (
 )
 
 // maxRanges is the most ranges that one request gets, since each may cost a
-// chunk's hashing. A request for more gets the whole file, as RFC 9110 allows.
+// chunk's check. A request for more gets the whole file, as RFC 9110 allows.
 const maxRanges = 64
 
 // extent is the bytes of a file from one offset up to another.
@@ -91,7 +90,7 @@ func (b *fileBody) serveRanges(w *reply, parts []extent) error {
 	if part := parts[0]; len(parts) == 1 {
 		h.Set("Content-Range", describe(part))
 		h.Set("Content-Length", strconv.FormatUint(part.to-part.from, 10))
-		return b.writeSpan(w, part)
+		return b.sendSpan(part)
 	}
 	boundary := rand.Text()
 	heads := make([]string, len(parts))
@@ -103,14 +102,14 @@ func (b *fileBody) serveRanges(w *reply, parts []extent) error {
 	}
 	h.Set("Content-Type", "multipart/byteranges; boundary="+boundary)
 	h.Set("Content-Length", strconv.FormatUint(length, 10))
-	return b.server.limits.buffered(w, func(out *bufio.Writer) error {
+	return b.server.limits.withBody(w, func(out *body) error {
 		for i, part := range parts {
-			_, _ = out.WriteString(heads[i]) // an error sticks
+			_, _ = out.writer().WriteString(heads[i]) // an error sticks
 			if err := b.writeSpan(out, part); err != nil {
 				return err
 			}
 		}
-		_, err := out.WriteString(tail)
+		_, err := out.writer().WriteString(tail)
 		return err
 	})
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -19,8 +21,9 @@ type reply struct {
 	http.ResponseWriter
 	// conditions are the headers of a request whose preconditions have yet to be weighed.
 	conditions http.Header
-	settled    bool       // they were, and have taken the body's place
-	client     netip.Addr // behind any trusted proxies
+	settled    bool        // they were, and have taken the body's place
+	conn       *conns.Conn // nil unless the request came through [Run]
+	client     netip.Addr  // behind any trusted proxies
 	status     int
 	bodyBytes  int64
 	begun      bool
@@ -28,7 +31,7 @@ type reply struct {
 	asked      time.Time
 	delay      time.Duration // until the reply began
 	// replication is the uplink to tell of the bytes of a reply to another origin node.
-	replication *uplink
+	replication *uplink.Link
 }
 
 // Header values that many responses share. net/http doesn't change them.
@@ -50,7 +53,7 @@ func (w *reply) Write(p []byte) (int, error) {
 	n, err := w.ResponseWriter.Write(p)
 	w.bodyBytes += int64(n)
 	if w.replication != nil {
-		w.replication.count(replicating, n)
+		w.replication.Count(uplink.Replicating, n)
 	}
 	return n, err
 }
@@ -103,6 +106,22 @@ func (w *reply) begin() {
 func (w *reply) flush() error {
 	w.begin()
 	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// sendWhile has a takedown cut the response off if permitted then says no. The caller
+// checks the orders itself afterwards, so that none is missed in between.
+func (w *reply) sendWhile(permitted func() bool) {
+	if w.conn != nil {
+		w.conn.SendWhile(permitted)
+	}
+}
+
+// class says how urgent the response is.
+func (w *reply) class() uplink.Class {
+	if w.conn == nil {
+		return uplink.Replicating
+	}
+	return w.conn.Class()
 }
 
 // send writes a whole body.

@@ -4,13 +4,15 @@
 //
 // Invariants:
 //   - No URL gives a file without naming its version, but for [Settings.Unpinned].
-//   - A file's bytes are hashed before they are sent. A response that can't be
+//   - Stored bytes are checked for each response, just before they are sent. One that can't be
 //     finished is cut off, never completed.
 //   - A response holds its version until it ends, so expiry can't cut it short.
 //   - Only a verified manifest gives a 404, and no error may be cached.
 //   - Memory is bounded whatever clients do, and only a transfer that has
 //     stopped moving, or whose host has more than its share, is cut.
-//   - On a full link replication goes first, then relaying, then readers.
+//   - On a full link replication goes first, then relaying, then readers, then stages.
+//
+// Package conns runs the port, package uplink paces it, and package pages writes the HTML.
 package serve
 
 import (
@@ -33,6 +35,8 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
@@ -57,6 +61,7 @@ type Node interface {
 type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
+	NewCursor(size uint64) *store.Cursor
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
 	Contained(file object.ID) bool
@@ -93,10 +98,12 @@ type Config struct {
 	Registry *prometheus.Registry
 	// PublicURL is the address that clients use, path prefix included.
 	PublicURL string
-	// UploadLimit caps everything that Run sends. Zero means no cap.
-	UploadLimit units.Rate
-	// MaxConnections defaults to what fits the limit on open files.
+	// Memory is what the whole process may use, of which the Server takes its part.
+	// The default is [DefaultMemory] on a mirror, and four times that on an origin node.
+	Memory units.Bytes
+	// MaxConnections defaults to what fits the memory and the limit on open files.
 	MaxConnections int
+	Tuning
 	Settings
 }
 
@@ -106,7 +113,7 @@ type Server struct {
 	prefix  string // PublicURL's path
 	cache   *cache
 	limits  *limits
-	uplink  *uplink
+	port    *conns.Port
 	metrics *metrics
 	fleet   fleetCache
 	ration  fleet.Ration
@@ -116,8 +123,8 @@ type Server struct {
 	verdicts *lru.Cache[verdictKey, bool]
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
-	accessLog *os.File // or nil
-	overload  overload
+	accessLog *os.File     // or nil
+	drain     atomic.Int64 // a time.Duration
 	// chunkBytesRead counts the bytes of large files that the cache didn't have.
 	chunkBytesRead atomic.Uint64
 	// stopping ends long polls when Run is told to stop.
@@ -130,15 +137,16 @@ func New(c Config) *Server {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
-	origin := c.Fleet != nil
-	c.MaxConnections = cmp.Or(c.MaxConnections, defaultConnections(origin))
-	s := &Server{Config: c, limits: newLimits(c.MaxConnections, origin)}
-	s.cache = newCache(s.limits.cacheRoom)
-	var received func() uint64
-	if origin {
-		received = func() uint64 { return c.Node.Status().FetchedBytes }
+	size := sizeFor(c)
+	c.MaxConnections = size.connections
+	link := uplink.Options{Unsent: size.unsent}
+	if c.Fleet != nil {
+		link.Received = func() uint64 { return c.Node.Status().FetchedBytes }
 	}
-	s.uplink = newUplink(s.limits.conns, c.UploadLimit, received)
+	s := &Server{Config: c, limits: newLimits(size)}
+	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Certificate: c.Certificate, Link: link, Logger: c.Logger})
+	s.Tune(c.Tuning)
+	s.cache = newCache(func() int { return size.cacheRoom(s.port.Open()) })
 	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
 	s.verdicts, _ = lru.New[verdictKey, bool](maxVerdicts)
 	if public, err := url.Parse(c.PublicURL); err == nil {
@@ -163,41 +171,41 @@ type route struct {
 	path   string
 	name   string // in metrics
 	method string // GET implies HEAD
-	class  trafficClass
+	class  uplink.Class
 	// handle gets what follows path, percent-decoded once. To stream, it writes and
 	// calls [reply.flush].
 	handle func(s *Server, w *reply, r *http.Request, rest string) error
 }
 
 var routes = []route{
-	{"/v/", "read", http.MethodGet, reading, (*Server).read},
-	{wire.PathObjects, "objects", http.MethodPost, reading, (*Server).objects},
-	{wire.PathParts, "parts", http.MethodGet, reading, (*Server).parts},
-	{wire.PathOffers, "offers", http.MethodGet, announcing, (*Server).offers},
-	{wire.PathLookup, "lookup", http.MethodPost, reading, (*Server).lookup},
-	{wire.PathWatch, "watch", http.MethodGet, announcing, (*Server).watch},
-	{wire.PathPatches, "patches", http.MethodGet, announcing, (*Server).patches},
-	{wire.PathHead, "head", http.MethodGet, reading, (*Server).head},
-	{wire.PathObject, "object", http.MethodGet, reading, (*Server).object},
-	{wire.PathRoot, "root", http.MethodGet, reading, (*Server).root},
-	{wire.PathKeyList, "keys", http.MethodGet, reading, (*Server).keyList},
-	{wire.PathHeartbeat, "heartbeat", http.MethodGet, reading, (*Server).heartbeat},
-	{wire.PathMirrors, "mirrors", http.MethodGet, reading, (*Server).mirrors},
-	{wire.PathTakedowns, "takedowns", http.MethodGet, announcing, (*Server).takedowns},
-	{wire.PathCheckpointNote, "checkpoint", http.MethodGet, announcing, (*Server).checkpointNote},
-	{wire.PathCheckpoint, "checkpoint", http.MethodGet, reading, (*Server).checkpointAfter},
-	{wire.PathDisplacedNote, "checkpoint", http.MethodGet, announcing, (*Server).displacedNote},
-	{wire.PathDisplaced, "checkpoint", http.MethodGet, reading, (*Server).displaced},
-	{"/latest", "latest", http.MethodGet, reading, (*Server).latest},
-	{"/latest/", "latest", http.MethodGet, reading, (*Server).latestPath},
-	{"/robots.txt", "robots", http.MethodGet, reading, (*Server).robots},
-	{wire.PathStatus, "status", http.MethodGet, monitoring, (*Server).statusJSON},
-	{wire.PathFleet, "fleet", http.MethodGet, reading, (*Server).fleetJSON},
-	{"/healthz", "healthz", http.MethodGet, monitoring, (*Server).healthz},
-	{"/metrics", "metrics", http.MethodGet, monitoring, (*Server).scrape},
-	{"/", "page", http.MethodGet, reading, (*Server).homePage},
-	{"/versions", "page", http.MethodGet, reading, (*Server).versionsPage},
-	{"/changes/", "page", http.MethodGet, reading, (*Server).changesPage},
+	{"/v/", "read", http.MethodGet, uplink.Reading, (*Server).read},
+	{wire.PathObjects, "objects", http.MethodPost, uplink.Reading, (*Server).objects},
+	{wire.PathParts, "parts", http.MethodGet, uplink.Reading, (*Server).parts},
+	{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, (*Server).offers},
+	{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, (*Server).lookup},
+	{wire.PathWatch, "watch", http.MethodGet, uplink.Announcing, (*Server).watch},
+	{wire.PathPatches, "patches", http.MethodGet, uplink.Announcing, (*Server).patches},
+	{wire.PathHead, "head", http.MethodGet, uplink.Reading, (*Server).head},
+	{wire.PathObject, "object", http.MethodGet, uplink.Reading, (*Server).object},
+	{wire.PathRoot, "root", http.MethodGet, uplink.Reading, (*Server).root},
+	{wire.PathKeyList, "keys", http.MethodGet, uplink.Reading, (*Server).keyList},
+	{wire.PathHeartbeat, "heartbeat", http.MethodGet, uplink.Reading, (*Server).heartbeat},
+	{wire.PathMirrors, "mirrors", http.MethodGet, uplink.Reading, (*Server).mirrors},
+	{wire.PathTakedowns, "takedowns", http.MethodGet, uplink.Announcing, (*Server).takedowns},
+	{wire.PathCheckpointNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).checkpointNote},
+	{wire.PathCheckpoint, "checkpoint", http.MethodGet, uplink.Reading, (*Server).checkpointAfter},
+	{wire.PathDisplacedNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).displacedNote},
+	{wire.PathDisplaced, "checkpoint", http.MethodGet, uplink.Reading, (*Server).displaced},
+	{"/latest", "latest", http.MethodGet, uplink.Reading, (*Server).latest},
+	{"/latest/", "latest", http.MethodGet, uplink.Reading, (*Server).latestPath},
+	{"/robots.txt", "robots", http.MethodGet, uplink.Reading, (*Server).robots},
+	{wire.PathStatus, "status", http.MethodGet, uplink.Monitoring, (*Server).statusJSON},
+	{wire.PathFleet, "fleet", http.MethodGet, uplink.Reading, (*Server).fleetJSON},
+	{"/healthz", "healthz", http.MethodGet, uplink.Monitoring, (*Server).healthz},
+	{"/metrics", "metrics", http.MethodGet, uplink.Monitoring, (*Server).scrape},
+	{"/", "page", http.MethodGet, uplink.Reading, (*Server).homePage},
+	{"/versions", "page", http.MethodGet, uplink.Reading, (*Server).versionsPage},
+	{"/changes/", "page", http.MethodGet, uplink.Reading, (*Server).changesPage},
 }
 
 // pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
@@ -234,12 +242,12 @@ func (s *Server) route(path string) (*route, string) {
 
 // classFor says how urgent a request is. Clients and mirrors both ask for
 // objects. A mirror says that it is one, or is ready to wait for them.
-func (rt *route) classFor(r *http.Request) trafficClass {
+func (rt *route) classFor(r *http.Request) uplink.Class {
 	if rt.path != wire.PathObjects && rt.path != wire.PathParts {
 		return rt.class
 	}
 	if query := r.URL.Query(); query.Has(wire.QueryRelay) || query.Has("wait") {
-		return relaying
+		return uplink.Relaying
 	}
 	return rt.class
 }
@@ -247,9 +255,9 @@ func (rt *route) classFor(r *http.Request) trafficClass {
 // ServeHTTP answers one request.
 func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	rt, rest := s.route(r.URL.Path)
-	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.clientAddress(r)}
+	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.clientAddress(r), conn: conns.Of(r.Context())}
 	if s.public != nil {
-		w.replication = s.public.uplink
+		w.replication = s.public.port.Link
 	}
 	// A proxy may have framed such a request otherwise (RFC 9112 §6.1), and net/http
 	// hides the evidence: a length beside chunks, or chunks in HTTP/1.0.
@@ -288,7 +296,7 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 	case len(protocol) > 0 && protocol[0] != wire.Protocol:
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
 	}
-	if rt.class == announcing {
+	if rt.class == uplink.Announcing {
 		if err := s.silenced(); err != nil {
 			return unavailable{err}
 		}

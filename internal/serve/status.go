@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/release"
+	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -46,7 +47,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	}
 	st.HeartbeatAt = board.Heartbeat.Time
 	if !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
-		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", span(time.Since(st.HeartbeatAt))))
+		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", pages.Span(time.Since(st.HeartbeatAt))))
 	}
 	kept := s.Store.Kept()
 	st.Oldest = kept.Oldest
@@ -65,19 +66,19 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 		st.LinkFull = true
 		st.Problems = append(st.Problems, problem)
 	}
-	if s.overload.recent(time.Now()) {
-		st.Problems = append(st.Problems, s.overloadProblem())
+	if problem := s.port.Problem(); problem != "" {
+		st.Problems = append(st.Problems, problem)
 	}
 	st.Problems = plainProblems(st.Problems)
 	return st, root
 }
 
 // Sent counts the bytes sent since the server was made, headers included.
-func (s *Server) Sent() uint64 { return s.uplink.public() }
+func (s *Server) Sent() uint64 { return s.port.Link.Sent() }
 
 // LinkProblem says that the server's link is full, or is empty if it isn't.
 func (s *Server) LinkProblem() string {
-	if s.uplink.fullAt.Load() == 0 {
+	if !s.port.Link.Full() {
 		return ""
 	}
 	return "the link is full, so readers are being slowed to let new versions through"

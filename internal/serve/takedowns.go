@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -73,32 +72,32 @@ func (s *Server) orderAgainst(id object.ID) (trust.Order, bool) {
 // withholds reports whether an object is as if absent though no order names it, as an order names no chunks.
 func (s *Server) withholds(id object.ID) bool { return s.public == nil && s.Store.MayBeWithdrawn(id) }
 
-// record is the store's, for whoever asks by hash. An object that an order names is
+// checkObject says why an object may not be given to whoever asks by hash. One that an order names is
 // as if absent, unless another file needs it. Origin nodes give each other everything.
-func (s *Server) record(id object.ID, buf []byte) (object.Record, error) {
+func (s *Server) checkObject(id object.ID) error {
 	order, banned := s.orderAgainst(id)
 	if !banned && s.withholds(id) {
-		return object.Record{}, errNoSuchObject
+		return errNoSuchObject
 	}
 	if !banned || s.public != nil {
-		return s.Store.Record(id, buf)
+		return nil
 	}
 	// An earlier release's order names no object if the file is a part of another.
 	isPart := len(order.Objects) == 0 || s.Store.Contained(order.File)
 	if isPart && s.Store.Needed(id) && !s.withholds(id) {
-		return s.Store.Record(id, buf)
+		return nil
 	}
-	return object.Record{}, order.Err()
+	return order.Err()
 }
 
-// forgetTakenDown empties the cache after each erasure, until ctx ends.
-func (s *Server) forgetTakenDown(ctx context.Context) {
-	for erased := uint64(0); ; {
-		state, err := s.Board.Wait(ctx, func(state *bulletin.State) bool { return state.Erased > erased })
-		if err != nil {
-			return
-		}
-		erased = state.Erased
-		s.cache.clear()
-	}
+// beginObject is checkObject for a response that is about to send the object.
+func (s *Server) beginObject(w *reply, id object.ID) error {
+	w.sendWhile(func() bool { return s.checkObject(id) == nil })
+	return s.checkObject(id)
+}
+
+// forgetTakenDown cuts off the responses that a new order forbids, and empties the cache.
+func (s *Server) forgetTakenDown() {
+	s.port.CutForbidden()
+	s.cache.clear()
 }

@@ -99,8 +99,8 @@ const headerConnection = "Slipway-Connection"
 // visitKey names a client's connection in a fixed number of bytes.
 func visitKey(w *reply, r *http.Request) object.ID {
 	connection := r.Header.Get(headerConnection)
-	if c := connOf(r.Context()); connection == "" && c != nil {
-		connection = "direct " + strconv.FormatUint(c.number, 10) // an address and port come round again
+	if connection == "" && w.conn != nil {
+		connection = "direct " + strconv.FormatUint(w.conn.Number, 10) // an address and port come round again
 	}
 	return object.Sum([]byte(w.client.String() + " " + connection))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -148,6 +149,8 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path string) error {
 	c, err := s.open(r.Context(), root, path)
 	defer s.close(&c)
+	sum := c.file.Sum
+	w.sendWhile(func() bool { return s.Board.State().Takedowns.Check(sum) == nil })
 	if err := s.checkTakedown(r.Context(), root, path, c.file, err); err != nil {
 		return err
 	}
@@ -166,7 +169,7 @@ func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path
 		return s.sendFolder(w, r, root, path, c.file)
 	}
 	// A relative address keeps whatever prefix a proxy has taken off.
-	return redirect(w, http.StatusMovedPermanently, "./"+escapePath(name)+"/")
+	return redirect(w, http.StatusMovedPermanently, "./"+pages.EscapePath(name)+"/")
 }
 
 func redirect(w *reply, status int, location string) error {
@@ -193,7 +196,7 @@ func (s *Server) latestPath(w *reply, r *http.Request, path string) error {
 		return err
 	}
 	defer release()
-	target := fmt.Sprintf("v/%d/%s", root.Version, escapePath(path))
+	target := fmt.Sprintf("v/%d/%s", root.Version, pages.EscapePath(path))
 	if strings.Contains(r.Header.Get("Accept"), "text/html") {
 		if _, entry, err := s.tree(root).Resolve(r.Context(), path); err == nil && entry.Kind == manifest.Dir {
 			return redirect(w, http.StatusFound, strings.Repeat("../", 1+strings.Count(path, "/"))+strings.TrimSuffix(target, "/")+"/")
@@ -206,6 +209,9 @@ func (s *Server) latestPath(w *reply, r *http.Request, path string) error {
 func (s *Server) baseURL(r *http.Request) string {
 	if s.PublicURL != "" {
 		return s.PublicURL
+	}
+	if s.Certificate != nil {
+		return "https://" + r.Host
 	}
 	return "http://" + r.Host
 }

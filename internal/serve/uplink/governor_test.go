@@ -1,4 +1,4 @@
-package serve
+package uplink
 
 import (
 	"net/netip"
@@ -115,9 +115,9 @@ func TestAClientsOwnSlowLinkSlowsNobodyElse(t *testing.T) {
 	for hosts, wantAll := range map[int]bool{1: false, manyHosts: true} {
 		m := &modelLink{capacity: 125_000, hosts: hosts}
 		m.run(10 * time.Second)
-		u := new(hostPacer)
-		u.set(m.allowed, m.governor.hosts)
-		if !u.slows(&host{address: hostNumber(0)}) || u.slows(&host{address: netip.IPv6Loopback()}) != wantAll {
+		l := new(hostPacer)
+		l.set(m.allowed, m.governor.hosts)
+		if !l.slows(&host{address: hostNumber(0)}) || l.slows(&host{address: netip.IPv6Loopback()}) != wantAll {
 			t.Errorf("with %d hosts queued, the slowed are %v", hosts, m.governor.hosts)
 		}
 	}

@@ -1,4 +1,4 @@
-package serve
+package conns
 
 import (
 	"bytes"

@@ -1,21 +1,11 @@
-package serve
+package uplink
 
 import (
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// withSocket calls use with a connection's descriptor, if it has one and is open.
-func withSocket(c net.Conn, use func(fd int)) {
-	if socket, ok := c.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
-		}
-	}
-}
 
 // limitUnsent makes writes wait while the kernel has that many bytes yet to send.
 // Bytes in flight don't count, so a long path is no slower for it.

@@ -1,4 +1,4 @@
-package serve
+package pages
 
 import (
 	"math"
@@ -59,7 +59,7 @@ func chartSpreads(spreads []fleet.SpreadView) *spreadChart {
 
 	chart := new(spreadChart)
 	for _, mark := range marks {
-		chart.Grid = append(chart.Grid, gridLine{y(mark), span(mark)})
+		chart.Grid = append(chart.Grid, gridLine{y(mark), Span(mark)})
 	}
 	const labels = 5
 	labelEvery := (len(spreads) + labels - 1) / labels

@@ -1,9 +1,11 @@
-package serve
+package uplink
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,8 +17,7 @@ import (
 
 // limitedLink is an uplink with an upload limit, on a simulated clock.
 type limitedLink struct {
-	limits  *limits
-	uplink  *uplink
+	uplink  *Link
 	writers sync.WaitGroup
 	done    atomic.Bool
 }
@@ -25,28 +26,26 @@ const testLimit = 1_250_000
 
 func onLimitedLink(t *testing.T, test func(t *testing.T, l *limitedLink)) {
 	testnet.Bubble(t, func(t *testing.T) {
-		l := &limitedLink{limits: newLimits(1000, false)}
-		l.uplink = newUplink(l.limits.conns, testLimit, nil)
+		l := &limitedLink{uplink: New(Options{})}
+		l.uplink.SetLimit(testLimit)
 		test(t, l)
 		l.done.Store(true)
 		l.writers.Wait()
-		l.uplink.stop()
+		l.uplink.Stop()
 	})
 }
 
 // open returns a connection in the middle of a response, whose client reads at once.
-func (l *limitedLink) open(host int, class trafficClass) *conn {
+func (l *limitedLink) open(host int, class Class) *Flow {
 	near, far := net.Pipe()
 	go func() { _, _ = io.Copy(io.Discard, far) }()
-	c := newConn(near, l.limits, l.uplink)
-	l.limits.conns.add(c, time.Now())
-	h, _ := l.limits.conns.begin(c, hostNumber(host), class, time.Now())
-	c.sending = sending{host: h, class: class}
+	c := l.uplink.Open(near)
+	c.Begin(hostNumber(host), class, false)
 	return c
 }
 
 // flood keeps a host's connections sending, and returns their count of bytes.
-func (l *limitedLink) flood(host, connections int, class trafficClass) *atomic.Int64 {
+func (l *limitedLink) flood(host, connections int, class Class) *atomic.Int64 {
 	sent := new(atomic.Int64)
 	for range connections {
 		c := l.open(host, class)
@@ -77,7 +76,7 @@ func shares(counts ...*atomic.Int64) (parts []float64) {
 func TestRelayingGoesFirstAndLeavesReadersAnEighth(t *testing.T) {
 	for _, relays := range []int{1, 50} {
 		onLimitedLink(t, func(t *testing.T, l *limitedLink) {
-			got := shares(l.flood(1, relays, relaying), l.flood(2, 200, reading))
+			got := shares(l.flood(1, relays, Relaying), l.flood(2, 200, Reading))
 			if got[0] < 0.85 || got[1] < 0.10 || got[0]+got[1] > 1.01 {
 				t.Errorf("%d connections relayed %.3f of the limit, and readers got %.3f", relays, got[0], got[1])
 			}
@@ -87,8 +86,8 @@ func TestRelayingGoesFirstAndLeavesReadersAnEighth(t *testing.T) {
 
 func TestManyConnectionsGetAHostLittleMoreOfTheLimit(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
-		got := shares(l.flood(1, 600, reading), l.flood(2, 8, reading))
-		if got[1] < 0.19 || got[0]+got[1] < 0.99 || got[0]+got[1] > 1.01 {
+		got := shares(l.flood(1, 600, Reading), l.flood(2, 8, Reading))
+		if got[1] < 0.49 || got[0]+got[1] < 0.99 || got[0]+got[1] > 1.01 {
 			t.Errorf("600 connections got %.3f, and another host's 8 got %.3f", got[0], got[1])
 		}
 		if rate := units.Rate(l.uplink.lastRate.Load()); rate < testLimit*0.9 || rate > testLimit*1.1 {
@@ -99,14 +98,14 @@ func TestManyConnectionsGetAHostLittleMoreOfTheLimit(t *testing.T) {
 
 func TestTheMeterCountsEveryByteAndFallsToNothing(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
-		relayed := l.flood(1, 50, relaying)
-		read := l.flood(2, 1, reading)
+		relayed := l.flood(1, 50, Relaying)
+		read := l.flood(2, 1, Reading)
 		time.Sleep(10 * time.Second)
 		l.done.Store(true)
 		l.writers.Wait()
 		time.Sleep(time.Minute)
-		if sent := uint64(relayed.Load() + read.Load()); l.uplink.public() != sent || l.uplink.lastRate.Load() != 0 {
-			t.Errorf("of %d bytes it counted %d, and a minute later the rate reads %d", sent, l.uplink.public(), l.uplink.lastRate.Load())
+		if sent := uint64(relayed.Load() + read.Load()); l.uplink.Sent() != sent || l.uplink.lastRate.Load() != 0 {
+			t.Errorf("of %d bytes it counted %d, and a minute later the rate reads %d", sent, l.uplink.Sent(), l.uplink.lastRate.Load())
 		}
 	})
 }
@@ -114,16 +113,16 @@ func TestTheMeterCountsEveryByteAndFallsToNothing(t *testing.T) {
 func TestShortAndUrgentResponsesNeverWaitBehindDownloads(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
 		for host := range 200 {
-			l.flood(host, 1, reading)
+			l.flood(host, 1, Reading)
 		}
-		for _, class := range []trafficClass{announcing, relaying, reading} {
+		for _, class := range []Class{Announcing, Relaying, Reading} {
 			time.Sleep(4 * time.Second)
 			c, start := l.open(1000, class), time.Now()
 			must(c.Write(make([]byte, 2000)))
 			if took := time.Since(start); took > 30*time.Millisecond {
 				t.Errorf("class %d waited %v", class, took)
 			}
-			check(c.Close())
+			must(0, c.Close())
 		}
 	})
 }
@@ -131,8 +130,8 @@ func TestShortAndUrgentResponsesNeverWaitBehindDownloads(t *testing.T) {
 // A mirror may share its address with clients, behind a NAT or a proxy.
 func TestUrgentResponsesDoNotWaitBehindTheirOwnHostsDownloads(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
-		l.flood(1, 200, reading)
-		for _, class := range []trafficClass{announcing, relaying} {
+		l.flood(1, 200, Reading)
+		for _, class := range []Class{Announcing, Relaying} {
 			time.Sleep(4 * time.Second)
 			c := l.open(1, class)
 			start := time.Now()
@@ -140,31 +139,93 @@ func TestUrgentResponsesDoNotWaitBehindTheirOwnHostsDownloads(t *testing.T) {
 			if took := time.Since(start); took > 30*time.Millisecond {
 				t.Errorf("class %d waited %v", class, took)
 			}
-			check(c.Close())
+			must(0, c.Close())
 		}
 	})
-}
-
-// net/http sends the end of a response after its handler has returned.
-func TestAResponseKeepsItsClassToItsLastByte(t *testing.T) {
-	s := newSite(t)
-	s.publish(files{"f": "content"})
-	s.want(s.do("/watch?after=0"), 200)
-	s.stop()
-	if sent := &s.server.uplink.sent; sent[reading].Load() != 0 || sent[announcing].Load() == 0 {
-		t.Errorf("%d bytes went as a reader's, and %d as an announcement", sent[reading].Load(), sent[announcing].Load())
-	}
 }
 
 // Anyone may ask as a mirror.
 func TestRelayingGivesAFullLinkToReplication(t *testing.T) {
 	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
 		var replicated atomic.Uint64
-		l.uplink = newUplink(l.limits.conns, testLimit, func() uint64 { return replicated.Add(testLimit / 100) })
+		l.uplink = New(Options{Received: func() uint64 { return replicated.Add(testLimit / 100) }})
+		l.uplink.SetLimit(testLimit)
 		// A pipe has no queue to measure, so the link starts out known to be full.
 		l.uplink.reviewer.relayGovernor = governor{dedicated: true, link: testLimit, hosts: map[netip.Addr]bool{hostNumber(1): true}}
-		if got := shares(l.flood(1, 2*minCrowd, relaying)); got[0] < 0.11 || got[0] > 0.13 {
+		if got := shares(l.flood(1, 2*minCrowd, Relaying)); got[0] < 0.11 || got[0] > 0.13 {
 			t.Errorf("relaying got %.3f of the link", got[0])
 		}
 	})
+}
+
+func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		testnet.Bubble(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			defer far.Close()
+			c := New(Options{Crowded: func() bool { return crowded }}).Open(near)
+			defer c.link.Stop()
+			pause, patience := WritePatience-writeCheck-time.Second, WritePatience
+			if crowded {
+				pause, patience = writeCheck-time.Second, writeCheck
+			}
+			const taken = 100
+			go func() {
+				for range taken {
+					time.Sleep(pause)
+					must(far.Read(make([]byte, 1)))
+				}
+			}()
+			start := time.Now()
+			n, err := c.Write(make([]byte, 2*taken))
+			if silence := time.Since(start) - taken*pause; n != taken || !errors.Is(err, os.ErrDeadlineExceeded) || silence < patience || silence > patience+writeCheck {
+				t.Errorf("crowded %v: cut after %d bytes and %v of silence: %v", crowded, n, silence, err)
+			}
+		})
+	}
+}
+
+func TestACampusGetsAThirdOfABusyLink(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		for host := range 200 {
+			l.flood(host, 1, Reading)
+		}
+		if got := shares(l.flood(1000, 600, Reading)); got[0] < 0.3 || got[0] > 0.36 {
+			t.Errorf("it got %.3f", got[0])
+		}
+	})
+}
+
+func TestStagesGetWhatOthersLeave(t *testing.T) {
+	for _, ahead := range []Class{Reading, Relaying} {
+		onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+			staged := l.flood(1, 50, Staging)
+			if got := shares(staged); got[0] < 0.99 {
+				t.Errorf("alone they got %.3f", got[0])
+			}
+			if got := shares(l.flood(2, 1, ahead), staged); got[0] < 0.85 || got[1] < 0.1 {
+				t.Errorf("class %d got %.3f, and stages %.3f", ahead, got[0], got[1])
+			}
+		})
+	}
+}
+
+func TestTheLimitMayChange(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		read := l.flood(1, 5, Reading)
+		shares(read)
+		l.uplink.SetLimit(testLimit / 2)
+		if got := shares(read); got[0] < 0.49 || got[0] > 0.51 {
+			t.Errorf("readers got %.3f of the old limit", got[0])
+		}
+	})
+}
+
+func hostNumber(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

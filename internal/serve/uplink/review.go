@@ -1,6 +1,7 @@
-package serve
+package uplink
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/slipway/internal/units"
@@ -15,15 +16,17 @@ type reviewer struct {
 	// relayGovernor paces mirrors as governor does readers, on an origin node
 	// alone. Anyone may ask as a mirror, and must not starve replication by it.
 	relayGovernor governor
+	// stageGovernor paces stages, which all else is ahead of.
+	stageGovernor governor
 	courtesy      courtesy
 	timer         *time.Timer
 	stopped       bool
 
 	at       time.Time
-	sent     [trafficClasses]uint64
+	sent     [Classes]uint64
 	received uint64 // by replication
-	// relayed and replicated are rates that fall slowly, since such traffic comes in bursts.
-	relayed, replicated units.Rate
+	// read, relayed and replicated are rates that fall slowly, since such traffic comes in bursts.
+	read, relayed, replicated units.Rate
 
 	// deliveredBytes had been acknowledged at deliveredAt, which is zero unless
 	// the governor is watching.
@@ -33,77 +36,83 @@ type reviewer struct {
 }
 
 // scheduleReview is called with reviewMu held.
-func (u *uplink) scheduleReview() {
-	if !u.reviewer.stopped {
-		u.reviewer.at = time.Now()
-		u.reviewer.timer = time.AfterFunc(tick, u.review)
+func (l *Link) scheduleReview() {
+	if !l.reviewer.stopped {
+		l.reviewer.at = time.Now()
+		l.reviewer.timer = time.AfterFunc(tick, l.review)
 	}
 }
 
-// stop ends the reviews.
-func (u *uplink) stop() {
-	u.reviewMu.Lock()
-	defer u.reviewMu.Unlock()
-	u.reviewer.stopped = true
-	if u.reviewer.timer != nil {
-		u.reviewer.timer.Stop()
+// Stop ends the reviews.
+func (l *Link) Stop() {
+	l.reviewMu.Lock()
+	defer l.reviewMu.Unlock()
+	l.reviewer.stopped = true
+	if l.reviewer.timer != nil {
+		l.reviewer.timer.Stop()
 	}
 }
 
 // review measures the last tick and sets the rates for the next. Reviews stop
 // while nothing is sent, so an idle server has no timer.
-func (u *uplink) review() {
-	u.reviewMu.Lock()
-	defer u.reviewMu.Unlock()
-	r := &u.reviewer
+func (l *Link) review() {
+	l.reviewMu.Lock()
+	defer l.reviewMu.Unlock()
+	r := &l.reviewer
 	now := time.Now()
 
-	var rates [trafficClasses]units.Rate
+	var rates [Classes]units.Rate
 	active := false
 	for class := range rates {
-		sent := u.sent[class].Load()
+		sent := l.sent[class].Load()
 		active = active || sent > r.sent[class]
 		rates[class] = units.Rate(float64(sent-r.sent[class]) / now.Sub(r.at).Seconds())
 		r.sent[class] = sent
 	}
 	var inbound units.Rate
-	if u.received != nil {
-		received := u.received()
+	if l.Received != nil {
+		received := l.Received()
 		inbound = units.Rate(float64(received-r.received) / now.Sub(r.at).Seconds())
 		r.received = received
 	}
-	r.relayed = max(rates[relaying]+rates[announcing], r.relayed/2)
-	r.replicated = max(rates[replicating], inbound, r.replicated/2)
+	r.read = max(rates[Reading], r.read/2)
+	r.relayed = max(rates[Relaying]+rates[Announcing], r.relayed/2)
+	r.replicated = max(rates[Replicating], inbound, r.replicated/2)
 
-	readers := int(u.conns.busy[reading].Load())
-	u.proxiedPace.set(r.courtesy.observe(readers, rates[reading], r.relayed+r.replicated))
+	readers := int(l.flows.busy[Reading].Load())
+	l.proxiedPace.set(r.courtesy.observe(readers, rates[Reading], r.relayed+r.replicated))
 	var relays int
 	if r.governor.dedicated {
-		relays = int(u.conns.busy[relaying].Load())
+		relays = int(l.flows.busy[Relaying].Load())
 	}
-	waits := u.sampleWaits(max(readers, relays) >= minCrowd)
+	stages := int(l.flows.busy[Staging].Load())
+	waits := l.sampleWaits(max(readers, relays, stages) >= minCrowd)
 	seen := observation{
 		sampled:    len(waits) > 0,
 		queued:     waits.queuedHosts(),
-		delivered:  u.measureDelivery(now),
+		delivered:  l.measureDelivery(now),
 		replicated: r.replicated,
 	}
 	seen.responses = relays
-	u.relayPace.set(r.relayGovernor.observe(seen), r.relayGovernor.hosts)
+	l.relayPace.set(r.relayGovernor.observe(seen), r.relayGovernor.hosts)
 	seen.responses = readers
 	seen.relayed = r.relayed
-	u.readerPace.set(r.governor.observe(seen), r.governor.hosts)
+	l.readerPace.set(r.governor.observe(seen), r.governor.hosts)
+	seen.responses = stages
+	seen.relayed += r.read
+	l.stagePace.set(r.stageGovernor.observe(seen), r.stageGovernor.hosts)
 
 	link := max(r.governor.link, r.relayGovernor.link)
-	u.fullAt.Store(uint64(link))
-	u.lastRate.Store(uint64(rates[reading] + rates[relaying] + rates[announcing] + rates[monitoring]))
-	u.readerShare.set(yield(u.limit, r.relayed))
-	u.relayShare.set(yield(link, r.replicated))
+	l.fullAt.Store(uint64(link))
+	l.lastRate.Store(uint64(rates[Reading] + rates[Relaying] + rates[Announcing] + rates[Monitoring] + rates[Staging]))
+	l.readerShare.set(yield(l.Limit(), r.relayed))
+	l.relayShare.set(yield(link, r.replicated))
+	l.stageShare.set(yield(cmp.Or(link, l.Limit()), r.read+r.relayed+r.replicated))
 
-	if active || link > 0 || r.relayed > 0 {
-		u.scheduleReview()
+	if active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.read > 0 {
+		l.scheduleReview()
 	} else {
-		u.reviewing.Store(false)
+		l.reviewing.Store(false)
 	}
 }
 
@@ -117,19 +126,19 @@ func yield(link, ahead units.Rate) units.Rate {
 
 // sampleWaits measures the connections that were written to in the last tick, if there
 // is a crowd.
-func (u *uplink) sampleWaits(crowd bool) queueSamples {
-	u.recentMu.Lock()
-	recent := u.recent
-	u.recent = nil
-	u.recentMu.Unlock()
+func (l *Link) sampleWaits(crowd bool) queueSamples {
+	l.recentMu.Lock()
+	recent := l.recent
+	l.recent = nil
+	l.recentMu.Unlock()
 
 	waits := queueSamples{}
 	for _, s := range recent {
-		s.conn.noted.Store(false)
+		s.flow.noted.Store(false)
 		if !crowd {
 			continue
 		}
-		if state, ok := readTCPState(s.conn.Conn); ok {
+		if state, ok := readTCPState(s.flow.Conn); ok {
 			waits[s.host] = append(waits[s.host], state.queueing())
 		}
 	}
@@ -139,9 +148,9 @@ func (u *uplink) sampleWaits(crowd bool) queueSamples {
 // measureDelivery returns the rate at which bytes have lately reached their
 // receivers, or 0 if that isn't known. The rate of writes won't do, since a new
 // crowd's sockets take megabytes at once.
-func (u *uplink) measureDelivery(now time.Time) units.Rate {
-	r := &u.reviewer
-	if !r.governor.watching() && !r.relayGovernor.watching() {
+func (l *Link) measureDelivery(now time.Time) units.Rate {
+	r := &l.reviewer
+	if !r.governor.watching() && !r.relayGovernor.watching() && !r.stageGovernor.watching() {
 		r.deliveredAt = time.Time{}
 		r.delivered = 0
 		return 0
@@ -149,10 +158,10 @@ func (u *uplink) measureDelivery(now time.Time) units.Rate {
 	if now.Sub(r.deliveredAt) < deliveryWindow {
 		return r.delivered
 	}
-	bytes := int64(u.public())
-	for _, c := range u.conns.all() {
-		if state, ok := readTCPState(c.Conn); ok {
-			bytes -= int64(c.written.Load() - state.acknowledged)
+	bytes := int64(l.Sent())
+	for _, f := range l.flows.all() {
+		if state, ok := readTCPState(f.Conn); ok {
+			bytes -= int64(f.written.Load() - state.acknowledged)
 		}
 	}
 	if !r.deliveredAt.IsZero() {

@@ -1,4 +1,4 @@
-package serve
+package uplink
 
 import "github.com/harborline/slipway/internal/units"
 

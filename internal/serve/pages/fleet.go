@@ -1,4 +1,4 @@
-package serve
+package pages
 
 import (
 	"cmp"
@@ -7,22 +7,24 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 )
 
-// mirrorState sorts mirrors by how much they need an operator, most first.
-type mirrorState int
+// MirrorState sorts mirrors by how much they need an operator, most first.
+type MirrorState int
 
 const (
-	silent mirrorState = iota
+	silent MirrorState = iota
 	stopped
 	unlisted
 	behind
 	current
 )
 
-var mirrorStates = [...]string{silent: "silent", stopped: "stopped", unlisted: "unlisted", behind: "behind", current: "current"}
+// MirrorStates has each state's name.
+var MirrorStates = [...]string{silent: "silent", stopped: "stopped", unlisted: "unlisted", behind: "behind", current: "current"}
 
-func (s mirrorState) String() string { return mirrorStates[s] }
+func (s MirrorState) String() string { return MirrorStates[s] }
 
-func stateOf(m fleet.MirrorView) mirrorState {
+// StateOf says how a mirror is doing.
+func StateOf(m fleet.MirrorView) MirrorState {
 	switch {
 	case !m.Alive:
 		return silent
@@ -36,8 +38,8 @@ func stateOf(m fleet.MirrorView) mirrorState {
 	return current
 }
 
-// fleetSummary is a fleet.View arranged for the page.
-type fleetSummary struct {
+// FleetSummary is a fleet.View arranged for the page.
+type FleetSummary struct {
 	Err     error
 	Settled bool
 	// All is in name order, so that a mirror keeps its place in the grid.
@@ -50,27 +52,28 @@ type fleetSummary struct {
 
 type mirrorRow struct {
 	fleet.MirrorView
-	State mirrorState
+	State MirrorState
 }
 
 type stateCount struct {
-	State mirrorState
+	State MirrorState
 	N     int
 }
 
 // worstShown is how many mirrors the page lists before the fold.
 const worstShown = 12
 
-func summarize(view fleet.View, err error) *fleetSummary {
-	sum := &fleetSummary{Err: err, Settled: view.Settled, Chart: chartSpreads(view.Spreads)}
-	var counts [len(mirrorStates)]int
+// Summarize arranges a view, or the failure to get one.
+func Summarize(view fleet.View, err error) *FleetSummary {
+	sum := &FleetSummary{Err: err, Settled: view.Settled, Chart: chartSpreads(view.Spreads)}
+	var counts [len(MirrorStates)]int
 	for _, m := range view.Mirrors {
-		sum.All = append(sum.All, mirrorRow{m, stateOf(m)})
-		counts[stateOf(m)]++
+		sum.All = append(sum.All, mirrorRow{m, StateOf(m)})
+		counts[StateOf(m)]++
 	}
 	for state, n := range slices.Backward(counts[:]) {
 		if n > 0 {
-			sum.Counts = append(sum.Counts, stateCount{mirrorState(state), n})
+			sum.Counts = append(sum.Counts, stateCount{MirrorState(state), n})
 		}
 	}
 	sorted := slices.SortedStableFunc(slices.Values(sum.All), func(a, b mirrorRow) int {

@@ -1,0 +1,154 @@
+package conns
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/serve/uplink"
+)
+
+// Conn is a connection to a [Port].
+type Conn struct {
+	net.Conn // flow, or TLS over it
+	// Number is one that no other connection has had.
+	Number uint64
+
+	port *Port
+	flow *uplink.Flow
+	peer netip.Addr // the host at the other end, which may be a proxy
+	head headReader
+	slot slot
+	// host is set before a handler runs, and cleared after its response has gone.
+	host *host
+
+	permit  atomic.Pointer[func() bool]
+	closing atomic.Bool
+}
+
+var connections atomic.Uint64
+
+func (p *Port) newConn(socket net.Conn) *Conn {
+	c := &Conn{Number: connections.Add(1), port: p, flow: p.Link.Open(socket), peer: hostOf(AddressOf(socket.RemoteAddr().String()))}
+	c.Conn = c.flow
+	if p.tls != nil {
+		c.Conn = tls.Server(underTLS{c.flow, &c.closing}, p.tls)
+	}
+	c.head = headReader{socket: c.Conn, memory: p.heads}
+	return c
+}
+
+type connKey struct{}
+
+// Of returns the connection of a request's context, or nil if it didn't come through a [Port].
+func Of(ctx context.Context) *Conn {
+	c, _ := ctx.Value(connKey{}).(*Conn)
+	return c
+}
+
+// Admit finds a place for the connection's request, and reports whether there was one. The
+// handler must call it first. proxied says that a trusted proxy passed the request on.
+func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, proxied bool) bool {
+	now := time.Now()
+	c.head.expectBody(r.ContentLength)
+	c.permit.Store(nil)
+	h, evicted := c.port.table.begin(c, hostOf(client), class, now)
+	if evicted != nil {
+		c.port.noteTurnedAway(now)
+		evicted.Reset()
+	}
+	if h == nil {
+		c.port.noteTurnedAway(now)
+		return false
+	}
+	c.host = h
+	c.flow.Begin(h.address, class, proxied)
+	return true
+}
+
+// Class returns that of the response under way.
+func (c *Conn) Class() uplink.Class { return c.flow.Class() }
+
+// SendWhile has [Port.CutForbidden] reset the connection if permitted says no. That holds
+// until the next call or request, since the kernel may still have the response's end.
+func (c *Conn) SendWhile(permitted func() bool) { c.permit.Store(&permitted) }
+
+// endResponse is called once net/http has sent a response's last byte, or given up.
+func (c *Conn) endResponse() {
+	c.host = nil
+	c.flow.End()
+	c.head.release()
+	c.port.table.end(c, time.Now())
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.head.Read(p)
+	if isPlainHTTP(err) {
+		_, _ = io.WriteString(c.flow, useHTTPS) // the connection ends either way
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if c.host == nil && bytes.HasPrefix(p, headTooLarge) && c.head.inRequestLine() {
+		_, err := c.Conn.Write(lineTooLong)
+		return len(p), err
+	}
+	return c.Conn.Write(p)
+}
+
+// CanSendFile reports whether [Conn.SendFile] works on this connection.
+func (c *Conn) CanSendFile() bool { return c.port.tls == nil && c.flow.CanSendFile() }
+
+// SendFile adds a part of a file to a body of stated length, without copying it.
+// All that was written to w before must have been flushed.
+func (c *Conn) SendFile(w http.ResponseWriter, file uplink.File, offset int64, length int) (int, error) {
+	n, err := c.flow.SendFile(file, offset, length)
+	// net/http is told afterwards, since it would hold a 32 KiB buffer for as long as the client takes.
+	_, _ = w.(io.ReaderFrom).ReadFrom(alreadySent(n)) // it has nothing to write
+	return n, err
+}
+
+// alreadySent is a count of a body's bytes that net/http hasn't seen.
+type alreadySent int64
+
+func (alreadySent) Read([]byte) (int, error) { return 0, io.EOF }
+
+// ReadFrom is how net/http learns of what [Conn.SendFile] has sent.
+func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
+	if n, ok := r.(alreadySent); ok {
+		return int64(n), nil
+	}
+	return io.Copy(struct{ io.Writer }{c}, r)
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *Conn) CloseWrite() error {
+	if tcp, ok := c.flow.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// Close ends the connection in good order.
+func (c *Conn) Close() error {
+	c.closing.Store(true)
+	c.port.table.remove(c)
+	return c.Conn.Close()
+}
+
+// Reset closes the connection and has the kernel drop what it has yet to send.
+func (c *Conn) Reset() {
+	if tcp, ok := c.flow.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	c.port.table.remove(c)
+	_ = c.flow.Close()
+}

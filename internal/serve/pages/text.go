@@ -1,0 +1,50 @@
+package pages
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Span writes a length of time to about two figures.
+func Span(d time.Duration) string {
+	d = max(d, 0)
+	switch {
+	case d < 10*time.Second:
+		return humanize.FtoaWithDigits(d.Round(10*time.Millisecond).Seconds(), 2) + " s"
+	case d < 100*time.Second:
+		return fmt.Sprintf("%.0f s", d.Seconds())
+	case d < 100*time.Minute:
+		return fmt.Sprintf("%.0f min", d.Minutes())
+	case d < 72*time.Hour:
+		return fmt.Sprintf("%.0f h", d.Hours())
+	}
+	return fmt.Sprintf("%.0f days", d.Hours()/24)
+}
+
+// EscapePath percent-encodes every byte but slashes and RFC 3986's unreserved
+// ones. The result means the same in a header, in HTML and to a shell.
+func EscapePath(path string) string {
+	var escaped strings.Builder
+	escaped.Grow(len(path))
+	for _, b := range []byte(path) {
+		if ('a' <= b && b <= 'z') || ('A' <= b && b <= 'Z') || ('0' <= b && b <= '9') || strings.IndexByte("-._~/", b) >= 0 {
+			escaped.WriteByte(b)
+		} else {
+			fmt.Fprintf(&escaped, "%%%02X", b)
+		}
+	}
+	return escaped.String()
+}
+
+// Visible spells out the bytes of a name that a page couldn't show, or that
+// would change how the text around them reads.
+func Visible(name string) string {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r == '\uFFFD' || !strconv.IsPrint(r) }) {
+		return name
+	}
+	return strconv.Quote(name)
+}

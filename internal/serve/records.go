@@ -1,0 +1,58 @@
+package serve
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// wholeRecord is the span of all of a record's data.
+var wholeRecord = object.Span{To: 1, Of: 1}
+
+var errContentChanged = errors.New("the stored form changed while it was being sent")
+
+// sendRecord writes an object's header and a span of its data, as they are stored. It first tells
+// announce their length. If the store can't give the object, or may not, it writes nothing and held is false.
+func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length int)) (held bool, err error) {
+	out := s.body.writer()
+	if out.Available() < object.MaxHeaderSize {
+		if err := out.Flush(); err != nil {
+			return false, err
+		}
+	}
+	var first uint32
+	err = s.send(func(buf []byte) (piece, error) {
+		if err := s.server.beginObject(s.reply, id); err != nil {
+			return piece{}, err
+		}
+		record, at, err := s.cursor.Locate(id, buf)
+		if err != nil {
+			return piece{}, err
+		}
+		from, _ := object.PartBounds(len(record.Data), span.From, span.Of)
+		p := piece{record.Data, at}.slice(from, from+len(span.Cut(record.Data)))
+		if !held {
+			held = true
+			first = storedForm(record)
+			header := record.AppendHeader(out.AvailableBuffer())
+			announce(len(header) + len(p.data))
+			_, err = out.Write(header) // only copies
+		} else if storedForm(record) != first {
+			err = errContentChanged
+		}
+		return p, err
+	})
+	if !held {
+		return false, s.ctx.Err()
+	}
+	return true, err
+}
+
+// storedForm tells one encoding of an object from another, which a repair may have put in its place.
+func storedForm(r object.Record) uint32 {
+	if r.Codec == object.Raw {
+		return 0
+	}
+	return crc32.ChecksumIEEE(r.Data) | 1
+}

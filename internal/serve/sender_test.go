@@ -1,0 +1,237 @@
+package serve
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// everyWay runs a test for each way in which stored bytes reach a socket.
+func everyWay(t *testing.T, test func(*testing.T, *site)) {
+	t.Run("from the pack", func(t *testing.T) { test(t, newSite(t)) })
+	t.Run("under TLS", func(t *testing.T) { test(t, newSite(t, withTLS)) })
+	t.Run("under TLS with no memory", func(t *testing.T) {
+		s := newSite(t, withTLS)
+		s.exhaustMemory()
+		test(t, s)
+	})
+}
+
+// exhaustMemory stands for slow clients that hold all there is.
+func (s *site) exhaustMemory() {
+	for _, pool := range []*semaphore.Weighted{s.server.limits.memory, s.server.limits.buffers} {
+		for n := int64(1 << 30); n > 0; n /= 2 {
+			pool.TryAcquire(n)
+		}
+	}
+}
+
+func withTLS(c *Config) { c.Certificate = new(must(tls.X509KeyPair(testnet.Certificate("first")))) }
+
+// begin starts a download, and reads none of it.
+func (s *site) begin(path string) io.Reader {
+	resp, err := plainClient.Get(s.url + path)
+	check(err)
+	s.t.Cleanup(func() { _ = resp.Body.Close() })
+	return resp.Body
+}
+
+// pastBuffers is more than two sockets' buffers hold.
+const pastBuffers = 24 << 20
+
+func TestRangesAndObjectsAreExact(t *testing.T) {
+	everyWay(t, func(_ *testing.T, s *site) {
+		content := noise(1<<20) + indexText(9000)
+		s.publish(files{"f": content})
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 50 {
+			from := random.IntN(len(content))
+			to := from + 1 + random.IntN(len(content)-from)>>random.IntN(10)
+			s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])
+		}
+		for _, chunk := range s.chunks("f") {
+			s.wantBody(s.do("/objects/"+chunk.ID.String()), 200, content[chunk.Offset:][:chunk.Size])
+		}
+	})
+}
+
+func TestAConnectionOutlastsADownloadFromThePacks(t *testing.T) {
+	s := newSite(t)
+	content := noise(1 << 20)
+	s.publish(files{"f": content})
+	c := s.dial()
+	fmt.Fprint(c, strings.Repeat("GET /v/1/f HTTP/1.1\r\nHost: x\r\n\r\n", 2))
+	in := bufio.NewReader(c)
+	for range 2 {
+		resp, err := http.ReadResponse(in, nil)
+		if err != nil || string(must(io.ReadAll(resp.Body))) != content {
+			t.Fatalf("a download failed: %v", err)
+		}
+		check(resp.Body.Close())
+	}
+}
+
+func TestEachResponseChecksItsFramesAfresh(t *testing.T) {
+	everyWay(t, func(t *testing.T, s *site) {
+		content := noise(pastBuffers)
+		s.publish(files{"f": content})
+		for range 3 {
+			s.wantBody(s.do("/v/1/f"), 200, content)
+		}
+		underWay := s.begin("/v/1/f")
+		chunks := s.chunks("f")
+		last := chunks[len(chunks)-1]
+		s.damage(last.ID)
+		if got, err := io.ReadAll(underWay); err == nil || !strings.HasPrefix(content[:last.Offset], string(got)) {
+			t.Errorf("got %d bytes, %v", len(got), err)
+		}
+		s.want(s.do("/v/1/f", "Range: bytes=-1"), 503)
+	})
+}
+
+func TestADownloadOutlastsItsPacksAndKeepsNone(t *testing.T) {
+	everyWay(t, func(t *testing.T, s *site) {
+		content := noise(pastBuffers)
+		// Every pack is half garbage, and so is compacted.
+		must(manifest.BuildFile(strings.NewReader(content), func(o object.Object) error {
+			garbage := slices.Clone(o.Plain)
+			slices.Reverse(garbage)
+			return errors.Join(s.put(o), s.put(object.New(garbage)))
+		}))
+		s.publish(files{"f": content})
+		check(s.store.Release("test"))
+		underWay := s.begin("/v/1/f")
+		check(s.store.Collect(t.Context()))
+		if size := s.store.Stats().DiskBytes; size > pastBuffers*5/4 {
+			t.Errorf("the store still has %d bytes", size)
+		}
+		for _, fd := range must(filepath.Glob("/proc/self/fd/*")) {
+			if path, _ := os.Readlink(fd); strings.HasPrefix(path, s.dir) && strings.HasSuffix(path, ".pack (deleted)") {
+				t.Errorf("%s is open", path)
+			}
+		}
+		if got, err := io.ReadAll(underWay); string(got) != content || err != nil {
+			t.Errorf("got %d bytes, %v", len(got), err)
+		}
+	})
+}
+
+func TestACheckLapses(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"f": noise(100)})
+	_, at, err := s.store.NewCursor(0).Locate(s.chunks("f")[0].ID, nil)
+	check(err)
+	old := checkedPack{at.Pack, time.Now().Add(-2 * checkLasts)}
+	_, err = old.copyTo(bufio.NewWriter(io.Discard), at.Offset, 100)
+	if !errors.Is(err, errCheckAgain) || !errors.Is(old.Control(func(uintptr) {}), errCheckAgain) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARecordThatARepairRecodesMidwayIsCutOff(t *testing.T) {
+	s := newSite(t)
+	s.exhaustMemory()
+	o := object.New([]byte(indexText(3000)))
+	check(s.put(o))
+	repair := sync.OnceFunc(func() {
+		s.damage(o.ID)
+		_, _ = s.store.Get(t.Context(), o.ID)
+		check(errors.Join(s.store.Put(o), s.store.Collect(t.Context())))
+	})
+	out := bufio.NewWriter(onWrite(repair))
+	_, err := s.server.bufferedSender(t.Context(), &reply{}, out).sendRecord(o.ID, wholeRecord, func(int) {})
+	if !errors.Is(err, errContentChanged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// onWrite is a writer that only calls itself.
+type onWrite func()
+
+func (call onWrite) Write(p []byte) (int, error) {
+	call()
+	return len(p), nil
+}
+
+func TestATakedownCutsItsOwnDownloadsBeforeItIsReported(t *testing.T) {
+	everyWay(t, func(t *testing.T, s *site) {
+		both := noise(2 * pastBuffers)
+		s.publish(files{"bad": both[:pastBuffers], "good": both[pastBuffers:]})
+		var ids []byte
+		for _, chunk := range s.chunks("bad") {
+			ids = append(ids, chunk.ID[:]...)
+		}
+		batch, err := plainClient.Post(s.url+wire.PathObjects, "", bytes.NewReader(ids))
+		check(err)
+		defer batch.Body.Close()
+		bad, good := s.begin("/v/1/bad"), s.begin("/v/1/good")
+		entry := must(s.tree().Lookup(t.Context(), "bad"))
+		s.takeDown(trust.Order{File: entry.Sum, Objects: []object.ID{entry.Tree}, Versions: []uint64{1}})
+		// A reset shows that the kernel dropped what it had, too.
+		if _, err := io.ReadAll(bad); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("the download ended with %v", err)
+		}
+		if got, _ := io.ReadAll(batch.Body); len(got) >= pastBuffers {
+			t.Error("the batch was completed")
+		}
+		if got, err := io.ReadAll(good); string(got) != both[pastBuffers:] || err != nil {
+			t.Errorf("another file gave %d bytes, %v", len(got), err)
+		}
+	})
+}
+
+func TestAStopLetsDownloadsFinishForItsTime(t *testing.T) {
+	for drain, finishes := range map[time.Duration]bool{time.Hour: true, time.Millisecond: false} {
+		s := newSite(t, func(c *Config) { c.Drain = drain })
+		s.publish(files{"f": noise(pastBuffers)})
+		s.dial() // a connection with no request holds nothing up
+		underWay := s.begin("/v/1/f")
+		go s.stop()
+		<-s.server.stopping.Done()
+		if !finishes {
+			s.stop()
+		}
+		if _, err := io.ReadAll(underWay); (err == nil) != finishes {
+			t.Errorf("with %v it ended with %v", drain, err)
+		}
+	}
+}
+
+func TestPlainHTTPIsToldToUseHTTPS(t *testing.T) {
+	s := newSite(t, withTLS)
+	s.url = strings.Replace(s.url, "https", "http", 1)
+	s.wantBody(s.do("/latest"), 400, "this port speaks HTTPS\n")
+}
+
+func TestMemoryAndOpenFilesDecideTheConnections(t *testing.T) {
+	for _, c := range []struct {
+		memory      units.Bytes
+		files, want int
+	}{{0, 1024, 576}, {0, 256, 144}, {0, 1 << 20, 2560}, {2e9, 20_000, 19_552}, {2e9, 1 << 20, 24_414}} {
+		if got := sizeWithin(Config{Memory: c.memory}, c.files).connections; got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package serve
+
+import (
+	"cmp"
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+// DefaultMemory is the least that a mirror needs.
+const DefaultMemory units.Bytes = 200 << 20
+
+const (
+	// A download holds about plainBytes in stacks and buffers, or tlsBytes under TLS.
+	plainBytes = 40 << 10
+	tlsBytes   = 80 << 10
+	// ownFiles is what a mirror keeps of its limit on open files: for its store's 96 packs,
+	// and for its own 128 requests, 192 idle connections and streams of offers.
+	ownFiles = 448
+	// originConnections is the most for an origin node, which leaves half of its files for its control port and the rest.
+	originConnections = 8192
+	minCacheBytes     = 8 << 20
+)
+
+// size is how a server divides its memory. Connections and the cache share half of it.
+type size struct {
+	connections     int
+	connectionBytes int
+	cache           int // bytes, while there are no connections
+	unsent          int // bytes in the kernel's sockets
+	// scale multiplies the smallest server's pools.
+	scale int64
+}
+
+func sizeFor(c Config) size {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
+	return sizeWithin(c, int(min(files.Cur, math.MaxInt32)))
+}
+
+func sizeWithin(c Config, files int) size {
+	usual := DefaultMemory
+	sockets := max(files-ownFiles, files/16*9)
+	if c.Fleet != nil {
+		usual *= 4
+		sockets = min(files/2, originConnections)
+	}
+	memory := int(min(cmp.Or(c.Memory, usual), math.MaxInt))
+	s := size{
+		connectionBytes: plainBytes,
+		// The least has room for a 32 MB index beside the popular small files.
+		cache:  56<<20 + (memory-int(usual))/2,
+		unsent: memory / 5,
+		scale:  int64(min(memory/int(DefaultMemory), 16)),
+	}
+	if c.Certificate != nil {
+		s.connectionBytes = tlsBytes
+	}
+	s.connections = cmp.Or(c.MaxConnections, min(sockets, memory/2/s.connectionBytes))
+	return s
+}
+
+// cacheRoom is how large the cache may be beside that many connections.
+func (s size) cacheRoom(connections int) int {
+	return max(s.cache-connections*s.connectionBytes, minCacheBytes)
+}

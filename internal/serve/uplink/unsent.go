@@ -1,0 +1,43 @@
+package uplink
+
+import (
+	"math/bits"
+	"time"
+)
+
+// The kernel would take megabytes for each socket. They count against a cap on the server's memory,
+// and can no longer be held back for more urgent traffic. But each time that a socket is topped up
+// costs as much CPU as sending 100 kB. So a socket gets its part of sharedUnsent, or if that is more,
+// what it sends in about a fifth of a second, within its part of [Options.Unsent].
+const (
+	sharedUnsent = 8 << 20
+	minUnsent    = 4 << 10
+	// halfLife is how soon a flow forgets half of what it has sent.
+	halfLife = 500 * time.Millisecond
+)
+
+// unsentLimit bounds what a socket has taken and not yet sent.
+type unsentLimit struct {
+	wanted int
+	set    int   // on the socket
+	recent int64 // bytes written lately
+	halved time.Time
+}
+
+// fitUnsent revises the socket's limit before a write.
+func (f *Flow) fitUnsent(write int, now time.Time) {
+	u := &f.unsent
+	if halvings := now.Sub(u.halved) / halfLife; halvings > 0 {
+		u.recent >>= halvings
+		u.halved = now
+	}
+	busy := f.link.flows.allBusy()
+	earned := int(min(u.recent/4, int64(f.link.Unsent/(busy+1)), sharedUnsent))
+	u.wanted = max(sharedUnsent>>bits.Len(uint(busy)), earned, minUnsent)
+	// Most connections never send that much, and are spared the system call.
+	reachable := f.written.Load()+uint64(write) > uint64(u.wanted)
+	if reachable && (u.wanted < u.set*2/3 || u.wanted > u.set*3/2) {
+		u.set = u.wanted
+		limitUnsent(f.Conn, u.set)
+	}
+}
