@@ -15,12 +15,13 @@ import (
 // many a restart may have to read.
 const replayLimit = 128 << 20
 
+// replayReadLimit does the same for random reads. They take a spinning disk two seconds.
+const replayReadLimit = 300
+
 // checkpointState is all that the store derives from its packs and catalog,
-// apart from the index entries, at the instant when those were frozen.
+// apart from the index's entries and rows, at the instant when those were frozen.
 type checkpointState struct {
 	Epoch      uint32
-	Packs      []packState
-	Counted    []object.ID
 	Damaged    int
 	Scrubbed   uint32
 	Miscounted bool `json:"Forgetting"`
@@ -33,6 +34,9 @@ type checkpointState struct {
 	Uncensused  []object.ID `json:",omitempty"`
 	ListMissed  bool        `json:",omitempty"`
 	CutShort    bool        `json:",omitempty"`
+	// Packs and Counted are saved as rows. Releases up to 0.5.0 have them here.
+	Packs   []packState `json:",omitempty"`
+	Counted []object.ID `json:",omitempty"`
 	// MarksScraps is false for release 0.4.0, any of whose dead frames may be scraps.
 	MarksScraps bool
 	// OldWithdrawals are only read. Release 0.4.0 may have miscounted those objects.
@@ -57,21 +61,15 @@ func (s *Store) checkpointLocked() error {
 			return err
 		}
 	}
-	state, dead, unindexed := s.freeze()
-	err := s.syncAll()
-	if err == nil && slices.ContainsFunc(state.Packs, s.pointsIntoFailedPack) {
-		err = errors.New("a pack failed to sync")
-	}
-	if err == nil {
-		err = s.save(state, dead)
-	}
+	snap := s.freeze()
+	err := s.save(snap)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.index.Unfreeze()
-		s.packs.unindexed.Add(unindexed)
+		snap.undo()
 		return wrapStep("checkpoint", err)
 	}
+	snap.saved()
 	s.flushing.Store(false)
 	return nil
 }
@@ -82,19 +80,24 @@ func (s *Store) anySyncFailed() bool {
 	return slices.ContainsFunc(s.packs.unsynced, func(p *packFile) bool { return p.syncFailed })
 }
 
-func (s *Store) pointsIntoFailedPack(state packState) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return state.Objects > 0 && s.packs.get(state.Number).syncFailed
+// A snapshot is what one checkpoint saves.
+type snapshot struct {
+	state checkpointState
+	rows  index.Rows
+	dead  []*packFile
+	// unsynced are the packs that its entries point into, and that are not yet durable.
+	unsynced []*packFile
+	// One of these follows, under mu.
+	saved, undo func()
 }
 
-func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int64) {
+func (s *Store) freeze() snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.index.Freeze()
-	state = checkpointState{
+	snap := snapshot{rows: index.Rows{}}
+	snap.state = checkpointState{
 		Epoch:      s.epoch.Load(),
-		Counted:    slices.Collect(maps.Keys(s.counted)),
 		Damaged:    s.damage.flagged,
 		Scrubbed:   s.damage.scrubbed,
 		Miscounted: s.miscounted,
@@ -110,23 +113,42 @@ func (s *Store) freeze() (state checkpointState, dead []*packFile, unindexed int
 		CutShort:    s.erasure.cutShort,
 	}
 	for _, p := range s.packs.all() {
-		state.Packs = append(state.Packs, p.packState)
 		if s.isDead(p) && !s.rebuilding.Load() {
-			dead = append(dead, p)
+			snap.dead = append(snap.dead, p)
 		}
 	}
-	return state, dead, s.packs.unindexed.Swap(0)
+	snap.unsynced = slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return p.Objects == 0 })
+	snap.saved = s.packs.freeze(snap.rows)
+	undoCounted := s.counted.freeze(snap.rows)
+	unindexed := s.packs.unindexed.Swap(0)
+	s.savedReads.Store(s.replayReads())
+	snap.undo = func() {
+		s.index.Unfreeze()
+		s.packs.unindexed.Add(unindexed)
+		undoCounted()
+	}
+	return snap
 }
 
 // isDead reports whether a pack may be deleted. The caller holds mu.
 func (s *Store) isDead(p *packFile) bool { return !p.open && p.Objects == 0 && !s.keptForRereading(p) }
 
-func (s *Store) save(state checkpointState, dead []*packFile) error {
-	data, err := json.Marshal(state)
+func (s *Store) save(snap snapshot) error {
+	if err := s.syncAll(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	failed := slices.ContainsFunc(snap.unsynced, func(p *packFile) bool { return p.syncFailed })
+	s.mu.Unlock()
+	if failed {
+		return errors.New("a pack failed to sync")
+	}
+	dead := snap.dead
+	data, err := json.Marshal(snap.state)
 	if err != nil {
 		return err
 	}
-	err = s.withReserve(func() error { return s.index.Save(data) })
+	err = s.withReserve(func() error { return s.index.Save(data, snap.rows) })
 	if disk.IsFull(err) && len(dead) > 0 {
 		// The disk is full, and the only space to be had is in the dead packs. The old
 		// checkpoint may point into them, so delete that first. A crash before the new one is
@@ -137,7 +159,7 @@ func (s *Store) save(state checkpointState, dead []*packFile) error {
 		if err := s.remove(dead); err != nil {
 			return err
 		}
-		return s.index.Save(data)
+		return s.index.Save(data, snap.rows)
 	}
 	if err != nil {
 		return err
@@ -182,12 +204,22 @@ func (s *Store) checkpointIfDue() error {
 }
 
 // checkpointSoon starts a checkpoint in the background if one is due.
-func (s *Store) checkpointSoon() {
-	if s.checkpointOverdue(1) && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
+func (s *Store) checkpointSoon() { s.startCheckpoint(func() bool { return s.checkpointOverdue(1) }) }
+
+// checkpointIfReplayIsSlow follows a commit, whose seals a restart would have to make again.
+func (s *Store) checkpointIfReplayIsSlow() {
+	s.startCheckpoint(func() bool { return s.replayReads()-s.savedReads.Load() >= replayReadLimit })
+}
+
+// replayReads counts the random reads that writers would have made with nothing in the system's cache.
+func (s *Store) replayReads() int64 { return s.index.Reads() + s.baseReads.Load() }
+
+func (s *Store) startCheckpoint(due func() bool) {
+	if due() && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
 		s.background.Go(func() {
 			s.checkpointing.Lock()
 			var err error
-			if s.checkpointOverdue(1) {
+			if due() {
 				err = s.checkpointLocked()
 			} else {
 				s.flushing.Store(false)

@@ -120,20 +120,22 @@ func (s *Store) uncountReleased() error {
 	// from before the restart is open, no tree loses its reference. The exception is a full
 	// store, where that lease's own writer is waiting for the space.
 	keep := s.oldestLeaseEpoch() <= s.restarted && !s.full.Load()
-	for tree := range s.counted {
+	maps.Copy(s.released, s.refs.TakeReleased())
+	for tree := range s.released {
 		if keep && !s.carriers[tree] {
 			continue
 		}
 		if err := s.uncountTree(tree); err != nil {
 			return err
 		}
+		delete(s.released, tree)
 	}
 	return nil
 }
 
 // uncountTree takes the reference from one tree, unless it is held. The caller holds mu.
 func (s *Store) uncountTree(tree object.ID) error {
-	if !s.counted[tree] || s.refs.IsHeld(tree) {
+	if !s.counted.has(tree) || s.refs.IsHeld(tree) {
 		return nil
 	}
 	found, err := s.index.Get(tree)
@@ -141,7 +143,8 @@ func (s *Store) uncountTree(tree object.ID) error {
 		return err
 	}
 	s.dropRef(found.Item)
-	delete(s.counted, tree)
+	s.counted.remove(tree)
+	s.overlap.Load().Compare(tree, s.refs.OldestTree(s.counted.has))
 	return nil
 }
 
@@ -231,7 +234,7 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 		if protected {
 			return true, nil // not worth reading yet
 		}
-		children, err = s.storedChildren(ctx, id)
+		children, err = s.countedChildren(ctx, id)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -271,7 +274,11 @@ func (s *Store) delete(item index.Item, counted []child) error {
 		return err
 	}
 	for _, c := range counted {
-		s.dropRef(c.Item)
+		if c.base != nil {
+			s.index.Add(c.ID, -1, 0) // the base counts it too
+		} else {
+			s.dropRef(c.Item)
+		}
 	}
 	s.set(item, index.Entry{})
 	s.nodes.Forget(item.ID)
@@ -296,6 +303,21 @@ func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, erro
 		return nil, err
 	}
 	return s.children(node)
+}
+
+// countedChildren is storedChildren for [Store.delete], which needn't read what a base vouches for.
+func (s *Store) countedChildren(ctx context.Context, id object.ID) ([]child, error) {
+	node, err := s.storedNode(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.contentOf(node)
+	for i, c := range content.children {
+		if s.index.IsPending(c.ID) {
+			content.children[i].base = nil // its count can be checked at no cost
+		}
+	}
+	return content.children, err
 }
 
 // sweep frees the listed garbage. Then it scans the packs whose totals show unreferenced

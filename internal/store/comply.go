@@ -83,7 +83,7 @@ func (s *Store) clearSuspects() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	anyLeft := false
-	for _, p := range s.packs.view() {
+	for _, p := range s.packs.all() {
 		p.Suspect = p.Suspect && p.Loose > 0
 		anyLeft = anyLeft || p.Suspect
 	}

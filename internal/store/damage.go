@@ -69,6 +69,12 @@ func (d *damage) account(old index.Item, e index.Entry) {
 	}
 }
 
+// mayInclude reports whether an object may be flagged as damaged.
+func (d *damage) mayInclude(id object.ID) bool {
+	_, listed := d.listed[id]
+	return listed || d.flagged > len(d.listed)
+}
+
 func (d *damage) list(id object.ID) {
 	if len(d.listed) < maxListed {
 		d.listed[id] = struct{}{}

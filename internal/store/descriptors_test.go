@@ -69,7 +69,7 @@ func TestAStoreOfManyPacksKeepsFewOpen(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		if packs, open := len(s.packs.view()), fs.open.Load(); packs < disk.MaxPooled*3/2 || open < 1 || open > disk.MaxPooled+1 {
+		if packs, open := len(s.packs.all()), fs.open.Load(); packs < disk.MaxPooled*3/2 || open < 1 || open > disk.MaxPooled+1 {
 			t.Errorf("%d of %d packs are open", open, packs)
 		}
 		check(t, s.Close())

@@ -7,10 +7,7 @@ import (
 
 // Has reports whether the store has a sound copy of an object. After a yes, the
 // leases now open keep it as if it had just been put.
-func (s *Store) Has(id object.ID) (bool, error) {
-	found, err := s.lookupAndProtect(id)
-	return readable(found.Entry), err
-}
+func (s *Store) Has(id object.ID) (bool, error) { return s.has(id, false) }
 
 // Whole is Has for a node and everything beneath it: it reports whether the node
 // is sealed. The zero ID, an empty tree, is whole.
@@ -18,8 +15,19 @@ func (s *Store) Whole(node object.ID) (bool, error) {
 	if node.IsZero() {
 		return true, nil
 	}
-	found, err := s.lookupAndProtect(node)
-	return readable(found.Entry) && found.Sealed, err
+	return s.has(node, true)
+}
+
+func (s *Store) has(id object.ID, sealed bool) (bool, error) {
+	if err := s.beginChange(); err != nil {
+		return false, err
+	}
+	defer s.endChange()
+	if s.protectInBase(id, sealed) {
+		return true, s.checkpointIfDue()
+	}
+	found, err := s.protect(id)
+	return readable(found.Entry) && (found.Sealed || !sealed), err
 }
 
 func readable(e index.Entry) bool { return e.Exists() && !e.Damaged }
@@ -89,6 +97,9 @@ func (s *Store) set(old index.Item, e index.Entry) {
 	// needs no protection, and with it would outlive its tree's expiry.
 	if s.recovering && e.Refs > 0 {
 		e.Seen = 0
+	}
+	if old.BelowZero() {
+		s.noteUndercount()
 	}
 	s.index.Set(old.ID, e)
 	s.packs.account(old.Entry, -1)

@@ -111,7 +111,7 @@ func (p *packFile) markScrap() {
 func (s *Store) packsToErase() []*packFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(s.packs.all(), func(p *packFile) bool { return !p.Withdrawn })
+	return slices.DeleteFunc(slices.Clone(s.packs.all()), func(p *packFile) bool { return !p.Withdrawn })
 }
 
 // abandonRotten lets packs go that compaction has left only damaged objects in, which nobody may
@@ -450,7 +450,7 @@ func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(chi
 		if err != nil {
 			return nil, err
 		}
-		stack = append(stack, child{ref, found})
+		stack = append(stack, child{ref: ref, Found: found})
 	}
 	read := map[object.ID]bool{}
 	for len(stack) > 0 && ctx.Err() == nil {

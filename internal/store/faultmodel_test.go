@@ -526,7 +526,7 @@ func TestFaultsAgainstModel(t *testing.T) {
 		m.wantErased(t)
 		audit(t, m.store)
 		check(t, m.store.index.Each(func(item index.Item) error {
-			if item.Refs == 0 || (m.store.counted[item.ID] && !slices.Contains(m.held(), item.ID)) {
+			if item.Refs == 0 || (m.store.counted.has(item.ID) && !slices.Contains(m.held(), item.ID)) {
 				return fmt.Errorf("garbage is left: %+v", item)
 			}
 			return nil

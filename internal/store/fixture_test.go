@@ -214,7 +214,7 @@ func audit(t fataler, s *Store) {
 		return nil
 	}))
 	refs, totals, flagged := map[object.ID]uint32{}, map[uint32]packState{}, 0
-	for tree := range s.counted {
+	for tree := range s.counted.all {
 		refs[tree]++
 	}
 	for id, e := range entries {

@@ -160,7 +160,7 @@ func (s *Store) coverLost(lost []object.ID) {
 	known := &s.spares.lost
 	if len(lost) == 0 {
 		*known = lostNodes{}.clone()
-		for _, p := range s.packs.view() {
+		for _, p := range s.packs.all() {
 			if p.Quarantined {
 				p.Quarantined = false
 				p.sweepAgain()
@@ -170,7 +170,7 @@ func (s *Store) coverLost(lost []object.ID) {
 	}
 	uncovered := slices.ContainsFunc(lost, func(id object.ID) bool { return !known.Covered[id] })
 	maps.Copy(known.Covered, setOf(lost))
-	for _, p := range s.packs.view() {
+	for _, p := range s.packs.all() {
 		p.Quarantined = p.Quarantined || uncovered
 		p.open = p.open && !p.Quarantined // so that new objects go elsewhere
 	}
@@ -221,11 +221,11 @@ func (s *Store) findLostChildren(ctx context.Context) error {
 		return err
 	}
 	s.mu.Lock()
-	known, roots := s.spares.lost.clone(), maps.Clone(s.counted)
+	known, roots := s.spares.lost.clone(), countedTrees{all: maps.Clone(s.counted.all)}
 	s.mu.Unlock()
 	maps.Copy(known.Covered, setOf(lost))
 	err = s.index.Each(func(item index.Item) error {
-		if item.Refs > 1 || (item.Refs == 1 && !roots[item.ID]) {
+		if item.Refs > 1 || (item.Refs == 1 && !roots.has(item.ID)) {
 			known.Children[item.ID] = known.Children[item.ID] || item.Sealed
 		}
 		if len(known.Children) > maxLostChildren {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
@@ -236,7 +237,15 @@ func (s *Store) checkIndex(ctx context.Context) error {
 		return err
 	}
 	defer s.endChange()
-	return s.index.Check(ctx)
+	if err := s.index.Check(ctx); err != nil {
+		return err
+	}
+	return s.index.Each(func(item index.Item) error {
+		if item.BelowZero() {
+			s.distrustCounts()
+		}
+		return ctx.Err()
+	})
 }
 
 func (s *Store) setScrubbed(number uint32) {

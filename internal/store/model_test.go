@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -70,6 +71,22 @@ func (m *model) Publish(t *rapid.T) {
 	publish(t, m.store, m.next, tr)
 	m.versions[m.next] = tr
 	m.shield(tr)
+}
+
+// Update copies a tree as a mirror does, skipping what the store says that it has.
+func (m *model) Update(t *rapid.T) {
+	tr := drawTree(t)
+	if tr.id.IsZero() {
+		t.Skip("nothing to copy")
+	}
+	m.store.Expect(tr.id)
+	copyDown(t, m.store, tr, manifest.Ref{ID: tr.id, Node: true})
+	m.shield(tr)
+	if rapid.Bool().Draw(t, "commit") {
+		m.next++
+		check(t, m.store.Commit(rootOf(t, m.next, tr.id)))
+		m.versions[m.next] = tr
+	}
 }
 
 // Find asks for a version's tree as a writer would, which the leases then keep.

@@ -10,12 +10,12 @@ func (s *Store) Needed(id object.ID) bool {
 
 // Holds is [Store.Has] for a reader: it waits for nothing, and keeps nothing.
 func (s *Store) Holds(id object.ID) bool {
-	found, err := s.index.Get(id)
+	found, err := s.index.Locate(id)
 	return err == nil && readable(found.Entry)
 }
 
 // Sealed is [Store.Whole] for a reader: it waits for nothing, and keeps nothing.
 func (s *Store) Sealed(node object.ID) bool {
-	found, err := s.index.Get(node)
+	found, err := s.index.Locate(node)
 	return err == nil && found.Sealed
 }

@@ -20,12 +20,16 @@ var errUnreadable = fail.As(fail.ErrCorrupt, "the disk can't be read")
 
 // Get returns an object, checked against its hash. It fails with
 // [fail.ErrNotFound], or with [fail.ErrCorrupt] after noting the damage.
-func (s *Store) Get(_ context.Context, id object.ID) (o object.Object, err error) {
+func (s *Store) Get(ctx context.Context, id object.ID) (o object.Object, err error) {
 	_, _, err = s.read(id, nil, func(r object.Record) (err error) {
 		o, err = r.Verify()
 		return err
 	})
-	return o, err
+	if err != nil {
+		return object.Object{}, err
+	}
+	s.visitIfExpected(ctx, o)
+	return o, nil
 }
 
 // Record returns an object as it is stored, checked only against its CRC, for a
@@ -40,26 +44,26 @@ func (s *Store) Record(id object.ID, buf []byte) (object.Record, error) {
 // where the index still points to it is damage: see damage.go.
 func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error) (object.Record, index.Item, error) {
 	for {
-		found, err := s.index.Get(id)
+		found, err := s.index.Locate(id)
 		if err != nil {
 			s.wakeMaintenance()
 			return object.Record{}, index.Item{}, errors.Join(err, s.usable())
 		}
 		if !found.Exists() {
-			if err := s.absent(found); err != nil {
+			if err := s.absent(id); err != nil {
 				return object.Record{}, index.Item{}, err
 			}
 			continue
 		}
-		r, err := s.readFrame(found.Item, buf)
+		r, err := s.readFrame(found, buf)
 		if err == nil && verify != nil {
 			err = verify(r)
 		}
 		if err == nil {
 			if found.Damaged && verify != nil {
-				s.setDamaged(found.Item, false) // the disk has recovered
+				s.setDamaged(found, false) // the disk has recovered
 			}
-			return r, found.Item, nil
+			return r, found, nil
 		}
 		if err := s.usable(); err != nil {
 			return object.Record{}, index.Item{}, err
@@ -67,7 +71,7 @@ func (s *Store) read(id object.ID, buf []byte, verify func(object.Record) error)
 		if disk.IsBusy(err) {
 			return object.Record{}, index.Item{}, fail.As(fail.ErrUnavailable, "read object %s: %w", id, err)
 		}
-		current := s.setDamaged(found.Item, true)
+		current := s.setDamaged(found, true)
 		if current {
 			kind := fail.ErrCorrupt
 			if errors.Is(err, syscall.EIO) {
@@ -96,14 +100,13 @@ func (s *Store) readFrame(item index.Item, buf []byte) (object.Record, error) {
 
 // absent explains a miss in the index. It returns nil if the object has since
 // appeared, as it does when a rebuild ends.
-func (s *Store) absent(miss index.Found) error {
+func (s *Store) absent(id object.ID) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
-	if now, err := s.index.Refresh(miss); err != nil || now.Exists() {
+	if now, err := s.index.Locate(id); err != nil || now.Exists() {
 		return err
 	}
-	id := miss.ID
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, wanted := s.damage.wanted[id]; wanted {

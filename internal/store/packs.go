@@ -3,11 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -15,29 +12,36 @@ import (
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
-// A pack is closed at a 64th of the store's size, within these bounds. In a
-// small store packs then die whole, and in a large one they are few.
-const minPackSize, maxPackSize = 4 << 20, 128 << 20
+// A pack is closed at a 64th of the store's size, from minPackSize to usualPackSize. In a small
+// store packs then die whole. In a huge one they grow on to maxPackSize, so that they stay few.
+const minPackSize, usualPackSize, maxPackSize = 4 << 20, 128 << 20, 1 << 30
 
-// packState is what a checkpoint records of a pack.
+func packSizeFor(storeSize, least int64) int64 {
+	return max(least, min(storeSize/64, usualPackSize), min(storeSize/4096, maxPackSize))
+}
+
+// packState is what a checkpoint records of a pack. A row has its fields in this order.
 type packState struct {
 	Number  uint32
 	Size    int64 // the bytes that the index has taken account of
 	Live    int64 // the bytes of frames that entries point to
 	Objects int64
+	Nodes   int64 // the objects that are sealed
 	Loose   int64 // objects with no reference
 	Flawed  bool  // it has damage, a torn end or withdrawn bytes, so compaction should retire it
 	// Withdrawn says that it may have withdrawn bytes, so Erase must see it gone.
-	Withdrawn bool `json:",omitempty"`
+	Withdrawn bool
 	// Scraps says that it has dead frames which were no part of any version, such as a patch's.
 	// Those may hold a file's bytes under any ID.
-	Scraps bool `json:",omitempty"`
+	Scraps bool
 	// Suspect says that it had unreferenced objects when an order came, which may turn out to be scraps.
-	Suspect bool `json:",omitempty"`
+	Suspect bool
 	// Unread says that bad sectors have kept frames of it out of the index.
-	Unread bool `json:",omitempty"`
+	Unread bool
 	// Quarantined says that any of its objects may lie beneath a lost node: see incomplete.go.
-	Quarantined bool `json:",omitempty"`
+	Quarantined bool
+	// Unsorted says that release 0.5.0 or earlier wrote it, so it may have nodes that Nodes doesn't count.
+	Unsorted bool
 }
 
 // waste is the bytes of its dead frames.
@@ -46,6 +50,7 @@ func (p packState) waste() int64 { return max(0, p.Size-int64(len(pack.Header))-
 // packFile is a pack in use. Its fields change under [Store.mu].
 type packFile struct {
 	packState
+	saved      packState // as the last checkpoint has it
 	file       *disk.File
 	synced     int64     // the bytes known to be durable
 	attempted  int64     // the furthest that any write may have reached; one that was given up leaves bytes past Size
@@ -67,98 +72,8 @@ func (p *packFile) sweepAgain() {
 	p.sweptBelow = 0
 }
 
-// packTable lists the packs. Only get may be called without [Store.mu].
-type packTable struct {
-	byNumber  atomic.Pointer[map[uint32]*packFile] // copied on change
-	last      uint32                               // the highest number used
-	bytes     atomic.Int64                         // the sum of sizes
-	objects   atomic.Int64                         // the sum of Objects
-	unindexed atomic.Int64                         // bytes added since the last checkpoint
-	unsynced  []*packFile
-	finished  disk.Pool // the packs that are no longer written
-	newNames  bool      // the directory needs a sync
-}
-
-func (t *packTable) view() map[uint32]*packFile {
-	if m := t.byNumber.Load(); m != nil {
-		return *m
-	}
-	return nil
-}
-
-func (t *packTable) get(number uint32) *packFile { return t.view()[number] }
-
-// all returns the packs, oldest first.
-func (t *packTable) all() []*packFile {
-	return slices.SortedFunc(maps.Values(t.view()), func(a, b *packFile) int { return int(a.Number) - int(b.Number) })
-}
-
-func (t *packTable) edit(change func(map[uint32]*packFile)) {
-	m := map[uint32]*packFile{}
-	maps.Copy(m, t.view())
-	change(m)
-	t.byNumber.Store(&m)
-}
-
-func (t *packTable) add(packs ...*packFile) {
-	t.edit(func(m map[uint32]*packFile) {
-		for _, p := range packs {
-			m[p.Number] = p
-			t.last = max(t.last, p.Number)
-			t.bytes.Add(p.Size)
-			t.objects.Add(p.Objects)
-		}
-	})
-}
-
-func (t *packTable) drop(packs ...*packFile) {
-	t.edit(func(m map[uint32]*packFile) {
-		for _, p := range packs {
-			delete(m, p.Number)
-			t.bytes.Add(-p.Size)
-			t.objects.Add(-p.Objects)
-		}
-	})
-	t.unsynced = slices.DeleteFunc(t.unsynced, func(p *packFile) bool { return t.get(p.Number) == nil })
-}
-
-// grow records that a pack is now size bytes long.
-func (t *packTable) grow(p *packFile, size int64) {
-	if !slices.Contains(t.unsynced, p) {
-		t.unsynced = append(t.unsynced, p)
-	}
-	t.bytes.Add(size - p.Size)
-	t.unindexed.Add(size - p.Size)
-	p.Size = size
-}
-
-// account adds an entry to its pack's totals, or with sign -1 takes it out.
-func (t *packTable) account(e index.Entry, sign int64) {
-	p := t.get(e.Pack)
-	if p == nil {
-		return
-	}
-	p.Live += sign * int64(e.Length)
-	p.Objects += sign
-	t.objects.Add(sign)
-	if e.Refs == 0 {
-		p.Loose += sign
-		if sign > 0 {
-			p.seen = max(p.seen, e.Seen)
-			p.swept = false
-		}
-	}
-}
-
-func (t *packTable) close() (err error) {
-	for _, p := range t.view() {
-		err = errors.Join(err, p.file.Close())
-	}
-	return err
-}
-
 func (s *Store) packSize() int64 {
-	return min(max(s.packs.bytes.Load()/64, s.minPack), maxPackSize)
+	return packSizeFor(s.packs.bytes.Load(), s.minPack)
 }
 
 // A packWriter appends to one pack at a time. The store has several, so that bulk loads can

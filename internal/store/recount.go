@@ -34,6 +34,7 @@ func (s *Store) countHeld(ctx context.Context) error {
 	wanted := map[object.ID]int{}
 	for _, tree := range s.uncounted() {
 		w := &sealer{store: s, held: true, limit: max(maxListed-len(wanted), leastWanted)}
+		s.Expect(tree)
 		err := w.sealTree(ctx, tree)
 		if err == nil {
 			err = s.count(ctx, tree)
@@ -60,7 +61,7 @@ func (s *Store) countHeld(ctx context.Context) error {
 func (s *Store) noteLacking(tree object.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.refs.SetIncomplete(tree, !s.counted[tree])
+	s.refs.SetIncomplete(tree, !s.counted.has(tree))
 }
 
 // recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
@@ -79,7 +80,7 @@ func (s *Store) uncounted() []object.ID {
 
 func (s *Store) uncountedLocked() []object.ID {
 	s.maybeUncounted = slices.DeleteFunc(s.maybeUncounted, func(tree object.ID) bool {
-		return s.counted[tree] || tree.IsZero() || !s.refs.IsHeld(tree)
+		return s.counted.has(tree) || tree.IsZero() || !s.refs.IsHeld(tree)
 	})
 	return s.maybeUncounted
 }
@@ -190,7 +191,7 @@ func (s *Store) clearCounts(ctx context.Context) error {
 	}
 	lost := s.lostFrames(s.packs.all())
 	s.mu.Lock()
-	s.counted = map[object.ID]bool{}
+	s.counted.clear()
 	s.carriers = map[object.ID]bool{}
 	s.uncensused = map[object.ID]bool{}
 	s.unreadableNode = nil

@@ -146,10 +146,10 @@ func TestAStoreThatAnOldReleaseMiscountedHealsWhenOpened(t *testing.T) {
 		}
 		old := []byte(`{"` + order.File.String() + `":{"Through":1,"Node":false,"Lifted":false}}`)
 		check(t, errors.Join(s.catalog.Set(oldOrdersKey, orders.Note), s.catalog.Set(oldWithdrawalsKey, old), s.syncAll()))
-		state, _, _ := s.freeze()
-		encoded, err := json.Marshal(state)
+		snap := s.freeze()
+		encoded, err := json.Marshal(snap.state)
 		check(t, err)
-		check(t, s.index.Save(slices.Concat([]byte(`{"Withdrawn":`), old, []byte(","), encoded[1:])))
+		check(t, s.index.Save(slices.Concat([]byte(`{"Withdrawn":`), old, []byte(","), encoded[1:]), snap.rows))
 		kill(s)
 
 		s = open(t, options)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,11 +85,22 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	if err != nil {
 		return err
 	}
+	packs, counted, err := s.savedTables(state)
+	if err != nil {
+		return err
+	}
+	indexEmpty := len(packs) == 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.epoch.Store(max(s.epoch.Load(), state.Epoch))
 	s.restarted = s.epoch.Load()
-	s.counted = setOf(state.Counted)
+	s.counted = counted
+	s.released = map[object.ID]bool{}
+	for tree := range counted.all {
+		if !s.refs.IsHeld(tree) {
+			s.released[tree] = true
+		}
+	}
 	s.garbage = nil
 	s.miscounted = state.Miscounted
 	s.undercounted = state.Miscounted
@@ -100,7 +112,7 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	s.uncensused = setOf(state.Uncensused)
 	s.unreadableNode = nil
 	s.carriers = setOf(state.Carriers)
-	indexLost := len(state.Packs) == 0 && len(names) > 0
+	indexLost := indexEmpty && len(names) > 0
 	s.erasure = erasure{listMissed: state.ListMissed, cutShort: (state.CutShort || indexLost) && !s.wasErased(withdrawn)}
 	for _, file := range state.Erasing {
 		s.erasure.begin(file)
@@ -110,40 +122,59 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 	if s.remnants.orders == nil {
 		s.remnants.orders = withdrawn
 	}
-	if len(state.Packs) == 0 {
-		s.miscounted = false // the index is empty
+	if indexEmpty {
+		s.miscounted = false
 		s.undercounted = false
 	}
 	s.recheckHeld()
 	s.damage.reset(state.Damaged, state.Scrubbed)
 
-	previous := s.packs.view()
-	s.packs.drop(s.packs.all()...)
-	states := map[uint32]packState{}
 	for _, name := range names {
-		if number, ok := pack.ParseName(name); ok {
-			states[number] = packState{Number: number}
+		if number, ok := pack.ParseName(name); ok && packs[number] == nil {
+			packs[number] = &packFile{packState: packState{Number: number}}
 		}
 	}
-	for _, p := range state.Packs {
-		p.Scraps = p.Scraps || (!state.MarksScraps && p.waste() > 0)
-		states[p.Number] = p
-	}
-	var packs []*packFile
-	for number, saved := range states {
-		p := &packFile{packState: saved, file: s.packs.finished.Add(s.packDir.File(pack.Name(number), nil)), synced: saved.Size, seen: s.epoch.Load()}
-		if old := previous[number]; old != nil {
+	for number, p := range packs {
+		p.file = s.packs.finished.Add(s.packDir.File(pack.Name(number), nil))
+		p.synced = p.Size
+		p.seen = s.epoch.Load()
+		if old := s.packs.get(number); old != nil {
 			p.syncFailed = old.syncFailed
 		}
-		packs = append(packs, p)
 	}
-	s.packs.add(packs...)
+	previous := s.packs.all()
+	s.packs.drop(previous...)
+	s.packs.add(slices.Collect(maps.Values(packs))...)
 	s.packs.newNames = true
 	for _, old := range previous {
 		old.open = false
 		err = errors.Join(err, old.file.Close())
 	}
 	return err
+}
+
+// savedTables returns the packs and the counted trees that a checkpoint has.
+func (s *Store) savedTables(state checkpointState) (map[uint32]*packFile, countedTrees, error) {
+	packs, counted := map[uint32]*packFile{}, newCountedTrees()
+	for _, p := range state.Packs {
+		p.Scraps = p.Scraps || (!state.MarksScraps && p.waste() > 0)
+		p.Unsorted = true
+		packs[p.Number] = &packFile{packState: p}
+	}
+	for _, tree := range state.Counted {
+		counted.add(tree)
+	}
+	var malformed error
+	err := s.index.EachRow(func(key, value []byte) {
+		if len(key) == 1+len(object.ID{}) && key[0] == treeRow {
+			counted.all[object.ID(key[1:])] = struct{}{}
+			return
+		}
+		p, err := decodePackState(value)
+		malformed = cmp.Or(malformed, err)
+		packs[p.Number] = &packFile{packState: p, saved: p}
+	})
+	return packs, counted, cmp.Or(err, wrapStep("read the checkpoint", malformed))
 }
 
 func setOf(ids []object.ID) map[object.ID]bool {

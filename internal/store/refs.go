@@ -52,6 +52,7 @@ func (s *Store) keep(trees []object.ID, name func() error) error {
 		if err := s.syncPacks(); err != nil {
 			return err
 		}
+		defer s.checkpointIfReplayIsSlow()
 		return name()
 	})
 }
@@ -62,12 +63,13 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 	if tree.IsZero() {
 		return nil
 	}
+	s.Expect(tree)
 	if err := s.seal(ctx, tree); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.counted[tree] {
+	if !s.counted.has(tree) {
 		found, err := s.index.Get(tree)
 		if err != nil {
 			return err
@@ -76,7 +78,7 @@ func (s *Store) count(ctx context.Context, tree object.ID) error {
 			return &MissingError{[]object.ID{tree}} // freed since it was sealed
 		}
 		s.addRef(found.Item)
-		s.counted[tree] = true
+		s.counted.add(tree)
 	}
 	s.refs.SetIncomplete(tree, false)
 	return nil

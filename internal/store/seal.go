@@ -72,7 +72,7 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 		ready := make([]prepared, 0, len(group))
 		for _, id := range group {
 			p := prepared{}
-			decoded, err := s.nodes.Load(ctx, id)
+			decoded, err := s.loadNode(ctx, id)
 			if err == nil {
 				p.node, err = s.protect(id)
 			}
@@ -149,7 +149,7 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	decoded, err := s.nodes.Load(ctx, node.ID)
+	decoded, err := s.loadNode(ctx, node.ID)
 	if err != nil {
 		if now, lookupErr := s.index.Refresh(node); lookupErr == nil && !readable(now.Entry) {
 			return w.miss(node.ID)
@@ -162,8 +162,8 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 		err = w.sealChildren(ctx, children, depth)
 	}
 	// Sealing the children took time. Read what has changed before taking the lock.
-	if err == nil && slices.ContainsFunc(children, func(c child) bool { return c.ref.Node && !c.Sealed }) {
-		err = s.refresh(children)
+	if err == nil && slices.ContainsFunc(children, func(c child) bool { return c.needsSeal() }) {
+		err = s.lookUp(children)
 	}
 	if err == nil {
 		s.mu.Lock()
@@ -187,7 +187,7 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 	var g errgroup.Group
 	var failed error
 	for _, c := range children {
-		if !c.ref.Node || c.Sealed || !c.Exists() {
+		if !c.needsSeal() || !c.Exists() {
 			continue // attach judges these
 		}
 		descend := func() error {
@@ -224,7 +224,7 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 		return w.miss(node.ID)
 	}
 	if content.withdrawn != s.withdrawn.Load() {
-		if content, err = s.contentOf(content.Node); err != nil {
+		if content.children, err = s.children(content.Node); err != nil {
 			return err
 		}
 	}
@@ -234,6 +234,7 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	}
 	for _, c := range children {
 		switch {
+		case c.base != nil:
 		case !c.Exists(), c.Damaged && (c.ref.Node || !w.held):
 			err = w.missRef(c.ref)
 		case c.ref.Node && !c.Sealed:
@@ -247,7 +248,11 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	}
 	s.observe(node.ID, content.Node)
 	for _, c := range distinct(children) {
-		s.addRef(c.Item)
+		if c.base != nil {
+			s.index.Add(c.ID, +1, 0)
+		} else {
+			s.addRef(c.Item)
+		}
 	}
 	sealed := node.Entry
 	sealed.Sealed = true
@@ -291,7 +296,11 @@ func (w *sealer) missUnlessExplained(id object.ID) error {
 type child struct {
 	ref manifest.Ref
 	index.Found
+	// base, unless nil, is a tree that has the same reference. The entry has then not been read.
+	base *object.ID
 }
+
+func (c *child) needsSeal() bool { return c.ref.Node && !c.Sealed && c.base == nil }
 
 // nodeContent is a node with its children, as they were under some withdrawals.
 type nodeContent struct {
@@ -300,39 +309,56 @@ type nodeContent struct {
 	withdrawn *withdrawals
 }
 
+// contentOf is children, but doesn't look up those that a base vouches for.
 func (s *Store) contentOf(node *manifest.Node) (nodeContent, error) {
 	withdrawn := s.withdrawn.Load()
-	children, err := s.children(node)
-	return nodeContent{node, children, withdrawn}, err
+	children := childrenOf(node, *withdrawn)
+	s.findBases(children)
+	return nodeContent{node, children, withdrawn}, s.lookUp(children)
 }
 
 // children looks up what a node points to, sorted by ID. An ID repeats only if
 // the node says different things of it: a file's bytes can equal a node's.
 func (s *Store) children(node *manifest.Node) ([]child, error) {
+	children := childrenOf(node, s.withdrawals())
+	if err := s.lookUp(children); err != nil {
+		return nil, err
+	}
+	return children, nil
+}
+
+func childrenOf(node *manifest.Node, withdrawn withdrawals) []child {
 	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
-	withdrawn := s.withdrawals()
 	for ref := range node.Refs() {
-		if withdrawn.covers(ref) {
-			continue
+		if !withdrawn.covers(ref) {
+			refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
 		}
-		refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
 	}
 	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
 	refs = slices.Compact(refs)
 	children := make([]child, len(refs))
 	for i, ref := range refs {
-		found, err := s.index.Get(ref.ID)
-		if err != nil {
-			return nil, err
-		}
-		children[i] = child{ref, found}
+		children[i].ref = ref
+		children[i].ID = ref.ID
 	}
-	return children, nil
+	return children
 }
 
-func (s *Store) refresh(children []child) (err error) {
+// refresh brings the children's entries up to date, but for those that a base still vouches for.
+// The caller holds mu.
+func (s *Store) refresh(children []child) error {
+	s.checkBases(children)
+	return s.lookUp(children)
+}
+
+// lookUp brings up to date the entries of the children that have no base.
+func (s *Store) lookUp(children []child) (err error) {
 	for i := range children {
-		if children[i].Found, err = s.index.Refresh(children[i].Found); err != nil {
+		c := &children[i]
+		if c.base != nil {
+			continue
+		}
+		if c.Found, err = s.index.Refresh(c.Found); err != nil {
 			return err
 		}
 	}

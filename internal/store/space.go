@@ -60,7 +60,10 @@ func (s *Store) makeRoomUnderLimit(size int64) error {
 func (s *Store) diskBytes() int64 { return s.packs.bytes.Load() + s.index.Size() }
 
 // leanIndexSize is an upper bound on the index with nothing in it to merge away.
-func (s *Store) leanIndexSize() int64 { return s.packs.objects.Load() * index.EntryBytes * 9 / 8 }
+func (s *Store) leanIndexSize() int64 {
+	rows := len(s.packs.all()) + s.refs.HeldCount() // each about as large as an entry
+	return (s.packs.objects.Load() + int64(rows)) * index.EntryBytes * 9 / 8
+}
 
 // shrinkIndex is for a full store, where ordinary merges find no room and each
 // object freed or moved would make the index larger.
@@ -85,7 +88,7 @@ func (s *Store) shrinkIndex() error {
 func (s *Store) reserveNeed() int64 { return max(s.packSize(), s.leanIndexSize()) + s.catalog.Size() }
 
 // ReserveFor is about the room that a store of that size holds back for clean-up, if its packs decide that.
-func ReserveFor(size uint64) uint64 { return min(max(size/64, minPackSize), maxPackSize) * 5 / 4 }
+func ReserveFor(size uint64) uint64 { return uint64(packSizeFor(int64(size), minPackSize)) * 5 / 4 }
 
 // reserveStep is what the reserve is raised to, since the store is growing.
 func (s *Store) reserveStep() int64 { return s.reserveNeed() * 5 / 4 }

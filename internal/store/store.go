@@ -39,6 +39,7 @@ import (
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/overlap"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -103,6 +104,10 @@ type Store struct {
 	index      *index.Index
 	catalog    *catalog.Catalog
 	nodes      *manifest.Cache
+	budget     int                            // of memory
+	overlap    atomic.Pointer[overlap.Finder] // changes under mu
+	baseReads  atomic.Int64
+	savedReads atomic.Int64  // the reads up to the last checkpoint
 	tableLimit int           // changed index entries that call for a checkpoint
 	wake       chan struct{} // tells Maintain that there may be work
 	urgent     chan struct{} // and that it should not wait for more
@@ -137,10 +142,11 @@ type Store struct {
 	// mu orders changes to index entries and guards what is derived from them.
 	mu             sync.Mutex
 	packs          packTable
-	epoch          atomic.Uint32      // rises with each lease; may be read without mu
-	restarted      uint32             // the epoch in which the index was last recovered
-	leases         map[string]uint32  // the epoch in which each began
-	counted        map[object.ID]bool // the trees whose roots have a reference for being held
+	epoch          atomic.Uint32     // rises with each lease; may be read without mu
+	restarted      uint32            // the epoch in which the index was last recovered
+	leases         map[string]uint32 // the epoch in which each began
+	counted        countedTrees
+	released       map[object.ID]bool // counted trees that may no longer be held
 	garbage        []object.ID        // objects that have lost their last reference
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
@@ -181,6 +187,7 @@ func newStore(dir string, o Options, minPack int64) *Store {
 	s := &Store{
 		options:    o,
 		minPack:    minPack,
+		budget:     budget,
 		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		dir:        disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir},
 		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
@@ -192,6 +199,7 @@ func newStore(dir string, o Options, minPack int64) *Store {
 	s.SetDiskLimit(o.DiskLimit)
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)
+	s.forgetBases(nil)
 	s.damage.changed = make(chan struct{})
 	s.damage.supplied = s.urgent
 	return s
@@ -312,9 +320,6 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// Nodes returns the cache of decoded manifest nodes that all readers share.
-func (s *Store) Nodes() manifest.Loader { return s.nodes }
-
 // Stats describe a store at one moment.
 type Stats struct {
 	Objects    int64
@@ -335,8 +340,6 @@ func (s *Store) Stats() Stats {
 	stats.Objects = s.packs.objects.Load()
 	stats.DiskBytes = s.diskBytes()
 	stats.Damaged = s.damage.flagged + len(s.damage.wanted)
-	for _, p := range s.packs.all() {
-		stats.LiveBytes += p.Live
-	}
+	stats.LiveBytes = s.packs.live
 	return stats
 }

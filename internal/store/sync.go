@@ -78,7 +78,7 @@ func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
 		return !p.open && size == p.Size, nil
 	}
 	// Replay prefers the copy in the later pack, so rescued objects need a new one.
-	for _, other := range s.packs.view() {
+	for _, other := range s.packs.all() {
 		other.open = false
 	}
 	p.syncFailed = true

@@ -179,6 +179,7 @@ func (s *Store) setWithdrawals(next withdrawals) {
 			s.overcounted[file]++
 		}
 	}
+	s.forgetBases(next) // first, so that whoever sees the new set compares under it
 	s.withdrawn.Store(&next)
 	s.remnants.invalidate()
 }

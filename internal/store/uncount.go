@@ -106,7 +106,7 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 		}
 		e := found.Entry
 		e.Refs = uint32(len(parents))
-		if s.counted[id] {
+		if s.counted.has(id) {
 			e.Refs++
 		}
 		if e.Refs > 0 && (!e.Exists() || (c.asNode[id] && !e.Sealed)) {

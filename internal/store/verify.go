@@ -96,7 +96,7 @@ func problemIn(ref refs.Ref) Problem {
 
 // hashPacks reads the packs in order, which a disk does far faster than trees.
 func (s *Store) hashPacks(ctx context.Context) error {
-	packs := s.packs.all()
+	packs := slices.Clone(s.packs.all())
 	var g errgroup.Group
 	g.SetLimit(parallelism())
 	for i, p := range packs {

@@ -66,6 +66,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	if whole, err := s.Whole(tree); whole || err != nil {
 		return err
 	}
+	s.Expect(tree)
 	o.Fetched = cmp.Or(o.Fetched, new(atomic.Uint64))
 	from := fetcher{store: s, pool: p, version: o.Version, wait: o.Wait}
 	return from.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {

@@ -5,7 +5,6 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -192,16 +191,6 @@ func (f *File) Sync() error {
 	}
 	defer f.mu.RUnlock()
 	return f.open.SyncData()
-}
-
-// DropCache evicts the file's pages from an offset on, so that reads see what is really on the
-// disk. After a failed sync, Linux keeps the unwritten pages cached as if they had been
-// written, even for the next process.
-func (f *File) DropCache(from int64) {
-	if f.acquire() == nil {
-		defer f.mu.RUnlock()
-		evict(f.open.Fd(), from-from%int64(os.Getpagesize()))
-	}
 }
 
 // Size returns the length of the file that now has this one's name.

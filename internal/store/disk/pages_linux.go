@@ -10,6 +10,26 @@ import (
 
 func evict(fd uintptr, from int64) { _ = unix.Fadvise(int(fd), from, 0, unix.FADV_DONTNEED) }
 
+// prefetch goes in steps, since the kernel cuts each call to the device's largest request.
+func prefetch(fd uintptr, from, length int64) {
+	const step = 512 << 10
+	for end := from + length; from < end; from += step {
+		_ = unix.Fadvise(int(fd), from, min(step, end-from), unix.FADV_WILLNEED)
+	}
+}
+
+func noReadAhead(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }
+
+// touch sends the pages nowhere, which counts as a read and copies nothing.
+func touch(fd uintptr, from, length int64) {
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	defer null.Close()
+	_, _ = unix.Sendfile(int(null.Fd()), int(fd), &from, int(length))
+}
+
 // startWriteback does not wait, so any failure is left for the next sync to report.
 func startWriteback(fd uintptr, from, length int64) {
 	_ = unix.SyncFileRange(int(fd), from, length, unix.SYNC_FILE_RANGE_WRITE)

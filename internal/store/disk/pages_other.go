@@ -9,6 +9,12 @@ import (
 
 func evict(uintptr, int64) {}
 
+func prefetch(uintptr, int64, int64) {}
+
+func noReadAhead(uintptr) {}
+
+func touch(uintptr, int64, int64) {}
+
 func startWriteback(uintptr, int64, int64) {}
 
 func (h osHandle) SyncData() error { return h.Sync() }

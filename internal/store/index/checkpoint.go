@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/store/disk"
@@ -13,7 +12,8 @@ import (
 
 const (
 	checkpointName = "checkpoint"
-	format         = 1
+	// Format 1, which is still read, has no deltas, rows or paged filters.
+	format = 2
 )
 
 type checkpoint struct {
@@ -56,7 +56,7 @@ func (x *Index) load() error {
 		return err
 	}
 	var saved checkpoint
-	if data, ok := disk.CutChecksum(data); !ok || json.Unmarshal(data, &saved) != nil || saved.Format != format {
+	if data, ok := disk.CutChecksum(data); !ok || json.Unmarshal(data, &saved) != nil || saved.Format < 1 || saved.Format > format {
 		return ErrDamaged
 	}
 	runs := x.runs.Load()
@@ -136,19 +136,24 @@ func (x *Index) forget() error {
 
 // Freeze fixes the entries that the next Save will write.
 func (x *Index) Freeze() {
+	x.freezing.Lock()
+	defer x.freezing.Unlock()
 	x.eachShard(func(sh *shard) {
+		sh.frozenAfter = lastSave(*x.runs.Load())
 		sh.frozen = sh.table
 		sh.table = nil
 	})
 	x.pending.Store(0)
 }
 
-// Unfreeze undoes a Freeze that was not saved.
+// Unfreeze undoes a Freeze unless it was saved.
 func (x *Index) Unfreeze() {
 	x.eachShard(func(sh *shard) {
-		if sh.frozen != nil {
+		if sh.frozen != nil && !sh.frozenIsIn(*x.runs.Load()) {
 			x.pending.Add(int64(-len(sh.table)))
-			maps.Copy(sh.frozen, sh.table)
+			for id, e := range sh.table {
+				layOver(sh.frozen, id, e)
+			}
 			sh.table = sh.frozen
 			sh.frozen = nil
 			x.pending.Add(int64(len(sh.table)))
@@ -156,27 +161,37 @@ func (x *Index) Unfreeze() {
 	})
 }
 
-// Save makes the frozen entries and the caller's state the new checkpoint. After
+// Save makes the frozen entries and the caller's state and rows the new checkpoint. After
 // an error a restart may find either checkpoint, and Save may be called again.
-func (x *Index) Save(state []byte) error {
-	err := x.save(state)
+func (x *Index) Save(state []byte, changed Rows) error {
+	err := x.save(state, changed.sorted())
 	if errors.Is(err, fs.ErrNotExist) {
 		return x.noteDamage(fmt.Errorf("%w: its folder has gone: %v", ErrDamaged, err)) //nolint:errorlint // it must not look like a missing object
 	}
 	return err
 }
 
-func (x *Index) save(state []byte) error {
+func (x *Index) save(state []byte, rows sortedRows) error {
 	count := 0
 	x.eachShard(func(sh *shard) { count += len(sh.frozen) })
+	superseded := x.superseded.Load()
+	if superseded {
+		x.merging.Lock()
+		defer x.merging.Unlock()
+		all, err := overlayRows(rows, *x.runs.Load())
+		if err != nil {
+			return x.noteDamage(err)
+		}
+		rows = all.withoutDeletions()
+	}
 	var added []*run
-	if count > 0 {
+	if count+len(rows) > 0 {
 		r, err := writeRun(x.dir, int(x.lastRun.Add(1)), count, x.tableCursor(func(sh *shard, items []Item) []Item {
 			for id, e := range sh.frozen {
 				items = append(items, Item{id, e})
 			}
 			return items
-		}))
+		}), rows)
 		if err != nil {
 			return fmt.Errorf("write index: %w", err)
 		}
@@ -184,7 +199,7 @@ func (x *Index) save(state []byte) error {
 		added = append(added, r)
 		r.lastSave = x.saves
 	}
-	if x.superseded.Load() {
+	if superseded {
 		return x.replaceAll(added, state)
 	}
 	x.saving.Lock()
@@ -196,9 +211,8 @@ func (x *Index) save(state []byte) error {
 // deletes the older runs, which needs less room than a merge. That Save must not be called within Each.
 func (x *Index) Supersede(all bool) { x.superseded.Store(all) }
 
+// replaceAll needs merging.
 func (x *Index) replaceAll(runs []*run, state []byte) error {
-	x.merging.Lock()
-	defer x.merging.Unlock()
 	x.saving.Lock()
 	defer x.saving.Unlock()
 	old := *x.runs.Load()

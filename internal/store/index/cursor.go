@@ -43,7 +43,7 @@ func (x *Index) tableCursor(items func(*shard, []Item) []Item) cursor {
 	}
 }
 
-// overlay merges two sequences. Where both have an ID, newer wins.
+// overlay merges two sequences. Where both have an ID, newer is laid over older.
 func overlay(newer, older cursor) cursor {
 	var a, b Item
 	var moreA, moreB bool
@@ -70,6 +70,8 @@ func overlay(newer, older cursor) cursor {
 		*item = a
 		if order > 0 {
 			*item = b
+		} else if order == 0 {
+			item.Entry = a.over(b.Entry)
 		}
 		return moreA || moreB, nil
 	}

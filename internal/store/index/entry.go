@@ -21,6 +21,27 @@ type Entry struct {
 // Exists reports whether the entry describes an object.
 func (e Entry) Exists() bool { return e.Pack != 0 }
 
+// BelowZero reports whether [Index.Add] has taken more references than there were.
+func (e Entry) BelowZero() bool { return int32(e.Refs) < 0 }
+
+// Within the package an Entry may be a delta: a number to add to an older entry's Refs, and a floor
+// for its Seen. It has a place in pack 0, which no object has. noChange is the delta that does nothing.
+var noChange = Entry{Place: pack.Place{Offset: 1}}
+
+func (e Entry) isDelta() bool { return e.Place == noChange.Place }
+
+// over returns the sum of two changes to one object.
+func (e Entry) over(older Entry) Entry {
+	if !e.isDelta() {
+		return e
+	}
+	if older.Exists() || older.isDelta() {
+		older.Refs += e.Refs
+		older.Seen = max(older.Seen, e.Seen)
+	}
+	return older
+}
+
 // Item is an entry with its key.
 type Item struct {
 	ID object.ID

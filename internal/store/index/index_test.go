@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"testing"
@@ -23,7 +24,9 @@ func key(n int) object.ID {
 	return id
 }
 
-func TestAgainstAMap(t *testing.T) {
+func TestAgainstAMap(t *testing.T) { withEachFilter(t, compareWithMap) }
+
+func compareWithMap(t *testing.T) {
 	const keys = 300
 	rapid.Check(t, func(t *rapid.T) {
 		check := func(err error) {
@@ -47,18 +50,41 @@ func TestAgainstAMap(t *testing.T) {
 				x.Set(id, e)
 			}
 		}
+		add := func(t *rapid.T) {
+			first, refs := rapid.IntRange(0, keys).Draw(t, "first"), rapid.Int32Range(-1, 1).Draw(t, "refs")
+			seen := rapid.Uint32Range(0, 50).Draw(t, "seen")
+			for i := range rapid.IntRange(1, keys).Draw(t, "count") {
+				id := key((first + i) % keys)
+				if e, ok := want[id]; ok {
+					e.Refs, e.Seen = e.Refs+uint32(refs), max(e.Seen, seen)
+					want[id] = e
+					x.Add(id, refs, seen)
+				}
+			}
+		}
+		rows := map[string]string{}
 		save := func(t *rapid.T) {
 			x.Freeze()
 			frozen := maps.Clone(want)
+			add(t)
 			if set(t); rapid.IntRange(0, 4).Draw(t, "fails") == 4 {
 				x.Unfreeze()
 				return
 			}
-			check(x.Save([]byte("{}")))
+			changed := rapid.MapOf(rapid.StringMatching("[a-c]{1,2}"), rapid.SliceOfN(rapid.Byte(), 0, 2)).Draw(t, "rows")
+			check(x.Save([]byte("{}"), changed))
+			for key, value := range changed {
+				if rows[key] = string(value); len(value) == 0 {
+					delete(rows, key)
+				}
+			}
+			if rapid.Bool().Draw(t, "the caller fails afterwards") {
+				x.Unfreeze()
+			}
 			saved = frozen
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"set": set, "save": save, "save too": save,
+			"set": set, "add": add, "save": save, "save too": save,
 			"merge":   func(*rapid.T) { check(x.Merge(1 << 20)) },
 			"squeeze": func(*rapid.T) { check(x.MergeAll()) },
 			"restart": func(*rapid.T) {
@@ -71,6 +97,10 @@ func TestAgainstAMap(t *testing.T) {
 				for n := range keys {
 					old := earlier[key(n)]
 					old.ID = key(n)
+					located, err := x.Locate(old.ID)
+					if check(err); located.Place != want[old.ID].Place {
+						t.Fatalf("key %d is at %+v, want %+v", n, located.Place, want[old.ID].Place)
+					}
 					found, err := x.Refresh(old)
 					if check(err); found.Entry != want[old.ID] {
 						t.Fatalf("key %d has %+v, want %+v", n, found.Entry, want[old.ID])
@@ -78,6 +108,11 @@ func TestAgainstAMap(t *testing.T) {
 					if n%3 == 0 {
 						earlier[old.ID] = found
 					}
+				}
+				listedRows := map[string]string{}
+				check(x.EachRow(func(key, value []byte) { listedRows[string(key)] = string(value) }))
+				if !maps.Equal(listedRows, rows) {
+					t.Fatalf("the rows are %q, want %q", listedRows, rows)
 				}
 				listed := map[object.ID]Entry{}
 				check(x.Each(func(item Item) error { listed[item.ID] = item.Entry; return nil }))
@@ -89,7 +124,53 @@ func TestAgainstAMap(t *testing.T) {
 	})
 }
 
-func TestEveryDamagedByteIsNoticed(t *testing.T) {
+// withEachFilter runs a test with resident filters, and with paged ones.
+func withEachFilter(t *testing.T, test func(*testing.T)) {
+	t.Run("resident", test)
+	defer func(limit int) { maxResidentFilter = limit }(maxResidentFilter)
+	maxResidentFilter = blockItems
+	t.Run("paged", test)
+}
+
+func TestPagedFilterSparesMostReadsAndHidesNothing(t *testing.T) {
+	withEachFilter(t, func(t *testing.T) {
+		const keys = 10_000
+		x, _, _ := Open(disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/index"})
+		for n := range keys {
+			x.Set(key(4*n+1), Entry{Place: pack.Place{Pack: 1}})
+		}
+		for range 2 { // the second empties the table
+			x.Freeze()
+			if err := x.Save([]byte("{}"), nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for n := range keys {
+			_, _ = x.Get(key(4*n + 3))
+		}
+		if x.Reads() > keys/40 {
+			t.Errorf("%d misses took %d reads", keys, x.Reads())
+		}
+		for n := range keys {
+			if found, err := x.Get(key(4*n + 1)); !found.Exists() {
+				t.Fatalf("key %d is hidden: %v", n, err)
+			}
+		}
+	})
+}
+
+func FuzzRows(f *testing.F) {
+	f.Add([]byte(Rows{"a": []byte("1"), "b": nil}.sorted()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if key, value, rest, ok := sortedRows(data).cut(); ok && !bytes.Equal(append(sortedRows{}.append(key, value), rest...), data) {
+			t.Fatal("a row doesn't encode to what it was read from")
+		}
+	})
+}
+
+func TestEveryDamagedByteIsNoticed(t *testing.T) { withEachFilter(t, damageEveryByte) }
+
+func damageEveryByte(t *testing.T) {
 	dir := disk.Dir{FS: testfs.Wrap(vfs.NewMem()), Path: "/index"}
 	x, _, err := Open(dir)
 	if err != nil {
@@ -99,7 +180,7 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 		x.Set(key(n), Entry{Place: pack.Place{Pack: 1}})
 	}
 	x.Freeze()
-	if err := errors.Join(x.Save([]byte("{}")), x.Close()); err != nil {
+	if err := errors.Join(x.Save([]byte("{}"), Rows{"key": []byte("value")}), x.Close()); err != nil {
 		t.Fatal(err)
 	}
 	good := map[string][]byte{}

@@ -39,15 +39,18 @@ func (x *Index) MergeAll() error {
 }
 
 // mergeable returns how many of the newest runs to merge: up to the oldest that
-// is no bigger than the newer ones together, if that makes four or more.
+// is no bigger than the newer ones together, if that makes four or more. A run of
+// format 1 that has no filter is merged too, which gives it one.
 func mergeable(runs []*run, room int64) (n int) {
 	const fewest = 4
-	newer := 0
+	var newer int64
 	for i, r := range runs {
-		if i+1 >= fewest && r.Items <= newer && int64(newer+r.Items) <= room/EntryBytes {
+		size := int64(r.Items)*EntryBytes + int64(r.RowBytes)
+		due := (i+1 >= fewest && size <= newer) || !r.hasFilter()
+		if due && newer+size <= room {
 			n = i + 1
 		}
-		newer += r.Items
+		newer += size
 	}
 	return n
 }
@@ -59,10 +62,15 @@ func (x *Index) merge(runs []*run, n int) (done bool, err error) {
 		items += r.Items
 	}
 	next := overlayRuns(runs[0].cursor(), runs[1:n])
+	rows, err := overlayRows(nil, runs[:n])
+	if err != nil {
+		return false, fmt.Errorf("merge index: %w", x.noteDamage(err))
+	}
 	if n == len(runs) {
 		next = withoutDeletions(next)
+		rows = rows.withoutDeletions()
 	}
-	merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next)
+	merged, err := writeRun(x.dir, int(x.lastRun.Add(1)), items, next, rows)
 	if err != nil {
 		return false, fmt.Errorf("merge index: %w", x.noteDamage(err))
 	}

@@ -19,25 +19,32 @@ const (
 	blockItems = 36
 	blockSize  = blockItems*itemSize + disk.ChecksumSize // 2,020 bytes
 
-	// A run with more items than this has no filter. It is among the oldest and
-	// is searched last, and its filter would be most of a server's memory.
-	maxFiltered   = 2 << 20
-	itemsPerWord  = 5 // 12.8 bits an item: about 1% false positives
-	readAheadSize = 32 * blockSize
+	// A run that is read in order is buffered by bufferSize, and asked of the disk by prefetchSize.
+	bufferSize   = 32 * blockSize
+	prefetchSize = int64(64 * bufferSize)
 )
 
 // runInfo is what the checkpoint records of a run.
-type runInfo struct{ Number, Items, FilterWords int }
+type runInfo struct {
+	Number, Items int
+	FilterWords   int
+	FilterBlocks  int  `json:",omitempty"` // of a paged filter. A large run of format 1 has neither.
+	RowBytes      int  `json:",omitempty"` // with their checksum
+	Deltas        bool `json:",omitempty"` // some items are
+}
 
 func (r runInfo) name() string { return fmt.Sprintf("%08d.run", r.Number) }
 func (r runInfo) blocks() int  { return (r.Items + blockItems - 1) / blockItems }
 func (r runInfo) itemsEnd() int64 {
 	return int64(r.Items)*EntryBytes + int64(r.blocks())*disk.ChecksumSize
 }
-func (r runInfo) trailerSize() int { return 4*r.blocks() + 8*r.FilterWords + disk.ChecksumSize }
+func (r runInfo) trailerSize() int  { return 4*r.blocks() + wordSize*r.FilterWords + disk.ChecksumSize }
+func (r runInfo) trailerEnd() int64 { return r.itemsEnd() + int64(r.trailerSize()) }
+func (r runInfo) rowsEnd() int64    { return r.trailerEnd() + int64(r.RowBytes) }
+func (r runInfo) size() int64       { return r.rowsEnd() + int64(r.FilterBlocks)*filterBlockSize }
 
-// run is an immutable file of items sorted by ID: checksummed blocks, then a
-// trailer with the fences and the filter. Fences cost 4/36 of a byte an item in
+// run is an immutable file of items sorted by ID: checksummed blocks, a trailer with the fences
+// and any resident filter, the rows, and any paged filter. Fences cost 4/36 of a byte an item in
 // memory, and filters 1.6 bytes for the newest few million items at most.
 type run struct {
 	runInfo
@@ -45,25 +52,15 @@ type run struct {
 	file     *disk.File
 	// These are as in the trailer, so that opening a run is one read.
 	fences []byte // the prefix of each block's last ID
-	filter []byte // a Bloom filter that keeps each ID's bits in one word of eight bytes
+	filter []byte
 }
 
 func prefix(id *object.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
-// filterBits needs no hash function, since an ID is a hash.
-func (r *run) filterBits(id *object.ID) (word []byte, bits uint64) {
-	for _, b := range id[4:9] {
-		bits |= 1 << (b & 63)
-	}
-	return r.filter[uint64(prefix(id))*uint64(r.FilterWords)>>32*8:], bits
-}
-
 func openRun(dir disk.Dir, info runInfo) (*run, error) {
 	r := &run{runInfo: info, file: dir.File(info.name(), nil)}
-	trailer, err := r.read(make([]byte, info.trailerSize()), info.itemsEnd())
-	if err == nil {
-		trailer, err = r.check(trailer)
-	}
+	r.file.NoReadAhead()
+	trailer, err := r.readChecked(make([]byte, info.trailerSize()), info.itemsEnd())
 	if err != nil {
 		return nil, errors.Join(err, r.file.Close())
 	}
@@ -73,25 +70,49 @@ func openRun(dir disk.Dir, info runInfo) (*run, error) {
 }
 
 // writeRun writes and syncs a run of at most limit items, which next yields in order.
-func writeRun(dir disk.Dir, number, limit int, next cursor) (*run, error) {
+func writeRun(dir disk.Dir, number, limit int, next cursor, rows sortedRows) (*run, error) {
 	r := &run{runInfo: runInfo{Number: number}, fences: make([]byte, 0, 4*(limit/blockItems+1))}
-	if limit <= maxFiltered {
+	if limit <= maxResidentFilter {
 		r.FilterWords = limit/itemsPerWord + 1
-		r.filter = make([]byte, 8*r.FilterWords)
+		r.filter = make([]byte, wordSize*r.FilterWords)
 	}
 	file, err := dir.Create(r.name())
 	if err != nil {
 		return nil, err
 	}
 	r.file = dir.File(r.name(), file)
-	if err := r.fill(next); err != nil {
+	r.file.NoReadAhead()
+	if err := r.fill(next, rows); err != nil {
 		return nil, errors.Join(err, r.file.Remove())
 	}
 	return r, nil
 }
 
-func (r *run) fill(next cursor) error {
-	out := bufio.NewWriterSize(io.NewOffsetWriter(r.file, 0), readAheadSize)
+func (r *run) fill(next cursor, rows sortedRows) error {
+	out := bufio.NewWriterSize(io.NewOffsetWriter(r.file, 0), bufferSize)
+	if err := r.writeItems(out, next); err != nil {
+		return err
+	}
+	// Flush reports a failed write.
+	_, _ = out.Write(disk.AppendChecksum(append(append(make([]byte, 0, r.trailerSize()), r.fences...), r.filter...)))
+	if len(rows) > 0 {
+		r.RowBytes, _ = out.Write(disk.AppendChecksum(rows))
+	}
+	if !r.hasFilter() {
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		if err := r.writePagedFilter(out); err != nil {
+			return err
+		}
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	return r.file.Sync()
+}
+
+func (r *run) writeItems(out io.Writer, next cursor) error {
 	block := make([]byte, 0, blockSize)
 	for more := true; more; {
 		var item Item
@@ -103,9 +124,9 @@ func (r *run) fill(next cursor) error {
 				break
 			}
 			block = item.append(block)
-			if len(r.filter) > 0 {
-				word, bits := r.filterBits(&item.ID)
-				le.PutUint64(word, le.Uint64(word)|bits)
+			r.Deltas = r.Deltas || item.isDelta()
+			if r.FilterWords > 0 {
+				addToWord(r.filter[wordSize*wordOf(&item.ID, r.FilterWords):], &item)
 			}
 		}
 		if len(block) == 0 {
@@ -116,28 +137,13 @@ func (r *run) fill(next cursor) error {
 			return err
 		}
 	}
-	trailer := append(append(make([]byte, 0, r.trailerSize()), r.fences...), r.filter...)
-	if _, err := out.Write(disk.AppendChecksum(trailer)); err != nil {
-		return err
-	}
-	if err := out.Flush(); err != nil {
-		return err
-	}
-	return r.file.Sync()
+	return nil
 }
 
 var blocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
-func (r *run) mayHold(id *object.ID) bool {
-	if len(r.filter) == 0 {
-		return true
-	}
-	word, bits := r.filterBits(id)
-	return le.Uint64(word)&bits == bits
-}
-
-// find costs one read.
-func (r *run) find(id *object.ID) (e Entry, found bool, err error) {
+// find costs one read. It returns noChange if the run has nothing for the ID.
+func (r *run) find(id *object.ID) (Entry, error) {
 	buf := blocks.Get().(*[blockSize]byte)
 	defer blocks.Put(buf)
 	first := sort.Search(r.blocks(), func(b int) bool { return le.Uint32(r.fences[4*b:]) >= prefix(id) })
@@ -147,22 +153,22 @@ func (r *run) find(id *object.ID) (e Entry, found bool, err error) {
 			block, err = r.check(block)
 		}
 		if err != nil {
-			return Entry{}, false, err
+			return Entry{}, err
 		}
 		i, found := sort.Find(len(block)/itemSize, func(i int) int { return bytes.Compare(id[:], block[i*itemSize:][:idSize]) })
 		if found {
-			return parseItem(block[i*itemSize:]).Entry, true, nil
+			return parseItem(block[i*itemSize:]).Entry, nil
 		}
 		if i < len(block)/itemSize {
 			break // otherwise IDs with this prefix go on in the next block
 		}
 	}
-	return Entry{}, false, nil
+	return noChange, nil
 }
 
 // cursor reads the run in order.
 func (r *run) cursor() cursor {
-	buf := make([]byte, min(int64(readAheadSize), r.itemsEnd()))
+	buf := make([]byte, min(int64(bufferSize), r.itemsEnd()))
 	var ahead, block []byte
 	var b int
 	return func(item *Item) (more bool, err error) {
@@ -171,6 +177,9 @@ func (r *run) cursor() cursor {
 				return false, nil
 			}
 			if len(ahead) == 0 {
+				if offset := int64(b) * int64(blockSize); offset%prefetchSize == 0 {
+					r.file.Prefetch(offset, min(prefetchSize, r.itemsEnd()-offset))
+				}
 				if ahead, err = r.readBlocks(buf, b); err != nil {
 					return false, err
 				}
@@ -202,10 +211,35 @@ func (r *run) read(buf []byte, offset int64) ([]byte, error) {
 	return buf, err
 }
 
+func (r *run) readChecked(buf []byte, offset int64) ([]byte, error) {
+	if _, err := r.read(buf, offset); err != nil {
+		return nil, err
+	}
+	return r.check(buf)
+}
+
 func (r *run) check(unit []byte) ([]byte, error) {
 	data, ok := disk.CutChecksum(unit)
 	if !ok {
 		return nil, fmt.Errorf("%w: wrong checksum in %s", ErrDamaged, r.name())
 	}
 	return data, nil
+}
+
+// checkAll reads all of the run that isn't in memory.
+func (r *run) checkAll() error {
+	if _, err := r.file.Size(); err != nil {
+		return fmt.Errorf("%w: %s is gone", ErrDamaged, r.name())
+	}
+	next := r.cursor()
+	for item, more := new(Item), true; more; {
+		var err error
+		if more, err = next(item); err != nil {
+			return err
+		}
+	}
+	if _, err := overlayRows(nil, []*run{r}); err != nil {
+		return err
+	}
+	return r.checkPagedFilter()
 }

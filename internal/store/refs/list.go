@@ -43,13 +43,14 @@ type List struct {
 
 	freeing    []uint64           // ended versions that no collection has yet dealt with, in that order
 	holds      map[object.ID]int  // refs, readers and commits under way, by tree
+	unheld     map[object.ID]bool // trees that have lost their last hold since TakeReleased
 	incomplete map[object.ID]bool // held trees that were found to have lost objects
 }
 
 // Load reads the list in a catalog. released is called whenever a tree loses its last hold, and
 // must neither block nor use the list.
 func Load(catalog Catalog, released func()) (*List, error) {
-	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, incomplete: map[object.ID]bool{}}
+	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, unheld: map[object.ID]bool{}, incomplete: map[object.ID]bool{}}
 	if err := l.loadVersions(); err != nil {
 		return nil, err
 	}
@@ -189,8 +190,25 @@ func (l *List) unhold(tree object.ID) {
 	if l.holds[tree] == 0 {
 		delete(l.holds, tree)
 		delete(l.incomplete, tree)
+		l.unheld[tree] = true
 		l.released()
 	}
+}
+
+// TakeReleased returns the trees that have lost their last hold since it was last called. They may be held again.
+func (l *List) TakeReleased() map[object.ID]bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	trees := l.unheld
+	l.unheld = map[object.ID]bool{}
+	return trees
+}
+
+// HeldCount returns how many trees are held.
+func (l *List) HeldCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.holds)
 }
 
 // IsHeld reports whether a ref or a caller holds a tree.

@@ -3,10 +3,12 @@ package refs
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -168,6 +170,32 @@ func (l *List) Newest() (trust.SignedRoot, bool) {
 		return trust.SignedRoot{}, false
 	}
 	return l.versions[len(l.versions)-1], true
+}
+
+// maxSearched bounds the versions that NewestTree and OldestTree look at.
+const maxSearched = 1024
+
+// NewestTree returns the tree of the highest version that is suitable, or zero if none is near the top.
+func (l *List) NewestTree(suitable func(object.ID) bool) object.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return firstTree(slices.Backward(l.versions[max(0, len(l.versions)-maxSearched):]), suitable)
+}
+
+// OldestTree is NewestTree from the other end.
+func (l *List) OldestTree(suitable func(object.ID) bool) object.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return firstTree(slices.All(l.versions[:min(len(l.versions), maxSearched)]), suitable)
+}
+
+func firstTree(versions iter.Seq2[int, trust.SignedRoot], suitable func(object.ID) bool) object.ID {
+	for _, v := range versions {
+		if suitable(v.Tree) {
+			return v.Tree
+		}
+	}
+	return object.ID{}
 }
 
 // Before returns the version that is so many places below another in the list, if there is one.
